@@ -1,0 +1,115 @@
+//! The protocol between shard replicas and the controllers.
+//!
+//! The controllers decide who leads a shard and where its replicas should be. The primary moves the data and proposes
+//! each configuration. Every message may be lost, repeated or reordered; the replica side repeats its requests.
+
+use crate::ShardId;
+use listcast_wire::{DirectoryVersion, Endpoint};
+use serde::{Deserialize, Serialize};
+
+/// Counts the appointments of a shard's primary. The halves of a split shard continue from their parent's epoch.
+pub type Epoch = u64;
+
+/// The last entry of a log. Of two logs of one shard, the one with the greater position is the better one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The epoch in which the entry was appended.
+    pub epoch: Epoch,
+    /// The number of entries up to and including it.
+    pub index: u64,
+}
+
+/// The in-sync replicas of a shard. Its write quorum is [`crate::ClusterSettings::get_write_quorum`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Configuration {
+    /// Processes on different hosts.
+    pub members: Vec<Endpoint>,
+    /// A position that every member had made durable when it was named, in the epoch that proposed this configuration.
+    /// A member's log that ends before it has been rolled back.
+    pub start: LogPosition,
+}
+
+/// The controllers' record of one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The shard.
+    pub shard: ShardId,
+    /// Grows with every change of this record, so that a stale copy can be ignored.
+    pub revision: u64,
+    /// The directory version that the receiver needs before it acts on this record.
+    pub directory_version: DirectoryVersion,
+    /// The epoch of `primary`'s appointment.
+    pub epoch: Epoch,
+    /// The appointed primary. It serves once `active.start.epoch == epoch`.
+    pub primary: Endpoint,
+    /// The last activated configuration, or `None` if the shard has never served.
+    pub active: Option<Configuration>,
+    /// Counts the activations, for the compare-and-swap of [`ShardReport::Activate`].
+    pub activation_count: u64,
+    /// Where the replicas should be: live storage peers on different hosts, the preferred primary first.
+    pub target: Vec<Endpoint>,
+}
+
+/// A message from a shard replica to the controllers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardReport {
+    /// Asks for the assignments of these shards, or of their descendants if they have been split.
+    Query {
+        /// Shards that the sender holds a copy of, or that the directory says it leads.
+        shards: Vec<ShardId>,
+    },
+    /// Replaces the active configuration if the sender is the primary of `epoch` and `activation_count` is current.
+    /// The answer is the current assignment either way.
+    Activate {
+        /// The shard.
+        shard: ShardId,
+        /// The sender's epoch.
+        epoch: Epoch,
+        /// The count that the sender has seen.
+        activation_count: u64,
+        /// The new configuration.
+        configuration: Configuration,
+    },
+    /// Asks for a new epoch with another primary. Ignored unless the sender is the primary of `epoch`.
+    Resign {
+        /// The shard.
+        shard: ShardId,
+        /// The sender's epoch.
+        epoch: Epoch,
+        /// The replica with the best log or the preferred one. If it is absent or not live, the controllers choose.
+        successor: Option<Endpoint>,
+    },
+    /// Recovery is not safe yet. Repeated while that lasts, and shown by `status`.
+    Blocked {
+        /// The shard.
+        shard: ShardId,
+        /// The sender's epoch.
+        epoch: Epoch,
+        /// The members of the active configuration that have not shown an intact log.
+        missing_replicas: Vec<Endpoint>,
+    },
+    /// A live target makes no progress (its disk is slow or full, or it is unreachable) and should be replaced.
+    Stalled {
+        /// The shard.
+        shard: ShardId,
+        /// The sender's epoch.
+        epoch: Epoch,
+        /// The target.
+        replica: Endpoint,
+    },
+    /// The shard is too large or too busy and should be split.
+    Oversized {
+        /// The shard.
+        shard: ShardId,
+        /// The sender's epoch.
+        epoch: Epoch,
+    },
+}
+
+/// A message from the controllers to a shard replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardDirective {
+    /// Committed records. Each change is sent to the shard's primary, and to the peers that it removes from both
+    /// `active` and `target`.
+    pub assignments: Vec<Assignment>,
+}

@@ -1,0 +1,44 @@
+//! Settings that `init` fixes for the whole cluster.
+
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Settings that `init` fixes for the whole cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    /// The number of replicas that each shard should have.
+    pub replica_count: u8,
+    /// The number of fsyncs that a write needs while its shard has at least that many replicas.
+    pub write_quorum: u8,
+    /// The time without progress after which a member's messages expire.
+    pub retention: Duration,
+    /// The number of shards at creation.
+    pub initial_shard_count: u32,
+    /// The largest payload that a send may carry.
+    pub max_payload_bytes: u32,
+}
+
+impl Default for ClusterSettings {
+    fn default() -> Self {
+        Self {
+            replica_count: 5,
+            write_quorum: 4,
+            retention: Duration::from_secs(24 * 3600),
+            initial_shard_count: 8,
+            max_payload_bytes: 4096,
+        }
+    }
+}
+
+impl ClusterSettings {
+    /// Returns the size of the smallest configuration that may accept writes.
+    pub fn get_min_replica_count(&self) -> usize {
+        usize::from(self.replica_count.min(2))
+    }
+
+    /// Returns the write quorum of a configuration of `member_count` replicas. A replica beyond `replica_count`, which
+    /// exists only while a shard moves, raises the quorum, so the recovery quorum does not grow.
+    pub fn get_write_quorum(&self, member_count: usize) -> usize {
+        member_count.min(self.write_quorum.into()) + member_count.saturating_sub(self.replica_count.into())
+    }
+}

@@ -1,0 +1,71 @@
+//! Why an operation was not acknowledged.
+
+use serde::{Deserialize, Serialize};
+
+/// The cause of a failure. The variant order is part of the disk and wire formats: add new codes at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// The API token is missing or wrong.
+    Unauthorized,
+    /// The request is malformed or outside a limit.
+    InvalidRequest,
+    /// The group does not exist.
+    GroupNotFound,
+    /// The group exists already.
+    GroupExists,
+    /// The caller is not a member of the group.
+    NotMember,
+    /// The operation needs an admin of the group.
+    Forbidden,
+    /// The payload exceeds the cluster's limit.
+    PayloadTooLarge,
+    /// A queue is full. Retry with backoff.
+    Overloaded,
+    /// The peer or the group's shard did not answer within the timeout.
+    Unavailable,
+    /// A later operation of the same session took effect first, so this retry never will.
+    Superseded,
+    /// The disks of the group's shard are at their quota.
+    StorageFull,
+    /// The peer has another subscriber.
+    SubscriberExists,
+    /// Another subscriber took the subscription over.
+    TakenOver,
+    /// The shard no longer remembers the session of this retry.
+    SessionExpired,
+}
+
+/// What a failed operation did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It has had and will have no effect.
+    Refused,
+    /// It may have taken effect.
+    Unknown,
+}
+
+/// An operation that was not acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct OperationError {
+    /// The cause.
+    pub code: ErrorCode,
+    /// Whether the operation may have taken effect.
+    pub outcome: Outcome,
+    /// The cause as text.
+    pub message: String,
+}
+
+impl OperationError {
+    /// Creates an error for an operation that has had and will have no effect.
+    pub fn refused(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, outcome: Outcome::Refused, message: message.into() }
+    }
+
+    /// Creates an error for an operation that may have taken effect.
+    pub fn unknown(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, outcome: Outcome::Unknown, message: message.into() }
+    }
+}

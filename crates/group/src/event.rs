@@ -1,0 +1,66 @@
+//! What a subscriber receives.
+
+use crate::{GroupName, Sequence};
+use bytes::Bytes;
+use listcast_wire::PeerId;
+use serde::{Deserialize, Serialize};
+
+/// Where a subscription starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubscribeOptions {
+    /// Each listed group resumes after the given sequence. Other groups resume after their last ack.
+    pub cursors: Vec<(GroupName, Sequence)>,
+    /// Whether to end an existing subscription instead of being refused.
+    pub takeover: bool,
+}
+
+/// Why messages cannot be delivered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GapReason {
+    /// The member made no progress for the whole retention period.
+    Expired,
+    /// The subscription's cursor is lower than an earlier ack, which released the messages.
+    Acknowledged,
+}
+
+/// One item of a subscription. The events of one group arrive in the group's order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    /// A message.
+    Message {
+        /// The group.
+        group: GroupName,
+        /// The message's position in the group.
+        sequence: Sequence,
+        /// The peer that sent it.
+        sender: PeerId,
+        /// The application's bytes.
+        payload: Bytes,
+    },
+    /// Messages that this peer was owed and will not receive. Ack `last_sequence` to confirm the notice.
+    Gap {
+        /// The group.
+        group: GroupName,
+        /// The first missed message.
+        first_sequence: Sequence,
+        /// The last missed message.
+        last_sequence: Sequence,
+        /// The cause.
+        reason: GapReason,
+    },
+    /// This peer became a member. A later subscription that resumes before `first_sequence` repeats the event.
+    Joined {
+        /// The group.
+        group: GroupName,
+        /// The first message that this peer receives.
+        first_sequence: Sequence,
+    },
+    /// This peer left or was removed, or the group was deleted.
+    Left {
+        /// The group.
+        group: GroupName,
+        /// The last message that this peer receives.
+        last_sequence: Sequence,
+    },
+}

@@ -1,0 +1,18 @@
+//! Group operations, their results, subscription events, and the protocol between members and shards.
+
+mod error;
+mod event;
+mod name;
+mod operation;
+pub mod protocol;
+
+pub use error::{ErrorCode, OperationError, Outcome};
+pub use event::{Event, GapReason, SubscribeOptions};
+pub use name::GroupName;
+pub use operation::{
+    DEFAULT_TIMEOUT, GroupInfo, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PAGE_MEMBERS, MemberInfo, MemberPage,
+    Operation, Request, Response, SessionId, SessionTag,
+};
+
+/// The position of a message in its group. The first message has sequence 1.
+pub type Sequence = u64;

@@ -1,0 +1,1 @@
+//! The messages between members and shard primaries.

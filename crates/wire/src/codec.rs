@@ -1,0 +1,26 @@
+//! The postcard encoding of protocol messages and stored records.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The bytes are not a valid encoding of the expected type.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed encoding: {0}")]
+pub struct DecodeError(#[from] postcard::Error);
+
+/// Appends the encoding of `value` to `buffer`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect("writing to a Vec cannot fail and every sequence has a known length");
+}
+
+/// Returns the encoding of `value`.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let mut buffer = Vec::with_capacity(64);
+    encode_into(value, &mut buffer);
+    buffer.into()
+}
+
+/// Decodes a value from the start of `bytes`.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    Ok(postcard::from_bytes(bytes)?)
+}

@@ -1,0 +1,82 @@
+//! Names of peers, of their processes and of directory versions.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::{fmt, str::FromStr};
+
+/// The permanent name of a peer, derived from its identity key. Written as 32 hex digits.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerId(pub [u8; 16]);
+
+/// The text is not a peer ID.
+#[derive(Debug, thiserror::Error)]
+#[error("a peer ID must be 32 hex digits, got {0:?}")]
+pub struct ParsePeerIdError(String);
+
+impl FromStr for PeerId {
+    type Err = ParsePeerIdError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text.trim()).map(Self).map_err(|_| ParsePeerIdError(text.chars().take(64).collect()))
+    }
+}
+
+impl fmt::Display for PeerId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl fmt::Debug for PeerId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl Serialize for PeerId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() { serializer.collect_str(self) } else { self.0.serialize(serializer) }
+    }
+}
+
+impl<'de> Deserialize<'de> for PeerId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+        } else {
+            Deserialize::deserialize(deserializer).map(Self)
+        }
+    }
+}
+
+/// A dense number that the directory assigns to a peer. It is reused after the peer is removed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PeerIndex(pub u32);
+
+/// The position of a change in the directory log.
+pub type DirectoryVersion = u64;
+
+/// The directory version that admitted one run of a peer's process. A restart gives a higher one.
+pub type Incarnation = DirectoryVersion;
+
+/// One run of one peer's process. No two processes ever have the same endpoint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Endpoint {
+    /// The peer's index.
+    pub index: PeerIndex,
+    /// The run of its process.
+    pub incarnation: Incarnation,
+}
+
+/// How the transport carries a frame. A reliable lane delivers at most once and in order per neighbor, and gives up
+/// on a neighbor that does not answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Reliable, with the highest priority: consensus, failure detection and shard recovery.
+    Control,
+    /// Reliable: requests, replication and fan-out.
+    Data,
+    /// Reliable, with the lowest priority: snapshots and catch-up.
+    Bulk,
+    /// Sent once and never acknowledged, for small frames that their protocol repeats or supersedes.
+    Unreliable,
+}

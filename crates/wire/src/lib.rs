@@ -1,0 +1,11 @@
+//! Identifiers, time and encodings shared by all listcast crates. This crate knows no group type.
+
+mod codec;
+mod destination_set;
+mod identifiers;
+mod time;
+
+pub use codec::{DecodeError, decode, encode, encode_into};
+pub use destination_set::DestinationSet;
+pub use identifiers::{DirectoryVersion, Endpoint, Incarnation, Lane, ParsePeerIdError, PeerId, PeerIndex};
+pub use time::Time;
