@@ -1,9 +1,30 @@
 //! The versioned peer directory, and the shard configurations that the controllers issue.
+//!
+//! Invariants:
+//! - A [`Directory`] is a function of its log of [`Delta`]s, so equal versions of one cluster have equal contents.
+//! - A delta is applied completely or not at all, and never changes a clone.
+//! - A peer ID has at most one index, and an incarnation is the version that admitted the process.
+//! - Every hash belongs to exactly one shard.
 
 mod assignment;
+mod cache;
+mod chunked_array;
+mod context;
+mod delta;
+mod directory;
+mod peer_table;
+mod record;
 mod settings;
 mod shard_id;
+mod shard_table;
+mod snapshot;
 
 pub use assignment::{Assignment, Configuration, Epoch, LogPosition, ShardDirective, ShardReport};
+pub use cache::DirectoryCache;
+pub use context::Context;
+pub use delta::{Change, Delta, DeltaError, DirectoryUpdate};
+pub use directory::Directory;
+pub use record::{HostId, Location, PeerRecord, PeerState, SiteId};
 pub use settings::ClusterSettings;
 pub use shard_id::ShardId;
+pub use snapshot::{SnapshotDecoder, SnapshotError};

@@ -1,0 +1,63 @@
+//! Sharing of directory versions between the peers of one process.
+
+use crate::Delta;
+use crate::directory::Contents;
+use listcast_wire::DirectoryVersion;
+use std::collections::BTreeMap;
+use std::sync::{Arc, PoisonError, RwLock};
+
+/// The recent directory versions of one cluster. Of the directories attached to a cache, the first to apply a delta
+/// computes the result and the others share it, so many peers in one process need the memory and time of one.
+///
+/// A node with a single peer has no use for it: the retained versions prevent updates in place.
+#[derive(Clone)]
+pub struct DirectoryCache(Arc<RwLock<CacheState>>);
+
+struct CacheState {
+    capacity: usize,
+    entries: BTreeMap<DirectoryVersion, CacheEntry>,
+}
+
+struct CacheEntry {
+    /// The history hash of the previous version and the delta applied to it, unless this came from a snapshot.
+    derivation: Option<(u64, Delta)>,
+    contents: Arc<Contents>,
+}
+
+impl DirectoryCache {
+    /// Creates a cache that retains the newest `capacity` versions. A peer further behind computes its own copies
+    /// until it reaches a retained version.
+    pub fn new(capacity: usize) -> Self {
+        Self(Arc::new(RwLock::new(CacheState { capacity, entries: BTreeMap::new() })))
+    }
+
+    pub(crate) fn find_successor(&self, previous_hash: u64, delta: &Delta) -> Option<Arc<Contents>> {
+        let state = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        let entry = state.entries.get(&delta.version)?;
+        let (cached_hash, cached_delta) = entry.derivation.as_ref()?;
+        (*cached_hash == previous_hash && cached_delta == delta).then(|| entry.contents.clone())
+    }
+
+    /// Replaces `contents` by the cached value with the same history, or else caches it.
+    pub(crate) fn intern_contents(&self, contents: &mut Arc<Contents>, derivation: Option<(u64, Delta)>) {
+        let mut state = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        match state.entries.get_mut(&contents.version) {
+            Some(entry) if entry.contents.history_hash == contents.history_hash => {
+                *contents = entry.contents.clone();
+                entry.derivation = entry.derivation.take().or(derivation);
+            }
+            _ => {
+                state.entries.insert(contents.version, CacheEntry { derivation, contents: contents.clone() });
+                if state.entries.len() > state.capacity {
+                    state.entries.pop_first();
+                }
+            }
+        }
+    }
+}
+
+impl std::fmt::Debug for DirectoryCache {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("DirectoryCache").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,42 @@
+//! A sparse copy-on-write array.
+
+use std::sync::Arc;
+
+const CHUNK_LENGTH: usize = 256;
+
+/// An unbounded array whose unwritten elements are `T::default()`. Clones share their chunks until one is written.
+#[derive(Clone, Default)]
+pub(crate) struct ChunkedArray<T> {
+    chunks: Vec<Option<Arc<[T]>>>,
+}
+
+impl<T: Copy + Default + PartialEq> ChunkedArray<T> {
+    #[inline]
+    pub(crate) fn get(&self, index: usize) -> T {
+        let chunk = self.chunks.get(index / CHUNK_LENGTH).and_then(Option::as_deref);
+        chunk.and_then(|chunk| chunk.get(index % CHUNK_LENGTH)).copied().unwrap_or_default()
+    }
+
+    /// Writes one element. A chunk grows in powers of two, so a short array stays small.
+    pub(crate) fn set(&mut self, index: usize, value: T) {
+        if self.get(index) == value {
+            return;
+        }
+        let (chunk_index, offset) = (index / CHUNK_LENGTH, index % CHUNK_LENGTH);
+        if self.chunks.len() <= chunk_index {
+            self.chunks.resize(chunk_index + 1, None);
+        }
+        let chunk = self.chunks[chunk_index].get_or_insert_default();
+        if chunk.len() <= offset {
+            let length = if chunk_index == 0 { (offset + 1).next_power_of_two() } else { CHUNK_LENGTH };
+            *chunk = (0..length).map(|offset| chunk.get(offset).copied().unwrap_or_default()).collect();
+        }
+        Arc::make_mut(chunk)[offset] = value;
+    }
+
+    /// Returns the heap bytes of the array, shared chunks included.
+    pub(crate) fn get_heap_bytes(&self) -> usize {
+        let chunk_bytes = self.chunks.iter().flatten().map(|chunk| size_of_val(&**chunk) + 2 * size_of::<usize>());
+        chunk_bytes.sum::<usize>() + self.chunks.capacity() * size_of::<Option<Arc<[T]>>>()
+    }
+}

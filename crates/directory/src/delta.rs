@@ -1,0 +1,142 @@
+//! The entries of the directory log.
+
+use crate::{Directory, HostId, PeerState, ShardId};
+use listcast_wire::{DirectoryVersion, PeerId, PeerIndex};
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+
+/// One modification of the directory. A change that names a vacant index or a shard that is not a leaf has no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Admits a process in the state `Up`, with the delta's version as its incarnation. It replaces the occupant of
+    /// `index` and any other record of `peer_id`.
+    Admit {
+        /// Below [`Directory::MAX_PEER_COUNT`].
+        index: PeerIndex,
+        /// The peer's permanent name.
+        peer_id: PeerId,
+        /// Its advertised UDP address.
+        address: SocketAddr,
+        /// Its site. A new name gets the next [`crate::SiteId`].
+        site_name: String,
+        /// Its host.
+        host: HostId,
+        /// The X25519 public key of the process.
+        exchange_key: [u8; 32],
+        /// Whether it may hold shard replicas and be a controller.
+        is_storage: bool,
+    },
+    /// Sets a peer's state and keeps its incarnation.
+    SetState {
+        /// The peer.
+        index: PeerIndex,
+        /// Its new state.
+        state: PeerState,
+    },
+    /// Makes an index vacant. Shards and the controller list that name the index are not changed.
+    Remove {
+        /// The peer.
+        index: PeerIndex,
+    },
+    /// Removes a peer, if present, and records that its ID must not be admitted again.
+    Revoke {
+        /// The peer.
+        peer_id: PeerId,
+    },
+    /// Records the last activated primary of a shard.
+    SetPrimary {
+        /// The shard.
+        shard: ShardId,
+        /// Its primary.
+        primary: Option<PeerIndex>,
+    },
+    /// Replaces a shard by its two halves, which inherit its primary.
+    Split {
+        /// The shard.
+        shard: ShardId,
+    },
+    /// Replaces the list of controllers.
+    SetControllers {
+        /// The new list.
+        controllers: Vec<PeerIndex>,
+    },
+}
+
+/// The changes that lead from one directory version to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    /// The resulting version: the previous one plus 1.
+    pub version: DirectoryVersion,
+    /// The changes in order of application.
+    pub changes: Vec<Change>,
+}
+
+/// Why a delta was refused. The directory is unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DeltaError {
+    /// The delta does not follow the directory's version.
+    #[error("expected a delta with version {expected}, got {actual}")]
+    UnexpectedVersion {
+        /// The directory's version plus 1.
+        expected: DirectoryVersion,
+        /// The delta's version.
+        actual: DirectoryVersion,
+    },
+    /// The version does not fit the 44 bits that a record has for its incarnation.
+    #[error("directory version {0} exceeds 2^44 - 1")]
+    VersionOutOfRange(DirectoryVersion),
+    /// An admission uses an index of [`Directory::MAX_PEER_COUNT`] or more.
+    #[error("peer index {0} is not below the limit of {limit}", limit = Directory::MAX_PEER_COUNT)]
+    IndexOutOfRange(u32),
+    /// The admissions would raise the number of sites above [`Directory::MAX_SITE_COUNT`].
+    #[error("site {0:?} exceeds the limit of {limit} sites", limit = Directory::MAX_SITE_COUNT)]
+    TooManySites(String),
+}
+
+/// What roles are told after the directory advanced by one or more deltas or by a snapshot. An index may be repeated
+/// and may be in several lists; the directory has its current state.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DirectoryUpdate {
+    /// Peers that were admitted, restarted or came back up.
+    pub arrived: Vec<PeerIndex>,
+    /// Peers that were marked down or removed, and the old incarnations of restarted peers.
+    pub departed: Vec<PeerIndex>,
+    /// Peers that began to drain.
+    pub draining: Vec<PeerIndex>,
+    /// Shards whose primary was set, and the results of splits.
+    pub shards: Vec<ShardId>,
+    /// A snapshot replaced the directory, so anything may have changed.
+    pub is_reset: bool,
+}
+
+impl DirectoryUpdate {
+    /// Returns the update that stands for a snapshot.
+    pub fn new_reset() -> Self {
+        Self { is_reset: true, ..Self::default() }
+    }
+
+    /// Adds the effects of `delta` on `before`, the directory that it has not been applied to yet.
+    pub fn record_delta(&mut self, before: &Directory, delta: &Delta) {
+        for change in &delta.changes {
+            match *change {
+                Change::Admit { index, ref peer_id, .. } => {
+                    self.departed.extend(before.get_state(index).map(|_| index));
+                    self.departed.extend(before.find_index(peer_id).filter(|&old_index| old_index != index));
+                    self.arrived.push(index);
+                }
+                Change::SetState { index, state: PeerState::Up } => self.arrived.push(index),
+                Change::SetState { index, state: PeerState::Draining } => {
+                    self.arrived.extend((before.get_state(index) == Some(PeerState::Down)).then_some(index));
+                    self.draining.push(index);
+                }
+                Change::SetState { index, state: PeerState::Down } | Change::Remove { index } => {
+                    self.departed.push(index);
+                }
+                Change::Revoke { ref peer_id } => self.departed.extend(before.find_index(peer_id)),
+                Change::SetPrimary { shard, .. } => self.shards.push(shard),
+                Change::Split { shard } => self.shards.extend(shard.get_children().into_iter().flatten()),
+                Change::SetControllers { .. } => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,340 @@
+//! The directory value: its lookups and the application of deltas.
+
+use crate::peer_table::{MAX_VERSION, PeerTable};
+use crate::shard_table::ShardTable;
+use crate::{
+    Change, ClusterSettings, Delta, DeltaError, DirectoryCache, Location, PeerRecord, PeerState, ShardId, SiteId,
+};
+use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// One version of the cluster's peers and shards. A clone costs O(1) and shares all memory. A delta is applied in
+/// place if there is no clone, and otherwise copies only the chunks that it changes.
+#[derive(Clone)]
+pub struct Directory {
+    pub(crate) contents: Arc<Contents>,
+    pub(crate) cache: Option<DirectoryCache>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Contents {
+    pub(crate) cluster_id: [u8; 16],
+    pub(crate) settings: ClusterSettings,
+    pub(crate) version: DirectoryVersion,
+    pub(crate) history_hash: u64,
+    pub(crate) controllers: Vec<PeerIndex>,
+    pub(crate) site_names: Arc<Vec<String>>,
+    pub(crate) revoked_peers: Arc<BTreeSet<PeerId>>,
+    pub(crate) peers: PeerTable,
+    pub(crate) shards: ShardTable,
+}
+
+impl Directory {
+    /// The exclusive upper bound of peer indexes.
+    pub const MAX_PEER_COUNT: u32 = 1 << 22;
+    /// The maximum number of distinct site names over the life of a cluster.
+    pub const MAX_SITE_COUNT: usize = 1024;
+
+    /// Creates version 0, with no peers and `settings.initial_shard_count` shards that have no primary.
+    pub fn new(cluster_id: [u8; 16], settings: ClusterSettings) -> Self {
+        let contents = Contents {
+            cluster_id,
+            version: 0,
+            history_hash: xxh3_64_with_seed(&listcast_wire::encode(&(cluster_id, &settings)), 0),
+            controllers: Vec::new(),
+            site_names: Arc::default(),
+            revoked_peers: Arc::default(),
+            peers: PeerTable::default(),
+            shards: ShardTable::new(settings.initial_shard_count),
+            settings,
+        };
+        Self { contents: Arc::new(contents), cache: None }
+    }
+
+    /// Makes this directory and its future clones share versions through `cache`. If the cache has the current
+    /// version, the private copy (a decoded snapshot, for example) is released.
+    pub fn attach_cache(&mut self, cache: &DirectoryCache) {
+        cache.intern_contents(&mut self.contents, None);
+        self.cache = Some(cache.clone());
+    }
+
+    /// Returns the attached cache.
+    pub fn cache(&self) -> Option<&DirectoryCache> {
+        self.cache.as_ref()
+    }
+
+    /// Advances to `delta.version`. After an error the directory is unchanged.
+    pub fn apply_delta(&mut self, delta: &Delta) -> Result<(), DeltaError> {
+        let previous_hash = self.contents.history_hash;
+        if let Some(successor) = self.cache.as_ref().and_then(|cache| cache.find_successor(previous_hash, delta)) {
+            self.contents = successor;
+            return Ok(());
+        }
+        self.validate_delta(delta)?;
+        let contents = Arc::make_mut(&mut self.contents);
+        contents.version = delta.version;
+        contents.history_hash = xxh3_64_with_seed(&listcast_wire::encode(delta), previous_hash);
+        delta.changes.iter().for_each(|change| contents.apply_change(change));
+        if let Some(cache) = &self.cache {
+            cache.intern_contents(&mut self.contents, Some((previous_hash, delta.clone())));
+        }
+        Ok(())
+    }
+
+    /// Returns the error that [`Self::apply_delta`] would return.
+    pub fn validate_delta(&self, delta: &Delta) -> Result<(), DeltaError> {
+        if delta.version != self.version() + 1 {
+            return Err(DeltaError::UnexpectedVersion { expected: self.version() + 1, actual: delta.version });
+        }
+        if delta.version > MAX_VERSION {
+            return Err(DeltaError::VersionOutOfRange(delta.version));
+        }
+        let mut new_site_names = BTreeSet::new();
+        for change in &delta.changes {
+            let Change::Admit { index, site_name, .. } = change else { continue };
+            if index.0 >= Self::MAX_PEER_COUNT {
+                return Err(DeltaError::IndexOutOfRange(index.0));
+            }
+            if self.find_site(site_name).is_none() {
+                new_site_names.insert(site_name);
+            }
+            if self.site_count() + new_site_names.len() > Self::MAX_SITE_COUNT {
+                return Err(DeltaError::TooManySites(site_name.chars().take(64).collect()));
+            }
+        }
+        Ok(())
+    }
+
+    /// The number of deltas applied since [`Self::new`].
+    #[inline]
+    pub fn version(&self) -> DirectoryVersion {
+        self.contents.version
+    }
+
+    /// A hash of the cluster ID, the settings and every delta so far.
+    pub fn history_hash(&self) -> u64 {
+        self.contents.history_hash
+    }
+
+    /// The random ID that `init` gave the cluster.
+    pub fn cluster_id(&self) -> [u8; 16] {
+        self.contents.cluster_id
+    }
+
+    /// The cluster's fixed settings.
+    pub fn settings(&self) -> &ClusterSettings {
+        &self.contents.settings
+    }
+
+    /// The current controllers.
+    pub fn controllers(&self) -> &[PeerIndex] {
+        &self.contents.controllers
+    }
+
+    /// The number of peers in any state.
+    pub fn peer_count(&self) -> usize {
+        self.contents.peers.peer_count
+    }
+
+    /// The number of peers that are not down.
+    pub fn live_peer_count(&self) -> usize {
+        self.contents.peers.live_peer_count
+    }
+
+    /// One more than the highest index ever used.
+    pub fn index_limit(&self) -> u32 {
+        self.contents.peers.index_limit
+    }
+
+    /// The number of shards.
+    pub fn shard_count(&self) -> usize {
+        self.contents.shards.shard_count
+    }
+
+    /// The number of sites that ever had a peer. Their IDs are `0..site_count`.
+    pub fn site_count(&self) -> usize {
+        self.contents.site_names.len()
+    }
+
+    /// Returns the record at `index`, or `None` if it is vacant.
+    #[inline]
+    pub fn get_peer(&self, index: PeerIndex) -> Option<PeerRecord> {
+        self.contents.peers.get_record(index)
+    }
+
+    /// Returns the state of the peer at `index`, or `None` if it is vacant.
+    #[inline]
+    pub fn get_state(&self, index: PeerIndex) -> Option<PeerState> {
+        self.contents.peers.get_state(index)
+    }
+
+    /// Returns the process, site and host of the peer at `index`, if it is live.
+    #[inline]
+    pub fn get_live_location(&self, index: PeerIndex) -> Option<Location> {
+        self.contents.peers.get_live_location(index)
+    }
+
+    /// Returns the current process of the peer at `index`, if it is live.
+    #[inline]
+    pub fn get_live_endpoint(&self, index: PeerIndex) -> Option<Endpoint> {
+        self.get_live_location(index).map(|location| location.endpoint)
+    }
+
+    /// Returns the index of `peer_id`, whatever its state.
+    #[inline]
+    pub fn find_index(&self, peer_id: &PeerId) -> Option<PeerIndex> {
+        self.contents.peers.find_index(peer_id)
+    }
+
+    /// Returns the current process of `peer_id`, if it is live.
+    #[inline]
+    pub fn find_live_endpoint(&self, peer_id: &PeerId) -> Option<Endpoint> {
+        self.get_live_endpoint(self.find_index(peer_id)?)
+    }
+
+    /// Returns whether `endpoint` is the current process of its index and is not down.
+    #[inline]
+    pub fn is_live(&self, endpoint: Endpoint) -> bool {
+        self.get_live_endpoint(endpoint.index) == Some(endpoint)
+    }
+
+    /// Returns whether `peer_id` has been revoked.
+    pub fn is_revoked(&self, peer_id: &PeerId) -> bool {
+        self.contents.revoked_peers.contains(peer_id)
+    }
+
+    /// Iterates over the peers in any state, in index order.
+    pub fn iter_peers(&self) -> impl Iterator<Item = (PeerIndex, PeerRecord)> {
+        (0..self.index_limit()).map(PeerIndex).filter_map(|index| Some((index, self.get_peer(index)?)))
+    }
+
+    /// Iterates once around the ring of indexes over the live peers after `index`, without `index` itself.
+    /// In reverse, it yields the predecessors, nearest first.
+    pub fn iter_live_successors(&self, index: PeerIndex) -> impl DoubleEndedIterator<Item = Endpoint> {
+        let ring = (index.0.saturating_add(1)..self.index_limit()).chain(0..index.0.min(self.index_limit()));
+        ring.filter_map(|index| self.get_live_endpoint(PeerIndex(index)))
+    }
+
+    /// Returns a live peer that is determined by `random_value`. The choice is uniform unless most indexes are not live.
+    pub fn choose_live_peer(&self, random_value: u64) -> Option<Endpoint> {
+        const PROBE_COUNT: u64 = 16;
+        if self.live_peer_count() == 0 {
+            return None;
+        }
+        let get_probe = |attempt| {
+            PeerIndex((xxh3_64_with_seed(&random_value.to_le_bytes(), attempt) % u64::from(self.index_limit())) as u32)
+        };
+        let probed_peer = (0..PROBE_COUNT).find_map(|attempt| self.get_live_endpoint(get_probe(attempt)));
+        probed_peer.or_else(|| self.iter_live_successors(get_probe(0)).next())
+    }
+
+    /// Returns the name of `site`.
+    pub fn get_site_name(&self, site: SiteId) -> Option<&str> {
+        self.contents.site_names.get(usize::from(site.0)).map(String::as_str)
+    }
+
+    /// Returns the site called `site_name`.
+    pub fn find_site(&self, site_name: &str) -> Option<SiteId> {
+        self.contents.find_site(site_name)
+    }
+
+    /// Returns the shard that contains `hash`.
+    #[inline]
+    pub fn find_shard(&self, hash: u64) -> ShardId {
+        self.contents.shards.find_leaf(hash)
+    }
+
+    /// Returns whether `shard` exists and has not been split.
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        self.contents.shards.is_leaf(shard)
+    }
+
+    /// Returns the index of the last activated primary of `shard`, whatever its state.
+    #[inline]
+    pub fn get_primary_index(&self, shard: ShardId) -> Option<PeerIndex> {
+        self.contents.shards.get_primary(shard)
+    }
+
+    /// Returns the current process of the last activated primary of `shard`, if it is live. This is where to send a
+    /// request; only the receiver knows whether it serves the shard.
+    #[inline]
+    pub fn get_primary(&self, shard: ShardId) -> Option<Endpoint> {
+        self.get_live_endpoint(self.get_primary_index(shard)?)
+    }
+
+    /// Iterates over the shards and the indexes of their primaries, in ID order.
+    pub fn iter_shards(&self) -> impl Iterator<Item = (ShardId, Option<PeerIndex>)> {
+        self.contents.shards.iter_leaves(0..u32::MAX)
+    }
+
+    /// Returns the heap bytes of the peer and shard tables, including those shared with clones.
+    pub fn get_heap_bytes(&self) -> usize {
+        self.contents.peers.get_heap_bytes() + self.contents.shards.get_heap_bytes()
+    }
+
+    /// Returns whether both directories are the same allocation.
+    pub fn shares_contents(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.contents, &other.contents)
+    }
+}
+
+impl Contents {
+    fn apply_change(&mut self, change: &Change) {
+        match *change {
+            Change::Admit { index, peer_id, address, ref site_name, host, exchange_key, is_storage } => {
+                let (site, incarnation, state) = (self.intern_site(site_name), self.version, PeerState::Up);
+                let record = PeerRecord { peer_id, incarnation, address, site, host, exchange_key, is_storage, state };
+                self.peers.insert_record(index, &record);
+            }
+            Change::SetState { index, state } => self.peers.set_state(index, state),
+            Change::Remove { index } => self.peers.remove_record(index),
+            Change::Revoke { peer_id } => {
+                if let Some(index) = self.peers.find_index(&peer_id) {
+                    self.peers.remove_record(index);
+                }
+                Arc::make_mut(&mut self.revoked_peers).insert(peer_id);
+            }
+            Change::SetPrimary { shard, primary } => {
+                if self.shards.is_leaf(shard) {
+                    self.shards.insert_leaf(shard, primary);
+                }
+            }
+            Change::Split { shard } => self.shards.split_leaf(shard),
+            Change::SetControllers { ref controllers } => self.controllers.clone_from(controllers),
+        }
+    }
+
+    fn find_site(&self, site_name: &str) -> Option<SiteId> {
+        self.site_names.iter().position(|name| name == site_name).map(|position| SiteId(position as u16))
+    }
+
+    fn intern_site(&mut self, site_name: &str) -> SiteId {
+        self.find_site(site_name).unwrap_or_else(|| {
+            Arc::make_mut(&mut self.site_names).push(site_name.to_owned());
+            SiteId(self.site_names.len() as u16 - 1)
+        })
+    }
+}
+
+/// Directories are equal if they have the same history.
+impl PartialEq for Directory {
+    fn eq(&self, other: &Self) -> bool {
+        (self.version(), self.history_hash()) == (other.version(), other.history_hash())
+    }
+}
+
+impl Eq for Directory {}
+
+impl fmt::Debug for Directory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Directory")
+            .field("version", &self.version())
+            .field("peer_count", &self.peer_count())
+            .field("shard_count", &self.shard_count())
+            .finish_non_exhaustive()
+    }
+}

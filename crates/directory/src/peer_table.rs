@@ -1,0 +1,257 @@
+//! Compact storage of peer records, by index and by peer ID.
+
+use crate::chunked_array::ChunkedArray;
+use crate::{HostId, Location, PeerRecord, PeerState, SiteId};
+use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
+use std::net::{IpAddr, SocketAddr};
+
+/// The highest version, and so the highest incarnation, that fits a record: 557 years at 1,000 deltas a second.
+pub(crate) const MAX_VERSION: DirectoryVersion = (1 << 44) - 1;
+
+/// The frequently read fields. The default value is a vacant index.
+#[derive(Clone, Copy, Default, PartialEq)]
+#[repr(C, packed(4))]
+struct HotFields {
+    /// From the lowest bit: 2 bits of state, `is_storage`, `is_ipv6`, 16 bits of site and 44 bits of incarnation.
+    bits: u64,
+    host: u32,
+}
+
+const STATE_MASK: u64 = 0b11;
+const STORAGE_FLAG: u64 = 1 << 2;
+const IPV6_FLAG: u64 = 1 << 3;
+const SITE_SHIFT: u32 = 4;
+const INCARNATION_SHIFT: u32 = 20;
+
+impl HotFields {
+    fn from_record(record: &PeerRecord) -> Self {
+        let bits = encode_state(record.state)
+            | if record.is_storage { STORAGE_FLAG } else { 0 }
+            | if record.address.is_ipv6() { IPV6_FLAG } else { 0 }
+            | u64::from(record.site.0) << SITE_SHIFT
+            | record.incarnation << INCARNATION_SHIFT;
+        Self { bits, host: record.host.0 }
+    }
+
+    #[inline]
+    fn get_state(self) -> Option<PeerState> {
+        [None, Some(PeerState::Down), Some(PeerState::Up), Some(PeerState::Draining)][(self.bits & STATE_MASK) as usize]
+    }
+
+    #[inline]
+    fn is_live(self) -> bool {
+        self.bits & STATE_MASK >= encode_state(PeerState::Up)
+    }
+
+    #[inline]
+    fn get_location(self, index: PeerIndex) -> Location {
+        let endpoint = Endpoint { index, incarnation: self.bits >> INCARNATION_SHIFT };
+        Location { endpoint, site: SiteId((self.bits >> SITE_SHIFT) as u16), host: HostId(self.host) }
+    }
+}
+
+fn encode_state(state: PeerState) -> u64 {
+    match state {
+        PeerState::Down => 1,
+        PeerState::Up => 2,
+        PeerState::Draining => 3,
+    }
+}
+
+/// The fields that only the transport reads.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct ContactFields {
+    exchange_key: [u8; 32],
+    /// An IPv4 address, or the last four bytes of an IPv6 address.
+    address_suffix: [u8; 4],
+    port: u16,
+}
+
+/// A slot of the ID table holds `index + 1` below this bit and 8 bits of the ID's hash above it. Zero is empty.
+const TAG_SHIFT: u32 = 24;
+
+/// Peer records in parallel arrays (66 bytes a peer, 78 with IPv6), and a linear-probing table from ID to index.
+#[derive(Clone, Default)]
+pub(crate) struct PeerTable {
+    hot_fields: ChunkedArray<HotFields>,
+    peer_ids: ChunkedArray<PeerId>,
+    contact_fields: ChunkedArray<ContactFields>,
+    ipv6_prefixes: ChunkedArray<[u8; 12]>,
+    slots: ChunkedArray<u32>,
+    /// Zero or a power of two, at least 4/3 of `peer_count`.
+    slot_count: usize,
+    pub(crate) peer_count: usize,
+    pub(crate) live_peer_count: usize,
+    pub(crate) index_limit: u32,
+}
+
+impl PeerTable {
+    #[inline]
+    pub(crate) fn get_state(&self, index: PeerIndex) -> Option<PeerState> {
+        self.hot_fields.get(index.0 as usize).get_state()
+    }
+
+    #[inline]
+    pub(crate) fn get_live_location(&self, index: PeerIndex) -> Option<Location> {
+        let hot_fields = self.hot_fields.get(index.0 as usize);
+        hot_fields.is_live().then(|| hot_fields.get_location(index))
+    }
+
+    #[inline]
+    pub(crate) fn get_record(&self, index: PeerIndex) -> Option<PeerRecord> {
+        let position = index.0 as usize;
+        let hot_fields = self.hot_fields.get(position);
+        let state = hot_fields.get_state()?;
+        let Location { endpoint, site, host } = hot_fields.get_location(index);
+        let ContactFields { exchange_key, address_suffix, port } = self.contact_fields.get(position);
+        let ip_address = if hot_fields.bits & IPV6_FLAG == 0 {
+            IpAddr::from(address_suffix)
+        } else {
+            let mut octets = [0; 16];
+            octets[..12].copy_from_slice(&self.ipv6_prefixes.get(position));
+            octets[12..].copy_from_slice(&address_suffix);
+            IpAddr::from(octets)
+        };
+        Some(PeerRecord {
+            peer_id: self.peer_ids.get(position),
+            incarnation: endpoint.incarnation,
+            address: SocketAddr::new(ip_address, port),
+            site,
+            host,
+            exchange_key,
+            is_storage: hot_fields.bits & STORAGE_FLAG != 0,
+            state,
+        })
+    }
+
+    #[inline]
+    pub(crate) fn find_index(&self, peer_id: &PeerId) -> Option<PeerIndex> {
+        self.find_slot(peer_id).map(|(_, index)| index)
+    }
+
+    /// Stores `record` at `index`, and removes both the previous occupant and any other record of the same peer.
+    pub(crate) fn insert_record(&mut self, index: PeerIndex, record: &PeerRecord) {
+        let position = index.0 as usize;
+        let previous_index = self.find_index(&record.peer_id);
+        if previous_index != Some(index) {
+            previous_index.into_iter().chain([index]).for_each(|index| self.remove_record(index));
+            self.reserve_slots(self.peer_count + 1);
+            self.peer_ids.set(position, record.peer_id);
+            self.insert_slot(index);
+            self.peer_count += 1;
+            self.index_limit = self.index_limit.max(index.0 + 1);
+        }
+        let mut contact = ContactFields { exchange_key: record.exchange_key, ..Default::default() };
+        contact.port = record.address.port();
+        match record.address.ip() {
+            IpAddr::V4(address) => contact.address_suffix = address.octets(),
+            IpAddr::V6(address) => {
+                let [prefix @ .., _, _, _, _] = address.octets();
+                contact.address_suffix = (address.to_bits() as u32).to_be_bytes();
+                self.ipv6_prefixes.set(position, prefix);
+            }
+        }
+        self.contact_fields.set(position, contact);
+        self.set_hot_fields(index, HotFields::from_record(record));
+    }
+
+    /// Does nothing if `index` is vacant.
+    pub(crate) fn set_state(&mut self, index: PeerIndex, state: PeerState) {
+        let hot_fields = self.hot_fields.get(index.0 as usize);
+        if hot_fields.get_state().is_some() {
+            let bits = hot_fields.bits & !STATE_MASK | encode_state(state);
+            self.set_hot_fields(index, HotFields { bits, ..hot_fields });
+        }
+    }
+
+    /// Does nothing if `index` is vacant.
+    pub(crate) fn remove_record(&mut self, index: PeerIndex) {
+        let slot = self.get_state(index).and_then(|_| self.find_slot(&self.peer_ids.get(index.0 as usize)));
+        if let Some((slot_position, _)) = slot {
+            self.remove_slot(slot_position);
+            self.set_hot_fields(index, HotFields::default());
+            self.peer_count -= 1;
+        }
+    }
+
+    /// Grows the ID table so that it holds `peer_count` peers.
+    pub(crate) fn reserve_slots(&mut self, peer_count: usize) {
+        if peer_count * 4 <= self.slot_count * 3 {
+            return;
+        }
+        self.slot_count = (peer_count * 4).div_ceil(3).next_power_of_two();
+        self.slots = ChunkedArray::default();
+        for index in (0..self.index_limit).map(PeerIndex) {
+            if self.get_state(index).is_some() {
+                self.insert_slot(index);
+            }
+        }
+    }
+
+    pub(crate) fn get_heap_bytes(&self) -> usize {
+        self.hot_fields.get_heap_bytes()
+            + self.peer_ids.get_heap_bytes()
+            + self.contact_fields.get_heap_bytes()
+            + self.ipv6_prefixes.get_heap_bytes()
+            + self.slots.get_heap_bytes()
+    }
+
+    fn set_hot_fields(&mut self, index: PeerIndex, hot_fields: HotFields) {
+        self.live_peer_count -= usize::from(self.hot_fields.get(index.0 as usize).is_live());
+        self.live_peer_count += usize::from(hot_fields.is_live());
+        self.hot_fields.set(index.0 as usize, hot_fields);
+    }
+
+    /// Returns the first slot position to probe for `peer_id`, and its tag.
+    #[inline]
+    fn hash_peer_id(&self, peer_id: &PeerId) -> (usize, u32) {
+        let hash = xxhash_rust::xxh3::xxh3_64(&peer_id.0);
+        (self.wrap_position(hash as usize), (hash >> 56) as u32)
+    }
+
+    #[inline]
+    fn wrap_position(&self, slot_position: usize) -> usize {
+        slot_position & self.slot_count.saturating_sub(1)
+    }
+
+    #[inline]
+    fn find_slot(&self, peer_id: &PeerId) -> Option<(usize, PeerIndex)> {
+        let (mut slot_position, tag) = self.hash_peer_id(peer_id);
+        loop {
+            let slot = self.slots.get(slot_position);
+            let index = decode_slot(slot)?;
+            if slot >> TAG_SHIFT == tag && self.peer_ids.get(index.0 as usize) == *peer_id {
+                return Some((slot_position, index));
+            }
+            slot_position = self.wrap_position(slot_position + 1);
+        }
+    }
+
+    fn insert_slot(&mut self, index: PeerIndex) {
+        let (mut slot_position, tag) = self.hash_peer_id(&self.peer_ids.get(index.0 as usize));
+        while self.slots.get(slot_position) != 0 {
+            slot_position = self.wrap_position(slot_position + 1);
+        }
+        self.slots.set(slot_position, tag << TAG_SHIFT | (index.0 + 1));
+    }
+
+    /// Deletes by shifting later slots back, so churn leaves no tombstones.
+    fn remove_slot(&mut self, mut empty_position: usize) {
+        let mut slot_position = self.wrap_position(empty_position + 1);
+        while let Some(index) = decode_slot(self.slots.get(slot_position)) {
+            let (home_position, _) = self.hash_peer_id(&self.peer_ids.get(index.0 as usize));
+            let probe_distance = self.wrap_position(slot_position.wrapping_sub(home_position));
+            if probe_distance >= self.wrap_position(slot_position.wrapping_sub(empty_position)) {
+                self.slots.set(empty_position, self.slots.get(slot_position));
+                empty_position = slot_position;
+            }
+            slot_position = self.wrap_position(slot_position + 1);
+        }
+        self.slots.set(empty_position, 0);
+    }
+}
+
+#[inline]
+fn decode_slot(slot: u32) -> Option<PeerIndex> {
+    (slot & ((1 << TAG_SHIFT) - 1)).checked_sub(1).map(PeerIndex)
+}

@@ -1,0 +1,220 @@
+//! The encoding of a whole directory as a sequence of chunks, so that neither side holds the whole encoding.
+
+use crate::directory::Contents;
+use crate::peer_table::{MAX_VERSION, PeerTable};
+use crate::shard_table::ShardTable;
+use crate::{ClusterSettings, Directory, PeerRecord, ShardId};
+use bytes::Bytes;
+use listcast_wire::{DecodeError, DirectoryVersion, PeerId, PeerIndex};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+const FORMAT_VERSION: u8 = 1;
+const PEER_INDEXES_PER_CHUNK: u32 = 512;
+const SHARD_IDS_PER_CHUNK: u32 = 1024;
+
+#[derive(Serialize, Deserialize)]
+struct Chunk {
+    format_version: u8,
+    history_hash: u64,
+    chunk_index: u32,
+    /// Present in the first chunk only.
+    header: Option<Header>,
+    peers: Vec<(PeerIndex, PeerRecord)>,
+    shards: Vec<(ShardId, Option<PeerIndex>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    chunk_count: u32,
+    cluster_id: [u8; 16],
+    settings: ClusterSettings,
+    version: DirectoryVersion,
+    peer_count: u32,
+    index_limit: u32,
+    controllers: Vec<PeerIndex>,
+    site_names: Arc<Vec<String>>,
+    revoked_peers: Arc<BTreeSet<PeerId>>,
+}
+
+/// Why a snapshot chunk was refused. The decoder is unchanged.
+#[derive(Debug, thiserror::Error)]
+pub enum SnapshotError {
+    /// The bytes are not a chunk.
+    #[error("directory snapshot: {0}")]
+    Malformed(#[from] DecodeError),
+    /// The chunk has another format version.
+    #[error("directory snapshot has format version {0}, expected {FORMAT_VERSION}")]
+    UnsupportedFormat(u8),
+    /// The chunk is not the next one.
+    #[error("expected directory snapshot chunk {expected}, got {actual}")]
+    UnexpectedChunk {
+        /// The index of the next chunk.
+        expected: u32,
+        /// The index of the refused chunk.
+        actual: u32,
+    },
+    /// The chunk belongs to another directory version than the first chunk.
+    #[error("directory snapshot chunk belongs to another version than the first chunk")]
+    MixedVersions,
+    /// A field is out of range.
+    #[error("directory snapshot has an invalid {0}")]
+    InvalidField(&'static str),
+}
+
+impl Directory {
+    /// Returns the number of chunks in this version's snapshot. A small cluster has one.
+    pub fn get_snapshot_chunk_count(&self) -> u32 {
+        let shard_chunk_count = self.contents.shards.id_limit.div_ceil(SHARD_IDS_PER_CHUNK);
+        self.index_limit().div_ceil(PEER_INDEXES_PER_CHUNK).max(shard_chunk_count).max(1)
+    }
+
+    /// Encodes one chunk (about 40 kB), or returns `None` if `chunk_index` is past the last. All chunks of a snapshot
+    /// must come from the same version, on any peer.
+    pub fn encode_snapshot_chunk(&self, chunk_index: u32) -> Option<Bytes> {
+        (chunk_index < self.get_snapshot_chunk_count()).then(|| listcast_wire::encode(&self.build_chunk(chunk_index)))
+    }
+
+    fn build_chunk(&self, chunk_index: u32) -> Chunk {
+        let contents = &*self.contents;
+        let header = (chunk_index == 0).then(|| Header {
+            chunk_count: self.get_snapshot_chunk_count(),
+            cluster_id: contents.cluster_id,
+            settings: contents.settings.clone(),
+            version: contents.version,
+            peer_count: self.peer_count() as u32,
+            index_limit: self.index_limit(),
+            controllers: contents.controllers.clone(),
+            site_names: contents.site_names.clone(),
+            revoked_peers: contents.revoked_peers.clone(),
+        });
+        let indexes = get_chunk_range(chunk_index, PEER_INDEXES_PER_CHUNK).map(PeerIndex);
+        Chunk {
+            format_version: FORMAT_VERSION,
+            history_hash: contents.history_hash,
+            chunk_index,
+            header,
+            peers: indexes.filter_map(|index| Some((index, self.get_peer(index)?))).collect(),
+            shards: contents.shards.iter_leaves(get_chunk_range(chunk_index, SHARD_IDS_PER_CHUNK)).collect(),
+        }
+    }
+}
+
+fn get_chunk_range(chunk_index: u32, length: u32) -> Range<u32> {
+    chunk_index.saturating_mul(length)..chunk_index.saturating_add(1).saturating_mul(length)
+}
+
+/// Builds a directory from the chunks of one snapshot, in order.
+#[derive(Default)]
+pub struct SnapshotDecoder {
+    contents: Option<Contents>,
+    next_chunk_index: u32,
+    chunk_count: u32,
+}
+
+impl SnapshotDecoder {
+    /// Creates a decoder that expects chunk 0.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// The index of the chunk that [`Self::decode_chunk`] expects.
+    pub fn next_chunk_index(&self) -> u32 {
+        self.next_chunk_index
+    }
+
+    /// Adds the next chunk. After the last one, returns the directory and expects chunk 0 again.
+    pub fn decode_chunk(&mut self, bytes: &[u8]) -> Result<Option<Directory>, SnapshotError> {
+        check_format_version(listcast_wire::decode(bytes)?)?;
+        self.add_chunk(listcast_wire::decode(bytes)?)
+    }
+
+    fn add_chunk(&mut self, chunk: Chunk) -> Result<Option<Directory>, SnapshotError> {
+        check_format_version(chunk.format_version)?;
+        if chunk.chunk_index != self.next_chunk_index {
+            return Err(SnapshotError::UnexpectedChunk { expected: self.next_chunk_index, actual: chunk.chunk_index });
+        }
+        let contents = match (chunk.header, &mut self.contents) {
+            (Some(header), empty @ None) => {
+                let chunk_count = header.chunk_count;
+                let contents = create_contents(header, chunk.history_hash)?;
+                validate_peers(&contents, &chunk.peers)?;
+                self.chunk_count = chunk_count;
+                empty.insert(contents)
+            }
+            (None, Some(contents)) if contents.history_hash == chunk.history_hash => {
+                validate_peers(contents, &chunk.peers)?;
+                contents
+            }
+            (None, Some(_)) => return Err(SnapshotError::MixedVersions),
+            _ => return Err(SnapshotError::InvalidField("header")),
+        };
+        chunk.peers.iter().for_each(|(index, record)| contents.peers.insert_record(*index, record));
+        chunk.shards.iter().for_each(|&(shard, primary)| contents.shards.insert_leaf(shard, primary));
+        self.next_chunk_index += 1;
+        if self.next_chunk_index < self.chunk_count {
+            return Ok(None);
+        }
+        Ok(std::mem::take(self).contents.map(|contents| Directory { contents: Arc::new(contents), cache: None }))
+    }
+}
+
+fn check_format_version(format_version: u8) -> Result<(), SnapshotError> {
+    (format_version == FORMAT_VERSION).then_some(()).ok_or(SnapshotError::UnsupportedFormat(format_version))
+}
+
+fn check_field(is_valid: bool, field_name: &'static str) -> Result<(), SnapshotError> {
+    is_valid.then_some(()).ok_or(SnapshotError::InvalidField(field_name))
+}
+
+fn create_contents(header: Header, history_hash: u64) -> Result<Contents, SnapshotError> {
+    check_field(header.version <= MAX_VERSION, "version")?;
+    check_field(header.index_limit <= Directory::MAX_PEER_COUNT, "index_limit")?;
+    check_field(header.peer_count <= header.index_limit, "peer_count")?;
+    check_field(header.site_names.len() <= Directory::MAX_SITE_COUNT, "site count")?;
+    let mut peers = PeerTable::default();
+    peers.reserve_slots(header.peer_count as usize);
+    peers.index_limit = header.index_limit;
+    let Header { cluster_id, settings, version, controllers, site_names, revoked_peers, .. } = header;
+    let shards = ShardTable::default();
+    Ok(Contents { cluster_id, settings, version, history_hash, controllers, site_names, revoked_peers, peers, shards })
+}
+
+fn validate_peers(contents: &Contents, peers: &[(PeerIndex, PeerRecord)]) -> Result<(), SnapshotError> {
+    peers.iter().try_for_each(|(index, record)| {
+        check_field(index.0 < contents.peers.index_limit, "peer index")?;
+        check_field(record.incarnation <= contents.version, "incarnation")?;
+        check_field(usize::from(record.site.0) < contents.site_names.len(), "site")
+    })
+}
+
+/// A directory inside a larger value is the sequence of its snapshot chunks.
+impl Serialize for Directory {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq((0..self.get_snapshot_chunk_count()).map(|chunk_index| self.build_chunk(chunk_index)))
+    }
+}
+
+impl<'de> Deserialize<'de> for Directory {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(SnapshotDecoder::new())
+    }
+}
+
+impl<'de> de::Visitor<'de> for SnapshotDecoder {
+    type Value = Directory;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the chunks of a directory snapshot")
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut chunks: A) -> Result<Directory, A::Error> {
+        let mut directory = None;
+        while let Some(chunk) = chunks.next_element()? {
+            directory = self.add_chunk(chunk).map_err(de::Error::custom)?;
+        }
+        directory.ok_or_else(|| de::Error::custom("directory snapshot ends before its last chunk"))
+    }
+}
