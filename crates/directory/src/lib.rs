@@ -10,6 +10,7 @@ mod assignment;
 mod cache;
 mod chunked_array;
 mod context;
+pub mod control;
 mod delta;
 mod directory;
 mod peer_table;
