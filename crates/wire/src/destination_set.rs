@@ -1,10 +1,13 @@
 //! The receiver list of a multicast header.
 
+use crate::rice_code::{decode_indexes, encode_indexes};
 use crate::{DirectoryVersion, Endpoint, PeerIndex};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// An exact set of peer indexes, with the directory version that is needed to interpret them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// It serializes as Golomb-Rice codes: about `log2(index range / count) + 1.6` bits per destination.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DestinationSet {
     version: DirectoryVersion,
     indexes: Vec<PeerIndex>,
@@ -36,5 +39,19 @@ impl FromIterator<Endpoint> for DestinationSet {
         let indexes = endpoints.into_iter().inspect(|endpoint| version = version.max(endpoint.incarnation));
         let indexes = indexes.map(|endpoint| endpoint.index).collect();
         Self::new(version, indexes)
+    }
+}
+
+impl Serialize for DestinationSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.version, bytes::Bytes::from(encode_indexes(&self.indexes))).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for DestinationSet {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (version, codes): (DirectoryVersion, &[u8]) = Deserialize::deserialize(deserializer)?;
+        let indexes = decode_indexes(codes).ok_or_else(|| de::Error::custom("invalid Golomb-Rice destination list"))?;
+        Ok(Self { version, indexes })
     }
 }

@@ -3,6 +3,7 @@
 mod codec;
 mod destination_set;
 mod identifiers;
+mod rice_code;
 mod time;
 
 pub use codec::{DecodeError, decode, encode, encode_into};
