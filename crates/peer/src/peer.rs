@@ -16,9 +16,7 @@ pub struct Transmit {
     pub segment_size: Option<usize>,
 }
 
-/// Will be re-exported from `listcast_directory::control`.
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub struct ClusterStatus {}
+pub use listcast_directory::control::ClusterStatus;
 
 /// Will be re-exported from the cluster role. Why the process must exit.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -107,6 +105,9 @@ impl Peer {
     /// Bans an identity from the cluster. The result comes from `poll_revocation` within 2 s.
     pub fn revoke_peer(&mut self, now: Time, token: u64, peer_id: PeerId) {}
     pub fn poll_revocation(&mut self) -> Option<(u64, Result<(), OperationError>)> {
+        None
+    }
+    pub fn get_directory(&self) -> Option<&listcast_directory::Directory> {
         None
     }
     pub fn get_cluster_id(&self) -> Option<[u8; 16]> {
