@@ -1,0 +1,162 @@
+//! The unresolved calls of a client: their order, retries, deadlines and outcomes.
+
+use listcast_frames::{Command, MAX_FRAME_BYTES, Reply, binary};
+use listcast_group::{ErrorCode, Operation, OperationError, Outcome, SessionId, SessionTag};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+use tokio::{sync::oneshot, time::Instant};
+
+/// The node's timeout ends this much before the client's, because the node knows more about the outcome.
+const MAX_TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
+/// An upper bound on the encoded size of a command without its payload, key and members.
+const COMMAND_OVERHEAD_BYTES: usize = 384;
+
+pub(crate) type CallResult = Result<Reply, OperationError>;
+
+/// The calls by ID. IDs grow in call order, and are also the session's counters.
+pub(crate) struct CallTable {
+    calls: BTreeMap<u64, Call>,
+    deadlines: BTreeSet<(Instant, u64)>,
+    /// The calls below this ID have been written to the current connection.
+    next_unsent_id: u64,
+    byte_count: usize,
+    max_call_count: usize,
+    max_byte_count: usize,
+}
+
+struct Call {
+    command: Command,
+    deadline: Instant,
+    attempt_count: u32,
+    result_sender: oneshot::Sender<CallResult>,
+}
+
+impl CallTable {
+    pub fn new(max_call_count: usize, max_byte_count: usize) -> Self {
+        let (calls, deadlines) = Default::default();
+        Self { calls, deadlines, next_unsent_id: 0, byte_count: 0, max_call_count, max_byte_count }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
+    pub fn insert_call(
+        &mut self,
+        id: u64,
+        command: Command,
+        deadline: Instant,
+    ) -> Result<oneshot::Receiver<CallResult>, OperationError> {
+        let size = estimate_size(&command);
+        if size > MAX_FRAME_BYTES / 2 {
+            let message = format!("the request has {size} bytes, and the limit is {}", MAX_FRAME_BYTES / 2);
+            return Err(OperationError::refused(ErrorCode::PayloadTooLarge, message));
+        }
+        if self.calls.len() >= self.max_call_count || self.byte_count + size > self.max_byte_count {
+            let message =
+                format!("the client has {} unresolved operations of {} bytes", self.calls.len(), self.byte_count);
+            return Err(OperationError::refused(ErrorCode::Overloaded, message));
+        }
+        let (result_sender, result_receiver) = oneshot::channel();
+        self.byte_count += size;
+        self.deadlines.insert((deadline, id));
+        self.calls.insert(id, Call { command, deadline, attempt_count: 0, result_sender });
+        Ok(result_receiver)
+    }
+
+    pub fn mark_all_unsent(&mut self) {
+        self.next_unsent_id = 0;
+    }
+
+    /// Appends unsent calls to `frame`, in call order, until it has `max_frame_bytes`. Without a session, which means
+    /// that the node is not admitted yet, it stops at the first call that needs one.
+    pub fn write_calls(
+        &mut self,
+        now: Instant,
+        session: Option<SessionId>,
+        frame: &mut Vec<u8>,
+        max_frame_bytes: usize,
+    ) {
+        let Some(&floor) = self.calls.keys().next() else { return };
+        for (&id, call) in self.calls.range_mut(self.next_unsent_id..) {
+            if frame.len() >= max_frame_bytes || (session.is_none() && call.command != Command::Status) {
+                return;
+            }
+            self.next_unsent_id = id + 1;
+            if call.deadline <= now {
+                continue;
+            }
+            if let (Command::Request(request), Some(session)) = (&mut call.command, session) {
+                let remaining = call.deadline - now;
+                request.timeout = remaining - MAX_TIMEOUT_MARGIN.min(remaining / 10);
+                let tag = SessionTag { id: session, counter: id, floor, is_retry: call.attempt_count > 0 };
+                request.session = needs_session(&request.operation).then_some(tag);
+            }
+            call.attempt_count = call.attempt_count.saturating_add(1);
+            binary::encode_command(id, &call.command, frame);
+        }
+    }
+
+    pub fn resolve_call(&mut self, id: u64, mut result: CallResult) {
+        let Some(call) = self.remove_call(id) else { return };
+        if let Err(error) = &mut result
+            && call.attempt_count > 1
+            && has_effect(&call.command)
+            && matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded | ErrorCode::SessionExpired)
+        {
+            // These refusals describe the last attempt only. The others come from the shard, which checks for the
+            // earlier attempts first, or would have been the same for every attempt.
+            error.outcome = Outcome::Unknown;
+        }
+        // The caller may have dropped its future.
+        let _ = call.result_sender.send(result);
+    }
+
+    /// Fails the calls whose deadline has passed. `cause` describes the state of the connection.
+    pub fn expire_calls(&mut self, now: Instant, cause: &str) {
+        while let Some(&(deadline, id)) = self.deadlines.first()
+            && deadline <= now
+            && let Some(call) = self.remove_call(id)
+        {
+            let outcome =
+                if call.attempt_count > 0 && has_effect(&call.command) { Outcome::Unknown } else { Outcome::Refused };
+            let message = format!("the operation timed out: {cause}");
+            let _ = call.result_sender.send(Err(OperationError { code: ErrorCode::Unavailable, outcome, message }));
+        }
+    }
+
+    fn remove_call(&mut self, id: u64) -> Option<Call> {
+        let call = self.calls.remove(&id)?;
+        self.deadlines.remove(&(call.deadline, id));
+        self.byte_count -= estimate_size(&call.command);
+        Some(call)
+    }
+}
+
+/// Returns whether repeating `operation` could change its effect or its result.
+fn needs_session(operation: &Operation) -> bool {
+    !matches!(operation, Operation::Ack { .. } | Operation::Describe | Operation::ListMembers { .. })
+}
+
+fn has_effect(command: &Command) -> bool {
+    let Command::Request(request) = command else { return false };
+    !matches!(request.operation, Operation::Describe | Operation::ListMembers { .. })
+}
+
+fn estimate_size(command: &Command) -> usize {
+    let Command::Request(request) = command else { return COMMAND_OVERHEAD_BYTES };
+    COMMAND_OVERHEAD_BYTES
+        + match &request.operation {
+            Operation::Send { payload, idempotency_key } => {
+                payload.len() + idempotency_key.as_ref().map_or(0, String::len)
+            }
+            Operation::Create { members, .. } => size_of_val(members.as_slice()),
+            _ => 0,
+        }
+}

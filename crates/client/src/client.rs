@@ -1,0 +1,233 @@
+//! The application's handle.
+
+use crate::{
+    ClientOptions, ConnectError, Subscription,
+    calls::CallResult,
+    connect::open_first_socket,
+    driver::{Shared, run_driver},
+};
+use bytes::Bytes;
+use futures_util::FutureExt;
+use listcast_frames::{Command, Reply, validate_timeout};
+use listcast_group::{
+    ErrorCode, GroupInfo, GroupName, MemberPage, Operation, OperationError, Request, Response, Sequence,
+    SubscribeOptions,
+};
+use listcast_wire::PeerId;
+use std::{fmt, sync::Arc, time::Duration};
+use tokio::{
+    sync::{oneshot, watch},
+    time::Instant,
+};
+
+/// A connection to one node. Clones share it. An operation is queued when its method is called, not when its future is
+/// polled, so call order is effect order, and dropping the future does not cancel it.
+#[derive(Clone)]
+pub struct Client(Arc<Handle>);
+
+struct Handle {
+    shared: Arc<Shared>,
+    driver_running: watch::Receiver<()>,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.shared.begin_close();
+    }
+}
+
+/// Submits an operation and maps its expected response to a value.
+macro_rules! submit_typed {
+    ($client:expr, $group:expr, $operation:expr, $response:pat => $value:expr) => {
+        $client.submit($group.clone(), $operation).map(|result| match result? {
+            $response => Ok($value),
+            other => Err(create_mismatch_error(other)),
+        })
+    };
+}
+
+impl Client {
+    /// Connects to the node and starts the client's task on the current tokio runtime. The node need not be admitted
+    /// yet: operations wait for that within their timeouts.
+    pub async fn connect(options: ClientOptions) -> Result<Self, ConnectError> {
+        let (socket, peer_id) = open_first_socket(&options).await?;
+        let shared = Arc::new(Shared::new(options, peer_id));
+        let (running, driver_running) = watch::channel(());
+        tokio::spawn(run_driver(shared.clone(), socket, running));
+        Ok(Self(Arc::new(Handle { shared, driver_running })))
+    }
+
+    /// Returns the node's peer ID.
+    pub fn peer_id(&self) -> PeerId {
+        self.shared().peer_id
+    }
+
+    /// Submits any operation with the client's default timeout.
+    pub fn submit(
+        &self,
+        group: GroupName,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Response, OperationError>> + use<> {
+        self.submit_with_timeout(group, operation, self.shared().options.timeout)
+    }
+
+    /// Submits any operation.
+    pub fn submit_with_timeout(
+        &self,
+        group: GroupName,
+        operation: Operation,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Response, OperationError>> + use<> {
+        self.call(Command::Request(Request::new(group, operation)), timeout).map(|result| match result? {
+            Reply::Response(response) => Ok(response),
+            other => Err(create_mismatch_error(other)),
+        })
+    }
+
+    /// Sends a message and returns its sequence once it is saved.
+    pub fn send<P: Into<Bytes>>(
+        &self,
+        group: &GroupName,
+        payload: P,
+    ) -> impl Future<Output = Result<Sequence, OperationError>> + use<P> {
+        let operation = Operation::Send { payload: payload.into(), idempotency_key: None };
+        submit_typed!(self, group, operation, Response::Sent { sequence } => sequence)
+    }
+
+    /// Sends a message that takes effect at most once per `idempotency_key`, also across restarts of the application.
+    pub fn send_with_key<P: Into<Bytes>>(
+        &self,
+        group: &GroupName,
+        payload: P,
+        idempotency_key: &str,
+    ) -> impl Future<Output = Result<Sequence, OperationError>> + use<P> {
+        let operation = Operation::Send { payload: payload.into(), idempotency_key: Some(idempotency_key.to_owned()) };
+        submit_typed!(self, group, operation, Response::Sent { sequence } => sequence)
+    }
+
+    /// Creates a group and returns the sequence of its first message. This peer is a member only if it is listed.
+    pub fn create_group(
+        &self,
+        group: &GroupName,
+        members: Vec<PeerId>,
+        is_open: bool,
+    ) -> impl Future<Output = Result<Sequence, OperationError>> + use<> {
+        let operation = Operation::Create { members, is_open };
+        submit_typed!(self, group, operation, Response::Created { first_sequence } => first_sequence)
+    }
+
+    /// Deletes a group and returns the sequence of its last message.
+    pub fn delete_group(&self, group: &GroupName) -> impl Future<Output = Result<Sequence, OperationError>> + use<> {
+        submit_typed!(self, group, Operation::Delete, Response::Deleted { last_sequence } => last_sequence)
+    }
+
+    /// Adds `peer`, or this peer for `None`, and returns the first sequence that it receives.
+    pub fn join(
+        &self,
+        group: &GroupName,
+        peer: Option<PeerId>,
+    ) -> impl Future<Output = Result<Sequence, OperationError>> + use<> {
+        submit_typed!(self, group, Operation::Join { peer }, Response::Joined { first_sequence } => first_sequence)
+    }
+
+    /// Removes `peer`, or this peer for `None`, and returns the last sequence that it receives.
+    pub fn leave(
+        &self,
+        group: &GroupName,
+        peer: Option<PeerId>,
+    ) -> impl Future<Output = Result<Sequence, OperationError>> + use<> {
+        submit_typed!(self, group, Operation::Leave { peer }, Response::Left { last_sequence } => last_sequence)
+    }
+
+    /// Reads a group's summary.
+    pub fn describe_group(&self, group: &GroupName) -> impl Future<Output = Result<GroupInfo, OperationError>> + use<> {
+        submit_typed!(self, group, Operation::Describe, Response::Group(info) => *info)
+    }
+
+    /// Reads up to `limit` members whose peer IDs follow `after`.
+    pub fn list_members(
+        &self,
+        group: &GroupName,
+        after: Option<PeerId>,
+        limit: u32,
+    ) -> impl Future<Output = Result<MemberPage, OperationError>> + use<> {
+        submit_typed!(self, group, Operation::ListMembers { after, limit }, Response::Members(page) => *page)
+    }
+
+    /// Starts the peer's subscription.
+    pub async fn subscribe(&self, options: SubscribeOptions) -> Result<Subscription, OperationError> {
+        Subscription::start(self.clone(), options).await
+    }
+
+    /// Acknowledges the messages of `group` up to `sequence`. The ack is written within `ack_delay`, and again after
+    /// each reconnect.
+    pub fn ack(&self, group: &GroupName, sequence: Sequence) {
+        if self.shared().lock_state().record_ack(group, sequence) {
+            self.shared().writer_signal.notify_one();
+        }
+    }
+
+    /// Acknowledges like [`Self::ack`], and completes once the cursor is replicated.
+    pub fn ack_durably(
+        &self,
+        group: &GroupName,
+        sequence: Sequence,
+    ) -> impl Future<Output = Result<(), OperationError>> + use<> {
+        submit_typed!(self, group, Operation::Ack { sequence }, Response::Acked { .. } => ())
+    }
+
+    /// Reads the object of `GET /v1/status`.
+    pub async fn get_status(&self) -> Result<serde_json::Value, OperationError> {
+        self.get_document(Command::Status).await
+    }
+
+    /// Reads the object of `GET /v1/cluster`.
+    pub async fn get_cluster_status(&self) -> Result<serde_json::Value, OperationError> {
+        self.get_document(Command::Cluster).await
+    }
+
+    /// Ends the subscription, refuses new operations of all clones, waits for the unresolved ones, writes the remaining
+    /// acks and disconnects. Dropping the last clone does the same in the background.
+    pub async fn close(&self) {
+        self.shared().begin_close();
+        // The driver never sends a value, so this returns when the driver ends.
+        let _ = self.0.driver_running.clone().changed().await;
+    }
+
+    pub(crate) fn shared(&self) -> &Shared {
+        &self.0.shared
+    }
+
+    async fn get_document(&self, command: Command) -> Result<serde_json::Value, OperationError> {
+        match self.call(command, self.shared().options.timeout).await? {
+            Reply::Document(text) => serde_json::from_str(&text).map_err(create_mismatch_error),
+            other => Err(create_mismatch_error(other)),
+        }
+    }
+
+    fn call(&self, command: Command, timeout: Duration) -> impl Future<Output = CallResult> + use<> {
+        let receiver = self.start_call(command, timeout);
+        async move {
+            let create_error = || OperationError::unknown(ErrorCode::Unavailable, "the client's task has stopped");
+            receiver?.await.unwrap_or_else(|_| Err(create_error()))
+        }
+    }
+
+    fn start_call(&self, command: Command, timeout: Duration) -> Result<oneshot::Receiver<CallResult>, OperationError> {
+        let shared = self.shared();
+        let deadline = Instant::now() + validate_timeout(timeout)?;
+        let mut state = shared.lock_state();
+        let receiver = state.start_call(command, deadline)?;
+        let is_earliest = state.get_call_deadline() == Some(deadline);
+        drop(state);
+        shared.writer_signal.notify_one();
+        if is_earliest {
+            shared.timer_signal.notify_one();
+        }
+        Ok(receiver)
+    }
+}
+
+fn create_mismatch_error(answer: impl fmt::Debug) -> OperationError {
+    OperationError::unknown(ErrorCode::Unavailable, format!("the node's answer does not fit the request: {answer:?}"))
+}

@@ -1,0 +1,123 @@
+//! Opens the WebSocket.
+
+use crate::{ClientOptions, options::Credentials};
+use listcast_frames::{MAX_FRAME_BYTES, PEER_ID_HEADER, binary::SUBPROTOCOL};
+use listcast_group::{ErrorCode, OperationError};
+use listcast_wire::PeerId;
+use socket2::{SockRef, TcpKeepalive};
+use std::{io, path::PathBuf, time::Duration};
+use tokio::{net::TcpStream, time};
+use tokio_tungstenite::{
+    WebSocketStream, client_async_with_config,
+    tungstenite::{self, ClientRequestBuilder, http::StatusCode, protocol::WebSocketConfig},
+};
+
+const READ_BUFFER_BYTES: usize = 16 << 10;
+const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+
+pub(crate) type Socket = WebSocketStream<TcpStream>;
+
+/// Why a client has no connection.
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    /// A file of the node's data directory is unreadable.
+    #[error("cannot read {path:?}, which a running node writes: {cause}")]
+    File {
+        /// The file.
+        path: PathBuf,
+        /// The I/O error.
+        cause: io::Error,
+    },
+    /// The address is not `HOST:PORT`.
+    #[error("the API address must be HOST:PORT or an http:// or ws:// URL with a port, got {0:?}")]
+    InvalidAddress(String),
+    /// The node rejected the token.
+    #[error("the node at {0} rejected the API token; the token is in the file api.token of its data directory")]
+    Unauthorized(String),
+    /// No listcast node answered.
+    #[error("cannot connect to the node API at {address}: {cause}")]
+    Unreachable {
+        /// The API's address.
+        address: String,
+        /// The network or handshake error.
+        cause: String,
+    },
+}
+
+impl From<ConnectError> for OperationError {
+    fn from(error: ConnectError) -> Self {
+        let code = match error {
+            ConnectError::Unauthorized(_) => ErrorCode::Unauthorized,
+            ConnectError::InvalidAddress(_) => ErrorCode::InvalidRequest,
+            ConnectError::File { .. } | ConnectError::Unreachable { .. } => ErrorCode::Unavailable,
+        };
+        Self::refused(code, error.to_string())
+    }
+}
+
+/// Exponential backoff with jitter.
+pub(crate) struct Backoff(Duration);
+
+impl Backoff {
+    pub fn new() -> Self {
+        Self(MIN_BACKOFF)
+    }
+
+    pub async fn wait(&mut self) {
+        time::sleep(self.0.mul_f64(rand::random_range(0.5..1.0))).await;
+        self.0 = MAX_BACKOFF.min(self.0 * 2);
+    }
+}
+
+/// Retries [`open_socket`] for `connect_timeout`, unless the address or the token is wrong.
+pub(crate) async fn open_first_socket(options: &ClientOptions) -> Result<(Socket, PeerId), ConnectError> {
+    let start = time::Instant::now();
+    let mut backoff = Backoff::new();
+    loop {
+        match open_socket(options).await {
+            Err(ConnectError::File { .. } | ConnectError::Unreachable { .. })
+                if start.elapsed() < options.connect_timeout => {}
+            result => return result,
+        }
+        backoff.wait().await;
+    }
+}
+
+/// Makes one connection attempt, and returns the socket and the node's peer ID.
+pub(crate) async fn open_socket(options: &ClientOptions) -> Result<(Socket, PeerId), ConnectError> {
+    let Credentials { address, token } = options.load_credentials()?;
+    let uri = format!("ws://{address}/v1/stream").parse::<tungstenite::http::Uri>().ok();
+    let Some(uri) = uri.filter(|uri| uri.port().is_some() && uri.path() == "/v1/stream") else {
+        return Err(ConnectError::InvalidAddress(address));
+    };
+    let request = ClientRequestBuilder::new(uri)
+        .with_header("Authorization", format!("Bearer {token}"))
+        .with_sub_protocol(SUBPROTOCOL);
+    let timeout = options.connect_timeout.max(Duration::from_secs(1));
+    match time::timeout(timeout, perform_handshake(&address, request)).await {
+        Ok(Ok(connection)) => Ok(connection),
+        Ok(Err(tungstenite::Error::Http(response))) if response.status() == StatusCode::UNAUTHORIZED => {
+            Err(ConnectError::Unauthorized(address))
+        }
+        Ok(Err(error)) => Err(ConnectError::Unreachable { address, cause: error.to_string() }),
+        Err(_) => Err(ConnectError::Unreachable { address, cause: format!("no answer within {timeout:?}") }),
+    }
+}
+
+async fn perform_handshake(address: &str, request: ClientRequestBuilder) -> tungstenite::Result<(Socket, PeerId)> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .max_frame_size(Some(MAX_FRAME_BYTES))
+        .max_message_size(Some(MAX_FRAME_BYTES));
+    let (socket, response) = client_async_with_config(request, stream, Some(config)).await?;
+    let peer_id = response.headers().get(PEER_ID_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+    let peer_id = peer_id.ok_or_else(|| io::Error::other(format!("the response has no {PEER_ID_HEADER} header")))?;
+    Ok((socket, peer_id))
+}

@@ -1,0 +1,47 @@
+//! A client of a node's local API, over the binary WebSocket subprotocol.
+//!
+//! Invariants:
+//! - Operations on one group take effect in call order, at most once, also across reconnects and node restarts.
+//! - Every operation ends within its timeout. An operation that may have taken effect is never reported as refused.
+//! - A subscription returns each message once and in order. After a reconnect it resumes behind the last event that
+//!   the application received.
+//! - An application that stops receiving events delays none of its operations, and buffers a bounded amount.
+//!
+//! ```no_run
+//! use listcast_client::{Client, ClientOptions, Event, SubscribeOptions};
+//!
+//! # async fn run_example() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(ClientOptions::from_data_directory("node-0")).await?;
+//! let room = "room".parse()?;
+//! client.create_group(&room, vec![client.peer_id()], true).await?;
+//! client.send(&room, "hello").await?;
+//!
+//! let mut subscription = client.subscribe(SubscribeOptions::default()).await?;
+//! loop {
+//!     if let Event::Message { group, sequence, payload, .. } = subscription.recv().await? {
+//!         println!("{payload:?}");
+//!         client.ack(&group, sequence);
+//!     }
+//! }
+//! # }
+//! ```
+
+mod acks;
+mod calls;
+mod client;
+mod connect;
+mod driver;
+mod inbox;
+mod options;
+mod state;
+mod subscription;
+
+pub use client::Client;
+pub use connect::ConnectError;
+pub use listcast_group::{
+    ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError, Outcome,
+    Response, Sequence, SubscribeOptions,
+};
+pub use listcast_wire::PeerId;
+pub use options::ClientOptions;
+pub use subscription::Subscription;

@@ -1,0 +1,92 @@
+//! Where a client connects, and its limits.
+
+use crate::ConnectError;
+use listcast_frames::{NodeAddresses, TOKEN_FILE_NAME};
+use listcast_group::DEFAULT_TIMEOUT;
+use std::{
+    fmt, fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+/// The settings of a [`Client`](crate::Client).
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    target: Target,
+    /// The timeout of an operation that sets none. Default: 10 s.
+    pub timeout: Duration,
+    /// The time for which [`Client::connect`](crate::Client::connect) retries. Default: 10 s.
+    pub connect_timeout: Duration,
+    /// The longest time for which an ack waits to share a write. Default: 50 ms.
+    pub ack_delay: Duration,
+    /// The number of unresolved operations beyond which a call is refused as `overloaded`. Default: 262,144.
+    pub max_pending_operations: usize,
+    /// The size of unresolved operations beyond which a call is refused as `overloaded`. Default: 256 MiB.
+    pub max_pending_bytes: usize,
+    /// The size of the events that the node may send ahead of the application. Default: 1 MiB.
+    pub subscription_window_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+enum Target {
+    Fixed(Credentials),
+    DataDirectory(PathBuf),
+}
+
+/// The API's `HOST:PORT` and its bearer token.
+#[derive(Clone)]
+pub(crate) struct Credentials {
+    pub address: String,
+    pub token: String,
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Credentials").field("address", &self.address).finish_non_exhaustive()
+    }
+}
+
+impl ClientOptions {
+    /// Targets `address`, which is `HOST:PORT` or an `http://` or `ws://` URL.
+    pub fn new(address: impl fmt::Display, token: impl AsRef<str>) -> Self {
+        let url = address.to_string();
+        let address = url.trim().trim_start_matches("http://").trim_start_matches("ws://");
+        let address = address.trim_end_matches('/').trim_end_matches("/v1/stream").to_owned();
+        Self::with_target(Target::Fixed(Credentials { address, token: token.as_ref().trim().to_owned() }))
+    }
+
+    /// Targets the node of `data_directory`. Each connection attempt reads the address and the token from it, so the
+    /// client follows a node that restarts on another port or with a new token.
+    pub fn from_data_directory(data_directory: impl Into<PathBuf>) -> Self {
+        Self::with_target(Target::DataDirectory(data_directory.into()))
+    }
+
+    fn with_target(target: Target) -> Self {
+        Self {
+            target,
+            timeout: DEFAULT_TIMEOUT,
+            connect_timeout: DEFAULT_TIMEOUT,
+            ack_delay: Duration::from_millis(50),
+            max_pending_operations: 1 << 18,
+            max_pending_bytes: 256 << 20,
+            subscription_window_bytes: 1 << 20,
+        }
+    }
+
+    pub(crate) fn load_credentials(&self) -> Result<Credentials, ConnectError> {
+        match &self.target {
+            Target::Fixed(credentials) => Ok(credentials.clone()),
+            Target::DataDirectory(directory) => {
+                let path = directory.join(NodeAddresses::FILE_NAME);
+                let addresses: NodeAddresses = serde_json::from_str(&read_text(&path)?)
+                    .map_err(|error| ConnectError::File { path, cause: error.into() })?;
+                let token = read_text(&directory.join(TOKEN_FILE_NAME))?.trim().to_owned();
+                Ok(Credentials { address: addresses.api.to_string(), token })
+            }
+        }
+    }
+}
+
+fn read_text(path: &Path) -> Result<String, ConnectError> {
+    fs::read_to_string(path).map_err(|cause| ConnectError::File { path: path.to_owned(), cause })
+}

@@ -1,0 +1,15 @@
+//! The JSON codec: one object per text frame. HTTP responses use the same bodies.
+
+mod body;
+mod decode;
+mod encode;
+
+pub use body::{
+    EmptyBody, ErrorBody, FirstSequenceBody, GroupBody, LastSequenceBody, MemberBody, MemberPageBody, ResponseBody,
+    SequenceBody,
+};
+pub use decode::{DEFAULT_PAGE_MEMBERS, decode_command, parse_peer, parse_timeout};
+pub use encode::{encode_event, encode_server_item};
+
+/// The `id` of a command: any JSON value, which the answer repeats.
+pub type JsonId = Option<serde_json::Value>;

@@ -1,0 +1,52 @@
+//! The items that a node and its local clients exchange, and their JSON and binary codecs.
+//!
+//! Invariants:
+//! - Both codecs translate to and from the same [`Command`] and [`ServerItem`], and hold no state.
+//! - Decoding never panics. A malformed command yields an error with the command's ID if that is readable.
+//! - This crate does not depend on the node, so a client links none of it.
+
+pub mod binary;
+mod item;
+pub mod json;
+
+pub use item::{Command, MalformedCommand, Reply, ServerItem, get_event_cost};
+
+use listcast_group::{ErrorCode, OperationError};
+use serde::{Deserialize, Serialize};
+use std::{net::SocketAddr, time::Duration};
+
+/// The size limit of one WebSocket message: room for 200,000 cursors with names of the maximum length.
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+/// The longest timeout of one operation.
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The header of the WebSocket handshake response that holds the node's peer ID.
+pub const PEER_ID_HEADER: &str = "listcast-peer-id";
+/// The file in a data directory that holds the API's bearer token.
+pub const TOKEN_FILE_NAME: &str = "api.token";
+
+/// The addresses that a node has bound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeAddresses {
+    /// The UDP address for other peers.
+    pub listen: SocketAddr,
+    /// The TCP address of the local API.
+    pub api: SocketAddr,
+}
+
+impl NodeAddresses {
+    /// The file in a data directory that holds the addresses as JSON.
+    pub const FILE_NAME: &str = "addresses.json";
+}
+
+/// Creates the error for a request that is malformed or outside a limit.
+pub fn refuse_invalid(message: impl Into<String>) -> OperationError {
+    OperationError::refused(ErrorCode::InvalidRequest, message)
+}
+
+/// Checks that `timeout` is positive and at most [`MAX_TIMEOUT`].
+pub fn validate_timeout(timeout: Duration) -> Result<Duration, OperationError> {
+    if timeout.is_zero() || timeout > MAX_TIMEOUT {
+        return Err(refuse_invalid(format!("timeout must be positive and at most {MAX_TIMEOUT:?}, got {timeout:?}")));
+    }
+    Ok(timeout)
+}
