@@ -1,0 +1,108 @@
+//! Queries of the nodes' HTTP API, and waits that are built on them.
+
+use crate::LocalCluster;
+use anyhow::{Context, Result, bail, ensure};
+use listcast_wire::PeerId;
+use serde_json::Value;
+use std::{collections::BTreeSet, fs, time::Duration};
+use tokio::time::{Instant, sleep};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The number of log lines in the error for a node that has ended.
+const LOG_TAIL_LINE_COUNT: usize = 10;
+
+impl LocalCluster {
+    /// Returns the body of a successful `GET` of `path` from a node's API.
+    pub async fn get_text(&self, index: usize, path: &str) -> Result<String> {
+        let node = self.get_node(index)?;
+        let request = self.http_client.get(format!("http://{}{path}", node.api_address));
+        let response = request.bearer_auth(node.api_token).timeout(REQUEST_TIMEOUT).send().await?;
+        let (status, body) = (response.status(), response.text().await?);
+        ensure!(status.is_success(), "GET {path} on node {index} returned {status}: {}", body.trim());
+        Ok(body)
+    }
+
+    /// Returns the JSON body of a successful `GET` of `path` from a node's API.
+    pub async fn get_json(&self, index: usize, path: &str) -> Result<Value> {
+        serde_json::from_str(&self.get_text(index, path).await?).with_context(|| format!("GET {path} is not JSON"))
+    }
+
+    /// Returns the peer ID of a running node.
+    pub async fn get_peer_id(&self, index: usize) -> Result<PeerId> {
+        let status = self.get_json(index, "/v1/status").await?;
+        Ok(status["peer_id"].as_str().context("/v1/status has no peer_id")?.parse()?)
+    }
+
+    /// Waits until a node answers `/healthz` with success. Fails at once if its process ends.
+    pub async fn wait_until_ready(&self, index: usize) -> Result<()> {
+        self.wait_until_bound(index).await?;
+        let description = format!("node {index} to become ready");
+        self.wait_until(&description, &[index], || self.get_text(index, "/healthz")).await.map(drop)
+    }
+
+    /// Waits until exactly the running nodes are live, every shard is available, and, if enough hosts run, every shard
+    /// has all of its replicas.
+    pub async fn wait_until_settled(&self) -> Result<()> {
+        let running = self.list_running_nodes();
+        let hosts: BTreeSet<_> = running.iter().map(|&index| self.options.get_host_index(index)).collect();
+        self.wait_until_settled_at(running.len(), hosts.len()).await
+    }
+
+    /// Like [`Self::wait_until_settled`], for a cluster of `peer_count` live peers on `host_count` hosts that includes
+    /// other machines.
+    pub async fn wait_until_settled_at(&self, peer_count: usize, host_count: usize) -> Result<()> {
+        let running = self.list_running_nodes();
+        let &first_index = running.first().context("no node is running")?;
+        let has_enough_hosts = host_count >= self.options.replica_count.unwrap_or(5).into();
+        self.wait_until("the cluster to settle", &running, || async {
+            let status = self.get_json(first_index, "/v1/cluster").await?;
+            let is_replicated = status["under_replicated_shard_count"] == 0 || !has_enough_hosts;
+            ensure!(status["live_peer_count"] == peer_count, "expected {peer_count} live peers in {status}");
+            ensure!(status["unavailable_shard_count"] == 0 && is_replicated, "shards are not ready in {status}");
+            Ok(())
+        })
+        .await?;
+        for &index in &running {
+            self.wait_until(&format!("node {index} to see {peer_count} live peers"), &[index], || async {
+                let live_peer_count = self.get_json(index, "/v1/status").await?["live_peer_count"].take();
+                ensure!(live_peer_count == peer_count, "live_peer_count is {live_peer_count}");
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Fails with the end of its log if a node has ended although it was not stopped.
+    pub fn check_process(&self, index: usize) -> Result<()> {
+        let Some(status) = self.get_exit_status(index) else { return Ok(()) };
+        let log = fs::read(self.get_log_file(index)).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
+        bail!("node {index} ended with {status}:\n{tail}")
+    }
+
+    /// Repeats `attempt` until it succeeds, one of the nodes in `indexes` ends, or the timeout expires.
+    pub(crate) async fn wait_until<T, F: Future<Output = Result<T>>>(
+        &self,
+        description: &str,
+        indexes: &[usize],
+        mut attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        let (timeout, start) = (self.options.timeout, Instant::now());
+        loop {
+            let error = match attempt().await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            indexes.iter().try_for_each(|&index| self.check_process(index))?;
+            if start.elapsed() > timeout {
+                return Err(error.context(format!("waited {timeout:?} for {description}")));
+            }
+            sleep((start.elapsed() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+        }
+    }
+}
