@@ -1,0 +1,263 @@
+//! The forwarder's interface and the handling of received frames.
+
+mod fan_out;
+mod reroute;
+
+use crate::frame::{DataFrame, Frame, Header, IndexRange, Report, Route, TraceTag, decode_frame};
+use crate::held_frames::{HeldFrame, HeldFrames};
+use crate::retry_budget::RetryBudget;
+use crate::suspects::Suspects;
+use crate::trace::TraceCollector;
+use crate::{ForwardOptions, ForwardOutput, ForwardStatistics, TooManyTraces, TraceHop, TraceId};
+use bytes::Bytes;
+use fan_out::{Payload, get_local_placement, resolve_destinations};
+use listcast_directory::{Context, SiteId};
+use listcast_wire::{DestinationSet, Endpoint, Lane, Time};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// One peer's multicast forwarding. A new or restarted forwarder needs no set-up beyond a directory.
+#[derive(Debug)]
+pub struct Forwarder {
+    channel_tag: u8,
+    options: ForwardOptions,
+    random_seed: u64,
+    random: Xoshiro256PlusPlus,
+    outputs: VecDeque<ForwardOutput>,
+    held_frames: HeldFrames,
+    suspects: Suspects,
+    retry_budget: RetryBudget,
+    traces: TraceCollector,
+    statistics: ForwardStatistics,
+}
+
+impl Forwarder {
+    /// Creates a forwarder with the default options. Its frames start with `channel_tag`.
+    pub fn new(channel_tag: u8, random_seed: u64) -> Self {
+        Self::with_options(channel_tag, random_seed, ForwardOptions::default())
+    }
+
+    /// Creates a forwarder with `options`.
+    pub fn with_options(channel_tag: u8, random_seed: u64, options: ForwardOptions) -> Self {
+        Self {
+            channel_tag,
+            options,
+            random_seed,
+            random: Xoshiro256PlusPlus::seed_from_u64(random_seed),
+            outputs: VecDeque::new(),
+            held_frames: HeldFrames::default(),
+            suspects: Suspects::default(),
+            retry_budget: RetryBudget::default(),
+            traces: TraceCollector::default(),
+            statistics: ForwardStatistics::default(),
+        }
+    }
+
+    /// Sends `body` to the live peers in `destinations`, which may include the local peer.
+    pub fn send_multicast(&mut self, context: &Context, destinations: &DestinationSet, lane: Lane, body: Bytes) {
+        self.statistics.originated_count += 1;
+        if is_local_listed(context, destinations) {
+            self.deliver_body(body.clone());
+        }
+        self.forward_or_hold(context, None, self.create_header(lane), destinations, body);
+    }
+
+    /// Sends `body` to every other live peer. The header is an index range instead of a list, and each hop uses the
+    /// directory that it has, so the body can be a directory delta. A peer that only newer versions contain may be missed.
+    pub fn send_to_all(&mut self, context: &Context, lane: Lane, body: Bytes) {
+        self.statistics.originated_count += 1;
+        let Some(payload) = self.create_payload(self.create_header(lane), &body) else { return };
+        let (local_site, _) = get_local_placement(context);
+        let get_site_range = |site| IndexRange { site, start: 0, end: context.directory.index_limit() };
+        let sites = (0..context.directory.site_count()).map(|site| SiteId(site as u16));
+        for site in sites.filter(|&site| site != local_site) {
+            self.send_range_branch(context, &payload, get_site_range(site));
+        }
+        self.fan_out_range(context, &payload, get_site_range(local_site));
+    }
+
+    /// Sends a frame with `body_length` bytes of padding along the paths of a multicast to `destinations`. Nothing is
+    /// delivered; each hop reports back. [`ForwardOutput::TraceCompleted`] follows within 3 s.
+    pub fn start_trace(
+        &mut self,
+        context: &Context,
+        destinations: &DestinationSet,
+        body_length: u16,
+    ) -> Result<TraceId, TooManyTraces> {
+        let live_destinations = resolve_destinations(context, destinations).map(|location| location.endpoint);
+        let trace_id = self.traces.start_trace(context.now, context.local, live_destinations.collect())?;
+        let trace = Some(TraceTag { origin: context.local, trace_id });
+        let header = Header { trace, ..self.create_header(Lane::Data) };
+        self.forward_or_hold(context, None, header, destinations, vec![0; body_length.into()].into());
+        self.complete_traces(context.now);
+        Ok(trace_id)
+    }
+
+    /// Handles a frame from the neighbor `from`. `frame` includes the channel tag.
+    pub fn handle_frame(&mut self, context: &Context, from: Endpoint, frame: Bytes) {
+        self.statistics.received_frame_count += 1;
+        match decode_frame(self.channel_tag, &frame) {
+            Some(Frame::Data(frame)) => self.handle_data_frame(context, from, frame),
+            Some(Frame::Report(report)) => self.handle_report(context, from, report),
+            None => {
+                self.statistics.malformed_frame_count += 1;
+                tracing::debug!(?from, frame_length = frame.len(), "dropped a malformed multicast frame");
+            }
+        }
+    }
+
+    /// Forwards the held frames that the directory is now new enough for. Call it after every directory change.
+    pub fn handle_directory_update(&mut self, context: &Context) {
+        let version = context.directory.version();
+        for frame in self.held_frames.take_frames(|frame| frame.destinations.version() <= version) {
+            self.forward_or_hold(context, None, frame.header, &frame.destinations, frame.body);
+        }
+    }
+
+    /// Drops expired held frames and ends expired traces. It may be called at any time.
+    pub fn handle_timeout(&mut self, now: Time) {
+        if self.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            let expired_frames = self.held_frames.take_frames(|frame| frame.deadline <= now);
+            self.statistics.stale_directory_drop_count += expired_frames.len() as u64;
+            self.complete_traces(now);
+        }
+    }
+
+    /// Returns the next action. Each input adds a number that the fan-out limit bounds.
+    pub fn poll_output(&mut self) -> Option<ForwardOutput> {
+        const RETAINED_CAPACITY: usize = 8;
+        let output = self.outputs.pop_front();
+        if output.is_none() {
+            self.outputs.shrink_to(RETAINED_CAPACITY);
+        }
+        output
+    }
+
+    /// Returns when [`Self::handle_timeout`] is due, or `None` unless a frame is held or a trace is running.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.held_frames.get_next_deadline().into_iter().chain(self.traces.get_next_deadline()).min()
+    }
+
+    /// The counters.
+    pub fn statistics(&self) -> &ForwardStatistics {
+        &self.statistics
+    }
+
+    fn create_header(&self, lane: Lane) -> Header {
+        Header { lane, hop_count: 0, remaining_retries: self.options.max_retry_count, trace: None, detour: None }
+    }
+
+    fn handle_data_frame(&mut self, context: &Context, from: Endpoint, mut frame: DataFrame) {
+        match frame.header.detour.take() {
+            Some(detour) if detour.target != context.local => {
+                self.report_trace_hop(context, from, &frame, false);
+                return self.relay_detour(context, detour, &frame);
+            }
+            Some(detour) => self.send_report(context, from, Lane::Unreliable, Report::DetourConfirmed(detour)),
+            None => {}
+        }
+        let is_destination = match &frame.route {
+            Route::Direct | Route::Range(_) => true,
+            Route::List(destinations) => is_local_listed(context, destinations),
+        };
+        self.report_trace_hop(context, from, &frame, is_destination);
+        let DataFrame { header, route, body } = frame;
+        match route {
+            Route::Direct => {}
+            Route::List(destinations) => self.forward_or_hold(context, Some(from), header, &destinations, body.clone()),
+            Route::Range(range) => {
+                if let Some(payload) = self.create_payload(header, &body) {
+                    self.fan_out_range(context, &payload, range);
+                }
+                self.statistics.delivered_count += 1;
+                return self.outputs.push_back(ForwardOutput::DeliverClusterWide { from, body });
+            }
+        }
+        if is_destination && header.trace.is_none() {
+            self.deliver_body(body);
+        }
+    }
+
+    fn handle_report(&mut self, context: &Context, from: Endpoint, report: Report) {
+        match report {
+            Report::TraceHop { trace_id, parent, hop_count, destination_count, is_destination } => {
+                let report_delay = Duration::ZERO;
+                let hop = TraceHop { peer: from, parent, hop_count, destination_count, is_destination, report_delay };
+                self.traces.record_hop(context.now, trace_id, hop);
+                self.complete_traces(context.now);
+            }
+            Report::DetourConfirmed(detour) if detour.source == context.local => {
+                self.suspects.confirm_relay(detour.target, from);
+            }
+            Report::DetourConfirmed(detour) if detour.target == from => {
+                self.send_report(context, detour.source, Lane::Unreliable, report);
+            }
+            Report::DetourConfirmed(_) => {}
+        }
+    }
+
+    fn forward_or_hold(
+        &mut self,
+        context: &Context,
+        from: Option<Endpoint>,
+        header: Header,
+        destinations: &DestinationSet,
+        body: Bytes,
+    ) {
+        let version = destinations.version();
+        if version <= context.directory.version() {
+            if let Some(payload) = self.create_payload(header, &body) {
+                self.fan_out_list(context, &payload, destinations);
+            }
+            return;
+        }
+        if !self.held_frames.is_waiting_for(version) {
+            self.outputs.push_back(ForwardOutput::NeedDirectory { from, version });
+        }
+        let deadline = context.now + self.options.hold_timeout;
+        let frame = HeldFrame { header, destinations: destinations.clone(), body, deadline };
+        if self.held_frames.insert_frame(frame, self.options.max_held_bytes) {
+            self.statistics.held_frame_count += 1;
+        } else {
+            self.statistics.stale_directory_drop_count += 1;
+        }
+    }
+
+    /// Returns the payload of the next hop, or `None` at the hop limit.
+    fn create_payload<'a>(&mut self, header: Header, body: &'a [u8]) -> Option<Payload<'a>> {
+        if header.hop_count >= self.options.hop_limit.min(crate::frame::MAX_HOP_COUNT) {
+            self.statistics.hop_limit_drop_count += 1;
+            return None;
+        }
+        Some(Payload::new(Header { hop_count: header.hop_count + 1, ..header }, body))
+    }
+
+    fn deliver_body(&mut self, body: Bytes) {
+        self.statistics.delivered_count += 1;
+        self.outputs.push_back(ForwardOutput::Deliver { body });
+    }
+
+    fn report_trace_hop(&mut self, context: &Context, parent: Endpoint, frame: &DataFrame, is_destination: bool) {
+        let Some(TraceTag { origin, trace_id }) = frame.header.trace else { return };
+        let destination_count = match &frame.route {
+            Route::List(destinations) => destinations.indexes().len() as u32,
+            Route::Direct | Route::Range(_) => 1,
+        };
+        let hop_count = frame.header.hop_count;
+        let report = Report::TraceHop { trace_id, parent, hop_count, destination_count, is_destination };
+        self.send_report(context, origin, Lane::Data, report);
+    }
+
+    fn complete_traces(&mut self, now: Time) {
+        let traces = self.traces.take_completed_traces(now);
+        self.outputs.extend(traces.map(|trace| ForwardOutput::TraceCompleted(Box::new(trace))));
+    }
+}
+
+/// This needs no directory, so a peer that is behind delivers at once and holds only the other destinations.
+fn is_local_listed(context: &Context, destinations: &DestinationSet) -> bool {
+    context.local.incarnation <= destinations.version()
+        && destinations.indexes().binary_search(&context.local.index).is_ok()
+}

@@ -1,0 +1,162 @@
+//! The choice of next hops and the emission of frames.
+
+use super::Forwarder;
+use crate::ForwardOutput;
+use crate::frame::{Detour, Header, IndexRange, Report, Route, encode_data, encode_report};
+use crate::split::{iter_range_peers, split_destinations, split_range};
+use bytes::Bytes;
+use listcast_directory::{Context, HostId, Location, PeerState, SiteId};
+use listcast_wire::{DestinationSet, Endpoint, Lane};
+use std::cell::OnceCell;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// What all branches of one frame have in common.
+pub(super) struct Payload<'a> {
+    pub(super) header: Header,
+    pub(super) body: &'a [u8],
+    /// Whether the frames count against the retry budget.
+    pub(super) is_retry: bool,
+    /// All single-destination branches share one buffer.
+    direct_frame: OnceCell<Bytes>,
+}
+
+impl<'a> Payload<'a> {
+    pub(super) fn new(header: Header, body: &'a [u8]) -> Self {
+        Self { header, body, is_retry: false, direct_frame: OnceCell::new() }
+    }
+
+    pub(super) fn new_retry(header: Header, body: &'a [u8]) -> Self {
+        Self { is_retry: true, ..Self::new(header, body) }
+    }
+}
+
+impl Forwarder {
+    pub(super) fn fan_out_list(&mut self, context: &Context, payload: &Payload, destinations: &DestinationSet) {
+        let mut locations = Vec::with_capacity(destinations.indexes().len());
+        locations.extend(resolve_destinations(context, destinations));
+        let local_count = usize::from(destinations.indexes().binary_search(&context.local.index).is_ok());
+        let skipped_count = destinations.indexes().len() - local_count - locations.len();
+        self.statistics.skipped_destination_count += skipped_count as u64;
+        let fan_out_limit = self.options.get_fan_out_limit(payload.body.len());
+        split_destinations(get_local_placement(context), &mut locations, fan_out_limit, |branch| {
+            self.send_list_branch(context, payload, branch);
+        });
+    }
+
+    pub(super) fn fan_out_range(&mut self, context: &Context, payload: &Payload, range: IndexRange) {
+        let fan_out_limit = self.options.get_fan_out_limit(payload.body.len());
+        for slice in split_range(context.directory, range, context.local.index, fan_out_limit) {
+            self.send_range_branch(context, payload, slice);
+        }
+    }
+
+    pub(super) fn send_list_branch(&mut self, context: &Context, payload: &Payload, branch: &[Location]) {
+        if let [destination] = branch {
+            self.send_branch(context, payload, destination.endpoint, &Route::Direct);
+        } else if let Some(next_hop) = self.choose_next_hop(context, branch) {
+            self.send_branch(context, payload, next_hop, &create_route(branch));
+        }
+    }
+
+    pub(super) fn send_range_branch(&mut self, context: &Context, payload: &Payload, range: IndexRange) {
+        let rotation = xxh3_64_with_seed(&range.start.to_le_bytes(), self.get_rotation_seed(context));
+        let mut peers = iter_range_peers(context.directory, range, rotation).filter(|&peer| peer != context.local);
+        let Some(first_peer) = peers.next() else { return };
+        let next_hop = [first_peer].into_iter().chain(peers).find(|&peer| self.is_preferred_hop(context, peer));
+        self.send_branch(context, payload, next_hop.unwrap_or(first_peer), &Route::Range(range));
+    }
+
+    /// Chooses by rendezvous hashing, so the choice differs between forwarders and survives most changes of the list.
+    pub(super) fn choose_next_hop(&self, context: &Context, branch: &[Location]) -> Option<Endpoint> {
+        let seed = self.get_rotation_seed(context);
+        let get_rank = |endpoint: &Endpoint| xxh3_64_with_seed(&endpoint.index.0.to_le_bytes(), seed);
+        let candidates = branch.iter().map(|location| location.endpoint);
+        let first_choice = candidates.clone().min_by_key(get_rank)?;
+        if self.is_preferred_hop(context, first_choice) {
+            return Some(first_choice);
+        }
+        candidates.min_by_key(|&endpoint| (!self.is_preferred_hop(context, endpoint), get_rank(&endpoint)))
+    }
+
+    fn is_preferred_hop(&self, context: &Context, endpoint: Endpoint) -> bool {
+        context.directory.get_state(endpoint.index) == Some(PeerState::Up)
+            && (!self.suspects.is_suspected(context.now, endpoint)
+                || self.suspects.get_relay(context.now, endpoint).is_some())
+    }
+
+    fn get_rotation_seed(&self, context: &Context) -> u64 {
+        let interval_microseconds = self.options.rotation_interval.as_micros().max(1) as u64;
+        xxh3_64_with_seed(&(context.now.0 / interval_microseconds).to_le_bytes(), self.random_seed)
+    }
+
+    fn send_branch(&mut self, context: &Context, payload: &Payload, next_hop: Endpoint, route: &Route) {
+        let relay = self.suspects.get_relay(context.now, next_hop).filter(|&relay| context.directory.is_live(relay));
+        if let Some(relay) = relay {
+            return self.send_detour(context, payload, relay, next_hop, route);
+        }
+        let encode_frame = || encode_data(self.channel_tag, &payload.header, route, payload.body);
+        let frame = match route {
+            Route::Direct => payload.direct_frame.get_or_init(encode_frame).clone(),
+            Route::List(_) | Route::Range(_) => encode_frame(),
+        };
+        self.send_data_frame(context, payload, next_hop, frame);
+    }
+
+    pub(super) fn send_detour(
+        &mut self,
+        context: &Context,
+        payload: &Payload,
+        relay: Endpoint,
+        target: Endpoint,
+        route: &Route,
+    ) {
+        let header = Header { detour: Some(Detour { source: context.local, target }), ..payload.header };
+        self.send_data_frame(context, payload, relay, encode_data(self.channel_tag, &header, route, payload.body));
+    }
+
+    pub(super) fn send_data_frame(&mut self, context: &Context, payload: &Payload, to: Endpoint, frame: Bytes) {
+        if payload.is_retry {
+            self.retry_budget.record_retry_frame(frame.len());
+        } else {
+            self.retry_budget.record_regular_frame(&self.options, frame.len());
+        }
+        self.emit_frame(context, to, payload.header.lane, frame);
+    }
+
+    pub(super) fn send_report(&mut self, context: &Context, to: Endpoint, lane: Lane, report: Report) {
+        self.emit_frame(context, to, lane, encode_report(self.channel_tag, &report));
+    }
+
+    fn emit_frame(&mut self, context: &Context, to: Endpoint, lane: Lane, frame: Bytes) {
+        let get_site = |endpoint: Endpoint| {
+            let location = context.directory.get_live_location(endpoint.index);
+            location.filter(|location| location.endpoint == endpoint).map(|location| location.site)
+        };
+        let Some(site) = get_site(to).filter(|_| to != context.local) else { return };
+        self.statistics.sent_frame_count += 1;
+        self.statistics.sent_bytes += frame.len() as u64;
+        self.statistics.cross_site_frame_count += u64::from(get_site(context.local).is_some_and(|local| local != site));
+        self.outputs.push_back(ForwardOutput::Send { to, lane, frame });
+    }
+}
+
+/// Returns the live processes that `destinations` addresses, without the local peer.
+pub(super) fn resolve_destinations(context: &Context, destinations: &DestinationSet) -> impl Iterator<Item = Location> {
+    let indexes = destinations.indexes().iter().filter(|&&index| index != context.local.index);
+    let locations = indexes.filter_map(|&index| context.directory.get_live_location(index));
+    locations.filter(|location| location.endpoint.incarnation <= destinations.version())
+}
+
+pub(super) fn create_route(branch: &[Location]) -> Route {
+    match branch {
+        [_] => Route::Direct,
+        _ => Route::List(branch.iter().map(|location| location.endpoint).collect()),
+    }
+}
+
+/// A peer that is marked down still has a record, and keeps forwarding.
+pub(super) fn get_local_placement(context: &Context) -> (SiteId, HostId) {
+    let (directory, index) = (context.directory, context.local.index);
+    let placement = directory.get_live_location(index).map(|location| (location.site, location.host));
+    placement.or_else(|| directory.get_peer(index).map(|record| (record.site, record.host))).unwrap_or_default()
+}

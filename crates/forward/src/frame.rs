@@ -1,0 +1,170 @@
+//! The wire format.
+//!
+//! ```text
+//! channel tag  1 byte
+//! flags        1 byte, from the lowest bit: kind (2), lane (2), is traced, is detoured, format version (2)
+//! counts       1 byte: hop count (5), remaining retries (3)
+//! trace        if traced: origin and trace ID
+//! detour       if detoured: source and target
+//! route        nothing, a destination set or an index range, by kind
+//! body         the remaining bytes
+//! ```
+//!
+//! A frame for a single destination therefore has 3 bytes of header. A report has only the tag, the flags and a
+//! [`Report`]. The variable-length fields are postcard.
+
+use crate::TraceId;
+use bytes::Bytes;
+use listcast_directory::SiteId;
+use listcast_wire::{DestinationSet, Endpoint, Lane, encode_into};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u8 = 1;
+const FORMAT_SHIFT: u32 = 6;
+const KIND_MASK: u8 = 0b11;
+const KIND_DIRECT: u8 = 0;
+const KIND_LIST: u8 = 1;
+const KIND_RANGE: u8 = 2;
+const KIND_REPORT: u8 = 3;
+const LANE_SHIFT: u32 = 2;
+const TRACED_FLAG: u8 = 1 << 4;
+const DETOURED_FLAG: u8 = 1 << 5;
+const RETRY_SHIFT: u32 = 5;
+const MAX_RETRY_COUNT: u8 = 7;
+pub(crate) const MAX_HOP_COUNT: u8 = 31;
+
+/// The fields that a frame passes on to its branches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Header {
+    pub(crate) lane: Lane,
+    /// The transmissions so far, including the one that carries this header.
+    pub(crate) hop_count: u8,
+    pub(crate) remaining_retries: u8,
+    pub(crate) trace: Option<TraceTag>,
+    pub(crate) detour: Option<Detour>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TraceTag {
+    pub(crate) origin: Endpoint,
+    pub(crate) trace_id: TraceId,
+}
+
+/// One hop of the tree, from `source` to `target`, that travels through a third peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Detour {
+    pub(crate) source: Endpoint,
+    pub(crate) target: Endpoint,
+}
+
+/// The peers of one site with an index in `start..end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IndexRange {
+    pub(crate) site: SiteId,
+    pub(crate) start: u32,
+    pub(crate) end: u32,
+}
+
+/// The destinations of a frame.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    /// Only the receiver of the frame.
+    Direct,
+    List(DestinationSet),
+    Range(IndexRange),
+}
+
+/// A frame with a body.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct DataFrame {
+    pub(crate) header: Header,
+    pub(crate) route: Route,
+    pub(crate) body: Bytes,
+}
+
+/// A message between forwarders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Report {
+    /// From each hop of a traced frame to its origin.
+    TraceHop { trace_id: TraceId, parent: Endpoint, hop_count: u8, destination_count: u32, is_destination: bool },
+    /// From the target of a detour, through its relay, to its source.
+    DetourConfirmed(Detour),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Frame {
+    Data(DataFrame),
+    Report(Report),
+}
+
+pub(crate) fn encode_data(channel_tag: u8, header: &Header, route: &Route, body: &[u8]) -> Bytes {
+    let (kind, route_capacity) = match route {
+        Route::Direct => (KIND_DIRECT, 0),
+        Route::List(destinations) => (KIND_LIST, 16 + destinations.indexes().len() * 2),
+        Route::Range(_) => (KIND_RANGE, 13),
+    };
+    let lane_code: u8 = match header.lane {
+        Lane::Control => 0,
+        Lane::Data => 1,
+        Lane::Bulk => 2,
+        Lane::Unreliable => 3,
+    };
+    let flags = FORMAT_VERSION << FORMAT_SHIFT
+        | kind
+        | lane_code << LANE_SHIFT
+        | header.trace.map_or(0, |_| TRACED_FLAG)
+        | header.detour.map_or(0, |_| DETOURED_FLAG);
+    let counts = header.hop_count.min(MAX_HOP_COUNT) | header.remaining_retries.min(MAX_RETRY_COUNT) << RETRY_SHIFT;
+    let mut buffer = Vec::with_capacity(3 + route_capacity + body.len());
+    buffer.extend_from_slice(&[channel_tag, flags, counts]);
+    if let Some(trace) = &header.trace {
+        encode_into(trace, &mut buffer);
+    }
+    if let Some(detour) = &header.detour {
+        encode_into(detour, &mut buffer);
+    }
+    match route {
+        Route::Direct => {}
+        Route::List(destinations) => encode_into(destinations, &mut buffer),
+        Route::Range(range) => encode_into(range, &mut buffer),
+    }
+    buffer.extend_from_slice(body);
+    buffer.into()
+}
+
+pub(crate) fn encode_report(channel_tag: u8, report: &Report) -> Bytes {
+    listcast_wire::encode(&(channel_tag, FORMAT_VERSION << FORMAT_SHIFT | KIND_REPORT, report))
+}
+
+/// Returns `None` if `frame` is malformed or has another tag or format version. The body shares `frame`'s buffer.
+pub(crate) fn decode_frame(channel_tag: u8, frame: &Bytes) -> Option<Frame> {
+    let mut remainder = &frame[..];
+    let (tag, flags): (u8, u8) = take_field(&mut remainder)?;
+    if tag != channel_tag || flags >> FORMAT_SHIFT != FORMAT_VERSION {
+        return None;
+    }
+    if flags & KIND_MASK == KIND_REPORT {
+        return take_field(&mut remainder).map(Frame::Report);
+    }
+    let counts: u8 = take_field(&mut remainder)?;
+    let header = Header {
+        lane: [Lane::Control, Lane::Data, Lane::Bulk, Lane::Unreliable][usize::from(flags >> LANE_SHIFT & 0b11)],
+        hop_count: counts & MAX_HOP_COUNT,
+        remaining_retries: counts >> RETRY_SHIFT,
+        trace: if flags & TRACED_FLAG == 0 { None } else { Some(take_field(&mut remainder)?) },
+        detour: if flags & DETOURED_FLAG == 0 { None } else { Some(take_field(&mut remainder)?) },
+    };
+    let route = match flags & KIND_MASK {
+        KIND_LIST => Route::List(take_field(&mut remainder)?),
+        KIND_RANGE => Route::Range(take_field(&mut remainder)?),
+        _ => Route::Direct,
+    };
+    Some(Frame::Data(DataFrame { header, route, body: frame.slice(frame.len() - remainder.len()..) }))
+}
+
+fn take_field<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let (field, remainder) = postcard::take_from_bytes(bytes).ok()?;
+    *bytes = remainder;
+    Some(field)
+}
