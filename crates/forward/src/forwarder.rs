@@ -189,12 +189,17 @@ impl Forwarder {
                 self.complete_traces(context.now);
             }
             Report::DetourConfirmed(detour) if detour.source == context.local => {
-                self.suspects.confirm_relay(detour.target, from);
+                self.suspects.confirm_relay(context.now, detour.target, from);
+                if self.suspects.claim_probe(context.now, detour.target) {
+                    self.send_report(context, detour.target, Lane::Unreliable, Report::Probe);
+                }
             }
             Report::DetourConfirmed(detour) if detour.target == from => {
                 self.send_report(context, detour.source, Lane::Unreliable, report);
             }
             Report::DetourConfirmed(_) => {}
+            Report::Probe => self.send_report(context, from, Lane::Unreliable, Report::ProbeReply),
+            Report::ProbeReply => self.suspects.remove_suspect(from),
         }
     }
 

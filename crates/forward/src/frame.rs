@@ -90,6 +90,10 @@ pub(crate) enum Report {
     TraceHop { trace_id: TraceId, parent: Endpoint, hop_count: u8, destination_count: u32, is_destination: bool },
     /// From the target of a detour, through its relay, to its source.
     DetourConfirmed(Detour),
+    /// From the source of a detour straight to its target, to find out whether the direct path works again.
+    Probe,
+    /// The answer to a probe.
+    ProbeReply,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

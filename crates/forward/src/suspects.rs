@@ -6,6 +6,8 @@ use std::time::Duration;
 
 /// How long a neighbor is avoided after the transport last reported it.
 const SUSPICION_DURATION: Duration = Duration::from_secs(10);
+/// The shortest time between probes of the direct path to a suspect that is reached through a relay.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// When the table is full, the oldest suspicion is forgotten.
 const MAX_SUSPECT_COUNT: usize = 256;
 /// When the set is full, it is cleared, and a frame may be rerouted once more.
@@ -14,6 +16,7 @@ const MAX_REROUTED_FRAME_COUNT: usize = 4096;
 #[derive(Debug)]
 struct Suspect {
     expires_at: Time,
+    next_probe_at: Time,
     /// A third peer through which a frame has reached the suspect since it was last reported.
     relay: Option<Endpoint>,
 }
@@ -30,7 +33,9 @@ pub(crate) struct Suspects {
 impl Suspects {
     /// Starts or extends the suspicion of `endpoint`. Returns its relay, which needs a new confirmation.
     pub(crate) fn insert_suspect(&mut self, now: Time, endpoint: Endpoint) -> Option<Endpoint> {
-        let previous = self.suspects.insert(endpoint, Suspect { expires_at: now + SUSPICION_DURATION, relay: None });
+        let previous = self
+            .suspects
+            .insert(endpoint, Suspect { expires_at: now + SUSPICION_DURATION, next_probe_at: now, relay: None });
         // An entry outlives its suspicion, so that its relay is tried first if the direct path fails again.
         self.suspects.retain(|_, suspect| now < suspect.expires_at + SUSPICION_DURATION);
         if self.suspects.len() > MAX_SUSPECT_COUNT {
@@ -51,9 +56,21 @@ impl Suspects {
         (!self.is_suspected(now, relay)).then_some(relay)
     }
 
-    pub(crate) fn confirm_relay(&mut self, endpoint: Endpoint, relay: Endpoint) {
+    pub(crate) fn remove_suspect(&mut self, endpoint: Endpoint) {
+        self.suspects.remove(&endpoint);
+    }
+
+    /// Returns whether a probe of `endpoint` is due, and if so, counts it as sent.
+    pub(crate) fn claim_probe(&mut self, now: Time, endpoint: Endpoint) -> bool {
+        let suspect = self.suspects.get_mut(&endpoint).filter(|suspect| suspect.next_probe_at <= now);
+        suspect.map(|suspect| suspect.next_probe_at = now + PROBE_INTERVAL).is_some()
+    }
+
+    /// Keeps using `relay` for as long as it is confirmed and no probe is answered.
+    pub(crate) fn confirm_relay(&mut self, now: Time, endpoint: Endpoint, relay: Endpoint) {
         if let Some(suspect) = self.suspects.get_mut(&endpoint) {
             suspect.relay = Some(relay);
+            suspect.expires_at = now + SUSPICION_DURATION;
             self.last_confirmed_relay = Some(relay);
         }
     }
