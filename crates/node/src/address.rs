@@ -1,0 +1,149 @@
+//! Resolution of the seeds and choice of the advertised address.
+
+use crate::NodeError;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
+use tokio::task::JoinSet;
+
+const RESOLVE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The given seeds and the remembered addresses of a node whose socket is bound to `local_address`.
+#[derive(Clone)]
+pub(crate) struct Seeds {
+    pub(crate) names: Vec<String>,
+    pub(crate) remembered: Vec<SocketAddr>,
+    pub(crate) local_address: SocketAddr,
+}
+
+impl Seeds {
+    pub(crate) fn has_dns_name(&self) -> bool {
+        self.names.iter().any(|name| name.parse::<SocketAddr>().is_err())
+    }
+
+    /// Returns the given addresses, then the remembered ones. A name that does not resolve is logged and skipped.
+    pub(crate) async fn resolve(self) -> Vec<SocketAddr> {
+        let lookups = self.names.into_iter().map(|name| async move {
+            resolve_name(&name, self.local_address)
+                .await
+                .inspect_err(|error| tracing::warn!(seed = ?name, %error, "cannot resolve a seed"))
+                .unwrap_or_default()
+        });
+        let given = lookups.collect::<JoinSet<_>>().join_all().await;
+        let mut addresses = Vec::new();
+        for address in given.into_iter().flatten().chain(self.remembered) {
+            if !addresses.contains(&address) {
+                addresses.push(address);
+            }
+        }
+        addresses
+    }
+}
+
+/// Returns the seeds without blank entries, or an error if one is not `HOST:PORT`.
+pub(crate) fn validate_seeds(seeds: &[String]) -> Result<Vec<String>, NodeError> {
+    let validate = |seed: &str| match seed.rsplit_once(':').map(|(host, port)| (host, port.parse::<u16>())) {
+        Some((host, Ok(1..))) if !host.is_empty() && !host.contains('/') => Ok(seed.to_owned()),
+        _ => Err(NodeError::InvalidOption { name: "--seed", reason: format!("expected HOST:PORT, got {seed:?}") }),
+    };
+    seeds.iter().map(|seed| seed.trim()).filter(|seed| !seed.is_empty()).map(validate).collect()
+}
+
+/// Returns the addresses of `name` that a socket bound to `local_address` can send to. The list is not empty.
+async fn resolve_name(name: &str, local_address: SocketAddr) -> io::Result<Vec<SocketAddr>> {
+    let addresses = tokio::time::timeout(RESOLVE_TIMEOUT, tokio::net::lookup_host(name)).await??;
+    let addresses: Vec<_> = addresses.filter(|address| is_reachable_family(local_address, address.ip())).collect();
+    if addresses.is_empty() {
+        return Err(io::Error::other(format!("no address has the IP version of --listen {local_address}")));
+    }
+    Ok(addresses)
+}
+
+fn is_reachable_family(local_address: SocketAddr, remote: IpAddr) -> bool {
+    let is_dual_stack = local_address.is_ipv6() && local_address.ip().is_unspecified();
+    is_dual_stack || local_address.is_ipv4() == remote.is_ipv4()
+}
+
+/// Returns the address at which other peers reach a socket bound to `local_address`.
+pub(crate) async fn choose_advertised_address(
+    advertise: Option<&str>,
+    local_address: SocketAddr,
+    seeds: &[SocketAddr],
+) -> Result<SocketAddr, NodeError> {
+    let create_error = |reason| NodeError::InvalidOption { name: "--advertise", reason };
+    if let Some(name) = advertise {
+        let addresses = resolve_name(name.trim(), local_address).await;
+        let address = addresses.map_err(|error| create_error(format!("cannot resolve {name:?}: {error}")))?[0];
+        if address.ip().is_unspecified() || address.port() == 0 {
+            return Err(create_error(format!("other peers cannot send to {address}")));
+        }
+        return Ok(address);
+    }
+    if !local_address.ip().is_unspecified() {
+        return Ok(local_address);
+    }
+    let ip = match seeds.iter().find_map(|seed| find_source_ip(local_address, *seed)) {
+        Some(ip) => ip,
+        None => choose_interface_ip(local_address).await.map_err(create_error)?,
+    };
+    Ok(SocketAddr::new(ip, local_address.port()))
+}
+
+/// Returns the non-loopback source address of the route to `remote`. Connecting a UDP socket sends nothing.
+fn find_source_ip(local_address: SocketAddr, remote: SocketAddr) -> Option<IpAddr> {
+    let socket = UdpSocket::bind((local_address.ip(), 0)).ok()?;
+    socket.connect(remote).ok()?;
+    Some(socket.local_addr().ok()?.ip().to_canonical()).filter(|ip| !ip.is_loopback())
+}
+
+/// Returns the only non-loopback interface address or, among several, the one that the machine's name resolves to.
+async fn choose_interface_ip(local_address: SocketAddr) -> Result<IpAddr, String> {
+    let interfaces = if_addrs::get_if_addrs().map_err(|error| format!("cannot list the interfaces: {error}"))?;
+    let candidates: Vec<IpAddr> = interfaces
+        .iter()
+        .filter(|interface| !interface.is_loopback() && !interface.is_link_local())
+        .map(if_addrs::Interface::ip)
+        .filter(|ip| is_reachable_family(local_address, *ip))
+        .collect();
+    match candidates[..] {
+        [] => Ok(Ipv4Addr::LOCALHOST.into()),
+        [ip] => Ok(ip),
+        _ => {
+            let own_name = format!("{}:0", gethostname::gethostname().to_string_lossy());
+            let own_addresses = resolve_name(&own_name, local_address).await.unwrap_or_default();
+            own_addresses.iter().map(SocketAddr::ip).find(|ip| candidates.contains(ip)).ok_or_else(|| {
+                format!("it is required, because --listen {local_address} covers several addresses: {candidates:?}")
+            })
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn seeds_need_a_host_and_a_port() {
+        let seeds = [" a:1\r".into(), "".into(), "[::1]:2".into()];
+        assert_eq!(validate_seeds(&seeds).unwrap(), ["a:1", "[::1]:2"]);
+        for seed in ["a", "a:0", ":1", "a:65536", "udp://a:1"] {
+            assert!(validate_seeds(&[seed.into()]).is_err(), "{seed}");
+        }
+    }
+
+    #[tokio::test]
+    async fn seeds_are_resolved_and_deduplicated() {
+        let [first, second] = ["127.0.0.1:1", "127.0.0.1:2"].map(|text| text.parse().unwrap());
+        let names = vec!["localhost:1".into(), "[::1]:3".into()];
+        let seeds = Seeds { names, remembered: vec![second, first], local_address: first };
+        assert_eq!(seeds.resolve().await, [first, second]);
+    }
+
+    #[tokio::test]
+    async fn advertised_address_is_never_unspecified() {
+        let local_address = "0.0.0.0:7".parse().unwrap();
+        let explicit = choose_advertised_address(Some("localhost:9"), local_address, &[]).await;
+        assert_eq!(explicit.unwrap().to_string(), "127.0.0.1:9");
+        assert!(choose_advertised_address(Some("0.0.0.0:9"), local_address, &[]).await.is_err());
+    }
+}

@@ -1,0 +1,173 @@
+//! The files of a data directory other than the two stores. See `docs/disk-format.md`.
+
+use crate::NodeError;
+use crate::secret::{generate_random_bytes, read_trimmed_file};
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) const SHARD_STORE: &str = "shards";
+pub(crate) const CONTROLLER_STORE: &str = "controller";
+const IDENTITY_FILE: &str = "identity.key";
+const CLUSTER_ID_FILE: &str = "cluster.id";
+const PEERS_FILE: &str = "peers.txt";
+
+/// A data directory that no other node can use until this value is dropped.
+pub(crate) struct DataDirectory {
+    pub(crate) path: PathBuf,
+    /// The directory itself is locked, because a lock file can be deleted and cannot be created on a full disk.
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Creates the directory if it is absent, and locks it.
+    pub(crate) fn open(path: &Path) -> Result<Self, NodeError> {
+        create_private_directory(path)?;
+        let lock = File::open(path).map_err(NodeError::for_file("open", path))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(NodeError::DirectoryInUse(path.into())),
+            Err(TryLockError::Error(error)) => Err(NodeError::for_file("lock", path)(error)),
+        }
+    }
+
+    /// Returns whether `init` or a node has written to the directory.
+    pub(crate) fn is_used(&self) -> bool {
+        [IDENTITY_FILE, CLUSTER_ID_FILE, SHARD_STORE, CONTROLLER_STORE].iter().any(|name| self.path.join(name).exists())
+    }
+
+    /// Returns the seed of the identity key, and generates it first if the file is absent.
+    pub(crate) fn load_identity(&self) -> Result<[u8; 32], NodeError> {
+        let path = self.path.join(IDENTITY_FILE);
+        create_file_if_absent(&path, &format_checked_hex(&generate_random_bytes::<32>()?))?;
+        parse_checked_hex(&read_trimmed_file(&path)?).ok_or(NodeError::InvalidIdentity(path))
+    }
+
+    /// Returns `None` if the peer has never been admitted, or if the file is damaged.
+    pub(crate) fn read_cluster_id(&self) -> Option<[u8; 16]> {
+        let path = self.path.join(CLUSTER_ID_FILE);
+        let cluster_id = parse_checked_hex(&read_trimmed_file(&path).ok()?);
+        if cluster_id.is_none() {
+            tracing::warn!(?path, "ignoring a damaged cluster ID file");
+        }
+        cluster_id
+    }
+
+    pub(crate) fn write_cluster_id(&self, cluster_id: [u8; 16]) -> Result<(), NodeError> {
+        replace_file(&self.path.join(CLUSTER_ID_FILE), &format_checked_hex(&cluster_id))
+    }
+
+    /// Returns the remembered addresses of other peers. They are only hints, so a damaged line is skipped.
+    pub(crate) fn read_peer_addresses(&self) -> Vec<SocketAddr> {
+        let contents = read_trimmed_file(&self.path.join(PEERS_FILE)).unwrap_or_default();
+        String::from_utf8_lossy(&contents).lines().filter_map(|line| line.trim().parse().ok()).collect()
+    }
+
+    pub(crate) fn write_peer_addresses(&self, addresses: &[SocketAddr]) -> Result<(), NodeError> {
+        let contents: String = addresses.iter().map(|address| format!("{address}\n")).collect();
+        replace_file(&self.path.join(PEERS_FILE), &contents)
+    }
+}
+
+/// Creates `path` and its missing ancestors durably, with mode 0700.
+pub(crate) fn create_private_directory(path: &Path) -> Result<(), NodeError> {
+    let missing_count = path.ancestors().take_while(|path| !path.as_os_str().is_empty() && !path.is_dir()).count();
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .and_then(|()| path.ancestors().take(missing_count).try_for_each(sync_parent))
+        .map_err(NodeError::for_file("create directory", path))
+}
+
+/// Creates `path` atomically with mode 0600 unless it exists. Returns whether it created the file.
+pub(crate) fn create_file_if_absent(path: &Path, contents: &str) -> Result<bool, NodeError> {
+    if path.exists() {
+        return Ok(false);
+    }
+    match write_temporary_file(path, contents).and_then(|file| Ok(file.persist_noclobber(path)?)) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+        result => result.and_then(|_| sync_parent(path)).map(|()| true).map_err(NodeError::for_file("create", path)),
+    }
+}
+
+fn replace_file(path: &Path, contents: &str) -> Result<(), NodeError> {
+    write_temporary_file(path, contents)
+        .and_then(|file| Ok(file.persist(path)?))
+        .and_then(|_| sync_parent(path))
+        .map_err(NodeError::for_file("write", path))
+}
+
+fn write_temporary_file(final_path: &Path, contents: &str) -> io::Result<NamedTempFile> {
+    let mut file = NamedTempFile::new_in(get_parent(final_path))?;
+    file.write_all(contents.as_bytes())?;
+    file.as_file().sync_all()?;
+    Ok(file)
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(get_parent(path))?.sync_all()
+}
+
+pub(crate) fn get_parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Appends a checksum, because a flipped bit would otherwise give another valid identity or cluster ID.
+fn format_checked_hex(bytes: &[u8]) -> String {
+    format!("{} {:016x}\n", hex::encode(bytes), xxh3_64(bytes))
+}
+
+fn parse_checked_hex<const LENGTH: usize>(text: &[u8]) -> Option<[u8; LENGTH]> {
+    let mut fields = str::from_utf8(text).ok()?.split_ascii_whitespace();
+    let bytes: [u8; LENGTH] = hex::decode(fields.next()?).ok()?.try_into().ok()?;
+    fields.all(|checksum| u64::from_str_radix(checksum, 16) == Ok(xxh3_64(&bytes))).then_some(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    #[test]
+    fn lock_is_exclusive_until_dropped() {
+        let path = tempfile::tempdir().unwrap();
+        let first = DataDirectory::open(path.path()).unwrap();
+        assert!(matches!(DataDirectory::open(path.path()), Err(NodeError::DirectoryInUse(_))));
+        drop(first);
+        DataDirectory::open(path.path()).unwrap();
+    }
+
+    #[test]
+    fn damaged_identity_never_becomes_another_identity() {
+        let path = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(path.path()).unwrap();
+        let identity = directory.load_identity().unwrap();
+        let identity_path = path.path().join(IDENTITY_FILE);
+        let original = fs::read(&identity_path).unwrap();
+        for bit in 0..original.len() * 8 {
+            let mut damaged = original.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&identity_path, damaged).unwrap();
+            assert_eq!(directory.load_identity().unwrap_or(identity), identity, "bit {bit}");
+        }
+        fs::write(&identity_path, format!("{}\r\n", hex::encode_upper(identity))).unwrap();
+        assert_eq!(directory.load_identity().unwrap(), identity);
+    }
+
+    #[test]
+    fn damaged_hints_are_ignored() {
+        let path = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(path.path()).unwrap();
+        directory.write_cluster_id([7; 16]).unwrap();
+        assert_eq!(directory.read_cluster_id(), Some([7; 16]));
+        fs::write(path.path().join(CLUSTER_ID_FILE), "07").unwrap();
+        assert_eq!(directory.read_cluster_id(), None);
+        fs::write(path.path().join(PEERS_FILE), b"\xff\n\n127.0.0.1:1\r\n").unwrap();
+        assert_eq!(directory.read_peer_addresses(), ["127.0.0.1:1".parse().unwrap()]);
+    }
+}

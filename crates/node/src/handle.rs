@@ -1,0 +1,167 @@
+//! The application's handle to a running node.
+
+use crate::inbox::{Command, Inbox, StopMode};
+use crate::responder::{Reply, Responder, create_interrupted_error};
+use crate::supervisor::Supervisor;
+use crate::{NodeError, NodeOptions, OperationFuture};
+use listcast_directory::Directory;
+use listcast_group::{GroupName, OperationError, Request, Response, Sequence, SessionId};
+use listcast_peer::{ClusterStatus, PeerStatus};
+use listcast_wire::PeerId;
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use tokio::sync::{oneshot, watch};
+
+/// A handle to a running peer. Clones are cheap. When the last clone, subscription and pipeline are dropped, the node
+/// shuts down in the background.
+#[derive(Clone)]
+pub struct Node(Arc<SharedHandle>);
+
+struct SharedHandle {
+    peer_id: PeerId,
+    local_address: SocketAddr,
+    advertised_address: SocketAddr,
+    inbox: Arc<Inbox>,
+    lifecycle: watch::Receiver<Lifecycle>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Lifecycle {
+    NotReady,
+    Ready,
+    Stopped(Result<(), NodeError>),
+}
+
+impl Drop for SharedHandle {
+    fn drop(&mut self) {
+        self.inbox.request_stop(StopMode::Drain);
+    }
+}
+
+impl fmt::Debug for Node {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Node({} at {})", self.0.peer_id, self.0.local_address)
+    }
+}
+
+impl Node {
+    /// Locks the data directory, binds the socket, recovers the stored state and spawns the node's task. It returns
+    /// before the peer is admitted: see [`Node::wait_until_ready`]. The runtime must have I/O and time enabled.
+    pub async fn start(options: NodeOptions) -> Result<Node, NodeError> {
+        let supervisor = Supervisor::prepare(options).await?;
+        let instance = supervisor.open_peer().await?;
+        let handle = SharedHandle {
+            peer_id: instance.peer.peer_id(),
+            local_address: supervisor.socket.local_address,
+            advertised_address: supervisor.peer_options.advertised_address,
+            inbox: supervisor.inbox.clone(),
+            lifecycle: supervisor.lifecycle.subscribe(),
+        };
+        tokio::spawn(supervisor.run(instance));
+        Ok(Node(Arc::new(handle)))
+    }
+
+    /// Returns the peer's permanent name.
+    pub fn peer_id(&self) -> PeerId {
+        self.0.peer_id
+    }
+
+    /// Returns the address that the UDP socket is bound to.
+    pub fn local_address(&self) -> SocketAddr {
+        self.0.local_address
+    }
+
+    /// Returns the address at which other peers reach this one.
+    pub fn advertised_address(&self) -> SocketAddr {
+        self.0.advertised_address
+    }
+
+    /// Returns whether the peer is admitted and can serve.
+    pub fn is_ready(&self) -> bool {
+        self.0.lifecycle.has_changed().is_ok() && matches!(*self.0.lifecycle.borrow(), Lifecycle::Ready)
+    }
+
+    /// Waits, without a timeout, until the peer is admitted and can serve. Fails if the node stops first.
+    pub async fn wait_until_ready(&self) -> Result<(), NodeError> {
+        match self.wait_for_lifecycle(|lifecycle| !matches!(lifecycle, Lifecycle::NotReady)).await {
+            Lifecycle::Stopped(result) => result.and(Err(NodeError::Stopped)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Waits until the node has released its socket and data directory. Fails if an error stopped it.
+    pub async fn wait_until_stopped(&self) -> Result<(), NodeError> {
+        match self.wait_for_lifecycle(|lifecycle| matches!(lifecycle, Lifecycle::Stopped(_))).await {
+            Lifecycle::Stopped(result) => result,
+            _ => Ok(()),
+        }
+    }
+
+    async fn wait_for_lifecycle(&self, predicate: fn(&Lifecycle) -> bool) -> Lifecycle {
+        let mut receiver = self.0.lifecycle.clone();
+        let lifecycle = receiver.wait_for(predicate).await;
+        lifecycle.map_or(Lifecycle::Stopped(Err(NodeError::TaskFailed)), |lifecycle| lifecycle.clone())
+    }
+
+    /// Hands over the node's primary and controller roles for at most 8 s, then stops it.
+    pub async fn shutdown(&self) -> Result<(), NodeError> {
+        self.0.inbox.request_stop(StopMode::Drain);
+        self.wait_until_stopped().await
+    }
+
+    /// Stops the node without telling any other peer, as a crash would.
+    pub async fn abort(&self) -> Result<(), NodeError> {
+        self.0.inbox.request_stop(StopMode::Abort);
+        self.wait_until_stopped().await
+    }
+
+    /// Enqueues `request` at once, so the requests for one group take effect in call order. Dropping the future does
+    /// not cancel the request.
+    pub fn submit(&self, request: Request) -> impl OperationFuture<Response> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.push_command(Command::Submit(request, Responder::Future(sender)));
+        async { receiver.await.unwrap_or_else(|_| Err(create_interrupted_error())) }
+    }
+
+    /// Reports that the application has processed `group` up to `sequence`. An ack that is lost in a crash or under
+    /// overload only causes redelivery to a later subscription without cursors, and the next ack replaces it.
+    pub fn ack(&self, group: &GroupName, sequence: Sequence) {
+        self.push_command(Command::Ack(group.clone(), sequence));
+    }
+
+    /// Issues a session ID, under which a client library numbers its requests.
+    pub async fn create_session(&self) -> Result<SessionId, OperationError> {
+        self.call(Command::CreateSession).await
+    }
+
+    /// Returns the state of this peer. Its counters include the node's own, named `node_*` and `storage_*`.
+    pub async fn get_status(&self) -> Result<PeerStatus, OperationError> {
+        self.call(Command::GetStatus).await
+    }
+
+    /// Asks the controllers for the state of the cluster.
+    pub async fn get_cluster_status(&self) -> Result<ClusterStatus, OperationError> {
+        self.call(Command::GetClusterStatus).await
+    }
+
+    /// Returns the local peer directory, or `unavailable` before admission.
+    pub async fn get_directory(&self) -> Result<Directory, OperationError> {
+        self.call(Command::GetDirectory).await
+    }
+
+    /// Bans the identity `peer_id` from the cluster.
+    pub async fn revoke_peer(&self, peer_id: PeerId) -> Result<(), OperationError> {
+        self.call(|reply| Command::RevokePeer(peer_id, reply)).await
+    }
+
+    pub(crate) fn push_command(&self, command: Command) {
+        self.0.inbox.push_command(command);
+    }
+
+    pub(crate) async fn call<T>(&self, create_command: impl FnOnce(Reply<T>) -> Command) -> Result<T, OperationError> {
+        let (sender, receiver) = oneshot::channel();
+        self.push_command(create_command(sender));
+        receiver.await.unwrap_or_else(|_| Err(create_interrupted_error()))
+    }
+}

@@ -1,0 +1,177 @@
+//! The bounded queue of commands from the handles to the event loop.
+
+use crate::responder::{Reply, Responder, create_stopped_error, reject_request};
+use crate::subscription::Subscriber;
+use listcast_directory::Directory;
+use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence, SessionId, SubscribeOptions};
+use listcast_peer::{ClusterStatus, PeerStatus};
+use listcast_wire::PeerId;
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use tokio::sync::Notify;
+
+/// The queued size from which commands other than acks are refused as `overloaded`.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// The queued size from which acks are dropped. It is higher, because an ack has no result that could report a refusal.
+const MAX_QUEUED_BYTES_FOR_ACKS: usize = 2 * MAX_QUEUED_BYTES;
+/// The capacity that an empty queue keeps.
+const IDLE_CAPACITY: usize = 256;
+
+pub(crate) enum Command {
+    Submit(Request, Responder),
+    Ack(GroupName, Sequence),
+    Subscribe(SubscribeOptions, Subscriber, Reply<()>),
+    CreateSession(Reply<SessionId>),
+    GetStatus(Reply<PeerStatus>),
+    GetClusterStatus(Reply<ClusterStatus>),
+    GetDirectory(Reply<Directory>),
+    RevokePeer(PeerId, Reply<()>),
+}
+
+impl Command {
+    fn estimate_bytes(&self) -> usize {
+        let heap_bytes = match self {
+            Self::Submit(Request { operation: Operation::Send { payload, .. }, .. }, _) => payload.len(),
+            Self::Submit(Request { operation: Operation::Create { members, .. }, .. }, _) => size_of_val(&members[..]),
+            Self::Subscribe(options, ..) => size_of_val(&options.cursors[..]),
+            _ => 0,
+        };
+        size_of::<Self>() + heap_bytes
+    }
+
+    fn reject(self, error: OperationError) {
+        match self {
+            Self::Submit(request, responder) => responder.respond(Err(reject_request(&request, error))),
+            Self::Ack(..) => {}
+            Self::Subscribe(_, _, reply) | Self::RevokePeer(_, reply) => drop(reply.send(Err(error))),
+            Self::CreateSession(reply) => drop(reply.send(Err(error))),
+            Self::GetStatus(reply) => drop(reply.send(Err(error))),
+            Self::GetClusterStatus(reply) => drop(reply.send(Err(error))),
+            Self::GetDirectory(reply) => drop(reply.send(Err(error))),
+        }
+    }
+}
+
+/// How the node has been asked to stop. A later variant overrides an earlier one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum StopMode {
+    Drain,
+    Abort,
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    queue: Mutex<Queue>,
+    wake_up: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    commands: VecDeque<Command>,
+    queued_bytes: usize,
+    stop_mode: Option<StopMode>,
+    is_closed: bool,
+}
+
+impl Inbox {
+    /// Enqueues `command`, or answers it with an error if the queue is full or the node has stopped.
+    pub(crate) fn push_command(&self, command: Command) {
+        let limit = if matches!(command, Command::Ack(..)) { MAX_QUEUED_BYTES_FOR_ACKS } else { MAX_QUEUED_BYTES };
+        let mut queue = self.queue.lock();
+        if queue.is_closed {
+            drop(queue);
+            return command.reject(create_stopped_error());
+        }
+        if queue.queued_bytes >= limit {
+            drop(queue);
+            return command.reject(OperationError::refused(ErrorCode::Overloaded, "the node's command queue is full"));
+        }
+        queue.queued_bytes += command.estimate_bytes();
+        queue.commands.push_back(command);
+        let was_empty = queue.commands.len() == 1;
+        drop(queue);
+        if was_empty {
+            self.wake_event_loop();
+        }
+    }
+
+    /// Moves up to `limit` commands to `batch`, and returns the stop request, if any.
+    pub(crate) fn take_commands(&self, batch: &mut Vec<Command>, limit: usize) -> Option<StopMode> {
+        let queue = &mut *self.queue.lock();
+        for command in queue.commands.drain(..limit.min(queue.commands.len())) {
+            queue.queued_bytes -= command.estimate_bytes();
+            batch.push(command);
+        }
+        if queue.commands.is_empty() {
+            queue.commands.shrink_to(IDLE_CAPACITY);
+        } else {
+            self.wake_event_loop();
+        }
+        queue.stop_mode
+    }
+
+    pub(crate) fn request_stop(&self, mode: StopMode) {
+        let queue = &mut *self.queue.lock();
+        queue.stop_mode = queue.stop_mode.max(Some(mode));
+        self.wake_event_loop();
+    }
+
+    pub(crate) fn is_stop_requested(&self) -> bool {
+        self.queue.lock().stop_mode.is_some()
+    }
+
+    /// Rejects the queued commands and all later ones.
+    pub(crate) fn close(&self) {
+        let queue = std::mem::replace(&mut *self.queue.lock(), Queue { is_closed: true, ..Queue::default() });
+        queue.commands.into_iter().for_each(|command| command.reject(create_stopped_error()));
+    }
+
+    pub(crate) fn wake_event_loop(&self) {
+        self.wake_up.notify_one();
+    }
+
+    pub(crate) async fn wait_until_woken(&self) {
+        self.wake_up.notified().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_group::{Outcome, Response, SessionTag};
+    use tokio::sync::oneshot;
+
+    fn push_send(inbox: &Inbox, is_retry: bool) -> oneshot::Receiver<Result<Response, OperationError>> {
+        let operation = Operation::Send { payload: vec![0; MAX_QUEUED_BYTES].into(), idempotency_key: None };
+        let mut request = Request::new("room".parse().unwrap(), operation);
+        request.session = Some(SessionTag { id: SessionId::default(), counter: 1, floor: 1, is_retry });
+        let (sender, receiver) = oneshot::channel();
+        inbox.push_command(Command::Submit(request, Responder::Future(sender)));
+        receiver
+    }
+
+    #[test]
+    fn full_queue_refuses_requests_but_not_acks_and_never_calls_a_retry_refused() {
+        let inbox = Inbox::default();
+        let _queued = push_send(&inbox, false);
+        for (is_retry, outcome) in [(false, Outcome::Refused), (true, Outcome::Unknown)] {
+            let error = push_send(&inbox, is_retry).try_recv().unwrap().unwrap_err();
+            assert_eq!((error.code, error.outcome), (ErrorCode::Overloaded, outcome));
+        }
+        inbox.push_command(Command::Ack("room".parse().unwrap(), 1));
+        let mut batch = Vec::new();
+        inbox.take_commands(&mut batch, 10);
+        assert!(matches!(batch[..], [Command::Submit(..), Command::Ack(..)]));
+        assert!(push_send(&inbox, false).try_recv().is_err());
+    }
+
+    #[test]
+    fn closing_refuses_queued_and_later_requests() {
+        let inbox = Inbox::default();
+        let queued = push_send(&inbox, false);
+        inbox.close();
+        for mut receiver in [queued, push_send(&inbox, false)] {
+            assert_eq!(receiver.try_recv().unwrap(), Err(create_stopped_error()));
+        }
+    }
+}

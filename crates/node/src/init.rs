@@ -1,0 +1,58 @@
+//! Creation of a cluster.
+
+use crate::data_directory::{CONTROLLER_STORE, DataDirectory, create_private_directory, get_parent};
+use crate::secret::{create_secret_if_absent, generate_random_bytes, read_secret};
+use crate::{InitOptions, NodeError, load_api_token};
+use listcast_directory::ClusterSettings;
+use listcast_storage::{FileStorage, FileStorageOptions};
+
+const MAX_INITIAL_SHARD_COUNT: u32 = 65_536;
+
+/// What [`init_cluster`] created.
+#[derive(Clone, Debug, serde::Serialize)]
+#[non_exhaustive]
+pub struct InitOutcome {
+    /// The ID of the new cluster, as 32 hex digits.
+    pub cluster_id: String,
+    /// Whether the secret file was absent and has been generated.
+    pub is_secret_created: bool,
+}
+
+/// Creates a cluster: writes its first node's data directory, and the secret file if that is absent. It blocks until
+/// both are durable. A directory that `init` or a node has used is refused.
+pub fn init_cluster(options: InitOptions) -> Result<InitOutcome, NodeError> {
+    validate_settings(&options.settings)?;
+    let data_directory = DataDirectory::open(&options.data_directory)?;
+    if data_directory.is_used() {
+        return Err(NodeError::AlreadyInitialized(options.data_directory));
+    }
+    create_private_directory(get_parent(&options.secret_file))?;
+    let is_secret_created = create_secret_if_absent(&options.secret_file)?;
+    read_secret(&options.secret_file)?;
+    load_api_token(&options.data_directory)?;
+
+    let (identity_seed, cluster_id) = (data_directory.load_identity()?, generate_random_bytes()?);
+    let mut storage = FileStorage::open(options.data_directory.join(CONTROLLER_STORE), FileStorageOptions::default())
+        .map_err(|error| NodeError::Storage(error.to_string()))?;
+    listcast_peer::create_cluster(&mut storage, identity_seed, cluster_id, options.settings);
+    storage.close().map_err(|error| NodeError::Storage(error.to_string()))?;
+    data_directory.write_cluster_id(cluster_id)?;
+    Ok(InitOutcome { cluster_id: hex::encode(cluster_id), is_secret_created })
+}
+
+fn validate_settings(settings: &ClusterSettings) -> Result<(), NodeError> {
+    let ClusterSettings { replica_count, write_quorum, initial_shard_count, .. } = *settings;
+    let min_quorum = replica_count.min(2);
+    let (name, reason) = if replica_count == 0 {
+        ("--replicas", "expected at least 1, got 0".into())
+    } else if !(min_quorum..=replica_count).contains(&write_quorum) {
+        ("--write-quorum", format!("expected {min_quorum} to {replica_count} (--replicas), got {write_quorum}"))
+    } else if !(1..=MAX_INITIAL_SHARD_COUNT).contains(&initial_shard_count) {
+        ("--shards", format!("expected 1 to {MAX_INITIAL_SHARD_COUNT}, got {initial_shard_count}"))
+    } else if settings.retention.is_zero() {
+        ("--retention", "expected a positive duration".into())
+    } else {
+        return Ok(());
+    };
+    Err(NodeError::InvalidOption { name, reason })
+}

@@ -1,0 +1,66 @@
+//! Runs a listcast peer on real sockets, timers and files, as a task on the caller's tokio runtime.
+//!
+//! ```no_run
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! use listcast_node::{Event, GroupName, Node, NodeOptions, SubscribeOptions};
+//!
+//! let mut options = NodeOptions::new("data", "cluster.secret", "127.0.0.1:7401".parse()?);
+//! options.seeds.push("127.0.0.1:7400".into());
+//! let node = Node::start(options).await?;
+//! node.wait_until_ready().await?;
+//!
+//! let room: GroupName = "room".parse()?;
+//! let mut subscription = node.subscribe(SubscribeOptions::default()).await?;
+//! node.create_group(&room, vec![node.peer_id()], true).await?;
+//! node.send(&room, "hello").await?;
+//! while let Ok(event) = subscription.recv().await {
+//!     if let Event::Message { group, sequence, payload, .. } = event {
+//!         println!("{payload:?}");
+//!         node.ack(&group, sequence);
+//!     }
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! Invariants:
+//! - This crate makes no protocol decision: it moves bytes, time and commands to and from `listcast_peer::Peer`.
+//! - One task owns the peer. It takes all available inputs, flushes once, and waits for one deadline.
+//! - Commands take effect in call order. Each request gets exactly one result, also when the node stops, and is called
+//!   refused only if it can have no effect.
+//! - At most one node uses a data directory, and its lock is released only after the last write.
+//! - Every queue is bounded. A slow subscriber holds events back in the peer and loses none.
+
+mod address;
+mod commands;
+mod data_directory;
+mod error;
+mod event_loop;
+mod handle;
+mod hints;
+mod inbox;
+mod init;
+mod operations;
+mod options;
+mod pipeline;
+mod responder;
+mod secret;
+mod socket;
+mod subscription;
+mod supervisor;
+mod timer;
+
+pub use error::NodeError;
+pub use handle::Node;
+pub use init::{InitOutcome, init_cluster};
+pub use listcast_directory::{ClusterSettings, Directory};
+pub use listcast_group::{
+    ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError, Outcome,
+    Request, Response, Sequence, SessionId, SubscribeOptions,
+};
+pub use listcast_peer::{ClusterStatus, FatalError, PeerRoles, PeerStatus};
+pub use listcast_wire::PeerId;
+pub use operations::OperationFuture;
+pub use options::{DEFAULT_SITE, InitOptions, NodeOptions};
+pub use pipeline::{MAX_PIPELINE_REQUESTS, RequestSender, ResultReceiver, TaggedResult};
+pub use secret::{load_api_token, read_api_token};
+pub use subscription::Subscription;

@@ -1,0 +1,80 @@
+//! The arguments of `init` and of a node.
+
+use crate::NodeError;
+use listcast_directory::ClusterSettings;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+/// The site of a node that names none.
+pub const DEFAULT_SITE: &str = "default";
+const MAX_NAME_BYTES: usize = 255;
+
+/// The arguments of [`crate::init_cluster`].
+#[derive(Clone, Debug)]
+pub struct InitOptions {
+    /// The first node's data directory. It is created if absent.
+    pub data_directory: PathBuf,
+    /// The file that holds the cluster secret. It is created if absent.
+    pub secret_file: PathBuf,
+    /// The settings of the new cluster.
+    pub settings: ClusterSettings,
+}
+
+/// The arguments of [`crate::Node::start`].
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// Holds the identity and all stored data. It is created if absent.
+    pub data_directory: PathBuf,
+    /// The file that holds the cluster secret.
+    pub secret_file: PathBuf,
+    /// The UDP address to bind. Port 0 selects a free port.
+    pub listen: SocketAddr,
+    /// The `HOST:PORT` at which other peers reach this one. The default is the bound address or, if its IP address is
+    /// unspecified, the local address on the route to a seed, or else this machine's only non-loopback address.
+    pub advertise: Option<String>,
+    /// The `HOST:PORT` of peers to join through. Names are resolved again while the node is not ready.
+    pub seeds: Vec<String>,
+    /// The zone or region. The default is [`DEFAULT_SITE`].
+    pub site: Option<String>,
+    /// The machine. Replicas of a shard are on different hosts. The default is the machine's own name.
+    pub host: Option<String>,
+    /// Whether the node may hold shard replicas and a controller vote.
+    pub is_storage: bool,
+    /// The size of the stored shard data, in bytes, from which new sends are refused.
+    pub disk_quota: Option<u64>,
+}
+
+impl NodeOptions {
+    /// Creates the options of a storage peer with no seeds.
+    pub fn new(data_directory: impl Into<PathBuf>, secret_file: impl Into<PathBuf>, listen: SocketAddr) -> Self {
+        Self {
+            data_directory: data_directory.into(),
+            secret_file: secret_file.into(),
+            listen,
+            advertise: None,
+            seeds: Vec::new(),
+            site: None,
+            host: None,
+            is_storage: true,
+            disk_quota: None,
+        }
+    }
+
+    pub(crate) fn get_site(&self) -> Result<String, NodeError> {
+        validate_name("--site", self.site.as_deref().unwrap_or(DEFAULT_SITE))
+    }
+
+    pub(crate) fn get_host(&self) -> Result<String, NodeError> {
+        let machine_name = gethostname::gethostname();
+        validate_name("--host", self.host.as_deref().unwrap_or(&machine_name.to_string_lossy()))
+    }
+}
+
+fn validate_name(option_name: &'static str, value: &str) -> Result<String, NodeError> {
+    let value = value.trim();
+    if !(1..=MAX_NAME_BYTES).contains(&value.len()) {
+        let reason = format!("expected 1 to {MAX_NAME_BYTES} bytes, got {}", value.len());
+        return Err(NodeError::InvalidOption { name: option_name, reason });
+    }
+    Ok(value.to_owned())
+}

@@ -1,0 +1,167 @@
+//! Owns a node's resources, and replaces its peer instance when that cannot continue.
+
+use crate::address::{Seeds, choose_advertised_address, validate_seeds};
+use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SHARD_STORE};
+use crate::event_loop::{EventLoop, Exit};
+use crate::handle::Lifecycle;
+use crate::inbox::Inbox;
+use crate::secret::{generate_random_bytes, read_secret};
+use crate::socket::Socket;
+use crate::timer::Timer;
+use crate::{NodeError, NodeOptions};
+use listcast_peer::{Peer, PeerOptions};
+use listcast_storage::{FileStorage, FileStorageOptions, StorageMonitor};
+use listcast_wire::Time;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+
+/// Limits the restart rate while a disk keeps failing.
+const STORAGE_RESTART_DELAY: Duration = Duration::from_millis(500);
+
+/// One incarnation of the peer, with its two stores.
+pub(crate) struct PeerInstance {
+    pub(crate) peer: Box<Peer>,
+    pub(crate) monitors: [StorageMonitor; 2],
+}
+
+pub(crate) struct Supervisor {
+    pub(crate) data_directory: Arc<DataDirectory>,
+    pub(crate) socket: Socket,
+    pub(crate) timer: Timer,
+    pub(crate) seeds: Seeds,
+    pub(crate) peer_options: PeerOptions,
+    pub(crate) inbox: Arc<Inbox>,
+    pub(crate) lifecycle: watch::Sender<Lifecycle>,
+    pub(crate) restart_count: u64,
+    disk_quota: Option<u64>,
+}
+
+impl Supervisor {
+    /// Validates `options` and acquires the data directory and the socket.
+    pub(crate) async fn prepare(options: NodeOptions) -> Result<Self, NodeError> {
+        let (site, host, seed_names) = (options.get_site()?, options.get_host()?, validate_seeds(&options.seeds)?);
+        let (path, secret_file, has_seeds) = (options.data_directory, options.secret_file, !seed_names.is_empty());
+        let (secret, data_directory, remembered, identity_seed) = run_blocking(move || {
+            let secret = read_secret(&secret_file)?;
+            let data_directory = DataDirectory::open(&path)?;
+            let remembered = data_directory.read_peer_addresses();
+            if !has_seeds && remembered.is_empty() && !path.join(CONTROLLER_STORE).exists() {
+                return Err(NodeError::NoSeeds(path));
+            }
+            let identity_seed = data_directory.load_identity()?;
+            Ok((secret, data_directory, remembered, identity_seed))
+        })
+        .await?;
+        let socket = Socket::bind(options.listen)?;
+        let seeds = Seeds { names: seed_names, remembered, local_address: socket.local_address };
+        let seed_addresses = seeds.clone().resolve().await;
+        let advertised_address =
+            choose_advertised_address(options.advertise.as_deref(), socket.local_address, &seed_addresses).await?;
+        let peer_options = PeerOptions {
+            identity_seed,
+            secret,
+            advertised_address,
+            site,
+            host,
+            is_storage: options.is_storage,
+            seeds: seed_addresses,
+            expected_cluster_id: data_directory.read_cluster_id(),
+            random_seed: generate_random_bytes()?,
+        };
+        Ok(Self {
+            data_directory: Arc::new(data_directory),
+            socket,
+            timer: Timer::new().map_err(NodeError::for_system("create a timer"))?,
+            seeds,
+            peer_options,
+            inbox: Arc::default(),
+            lifecycle: watch::Sender::new(Lifecycle::NotReady),
+            restart_count: 0,
+            disk_quota: options.disk_quota,
+        })
+    }
+
+    /// Opens the stores and recovers a peer from them.
+    pub(crate) async fn open_peer(&self) -> Result<PeerInstance, NodeError> {
+        let (data_directory, inbox) = (self.data_directory.clone(), self.inbox.clone());
+        let (peer_options, disk_quota, now) = (self.peer_options.clone(), self.disk_quota, self.timer.get_time());
+        run_blocking(move || recover_peer(&data_directory, &inbox, peer_options, disk_quota, now)).await
+    }
+
+    /// The body of the node's task.
+    pub(crate) async fn run(mut self, instance: PeerInstance) {
+        let inbox_guard = InboxGuard(self.inbox.clone());
+        let result = self.run_instances(instance).await;
+        if let Err(error) = &result {
+            tracing::error!(%error, "the node has stopped");
+        }
+        let lifecycle = self.lifecycle.clone();
+        drop((inbox_guard, self));
+        lifecycle.send_replace(Lifecycle::Stopped(result));
+    }
+
+    async fn run_instances(&mut self, mut instance: PeerInstance) -> Result<(), NodeError> {
+        loop {
+            let exit = EventLoop::new(self, &mut instance).run().await;
+            let cluster_id = instance.peer.get_cluster_id();
+            // Closing a store waits for its threads.
+            run_blocking(move || {
+                drop(instance);
+                Ok(())
+            })
+            .await?;
+            match exit {
+                Exit::Fatal(error) => return Err(error.into()),
+                Exit::Stopped => return Ok(()),
+                _ if self.inbox.is_stop_requested() => return Ok(()),
+                Exit::Removed => tracing::warn!("the cluster has removed this process; joining again"),
+                Exit::StorageFailed(cause) => {
+                    tracing::error!(cause, "the storage failed; restarting the peer");
+                    tokio::time::sleep(STORAGE_RESTART_DELAY).await;
+                }
+            }
+            self.restart_count += 1;
+            self.seeds.remembered = self.data_directory.read_peer_addresses();
+            self.peer_options.seeds = self.seeds.clone().resolve().await;
+            self.peer_options.expected_cluster_id = self.peer_options.expected_cluster_id.or(cluster_id);
+            self.peer_options.random_seed = generate_random_bytes()?;
+            instance = self.open_peer().await?;
+        }
+    }
+}
+
+/// Answers the queued commands when the task ends, also by a panic or with its runtime.
+struct InboxGuard(Arc<Inbox>);
+
+impl Drop for InboxGuard {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+fn recover_peer(
+    data_directory: &DataDirectory,
+    inbox: &Arc<Inbox>,
+    peer_options: PeerOptions,
+    disk_quota: Option<u64>,
+    now: Time,
+) -> Result<PeerInstance, NodeError> {
+    let open_storage = |name, quota_bytes| {
+        let inbox = inbox.clone();
+        let options = FileStorageOptions { quota_bytes, on_progress: Box::new(move || inbox.wake_event_loop()) };
+        FileStorage::open(data_directory.path.join(name), options)
+            .map_err(|error| NodeError::Storage(error.to_string()))
+    };
+    let (shards, controller) = (open_storage(SHARD_STORE, disk_quota)?, open_storage(CONTROLLER_STORE, None)?);
+    let monitors = [shards.create_monitor(), controller.create_monitor()];
+    let peer = Peer::new(now, peer_options, Box::new(shards), Box::new(controller))
+        .map_err(|error| NodeError::Storage(format!("cannot recover {:?}: {error}", data_directory.path)))?;
+    Ok(PeerInstance { peer: Box::new(peer), monitors })
+}
+
+async fn run_blocking<T: Send + 'static>(
+    function: impl FnOnce() -> Result<T, NodeError> + Send + 'static,
+) -> Result<T, NodeError> {
+    tokio::task::spawn_blocking(function).await.unwrap_or(Err(NodeError::TaskFailed))
+}
