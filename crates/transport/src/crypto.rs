@@ -1,0 +1,208 @@
+//! Identities, key derivation and packet encryption.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use aws_lc_rs::{agreement, constant_time, digest, hmac};
+use listcast_wire::{Endpoint, PeerId};
+use rustc_hash::FxHashMap;
+use std::fmt;
+
+pub(crate) const TAG_SIZE: usize = 16;
+/// The capacity of a hash table with 8,192 buckets.
+const KEYS_PER_GENERATION: usize = 7168;
+const SIGNATURE_LABEL: &[u8] = b"listcast 1 exchange key";
+
+/// A peer's permanent Ed25519 key.
+pub struct Identity(Ed25519KeyPair);
+
+impl Identity {
+    /// Derives the identity from a secret `seed`.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(Ed25519KeyPair::from_seed_unchecked(&seed).expect("every 32-byte seed is an Ed25519 key"))
+    }
+
+    /// The first 16 bytes of the SHA-256 hash of the public key.
+    pub fn peer_id(&self) -> PeerId {
+        derive_peer_id(self.0.public_key().as_ref())
+    }
+
+    pub(crate) fn sign_exchange_key(&self, exchange_key: [u8; 32]) -> Credentials {
+        let signature = self.0.sign(&[SIGNATURE_LABEL, &exchange_key].concat());
+        Credentials {
+            identity_key: copy_prefix(self.0.public_key().as_ref()),
+            exchange_key,
+            signature: copy_prefix(signature.as_ref()),
+        }
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Identity").field(&self.peer_id()).finish()
+    }
+}
+
+/// A process's exchange key, signed by its peer's identity key.
+#[derive(Clone, Copy)]
+pub(crate) struct Credentials {
+    pub identity_key: [u8; 32],
+    pub exchange_key: [u8; 32],
+    pub signature: [u8; 64],
+}
+
+impl Credentials {
+    /// Returns the signer if the signature is valid.
+    pub fn verify_signature(&self) -> Option<PeerId> {
+        let message = [SIGNATURE_LABEL, &self.exchange_key].concat();
+        UnparsedPublicKey::new(&ED25519, &self.identity_key).verify(&message, &self.signature).ok()?;
+        Some(derive_peer_id(&self.identity_key))
+    }
+}
+
+fn derive_peer_id(identity_key: &[u8]) -> PeerId {
+    PeerId(copy_prefix(digest::digest(&digest::SHA256, identity_key).as_ref()))
+}
+
+pub(crate) fn copy_prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    *bytes.first_chunk().expect("keys, hashes and signatures have fixed lengths of at least N bytes")
+}
+
+/// The secret that all peers of a cluster share.
+#[derive(Clone)]
+pub struct ClusterSecret(pub(crate) MacKey);
+
+impl ClusterSecret {
+    /// Uses exactly `bytes`, which must have high entropy: they are not stretched.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self(MacKey(copy_prefix(digest::digest(&digest::SHA256, bytes).as_ref())))
+    }
+}
+
+impl fmt::Debug for ClusterSecret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("ClusterSecret").finish_non_exhaustive()
+    }
+}
+
+/// Separates the uses of a [`MacKey`]. The values are part of the wire format.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    PairKey = 1,
+    Token = 2,
+    Envelope = 3,
+    Hello = 4,
+    Cookie = 5,
+    ExchangeKey = 6,
+    RandomGenerator = 7,
+}
+
+/// An HMAC-SHA-256 key, for both authentication and key derivation.
+#[derive(Clone)]
+pub(crate) struct MacKey(pub [u8; 32]);
+
+impl MacKey {
+    pub fn compute_mac<const N: usize>(&self, purpose: Purpose, parts: &[&[u8]]) -> [u8; N] {
+        let mut context = hmac::Context::with_key(&hmac::Key::new(hmac::HMAC_SHA256, &self.0));
+        context.update(&[purpose as u8]);
+        parts.iter().for_each(|part| context.update(part));
+        copy_prefix(context.sign().as_ref())
+    }
+
+    pub fn verify_mac<const N: usize>(&self, purpose: Purpose, parts: &[&[u8]], mac: &[u8; N]) -> bool {
+        constant_time::verify_slices_are_equal(&self.compute_mac::<N>(purpose, parts), mac).is_ok()
+    }
+}
+
+/// The X25519 key of one process.
+pub(crate) struct ExchangeSecret(agreement::PrivateKey);
+
+impl ExchangeSecret {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(agreement::PrivateKey::from_private_key(&agreement::X25519, &seed).expect("any 32 bytes are a key"))
+    }
+
+    pub fn compute_public_key(&self) -> [u8; 32] {
+        copy_prefix(self.0.compute_public_key().expect("an X25519 key has a public key").as_ref())
+    }
+
+    /// Derives the key between the distinct names `local` and `remote`. Returns `None` if `remote_key` has low order.
+    pub fn derive_pair_key(
+        &self,
+        secret: &ClusterSecret,
+        remote_key: &[u8; 32],
+        local: &[u8],
+        remote: &[u8],
+    ) -> Option<PairKey> {
+        let remote_key = agreement::UnparsedPublicKey::new(&agreement::X25519, remote_key);
+        let bytes = agreement::agree(&self.0, remote_key, (), |shared| {
+            Ok(secret.0.compute_mac(Purpose::PairKey, &[shared, local.min(remote), local.max(remote)]))
+        });
+        Some(PairKey { bytes: bytes.ok()?, is_local_lower: local < remote })
+    }
+}
+
+/// The AES key of two processes. The first byte of the nonce separates the two directions.
+#[derive(Clone, Copy)]
+pub(crate) struct PairKey {
+    bytes: [u8; 32],
+    is_local_lower: bool,
+}
+
+/// Encrypts and decrypts packets. Only the most recent key is kept expanded, because that takes 640 bytes.
+#[derive(Default)]
+pub(crate) struct Cipher(Option<([u8; 32], LessSafeKey)>);
+
+impl Cipher {
+    /// Encrypts `payload` in place and returns the tag.
+    pub fn seal_payload(&mut self, key: &PairKey, number: u64, header: &[u8], payload: &mut [u8]) -> [u8; TAG_SIZE] {
+        let nonce = build_nonce(key.is_local_lower, number);
+        let tag = self.expand_key(key).seal_in_place_separate_tag(nonce, Aad::from(header), payload);
+        copy_prefix(tag.expect("a datagram is below the AES-GCM size limit").as_ref())
+    }
+
+    /// Decrypts `sealed`, which ends with the tag, in place.
+    pub fn open_payload<'a>(
+        &mut self,
+        key: &PairKey,
+        number: u64,
+        header: &[u8],
+        sealed: &'a mut [u8],
+    ) -> Option<&'a [u8]> {
+        let nonce = build_nonce(!key.is_local_lower, number);
+        Some(self.expand_key(key).open_in_place(nonce, Aad::from(header), sealed).ok()?)
+    }
+
+    fn expand_key(&mut self, key: &PairKey) -> &LessSafeKey {
+        self.0.take_if(|(bytes, _)| constant_time::verify_slices_are_equal(bytes, &key.bytes).is_err());
+        let expand = || UnboundKey::new(&AES_256_GCM, &key.bytes).expect("AES-256 takes 32 bytes");
+        &self.0.get_or_insert_with(|| (key.bytes, LessSafeKey::new(expand()))).1
+    }
+}
+
+fn build_nonce(is_sender_lower: bool, number: u64) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[0] = u8::from(is_sender_lower);
+    nonce[4..].copy_from_slice(&number.to_be_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}
+
+/// Recently used keys, in two generations. When the current one is full, the previous one is dropped.
+#[derive(Default)]
+pub(crate) struct KeyCache {
+    current: FxHashMap<Endpoint, PairKey>,
+    previous: FxHashMap<Endpoint, PairKey>,
+}
+
+impl KeyCache {
+    pub fn get_or_derive(&mut self, remote: Endpoint, derive: impl FnOnce() -> Option<PairKey>) -> Option<PairKey> {
+        if let Some(key) = self.current.get(&remote) {
+            return Some(*key);
+        }
+        let key = self.previous.get(&remote).copied().or_else(derive)?;
+        if self.current.len() >= KEYS_PER_GENERATION {
+            self.previous = std::mem::take(&mut self.current);
+        }
+        self.current.insert(remote, key);
+        Some(key)
+    }
+}

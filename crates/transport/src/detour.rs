@@ -1,0 +1,134 @@
+//! Paths around a partial partition.
+//!
+//! Each direction of a link has its own path. A sender that gets no acknowledgment sends probes through third peers,
+//! and uses the first one that the neighbor confirms. On a detour, it keeps probing the direct path.
+
+use listcast_directory::Directory;
+use listcast_wire::{PeerIndex, Time};
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use smallvec::SmallVec;
+use std::time::Duration;
+
+/// The search starts at this number of consecutive retransmission timeouts.
+const FIRST_SEARCH_TIMEOUT_COUNT: u32 = 2;
+/// The first rounds of a search try several relays. Later ones try one, because the neighbor is probably dead.
+const WIDE_ROUND_COUNT: u32 = 4;
+const WIDE_ROUND_SIZE: usize = 3;
+/// How many consecutive directory entries a round examines for random candidates.
+const SCAN_LENGTH: u32 = 64;
+/// The node-wide limit on probes: 100 a second, in bursts of 50.
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const PROBE_BURST: Duration = Duration::from_millis(500);
+const DIRECT_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Path {
+    #[default]
+    Direct,
+    Detour(PeerIndex),
+}
+
+/// The outgoing path of one link.
+#[derive(Default)]
+pub(crate) struct PathState {
+    pub current: Path,
+    /// The neighbor confirmed the direct path, so its own use of a detour is no reason to leave it.
+    pub is_direct_confirmed: bool,
+    /// Relays were probed, and neither a reply nor an acknowledgment has arrived since.
+    pub is_searching: bool,
+    next_direct_probe: Time,
+    /// The relays tried in the current search.
+    tried_relays: Vec<PeerIndex>,
+}
+
+impl PathState {
+    pub fn select_path(&mut self, now: Time, path: Path) {
+        if self.current == Path::Direct {
+            // A short stall can start a detour while the direct path works.
+            self.next_direct_probe = now;
+        }
+        self.current = path;
+        self.is_direct_confirmed = path == Path::Direct;
+    }
+
+    /// Returns whether a probe of the direct path is due, and schedules the next one if so.
+    pub fn take_direct_probe(&mut self, now: Time) -> bool {
+        let is_due = self.current != Path::Direct && now >= self.next_direct_probe;
+        if is_due {
+            self.next_direct_probe = now + DIRECT_PROBE_INTERVAL;
+        }
+        is_due
+    }
+}
+
+/// The `N` most recently added distinct peers, newest first.
+#[derive(Default)]
+pub(crate) struct RecentPeers<const N: usize>(SmallVec<[PeerIndex; N]>);
+
+impl<const N: usize> RecentPeers<N> {
+    pub fn add_peer(&mut self, index: PeerIndex) {
+        match self.0.iter().position(|&other| other == index) {
+            Some(position) => self.0[..=position].rotate_right(1),
+            None => {
+                self.0.truncate(N - 1);
+                self.0.insert(0, index);
+            }
+        }
+    }
+}
+
+/// Chooses the relays to probe, for all links.
+pub(crate) struct RelaySelector {
+    pub working_relays: RecentPeers<3>,
+    pub recent_senders: RecentPeers<6>,
+    random: SmallRng,
+    /// The time at which the probe budget is full again.
+    budget_full_at: Time,
+}
+
+impl RelaySelector {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            working_relays: RecentPeers::default(),
+            recent_senders: RecentPeers::default(),
+            random: SmallRng::seed_from_u64(seed),
+            budget_full_at: Time(0),
+        }
+    }
+
+    /// Returns the relays to probe at a link's `timeout_count`-th timeout. `ends` are the link's own peers.
+    pub fn select_relays(
+        &mut self,
+        now: Time,
+        directory: &Directory,
+        ends: [PeerIndex; 2],
+        timeout_count: u32,
+        path: &mut PathState,
+    ) -> Vec<PeerIndex> {
+        let Some(round) = timeout_count.checked_sub(FIRST_SEARCH_TIMEOUT_COUNT) else { return Vec::new() };
+        path.is_searching = true;
+        if round == 0 {
+            path.tried_relays.clear();
+        }
+        let round_size = if round < WIDE_ROUND_COUNT { WIDE_ROUND_SIZE } else { 1 };
+        let index_limit = directory.index_limit().max(1);
+        let start = self.random.random_range(0..index_limit);
+        let scanned = (0..SCAN_LENGTH.min(index_limit)).map(|offset| PeerIndex((start + offset) % index_limit));
+        let known = self.working_relays.0.iter().chain(&self.recent_senders.0).copied();
+        let mut relays = Vec::new();
+        for index in known.chain(scanned) {
+            if relays.len() == round_size || self.budget_full_at - now >= PROBE_BURST {
+                return relays;
+            }
+            let is_untried = !ends.contains(&index) && !path.tried_relays.contains(&index);
+            if is_untried && directory.get_peer(index).is_some_and(|record| record.is_live()) {
+                self.budget_full_at = self.budget_full_at.max(now) + PROBE_INTERVAL;
+                path.tried_relays.push(index);
+                relays.push(index);
+            }
+        }
+        // Every candidate has been tried, but a probe may have been lost.
+        path.tried_relays.clear();
+        relays
+    }
+}

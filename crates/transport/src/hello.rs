@@ -1,0 +1,118 @@
+//! The handshake datagram of introduced neighbors.
+//!
+//! Each hello carries a challenge and echoes the challenge of the hello that it answers. A challenge is a cookie that
+//! its issuer can verify without state, so a replayed hello creates nothing. All hellos have one size.
+
+use crate::crypto::{ClusterSecret, Credentials, MacKey, Purpose};
+use crate::packet::{COUNTER_SIZE, KeyId, kind, read_array, read_counter};
+use bytes::{Buf, BufMut};
+use listcast_wire::Time;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
+const MAC_SIZE: usize = 16;
+const ADDRESS_SIZE: usize = 1 + 16 + 2;
+pub(crate) const HELLO_SIZE: usize = 2 + 128 + COUNTER_SIZE + 2 * (ADDRESS_SIZE + MAC_SIZE) + MAC_SIZE;
+/// The step of the hello that completes a handshake.
+pub(crate) const FINAL_STEP: u8 = 2;
+/// A challenge is valid in the period in which it was issued, and in the next one.
+const CHALLENGE_PERIOD_MICROS: u64 = 5_000_000;
+
+/// Whoever echoes a challenge has recently received a datagram that was sent to `address`.
+#[derive(Clone, Copy)]
+pub(crate) struct Challenge {
+    pub address: SocketAddr,
+    cookie: [u8; MAC_SIZE],
+}
+
+impl Challenge {
+    /// `occupant` is the process currently known at `address`. A change of occupant invalidates the challenge, so that
+    /// a replay cannot bring back a predecessor.
+    pub fn new(key: &MacKey, now: Time, address: SocketAddr, occupant: Option<KeyId>) -> Self {
+        let input = encode_cookie_input(now.0 / CHALLENGE_PERIOD_MICROS, address, occupant);
+        Self { address, cookie: key.compute_mac(Purpose::Cookie, &[&input]) }
+    }
+
+    pub fn is_valid(&self, key: &MacKey, now: Time, occupant: Option<KeyId>) -> bool {
+        let period = now.0 / CHALLENGE_PERIOD_MICROS;
+        [period, period.wrapping_sub(1)].into_iter().any(|period| {
+            key.verify_mac(Purpose::Cookie, &[&encode_cookie_input(period, self.address, occupant)], &self.cookie)
+        })
+    }
+
+    fn encode(&self, buffer: &mut Vec<u8>) {
+        encode_address(self.address, buffer);
+        buffer.extend_from_slice(&self.cookie);
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        let is_ipv4 = input.try_get_u8().ok()? == 4;
+        let ip = Ipv6Addr::from(read_array::<16>(input)?);
+        let ip = if is_ipv4 { IpAddr::V4(ip.to_ipv4_mapped()?) } else { IpAddr::V6(ip) };
+        Some(Self { address: SocketAddr::new(ip, input.try_get_u16().ok()?), cookie: read_array(input)? })
+    }
+}
+
+fn encode_cookie_input(period: u64, address: SocketAddr, occupant: Option<KeyId>) -> Vec<u8> {
+    let mut input = Vec::with_capacity(16 + ADDRESS_SIZE);
+    input.put_u64(period);
+    encode_address(address, &mut input);
+    input.extend(occupant.iter().flat_map(|key_id| key_id.0));
+    input
+}
+
+fn encode_address(address: SocketAddr, buffer: &mut Vec<u8>) {
+    let (family, ip) = match address.ip() {
+        IpAddr::V4(ip) => (4, ip.to_ipv6_mapped()),
+        IpAddr::V6(ip) => (6, ip),
+    };
+    buffer.push(family);
+    buffer.extend_from_slice(&ip.octets());
+    buffer.put_u16(address.port());
+}
+
+pub(crate) struct Hello {
+    /// 0 for the hello that opens a handshake, then 1 and [`FINAL_STEP`].
+    pub step: u8,
+    pub credentials: Credentials,
+    /// The sender's future packets to the receiver have at least this number.
+    pub next_packet_number: u64,
+    pub challenge: Challenge,
+    /// In step 0, a copy of `challenge`.
+    pub echo: Challenge,
+}
+
+impl Hello {
+    pub fn encode(&self, secret: &ClusterSecret) -> Vec<u8> {
+        let mut buffer = Vec::with_capacity(HELLO_SIZE);
+        buffer.extend_from_slice(&[kind::HELLO, self.step]);
+        buffer.extend_from_slice(&self.credentials.identity_key);
+        buffer.extend_from_slice(&self.credentials.exchange_key);
+        buffer.extend_from_slice(&self.credentials.signature);
+        buffer.put_uint(self.next_packet_number, COUNTER_SIZE);
+        self.challenge.encode(&mut buffer);
+        self.echo.encode(&mut buffer);
+        let mac: [u8; MAC_SIZE] = secret.0.compute_mac(Purpose::Hello, &[&buffer]);
+        buffer.extend_from_slice(&mac);
+        buffer
+    }
+
+    /// Returns `None` unless a holder of `secret` wrote `datagram`. Does not verify the signature.
+    pub fn decode(secret: &ClusterSecret, datagram: &[u8]) -> Option<Self> {
+        let (body, mac) = datagram.split_last_chunk::<MAC_SIZE>()?;
+        if !secret.0.verify_mac(Purpose::Hello, &[body], mac) {
+            return None;
+        }
+        let input = &mut body.get(1..)?;
+        Some(Self {
+            step: input.try_get_u8().ok()?,
+            credentials: Credentials {
+                identity_key: read_array(input)?,
+                exchange_key: read_array(input)?,
+                signature: read_array(input)?,
+            },
+            next_packet_number: read_counter(input)?,
+            challenge: Challenge::decode(input)?,
+            echo: Challenge::decode(input)?,
+        })
+    }
+}

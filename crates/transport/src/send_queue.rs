@@ -1,0 +1,121 @@
+//! The frames that wait for transmission to one neighbor, and the limits on their size.
+
+use crate::QueueFull;
+use crate::payload::{CHUNK_CAPACITY, CHUNK_HEADER_SIZE, Chunk, LANES};
+use bytes::Bytes;
+use listcast_wire::Lane;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// The largest frame.
+pub const MAX_FRAME_SIZE: usize = 8 << 20;
+/// Charged for each frame on top of its bytes, so that the limits also bound the number of frames.
+const FRAME_OVERHEAD: usize = 64;
+/// The limit per neighbor, by lane.
+const NEIGHBOR_LIMITS: [usize; 4] = [16 << 20, 16 << 20, 16 << 20, 256 << 10];
+/// The total over all neighbors and lanes at which a lane refuses frames. Lower priorities are refused first.
+const TOTAL_LIMITS: [usize; 4] = [96 << 20, 80 << 20, 48 << 20, 80 << 20];
+
+/// A part of a frame that was assigned to a segment.
+pub(crate) struct Fragment {
+    pub lane: Lane,
+    /// The whole frame.
+    pub frame: Bytes,
+    range: Range<u32>,
+}
+
+impl Fragment {
+    pub fn is_last(&self) -> bool {
+        self.range.end as usize == self.frame.len()
+    }
+
+    pub fn encoded_size(&self) -> usize {
+        CHUNK_HEADER_SIZE + self.range.len()
+    }
+
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        let bytes = &self.frame[self.range.start as usize..self.range.end as usize];
+        Chunk { lane: self.lane, is_first: self.range.start == 0, is_last: self.is_last(), bytes }.encode(buffer);
+    }
+}
+
+#[derive(Default)]
+struct LaneQueue {
+    frames: VecDeque<Bytes>,
+    /// How much of the first frame has been taken.
+    offset: usize,
+    /// Includes frames that were taken and not yet released.
+    charged_bytes: usize,
+}
+
+/// One queue per lane. `total_bytes` parameters are the node-wide sum of all queues' charged bytes.
+#[derive(Default)]
+pub(crate) struct SendQueue {
+    lanes: [LaneQueue; 4],
+}
+
+impl SendQueue {
+    /// Queues `frame`. An unreliable frame that needs fragmentation moves to the data lane.
+    pub fn push_frame(&mut self, lane: Lane, frame: Bytes, total_bytes: &mut usize) -> Result<(), QueueFull> {
+        let is_oversized = lane == Lane::Unreliable && CHUNK_HEADER_SIZE + frame.len() > CHUNK_CAPACITY;
+        let lane = if is_oversized { Lane::Data } else { lane } as usize;
+        let charge = frame.len() + FRAME_OVERHEAD;
+        let queue = &mut self.lanes[lane];
+        if frame.len() > MAX_FRAME_SIZE
+            || queue.charged_bytes + charge > NEIGHBOR_LIMITS[lane]
+            || *total_bytes + charge > TOTAL_LIMITS[lane]
+        {
+            return Err(QueueFull);
+        }
+        queue.charged_bytes += charge;
+        *total_bytes += charge;
+        queue.frames.push_back(frame);
+        Ok(())
+    }
+
+    pub fn has_reliable_frames(&self) -> bool {
+        self.lanes[..Lane::Unreliable as usize].iter().any(|queue| !queue.frames.is_empty())
+    }
+
+    pub fn has_unreliable_frames(&self) -> bool {
+        !self.lanes[Lane::Unreliable as usize].frames.is_empty()
+    }
+
+    /// Takes a fragment of at most `space` encoded bytes from the reliable lane with the highest priority.
+    pub fn take_fragment(&mut self, space: usize) -> Option<Fragment> {
+        let space = space.checked_sub(CHUNK_HEADER_SIZE).filter(|&space| space > 0)?;
+        let mut lanes = self.lanes[..Lane::Unreliable as usize].iter_mut().zip(LANES);
+        let (queue, lane) = lanes.find(|(queue, _)| !queue.frames.is_empty())?;
+        let frame_size = queue.frames[0].len();
+        let end = frame_size.min(queue.offset + space);
+        let range = queue.offset as u32..end as u32;
+        queue.offset = if end == frame_size { 0 } else { end };
+        let frame = if end == frame_size { queue.frames.pop_front()? } else { queue.frames[0].clone() };
+        Some(Fragment { lane, frame, range })
+    }
+
+    /// Encodes and removes as many unreliable frames as fit in `space` bytes.
+    pub fn write_unreliable_frames(&mut self, mut space: usize, buffer: &mut Vec<u8>, total_bytes: &mut usize) {
+        let lane = Lane::Unreliable;
+        while let Some(frame) =
+            self.lanes[lane as usize].frames.pop_front_if(|frame| CHUNK_HEADER_SIZE + frame.len() <= space)
+        {
+            Chunk { lane, is_first: true, is_last: true, bytes: &frame }.encode(buffer);
+            space -= CHUNK_HEADER_SIZE + frame.len();
+            self.release_frame(lane, &frame, total_bytes);
+        }
+    }
+
+    /// Stops charging for a frame that was taken completely.
+    pub fn release_frame(&mut self, lane: Lane, frame: &Bytes, total_bytes: &mut usize) {
+        self.lanes[lane as usize].charged_bytes -= frame.len() + FRAME_OVERHEAD;
+        *total_bytes -= frame.len() + FRAME_OVERHEAD;
+    }
+
+    /// Removes all frames, and stops charging for those that were taken.
+    pub fn take_frames(&mut self, total_bytes: &mut usize) -> impl Iterator<Item = (Lane, Bytes)> + use<> {
+        let lanes = std::mem::take(&mut self.lanes);
+        *total_bytes -= lanes.iter().map(|queue| queue.charged_bytes).sum::<usize>();
+        lanes.into_iter().zip(LANES).flat_map(|(queue, lane)| queue.frames.into_iter().map(move |frame| (lane, frame)))
+    }
+}

@@ -1,0 +1,303 @@
+//! The sending half of a link: segments in flight, loss detection and timeouts.
+//!
+//! All reliable lanes share one sequence of segments. A segment is the reliable content of one packet, and keeps its
+//! sequence and content when it is retransmitted in a new packet.
+
+use crate::congestion::{CongestionWindow, RttEstimator};
+use crate::payload::{Ack, CHUNK_CAPACITY, MAX_SEGMENTS_IN_FLIGHT, SegmentHeader};
+use crate::send_queue::{Fragment, SendQueue};
+use bytes::Bytes;
+use listcast_wire::{Lane, Time};
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A neighbor is reported after this time without progress, plus three round trips.
+const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The sender gives up after this time without progress, not counting pauses of this process.
+pub(crate) const GIVE_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same, counting pauses. It is shorter than the time after which a receiver discards incomplete frames.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(15);
+const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(500);
+/// A timer that fires later than this indicates that this process was paused or starved.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(40);
+/// A segment is lost when a packet this many numbers later is acknowledged.
+const REORDERING_THRESHOLD: u64 = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SegmentState {
+    InFlight,
+    /// Waits for transmission.
+    Pending,
+    SelectivelyAcked,
+}
+
+pub(crate) struct Segment {
+    pub fragments: SmallVec<[Fragment; 1]>,
+    /// The encoded size of `fragments`.
+    pub size: usize,
+    pub transmission_count: u32,
+    state: SegmentState,
+    /// The packet and the time of the latest transmission.
+    packet_number: u64,
+    sent_at: Time,
+}
+
+/// The timers that run from the latest progress while segments are unacknowledged.
+struct StallTimers {
+    started_at: Time,
+    retransmit_at: Time,
+    report_at: Time,
+    give_up_at: Time,
+    timeout_count: u32,
+}
+
+/// What the link must do after a timeout.
+#[derive(Default)]
+pub(crate) struct TimeoutOutcome {
+    pub is_retransmitting: bool,
+    pub is_unresponsive: bool,
+    pub should_give_up: bool,
+}
+
+pub(crate) struct Sender {
+    pub queue: SendQueue,
+    pub rtt: RttEstimator,
+    /// The segments from `base_sequence` on.
+    segments: VecDeque<Segment>,
+    base_sequence: u64,
+    pending_count: usize,
+    bytes_in_flight: usize,
+    window: CongestionWindow,
+    last_packet_number: u64,
+    /// Losses up to this packet have already reduced the window.
+    recovery_packet_number: u64,
+    timers: Option<StallTimers>,
+}
+
+impl Sender {
+    pub fn new(first_sequence: u64, rtt: RttEstimator) -> Self {
+        Self {
+            queue: SendQueue::default(),
+            rtt,
+            segments: VecDeque::new(),
+            base_sequence: first_sequence,
+            pending_count: 0,
+            bytes_in_flight: 0,
+            window: CongestionWindow::default(),
+            last_packet_number: 0,
+            recovery_packet_number: 0,
+            timers: None,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.segments.is_empty() && !self.queue.has_reliable_frames() && !self.queue.has_unreliable_frames()
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.timers.as_ref().map(|timers| timers.retransmit_at.min(timers.report_at))
+    }
+
+    /// The number of retransmission timeouts since the latest progress.
+    pub fn timeout_count(&self) -> u32 {
+        self.timers.as_ref().map_or(0, |timers| timers.timeout_count)
+    }
+
+    pub fn can_send_segment(&self) -> bool {
+        // The oldest segment blocks delivery of all others, so it does not wait for the window.
+        if self.segments.front().is_some_and(|segment| segment.state == SegmentState::Pending) {
+            return true;
+        }
+        self.bytes_in_flight < self.window.size()
+            && (self.pending_count > 0
+                || (self.segments.len() < MAX_SEGMENTS_IN_FLIGHT && self.queue.has_reliable_frames()))
+    }
+
+    /// Selects a lost segment or creates a new one, and records its transmission in the packet `packet_number`.
+    pub fn transmit_segment(&mut self, now: Time, packet_number: u64) -> Option<(SegmentHeader, &Segment)> {
+        if !self.can_send_segment() {
+            return None;
+        }
+        let index = match self.pending_count {
+            0 => self.create_segment(),
+            _ => self.segments.iter().position(|segment| segment.state == SegmentState::Pending)?,
+        };
+        self.set_state(index, SegmentState::InFlight);
+        self.last_packet_number = packet_number;
+        if self.timers.is_none() {
+            self.restart_timers(now);
+        }
+        let is_window_limited = self.is_window_limited();
+        let segment = &mut self.segments[index];
+        segment.transmission_count += 1;
+        (segment.packet_number, segment.sent_at) = (packet_number, now);
+        let header = SegmentHeader {
+            sequence: self.base_sequence + index as u64,
+            base_sequence: self.base_sequence,
+            timestamp: now.0 as u32,
+            is_urgent: is_window_limited || segment.transmission_count > 1,
+        };
+        Some((header, segment))
+    }
+
+    fn create_segment(&mut self) -> usize {
+        let (mut fragments, mut size) = (SmallVec::new(), 0);
+        while let Some(fragment) = self.queue.take_fragment(CHUNK_CAPACITY - size) {
+            size += fragment.encoded_size();
+            fragments.push(fragment);
+        }
+        let state = SegmentState::Pending;
+        let segment = Segment { fragments, size, transmission_count: 0, state, packet_number: 0, sent_at: Time(0) };
+        self.segments.push_back(segment);
+        self.pending_count += 1;
+        self.segments.len() - 1
+    }
+
+    fn is_window_limited(&self) -> bool {
+        2 * self.bytes_in_flight >= self.window.size() || 2 * self.segments.len() >= MAX_SEGMENTS_IN_FLIGHT
+    }
+
+    fn set_state(&mut self, index: usize, state: SegmentState) {
+        let segment = &mut self.segments[index];
+        match std::mem::replace(&mut segment.state, state) {
+            SegmentState::InFlight => self.bytes_in_flight -= segment.size,
+            SegmentState::Pending => self.pending_count -= 1,
+            SegmentState::SelectivelyAcked => {}
+        }
+        match state {
+            SegmentState::InFlight => self.bytes_in_flight += segment.size,
+            SegmentState::Pending => self.pending_count += 1,
+            SegmentState::SelectivelyAcked => {}
+        }
+    }
+
+    /// Applies `ack`. If it acknowledges anything new, returns the round-trip time sample in microseconds.
+    pub fn handle_ack(&mut self, now: Time, ack: Ack<'_>, total_bytes: &mut usize) -> Option<u32> {
+        let acked_count = usize::try_from(ack.next_sequence.checked_sub(self.base_sequence)?).ok()?;
+        if acked_count > self.segments.len() {
+            return None;
+        }
+        // Clock drift during the acknowledgment delay can make the difference slightly negative.
+        let sample = ((now.0 as u32).wrapping_sub(ack.echoed_timestamp) as i32).max(0) as u32;
+        let was_window_limited = self.is_window_limited();
+        let (acked_bytes, newest_packet_number) =
+            self.mark_acked(acked_count, ack.bitmap, Time(now.0.saturating_sub(sample.into())));
+        self.remove_segments(acked_count, total_bytes);
+        if acked_bytes == 0 && acked_count == 0 {
+            return None;
+        }
+        self.rtt.add_sample(sample);
+        if was_window_limited && newest_packet_number > self.recovery_packet_number {
+            self.window.handle_ack(acked_bytes);
+        }
+        if !ack.bitmap.is_empty() || self.recovery_packet_number > 0 || self.timeout_count() > 0 {
+            self.detect_losses(newest_packet_number);
+        }
+        self.restart_timers(now);
+        Some(sample)
+    }
+
+    /// Returns the newly acknowledged bytes, and the highest packet that is known to have arrived.
+    fn mark_acked(&mut self, acked_count: usize, bitmap: &[u8], echoed_time: Time) -> (usize, u64) {
+        let (mut acked_bytes, mut newest_packet_number) = (0, 0);
+        for index in 0..self.segments.len().min(acked_count + 8 * bitmap.len()) {
+            let segment = &self.segments[index];
+            let is_acked = index.checked_sub(acked_count).is_none_or(|bit| bitmap[bit / 8] >> (bit % 8) & 1 != 0);
+            if is_acked && segment.state != SegmentState::SelectivelyAcked {
+                acked_bytes += segment.size;
+                // An echo from before the latest transmission acknowledges an earlier one.
+                if segment.transmission_count == 1 || segment.sent_at <= echoed_time {
+                    newest_packet_number = newest_packet_number.max(segment.packet_number);
+                }
+                self.set_state(index, SegmentState::SelectivelyAcked);
+            }
+        }
+        (acked_bytes, newest_packet_number)
+    }
+
+    fn remove_segments(&mut self, count: usize, total_bytes: &mut usize) {
+        for segment in self.segments.drain(..count) {
+            for fragment in segment.fragments.iter().filter(|fragment| fragment.is_last()) {
+                self.queue.release_frame(fragment.lane, &fragment.frame, total_bytes);
+            }
+        }
+        self.base_sequence += count as u64;
+    }
+
+    fn detect_losses(&mut self, newest_packet_number: u64) {
+        // At the tail of a flight, no later acknowledgment could reach the usual threshold.
+        let is_tail = newest_packet_number == self.last_packet_number || self.timeout_count() > 0;
+        let threshold = if is_tail { 1 } else { REORDERING_THRESHOLD };
+        for index in 0..self.segments.len() {
+            let Segment { state, packet_number, transmission_count, .. } = self.segments[index];
+            if packet_number + threshold > newest_packet_number {
+                if transmission_count == 1 {
+                    break; // All later segments were transmitted later.
+                }
+            } else if state == SegmentState::InFlight {
+                self.set_state(index, SegmentState::Pending);
+                if packet_number > self.recovery_packet_number {
+                    self.recovery_packet_number = self.last_packet_number;
+                    self.window.handle_loss();
+                }
+            }
+        }
+    }
+
+    fn restart_timers(&mut self, now: Time) {
+        self.timers = (!self.segments.is_empty()).then(|| StallTimers {
+            started_at: now,
+            retransmit_at: now + self.rtt.retransmission_timeout(),
+            report_at: now + UNRESPONSIVE_TIMEOUT + 3 * self.rtt.round_trip_time(),
+            give_up_at: now + GIVE_UP_TIMEOUT,
+            timeout_count: 0,
+        });
+    }
+
+    /// Retransmits at once and postpones the report, because the neighbor answered on a new path.
+    pub fn handle_path_change(&mut self, now: Time) {
+        let Some(timers) = self.timers.as_mut().filter(|timers| timers.timeout_count > 0) else { return };
+        timers.report_at = timers.report_at.max(now + UNRESPONSIVE_TIMEOUT);
+        timers.retransmit_at = now + self.rtt.retransmission_timeout();
+        self.set_state(0, SegmentState::Pending);
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) -> TimeoutOutcome {
+        let mut outcome = TimeoutOutcome::default();
+        let deadline = self.deadline().filter(|&deadline| deadline <= now);
+        let (Some(deadline), Some(timers)) = (deadline, &mut self.timers) else { return outcome };
+        let timeout = self.rtt.retransmission_timeout();
+        let lateness = now - deadline;
+        if lateness > PAUSE_THRESHOLD {
+            timers.report_at = (timers.report_at + lateness).max(now + timeout);
+            timers.give_up_at = timers.give_up_at + lateness;
+        }
+        if now >= timers.report_at {
+            outcome.is_unresponsive = true;
+            timers.report_at = now + (now - timers.started_at).min(GIVE_UP_TIMEOUT / 4);
+        }
+        outcome.should_give_up = now >= timers.give_up_at || now - timers.started_at >= MAX_STALL_DURATION;
+        if now >= timers.retransmit_at {
+            outcome.is_retransmitting = true;
+            timers.timeout_count += 1;
+            // Backoff starts late, so that random loss is rarely mistaken for a failure.
+            let backoff = 1 << timers.timeout_count.saturating_sub(2).min(8);
+            timers.retransmit_at = now + (timeout * backoff).min(MAX_RETRANSMISSION_INTERVAL).max(timeout);
+            if timers.timeout_count == 3 {
+                self.window.collapse();
+            }
+            self.set_state(0, SegmentState::Pending);
+        }
+        outcome
+    }
+
+    /// Gives up on all unacknowledged frames and returns them. The next segment's base sequence resynchronizes the
+    /// receiver.
+    pub fn take_frames(&mut self, total_bytes: &mut usize) -> Vec<(Lane, Bytes)> {
+        let successor = Self::new(self.base_sequence + self.segments.len() as u64, self.rtt);
+        let Self { segments, mut queue, .. } = std::mem::replace(self, successor);
+        let fragments = segments.into_iter().flat_map(|segment| segment.fragments).filter(Fragment::is_last);
+        fragments.map(|fragment| (fragment.lane, fragment.frame)).chain(queue.take_frames(total_bytes)).collect()
+    }
+}
