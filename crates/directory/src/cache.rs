@@ -31,6 +31,12 @@ impl DirectoryCache {
         Self(Arc::new(RwLock::new(CacheState { capacity, entries: BTreeMap::new() })))
     }
 
+    /// Returns the delta that led to `version`, if it is retained.
+    pub fn get_delta(&self, version: DirectoryVersion) -> Option<Delta> {
+        let state = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        state.entries.get(&version)?.derivation.as_ref().map(|(_, delta)| delta.clone())
+    }
+
     pub(crate) fn find_successor(&self, previous_hash: u64, delta: &Delta) -> Option<Arc<Contents>> {
         let state = self.0.read().unwrap_or_else(PoisonError::into_inner);
         let entry = state.entries.get(&delta.version)?;

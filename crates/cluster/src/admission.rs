@@ -1,0 +1,158 @@
+//! Entering the directory, and the ways in which a process loses its entry.
+
+use crate::leader::LeaderLocator;
+use crate::retry::Retry;
+use listcast_directory::Directory;
+use listcast_directory::control::{AdmissionRequest, MAX_NAME_BYTES, Refusal, ToController};
+use listcast_wire::{Endpoint, Incarnation, PeerId, Time};
+use rand::rngs::SmallRng;
+
+const MAX_SEEDS_IN_REASON: usize = 8;
+
+/// Why this process must exit.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FatalError {
+    /// The seeds are in a cluster with another ID than the data directory's.
+    #[error("the data directory belongs to another cluster than the seeds")]
+    WrongCluster,
+    /// The directory holds a later process with the same identity key.
+    #[error("a newer process has taken over this peer's identity")]
+    Superseded,
+    /// An operator has revoked the identity.
+    #[error("this peer's identity has been revoked")]
+    Revoked,
+    /// The site or host name is too long.
+    #[error("the site or host name is longer than {MAX_NAME_BYTES} bytes")]
+    NameTooLong,
+}
+
+/// The most recent thing that an admission attempt has shown.
+#[derive(Clone, Copy)]
+enum Progress {
+    NoAnswer,
+    Redirected,
+    Refused(Refusal),
+}
+
+/// The admission of this process.
+pub(crate) struct Admission {
+    request: AdmissionRequest,
+    retry: Retry,
+    progress: Progress,
+    endpoint: Option<Endpoint>,
+    /// Whether the local directory shows that the admitted process was removed.
+    is_removed: bool,
+    needs_restart: bool,
+    fatal_error: Option<FatalError>,
+}
+
+impl Admission {
+    pub fn new(now: Time, request: AdmissionRequest) -> Self {
+        let is_name_too_long = request.site.len().max(request.host.len()) > MAX_NAME_BYTES;
+        Self {
+            request,
+            retry: Retry::new(now),
+            progress: Progress::NoAnswer,
+            endpoint: None,
+            is_removed: false,
+            needs_restart: false,
+            fatal_error: is_name_too_long.then_some(FatalError::NameTooLong),
+        }
+    }
+
+    pub fn request(&self) -> &AdmissionRequest {
+        &self.request
+    }
+
+    pub fn endpoint(&self) -> Option<Endpoint> {
+        self.endpoint
+    }
+
+    pub fn needs_restart(&self) -> bool {
+        self.needs_restart
+    }
+
+    pub fn fatal_error(&self) -> Option<&FatalError> {
+        self.fatal_error.as_ref()
+    }
+
+    /// Returns whether this answer completes the admission.
+    pub fn handle_admitted(&mut self, cluster_id: [u8; 16], endpoint: Endpoint) -> bool {
+        if self.endpoint.is_some() {
+            return false;
+        }
+        if self.request.expected_cluster_id.is_some_and(|expected| expected != cluster_id) {
+            self.fatal_error = Some(FatalError::WrongCluster);
+            return false;
+        }
+        tracing::info!(index = endpoint.index.0, incarnation = endpoint.incarnation, "admitted to the cluster");
+        (self.endpoint, self.retry) = (Some(endpoint), Retry::default());
+        true
+    }
+
+    pub fn handle_conflict(&mut self, now: Time, current_incarnation: Incarnation) {
+        if self.endpoint.is_none() && self.request.replaced_incarnation < Some(current_incarnation) {
+            self.request.replaced_incarnation = Some(current_incarnation);
+            self.retry = Retry::new(now);
+        }
+    }
+
+    /// Records a redirect. `is_informed` is false if it only shows that the local controller is dormant.
+    pub fn handle_redirect(&mut self, is_informed: bool) {
+        if is_informed && matches!(self.progress, Progress::NoAnswer) {
+            self.progress = Progress::Redirected;
+        }
+    }
+
+    pub fn handle_refusal(&mut self, refusal: Refusal) {
+        match refusal {
+            Refusal::Revoked => self.fatal_error = Some(FatalError::Revoked),
+            Refusal::WrongCluster if self.endpoint.is_none() => self.fatal_error = Some(FatalError::WrongCluster),
+            Refusal::NameTooLong => self.fatal_error = Some(FatalError::NameTooLong),
+            Refusal::DirectoryFull => self.progress = Progress::Refused(refusal),
+            // A restart takes the identity over, so it needs both the removal in the directory (the leader may be
+            // deposed and behind) and the leader's word that no newer process followed (the directory may be behind).
+            Refusal::NotAdmitted => self.needs_restart |= self.is_removed,
+            Refusal::WrongCluster | Refusal::Superseded => {}
+        }
+    }
+
+    /// Checks the entry of `local_id`, in a `directory` that has reached the local incarnation.
+    pub fn check_entry(&mut self, directory: &Directory, local: Endpoint, local_id: PeerId) {
+        match directory.find_index(&local_id).and_then(|index| directory.get_peer(index)) {
+            Some(record) if record.incarnation == local.incarnation => {}
+            Some(_) => self.fatal_error = Some(FatalError::Superseded),
+            None if directory.is_revoked(&local_id) => self.fatal_error = Some(FatalError::Revoked),
+            None => self.is_removed = true,
+        }
+    }
+
+    pub fn repeat_request(&mut self, now: Time) {
+        if self.endpoint.is_none() {
+            self.retry = Retry::new(now);
+        }
+    }
+
+    /// Returns a request that is due, with its attempt number.
+    pub fn poll_request(&mut self, now: Time, random: &mut SmallRng) -> Option<(u32, ToController)> {
+        Some((self.retry.poll_attempt(now, random)?, ToController::Admit(self.request.clone())))
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.retry.deadline()
+    }
+
+    /// Says why the process has not been admitted yet.
+    pub fn describe_progress(&self, leader: &LeaderLocator) -> String {
+        let seeds: Vec<_> = leader.get_remote_seeds().take(MAX_SEEDS_IN_REASON).map(|seed| seed.to_string()).collect();
+        match self.progress {
+            Progress::Refused(refusal) => format!("admission was refused: {refusal}"),
+            Progress::Redirected => "waiting for admission: the controllers have no reachable leader".into(),
+            Progress::NoAnswer if seeds.is_empty() => "waiting for admission: no seed or other peer is known".into(),
+            Progress::NoAnswer => format!(
+                "waiting for admission: no answer from {} (not running, unreachable, or using another cluster secret)",
+                seeds.join(", ")
+            ),
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Fetching the first directory, and the versions that the multicast did not bring.
+
+use crate::ClusterMessage;
+use crate::follower::Follower;
+use crate::leader::LeaderLocator;
+use crate::outbox::{Outbox, create_address_recipient, find_recipient};
+use crate::retry::Retry;
+use listcast_directory::SnapshotDecoder;
+use listcast_directory::control::Recipient;
+use listcast_wire::{DirectoryVersion, Time};
+use rand::RngExt;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// A new source interrupts an unanswered request no sooner than this.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// After this many attempts without progress, a version is forgotten until something shows it again.
+const MAX_ATTEMPT_COUNT: u32 = 8;
+const MAX_SNAPSHOT_SOURCES: usize = 8;
+
+/// A snapshot that is being received.
+struct Download {
+    source: SocketAddr,
+    version: DirectoryVersion,
+    decoder: SnapshotDecoder,
+}
+
+/// A version that is fetched at `deadline` unless the multicast brings it first.
+#[derive(Clone, Copy)]
+struct ExpectedVersion {
+    version: DirectoryVersion,
+    source: Option<Recipient>,
+    deadline: Time,
+}
+
+/// Asks one peer at a time until the directory has reached the highest version that is known to exist.
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    needed_version: DirectoryVersion,
+    /// The local incarnation, which is never given up on.
+    required_version: DirectoryVersion,
+    expected: Option<ExpectedVersion>,
+    /// A peer that is known to be ahead.
+    preferred_source: Option<Recipient>,
+    snapshot_sources: Vec<SocketAddr>,
+    /// Whether to ask although no newer version is known.
+    is_refreshing: bool,
+    next_refresh_time: Time,
+    next_request_time: Time,
+    retry: Retry,
+    download: Option<Box<Download>>,
+}
+
+impl CatchUp {
+    /// Starts fetching a directory of at least `incarnation`, which contains the local process.
+    pub fn require_version(&mut self, now: Time, incarnation: DirectoryVersion, mut sources: Vec<SocketAddr>) {
+        sources.truncate(MAX_SNAPSHOT_SOURCES);
+        (self.required_version, self.snapshot_sources) = (incarnation, sources);
+        self.retry = Retry::new(now);
+    }
+
+    /// Fetches `version` at once, from `source` first.
+    pub fn request_version(&mut self, now: Time, version: DirectoryVersion, source: Option<Recipient>) {
+        self.needed_version = self.needed_version.max(version);
+        self.preferred_source = source.or(self.preferred_source);
+        if self.download.is_none() && (source.is_some() || self.retry.deadline().is_none()) {
+            self.retry.expedite_attempt(now.max(self.next_request_time));
+        }
+    }
+
+    /// Fetches `version` if it has not arrived by `deadline`.
+    pub fn expect_version(&mut self, deadline: Time, version: DirectoryVersion, source: Option<Recipient>) {
+        self.expected.get_or_insert(ExpectedVersion { version, source, deadline });
+    }
+
+    /// Asks some peer whether there is a newer version, at a limited rate.
+    pub fn request_refresh(&mut self, now: Time, source: Option<Recipient>) {
+        if now >= self.next_refresh_time {
+            (self.is_refreshing, self.next_refresh_time) = (true, now + MIN_REFRESH_INTERVAL);
+            self.request_version(now, 0, source);
+        }
+    }
+
+    /// Records the answer of `source`, whose deltas `follower` has applied already.
+    pub fn handle_deltas(
+        &mut self,
+        now: Time,
+        follower: &Follower,
+        source: Recipient,
+        latest_version: DirectoryVersion,
+        has_advanced: bool,
+    ) {
+        self.next_request_time = now;
+        self.is_refreshing &= latest_version == 0;
+        if has_advanced && latest_version > follower.version() {
+            self.request_version(now, latest_version, Some(source));
+        }
+        if self.download.is_none() && (has_advanced || self.preferred_source.is_some()) {
+            self.retry = Retry::new(now);
+        }
+    }
+
+    /// Adds a chunk to the download, and asks for the next one or installs the snapshot.
+    pub fn handle_chunk(
+        &mut self,
+        now: Time,
+        follower: &mut Follower,
+        source: Recipient,
+        (version, chunk_index, bytes): (DirectoryVersion, u32, &[u8]),
+        outbox: &mut Outbox,
+    ) {
+        if self.download.is_none() && chunk_index == 0 && version > follower.version() {
+            let decoder = SnapshotDecoder::new();
+            self.download = Some(Box::new(Download { source: source.address, version, decoder }));
+        }
+        let Some(download) = &mut self.download else { return };
+        let expected_chunk = (download.source, download.version, download.decoder.next_chunk_index());
+        if expected_chunk != (source.address, version, chunk_index) {
+            return;
+        }
+        match download.decoder.decode_chunk(bytes) {
+            Ok(None) => {
+                self.needed_version = self.needed_version.max(version);
+                self.retry = Retry::new(now + CHUNK_TIMEOUT);
+                outbox.send_to_peer(source, ClusterMessage::RequestChunk { version, chunk_index: chunk_index + 1 });
+            }
+            Ok(Some(snapshot)) => {
+                // A snapshot of several chunks may be an old pinned version, whose deltas its source has.
+                self.is_refreshing = chunk_index > 0;
+                self.preferred_source = self.is_refreshing.then_some(source).or(self.preferred_source);
+                (self.download, self.retry) = (None, Retry::new(now));
+                follower.install_snapshot(snapshot, &mut outbox.statistics);
+            }
+            Err(error) => {
+                tracing::warn!(%error, source = %source.address, "dropped a directory snapshot");
+                self.download = None;
+            }
+        }
+    }
+
+    /// Sends the request that is due, if any.
+    pub fn flush(&mut self, now: Time, follower: &Follower, leader: &mut LeaderLocator, outbox: &mut Outbox) {
+        let version = follower.version();
+        self.expected.take_if(|expected| expected.version <= version);
+        if let Some(expected) = self.expected.take_if(|expected| expected.deadline <= now) {
+            self.request_version(now, expected.version, expected.source);
+        }
+        let is_needed = (self.needed_version > version || self.is_refreshing) && !self.is_exhausted(now);
+        let Some(cluster_id) = follower.cluster_id().filter(|_| is_needed || self.required_version > version) else {
+            return self.stop_requests();
+        };
+        let Some(attempt) = self.retry.poll_attempt(now, &mut outbox.random) else { return };
+        self.download = None;
+        if let Some(source) = self.choose_source(now, follower, leader, attempt, outbox) {
+            let version = follower.directory().map(|directory| directory.version());
+            outbox.send_to_peer(source, ClusterMessage::RequestDirectory { cluster_id, version });
+            outbox.statistics.catch_up_requests += 1;
+            self.next_request_time = now + MIN_REQUEST_INTERVAL;
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.retry.deadline().into_iter().chain(self.expected.map(|expected| expected.deadline)).min()
+    }
+
+    fn is_exhausted(&self, now: Time) -> bool {
+        let is_due = self.retry.deadline().is_some_and(|deadline| deadline <= now);
+        is_due && self.retry.attempt_count() >= MAX_ATTEMPT_COUNT && self.preferred_source.is_none()
+    }
+
+    fn stop_requests(&mut self) {
+        (self.needed_version, self.is_refreshing, self.retry) = (0, false, Retry::default());
+        (self.preferred_source, self.download, self.snapshot_sources) = (None, None, Vec::new());
+    }
+
+    /// Prefers ordinary peers, to keep the load off the controllers. Later attempts use addresses only, because the
+    /// directory that is being repaired may no longer match the other side's.
+    fn choose_source(
+        &mut self,
+        now: Time,
+        follower: &Follower,
+        leader: &mut LeaderLocator,
+        attempt: u32,
+        outbox: &mut Outbox,
+    ) -> Option<Recipient> {
+        let Some(directory) = follower.directory() else {
+            let position = attempt as usize % (self.snapshot_sources.len() + 2);
+            let leader_address = leader.get_leader(now).filter(|_| position == self.snapshot_sources.len());
+            let address = self.snapshot_sources.get(position).copied().or(leader_address.map(|leader| leader.address));
+            return address.or_else(|| leader.take_candidate(None, &mut outbox.random)).map(create_address_recipient);
+        };
+        // Only the controllers are sure to have an admission that has not been spread yet.
+        let is_joining = self.required_version > directory.version();
+        let informed_source =
+            self.preferred_source.take().or(leader.get_leader(now).filter(|_| is_joining && attempt == 0));
+        let source = informed_source.or_else(|| match attempt {
+            0 | 1 | 3 => find_recipient(directory, directory.choose_live_peer(outbox.random.random())?),
+            _ => leader.take_candidate(Some(directory), &mut outbox.random).map(create_address_recipient),
+        })?;
+        Some(if attempt == 0 { source } else { create_address_recipient(source.address) })
+    }
+}

@@ -1,0 +1,98 @@
+//! Runs the mechanisms after inputs and at their deadlines.
+
+use super::Cluster;
+use crate::ClusterOutput;
+use listcast_directory::control::ToController;
+use listcast_wire::Time;
+
+/// Requests to the controllers, each with the number of its earlier attempts.
+type Requests = Vec<(u32, ToController)>;
+
+impl Cluster {
+    /// Produces the outputs that the inputs since the last call and the due timers call for.
+    #[inline]
+    pub fn flush(&mut self, now: Time) {
+        if self.is_dirty || self.deadline.is_some_and(|deadline| deadline <= now) {
+            self.run_mechanisms(now);
+        }
+    }
+
+    fn run_mechanisms(&mut self, now: Time) {
+        (self.is_dirty, self.deadline) = (false, None);
+        if self.get_fatal_error().is_some() {
+            return;
+        }
+        if self.leader.poll_resend(now) {
+            self.repeat_requests(now);
+        }
+        let mut requests = Requests::from_iter(self.admission.poll_request(now, &mut self.outbox.random));
+        self.status_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
+        self.revocations.collect_requests(now, &mut self.outbox.random, &mut requests);
+        self.detect_failures(now, &mut requests);
+        self.report_local_state(now, &mut requests);
+        for (attempt, request) in requests {
+            self.leader.send_request(now, self.follower.directory(), attempt, request, &mut self.outbox);
+        }
+        self.spread_deltas(now);
+        self.catch_up.flush(now, &self.follower, &mut self.leader, &mut self.outbox);
+        self.snapshot_server.release_expired(now);
+        self.deadline = self.find_next_deadline();
+    }
+
+    /// Repeats what the previous leader may have dropped.
+    fn repeat_requests(&mut self, now: Time) {
+        self.admission.repeat_request(now);
+        self.reporter.repeat_request();
+        self.suspicions.repeat_reports(now);
+        self.shard_relay.repeat_reports();
+        self.status_queries.repeat_requests(now);
+        self.revocations.repeat_requests(now);
+    }
+
+    fn detect_failures(&mut self, now: Time, requests: &mut Requests) {
+        let Some((local, directory)) = self.local.zip(self.follower.directory()) else { return };
+        for endpoint in self.prober.flush(now, directory, local, &mut self.outbox) {
+            self.suspect_peer(now, endpoint);
+        }
+        if let Some(endpoints) =
+            self.follower.directory().and_then(|directory| self.suspicions.poll_batch(now, directory))
+        {
+            self.outbox.statistics.suspicions_reported += endpoints.len() as u64;
+            requests.push((0, ToController::Suspect { endpoints }));
+        }
+    }
+
+    fn report_local_state(&mut self, now: Time, requests: &mut Requests) {
+        let Some((local, directory)) = self.local.zip(self.follower.directory()) else { return };
+        requests.extend(self.reporter.poll_request(now, directory, local, &mut self.outbox.random));
+        requests.extend(self.shard_relay.poll_reports(now).map(|reports| (0, ToController::Shards(reports))));
+        while let Some(directive) = self.shard_relay.poll_directive(directory.version()) {
+            self.outbox.outputs.push_back(ClusterOutput::ToShards(directive));
+        }
+    }
+
+    fn spread_deltas(&mut self, now: Time) {
+        let peer_count = self.follower.directory().map_or(0, |directory| directory.live_peer_count());
+        // A leader that is not admitted yet cannot multicast. Its next batch shows the gap, and the peers fetch it.
+        if let Some(deltas) = self.spreader.poll_batch(now, peer_count).filter(|_| self.local.is_some()) {
+            self.outbox.statistics.batches_spread += 1;
+            self.outbox.outputs.push_back(ClusterOutput::Spread(deltas));
+        }
+    }
+
+    fn find_next_deadline(&self) -> Option<Time> {
+        let deadlines = [
+            self.leader.poll_timeout(),
+            self.admission.poll_timeout(),
+            self.reporter.poll_timeout(),
+            self.catch_up.poll_timeout(),
+            self.snapshot_server.poll_timeout(),
+            self.spreader.poll_timeout(),
+            self.prober.poll_timeout(),
+            self.suspicions.poll_timeout(),
+            self.status_queries.poll_timeout(),
+            self.revocations.poll_timeout(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,240 @@
+//! Dispatches messages and events to the mechanisms.
+
+use super::Cluster;
+use crate::ClusterMessage;
+use crate::condition::Condition;
+use crate::outbox::{create_address_recipient, find_recipient};
+use crate::spreader::get_spread_interval;
+use listcast_directory::control::{FromController, Recipient, Refusal, Sender, ToController};
+use listcast_directory::{Delta, Directory, DirectoryUpdate};
+use listcast_wire::{DirectoryVersion, Endpoint, Time};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// How long a batch of deltas may take to arrive after it was spread, or after a later batch has arrived.
+const MULTICAST_DELAY: Duration = Duration::from_millis(100);
+/// How long after a stall the transport's timeouts are checked by a probe before they are reported.
+const DISTRUST_DURATION: Duration = Duration::from_millis(500);
+
+impl Cluster {
+    /// Handles a message from the cluster role of another peer.
+    pub fn handle_peer_message(&mut self, now: Time, from: Sender, message: ClusterMessage) {
+        self.is_dirty = true;
+        let source = Recipient::from(from);
+        match message {
+            ClusterMessage::Ping { timestamp, version } => {
+                self.outbox.send_to_peer(source, ClusterMessage::Pong { timestamp, version: self.follower.version() });
+                self.expect_spread_version(now, version, source);
+            }
+            ClusterMessage::Pong { timestamp, version } => {
+                self.handle_pong(from, now - Time(timestamp));
+                self.expect_spread_version(now, version, source);
+            }
+            ClusterMessage::RequestDirectory { cluster_id, version } => {
+                if self.follower.cluster_id() == Some(cluster_id) {
+                    let answer = self.snapshot_server.answer_request(now, &self.follower, version);
+                    self.send_directory_answer(source, answer);
+                }
+            }
+            ClusterMessage::RequestChunk { version, chunk_index } => {
+                let answer = self.snapshot_server.get_chunk(now, version, chunk_index);
+                self.send_directory_answer(source, answer);
+            }
+            ClusterMessage::Deltas { deltas, latest_version } => {
+                let previous_version = self.follower.version();
+                deltas.into_iter().for_each(|delta| self.follower.handle_delta(delta, &mut self.outbox.statistics));
+                let has_advanced = self.follower.version() > previous_version;
+                self.catch_up.handle_deltas(now, &self.follower, source, latest_version, has_advanced);
+            }
+            ClusterMessage::Chunk { version, chunk_index, bytes } => {
+                let chunk = (version, chunk_index, &bytes[..]);
+                self.catch_up.handle_chunk(now, &mut self.follower, source, chunk, &mut self.outbox);
+            }
+        }
+        self.process_directory_change(now);
+    }
+
+    /// Handles a message from the controller role of any peer, the local one included.
+    pub fn handle_controller_message(&mut self, now: Time, from: Sender, message: FromController) {
+        self.is_dirty = true;
+        if !matches!(message, FromController::Redirect { .. }) {
+            self.leader.handle_answer(now, from, self.follower.directory());
+        }
+        let source = Recipient::from(from);
+        match message {
+            FromController::Redirect { leader, controllers } => {
+                self.admission.handle_redirect(from.peer_id != self.peer_id || !controllers.is_empty());
+                self.leader.handle_redirect(now, leader, controllers);
+            }
+            FromController::Admitted { cluster_id, endpoint, snapshot_sources, .. } => {
+                if self.admission.handle_admitted(cluster_id, endpoint) {
+                    self.follower.set_cluster_id(cluster_id);
+                    self.catch_up.require_version(now, endpoint.incarnation, snapshot_sources);
+                    self.process_directory_change(now);
+                }
+            }
+            FromController::AdmissionConflict { current_incarnation } => {
+                self.admission.handle_conflict(now, current_incarnation);
+            }
+            FromController::Refused(refusal) => self.handle_refusal(now, source, refusal),
+            FromController::Ping => {
+                if self.admission.endpoint().is_some() && self.reporter.is_running() {
+                    self.outbox.send_to_controller(source, self.reporter.condition().into());
+                }
+            }
+            FromController::Probe { probe_id, target } => {
+                if self.local.is_some() {
+                    self.request_version(now, target.incarnation, Some(source));
+                    self.prober.start_witness_probe(now, target, probe_id, source);
+                }
+            }
+            FromController::AliveConfirmed { is_draining, is_storage_full, directory_version } => {
+                self.reporter.handle_alive_confirmed(Condition { is_draining, is_storage_full }, directory_version);
+                self.request_version(now, directory_version, Some(source));
+            }
+            FromController::ExitConfirmed => self.reporter.handle_exit_confirmed(),
+            FromController::RevokeConfirmed { peer_id } => {
+                self.revocations.handle_answer(&ToController::Revoke { peer_id }, ());
+            }
+            FromController::Shards(directive) => {
+                let version = self.shard_relay.add_directive(directive);
+                self.request_version(now, version, Some(source));
+            }
+            FromController::Status { token, status } => {
+                self.status_queries.handle_answer(&ToController::QueryStatus { token }, *status);
+            }
+        }
+    }
+
+    /// Handles a batch that the leader has multicast.
+    pub fn handle_spread_deltas(&mut self, now: Time, deltas: Vec<Delta>) {
+        let last_version = deltas.last().map_or(0, |delta| delta.version);
+        deltas.into_iter().for_each(|delta| self.follower.handle_delta(delta, &mut self.outbox.statistics));
+        if last_version > self.follower.version() {
+            self.catch_up.expect_version(now + MULTICAST_DELAY, last_version, None);
+            self.is_dirty = true;
+        }
+        self.process_directory_change(now);
+    }
+
+    /// Handles a delta that the local controller has committed. The leader spreads it.
+    pub fn handle_committed_delta(&mut self, now: Time, delta: Delta, is_leader: bool) {
+        if is_leader {
+            self.spreader.add_delta(delta.clone());
+            self.is_dirty = true;
+        }
+        self.follower.handle_delta(delta, &mut self.outbox.statistics);
+        self.process_directory_change(now);
+    }
+
+    /// Adopts a committed directory that this process has from elsewhere, if it is newer. This costs no copy.
+    pub fn offer_directory(&mut self, now: Time, directory: &Directory) {
+        if self.follower.is_newer_snapshot(directory) {
+            self.follower.install_snapshot(directory.clone(), &mut self.outbox.statistics);
+            self.process_directory_change(now);
+        }
+    }
+
+    /// Handles the election of the local controller as the leader.
+    pub fn handle_local_election(&mut self, now: Time) {
+        self.leader.handle_local_election(now);
+        self.is_dirty = true;
+    }
+
+    /// Fetches directory `version` at once from `endpoint`, which has shown that it has that version.
+    pub fn request_version_from_endpoint(&mut self, now: Time, endpoint: Endpoint, version: DirectoryVersion) {
+        let source = self.follower.directory().and_then(|directory| find_recipient(directory, endpoint));
+        self.request_version(now, version, source);
+    }
+
+    /// Fetches directory `version` at once from the peer at `address`, which the local directory may not contain.
+    pub fn request_version_from_address(&mut self, now: Time, address: SocketAddr, version: DirectoryVersion) {
+        self.request_version(now, version, Some(create_address_recipient(address)));
+    }
+
+    /// Handles the transport's notice that `endpoint` acknowledges nothing.
+    pub fn handle_unresponsive(&mut self, now: Time, endpoint: Endpoint) {
+        self.is_dirty = true;
+        if now < self.trust_time {
+            self.prober.start_watch_probe(now, endpoint);
+        } else {
+            self.suspect_peer(now, endpoint);
+        }
+    }
+
+    /// Handles the finding that this process ran much later than it should have, as after a pause or under overload.
+    pub fn handle_stall(&mut self, now: Time) {
+        self.outbox.statistics.stalls += 1;
+        (self.trust_time, self.is_dirty) = (now + DISTRUST_DURATION, true);
+        self.prober.restart_probes(now);
+    }
+
+    /// Reports `endpoint`, and checks whether it is silent because the local directory is out of date.
+    pub(super) fn suspect_peer(&mut self, now: Time, endpoint: Endpoint) {
+        if self.get_directory().is_some_and(|directory| directory.is_live(endpoint)) {
+            self.suspicions.add_evidence(now, endpoint);
+            self.catch_up.request_refresh(now, None);
+        }
+    }
+
+    fn handle_pong(&mut self, from: Sender, round_trip: Duration) {
+        let Some(directory) = self.follower.directory() else { return };
+        // A peer that has this one marked down answers by address, so only its key identifies the process.
+        let endpoint = from.endpoint.or_else(|| {
+            let index = directory.find_index(&from.peer_id)?;
+            let record = directory.get_peer(index).filter(|record| record.exchange_key == from.exchange_key)?;
+            Some(record.get_endpoint(index))
+        });
+        if let Some(endpoint) = endpoint {
+            self.prober.handle_pong(directory, endpoint, round_trip, &mut self.outbox);
+            self.suspicions.clear_suspicion(endpoint);
+        }
+    }
+
+    fn handle_refusal(&mut self, now: Time, source: Recipient, refusal: Refusal) {
+        self.admission.handle_refusal(refusal);
+        if self.local.is_some() && matches!(refusal, Refusal::NotAdmitted | Refusal::Superseded) {
+            self.catch_up.request_refresh(now, Some(source));
+        }
+    }
+
+    fn send_directory_answer(&mut self, to: Recipient, answer: Option<ClusterMessage>) {
+        let Some(answer) = answer else { return };
+        self.outbox.statistics.snapshot_chunks_served += u64::from(matches!(answer, ClusterMessage::Chunk { .. }));
+        self.outbox.send_to_peer(to, answer);
+    }
+
+    fn request_version(&mut self, now: Time, version: DirectoryVersion, source: Option<Recipient>) {
+        if version > self.follower.version() && self.follower.directory().is_some() {
+            self.catch_up.request_version(now, version, source);
+            self.is_dirty = true;
+        }
+    }
+
+    /// Handles a neighbor that is ahead, which is normal until the leader's next batch has arrived.
+    fn expect_spread_version(&mut self, now: Time, version: DirectoryVersion, source: Recipient) {
+        let Some(directory) = self.follower.directory().filter(|directory| directory.version() < version) else {
+            return;
+        };
+        let delay = get_spread_interval(directory.live_peer_count()) + MULTICAST_DELAY;
+        self.catch_up.expect_version(now + delay, version, Some(source));
+    }
+
+    /// Publishes what the follower has applied, and activates the process once the directory contains it.
+    fn process_directory_change(&mut self, now: Time) {
+        let update = self.follower.take_update();
+        let Some(directory) = self.follower.directory() else { return };
+        if update.is_none() && self.local.is_some() {
+            return;
+        }
+        self.is_dirty = true;
+        self.leader.handle_directory(now, directory);
+        let Some(local) = self.admission.endpoint().filter(|local| local.incarnation <= directory.version()) else {
+            return;
+        };
+        self.admission.check_entry(directory, local, self.peer_id);
+        // An update that was not taken is merged with this one into a reset.
+        let is_reset = self.local.replace(local).is_none() || self.update.is_some();
+        self.update = if is_reset { Some(DirectoryUpdate::new_reset()) } else { update };
+    }
+}

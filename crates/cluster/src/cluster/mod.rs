@@ -1,0 +1,241 @@
+//! The role's interface to the composition. `input` dispatches messages to the mechanisms, and `flush` runs them.
+
+mod flush;
+mod input;
+
+use crate::admission::Admission;
+use crate::catch_up::CatchUp;
+use crate::condition::{Condition, ConditionReporter};
+use crate::follower::Follower;
+use crate::leader::LeaderLocator;
+use crate::outbox::Outbox;
+use crate::prober::Prober;
+use crate::queries::Queries;
+use crate::shard_relay::ShardRelay;
+use crate::snapshot_server::SnapshotServer;
+use crate::spreader::Spreader;
+use crate::suspicions::Suspicions;
+use crate::{ClusterOutput, ClusterStatistics, FatalError, QueryError};
+use listcast_directory::control::{AdmissionRequest, ClusterStatus, ToController};
+use listcast_directory::{Context, Directory, DirectoryCache, DirectoryUpdate, ShardReport};
+use listcast_wire::{Endpoint, PeerId, Time};
+use std::net::SocketAddr;
+
+/// The number of ordinary peers that are remembered besides the controllers.
+const REMEMBERED_PEER_COUNT: usize = 8;
+
+/// What the cluster role needs to know about its process.
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    /// The local identity.
+    pub peer_id: PeerId,
+    /// How the process describes itself to the controllers.
+    pub admission: AdmissionRequest,
+    /// Addresses of other peers. The local address may be among them.
+    pub seeds: Vec<SocketAddr>,
+    /// The seed for jitter and for the choice of peers.
+    pub random_seed: u64,
+}
+
+/// The cluster role of one process. After any input, call [`Self::take_directory_update`] before the other roles use
+/// the directory; after a batch of inputs or at [`Self::poll_timeout`], call [`Self::flush`] and take the outputs.
+pub struct Cluster {
+    peer_id: PeerId,
+    /// The local endpoint, once the directory has reached its incarnation.
+    local: Option<Endpoint>,
+    update: Option<DirectoryUpdate>,
+    /// Whether an input has arrived since the last flush.
+    is_dirty: bool,
+    deadline: Option<Time>,
+    /// Before this time, the transport's timeouts may be due to a stall of this process.
+    trust_time: Time,
+    outbox: Outbox,
+    leader: LeaderLocator,
+    admission: Admission,
+    reporter: ConditionReporter,
+    follower: Follower,
+    catch_up: CatchUp,
+    snapshot_server: SnapshotServer,
+    spreader: Spreader,
+    prober: Prober,
+    suspicions: Suspicions,
+    shard_relay: ShardRelay,
+    status_queries: Queries<ClusterStatus>,
+    revocations: Queries<()>,
+}
+
+impl Cluster {
+    /// Creates the role. The first flush asks for admission.
+    pub fn new(now: Time, options: ClusterOptions) -> Self {
+        Self {
+            peer_id: options.peer_id,
+            local: None,
+            update: None,
+            is_dirty: true,
+            deadline: Some(now),
+            trust_time: now,
+            outbox: Outbox::new(options.random_seed),
+            leader: LeaderLocator::new(options.admission.address, options.seeds),
+            follower: Follower::new(options.admission.expected_cluster_id),
+            admission: Admission::new(now, options.admission),
+            reporter: ConditionReporter::default(),
+            catch_up: CatchUp::default(),
+            snapshot_server: SnapshotServer::default(),
+            spreader: Spreader::default(),
+            prober: Prober::default(),
+            suspicions: Suspicions::default(),
+            shard_relay: ShardRelay::default(),
+            status_queries: Queries::new(),
+            revocations: Queries::new(),
+        }
+    }
+
+    /// Returns the inputs of the other roles, once the process is admitted and has a directory that contains it.
+    #[inline]
+    pub fn get_context(&self, now: Time) -> Option<Context<'_>> {
+        Some(Context { now, local: self.local?, directory: self.follower.directory()?, local_id: self.peer_id })
+    }
+
+    /// Returns the directory, under the same condition as [`Self::get_context`].
+    #[inline]
+    pub fn get_directory(&self) -> Option<&Directory> {
+        self.local.and(self.follower.directory())
+    }
+
+    /// Returns the local endpoint, under the same condition as [`Self::get_context`].
+    #[inline]
+    pub fn local_endpoint(&self) -> Option<Endpoint> {
+        self.local
+    }
+
+    /// How the process describes itself to the controllers.
+    pub fn admission_request(&self) -> &AdmissionRequest {
+        self.admission.request()
+    }
+
+    /// Returns what has changed in the directory since the last call. The first update is a reset.
+    #[inline]
+    pub fn take_directory_update(&mut self) -> Option<DirectoryUpdate> {
+        self.update.take()
+    }
+
+    /// Returns whether the process is admitted, live in its own directory and free of fatal errors.
+    pub fn is_ready(&self) -> bool {
+        let is_live =
+            self.local.zip(self.follower.directory()).is_some_and(|(local, directory)| directory.is_live(local));
+        is_live && self.get_fatal_error().is_none()
+    }
+
+    /// Says why [`Self::is_ready`] is false.
+    pub fn get_not_ready_reason(&self) -> Option<String> {
+        (!self.is_ready()).then(|| match (self.get_fatal_error(), self.admission.endpoint(), self.local) {
+            (Some(error), ..) => error.to_string(),
+            (None, None, _) => self.admission.describe_progress(&self.leader),
+            (None, Some(_), None) => "admitted, and fetching the directory".into(),
+            (None, Some(_), Some(_)) => "marked down by the controllers".into(),
+        })
+    }
+
+    /// Returns why the process must exit, if it must. The role is silent from then on.
+    pub fn get_fatal_error(&self) -> Option<&FatalError> {
+        self.admission.fatal_error()
+    }
+
+    /// Returns whether the directory has removed this process, so that only a new process can be admitted.
+    pub fn needs_restart(&self) -> bool {
+        self.admission.needs_restart()
+    }
+
+    /// Returns the addresses to use as seeds after a restart: the controllers and a few ring successors.
+    pub fn get_remembered_addresses(&self) -> Vec<SocketAddr> {
+        let Some((local, directory)) = self.local.zip(self.follower.directory()) else { return Vec::new() };
+        let controllers = directory.controllers().iter().copied().filter(|&index| index != local.index);
+        let successors = directory.iter_live_successors(local.index).map(|endpoint| endpoint.index);
+        let others = successors.filter(|index| !directory.controllers().contains(index)).take(REMEMBERED_PEER_COUNT);
+        controllers.chain(others).filter_map(|index| Some(directory.get_peer(index)?.address)).collect()
+    }
+
+    /// Replaces the seeds, for example after their names were resolved again.
+    pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
+        self.leader.set_seeds(seeds);
+    }
+
+    /// Shares directory versions and recent deltas with the other peers of this process.
+    pub fn set_directory_cache(&mut self, cache: DirectoryCache) {
+        self.follower.set_cache(cache);
+    }
+
+    /// Sends a report of the local shard replicas to the leader at the next flush.
+    pub fn submit_shard_report(&mut self, now: Time, report: ShardReport) {
+        self.shard_relay.add_report(now, report);
+        self.is_dirty = true;
+    }
+
+    /// Tells the controllers whether the shard storage is full, if that has changed.
+    #[inline]
+    pub fn set_storage_full(&mut self, is_storage_full: bool) {
+        self.set_condition(Condition { is_storage_full, ..self.reporter.condition() });
+    }
+
+    /// Asks the controllers to move every role away from this process.
+    pub fn begin_drain(&mut self) {
+        self.set_condition(Condition { is_draining: true, ..self.reporter.condition() });
+    }
+
+    /// Asks the controllers to mark this process down, so that nobody waits for it to time out.
+    pub fn announce_exit(&mut self, now: Time) {
+        self.is_dirty |= self.reporter.is_running();
+        self.reporter.begin_exit(now);
+    }
+
+    /// Returns whether [`Self::announce_exit`] has been confirmed or has timed out.
+    pub fn has_exited(&self) -> bool {
+        self.reporter.has_exited()
+    }
+
+    /// Asks the leader for its view of the cluster. The result comes from [`Self::poll_status`] within 2 s.
+    pub fn query_status(&mut self, now: Time, token: u64) {
+        self.status_queries.start_query(now, token, ToController::QueryStatus { token });
+        self.is_dirty = true;
+    }
+
+    /// Returns the result of a [`Self::query_status`] call, with its token.
+    pub fn poll_status(&mut self) -> Option<(u64, Result<ClusterStatus, QueryError>)> {
+        self.status_queries.poll_result()
+    }
+
+    /// Asks the leader to ban `peer_id`. The result comes from [`Self::poll_revocation`] within 2 s.
+    pub fn revoke_peer(&mut self, now: Time, token: u64, peer_id: PeerId) {
+        self.revocations.start_query(now, token, ToController::Revoke { peer_id });
+        self.is_dirty = true;
+    }
+
+    /// Returns the result of a [`Self::revoke_peer`] call, with its token.
+    pub fn poll_revocation(&mut self) -> Option<(u64, Result<(), QueryError>)> {
+        self.revocations.poll_result()
+    }
+
+    /// Returns the next thing to do.
+    #[inline]
+    pub fn poll_output(&mut self) -> Option<ClusterOutput> {
+        self.outbox.outputs.pop_front()
+    }
+
+    /// Returns the next deadline, as of the last flush.
+    #[inline]
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.deadline
+    }
+
+    /// The counters.
+    pub fn statistics(&self) -> ClusterStatistics {
+        self.outbox.statistics
+    }
+
+    fn set_condition(&mut self, condition: Condition) {
+        if condition != self.reporter.condition() {
+            self.reporter.set_condition(condition);
+            self.is_dirty = true;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! The local copy of the directory.
+
+use crate::ClusterStatistics;
+use crate::history::History;
+use listcast_directory::{Delta, Directory, DirectoryCache, DirectoryUpdate};
+use listcast_wire::DirectoryVersion;
+use std::collections::BTreeMap;
+
+/// Beyond this number of deltas after a gap, the newest are dropped and fetched again later.
+const MAX_EARLY_DELTAS: usize = 256;
+
+/// Applies deltas in order, and records what the other roles must be told.
+#[derive(Default)]
+pub(crate) struct Follower {
+    cluster_id: Option<[u8; 16]>,
+    directory: Option<Directory>,
+    cache: Option<DirectoryCache>,
+    history: History,
+    early_deltas: BTreeMap<DirectoryVersion, Delta>,
+    update: Option<DirectoryUpdate>,
+}
+
+impl Follower {
+    pub fn new(cluster_id: Option<[u8; 16]>) -> Self {
+        Self { cluster_id, ..Self::default() }
+    }
+
+    pub fn cluster_id(&self) -> Option<[u8; 16]> {
+        self.cluster_id
+    }
+
+    /// Fixes the cluster, and drops a directory of another one.
+    pub fn set_cluster_id(&mut self, cluster_id: [u8; 16]) {
+        self.cluster_id = Some(cluster_id);
+        self.directory.take_if(|directory| directory.cluster_id() != cluster_id);
+    }
+
+    pub fn set_cache(&mut self, cache: DirectoryCache) {
+        if let Some(directory) = &mut self.directory {
+            directory.attach_cache(&cache);
+        }
+        (self.cache, self.history) = (Some(cache), History::default());
+    }
+
+    pub fn directory(&self) -> Option<&Directory> {
+        self.directory.as_ref()
+    }
+
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
+    /// The directory's version, or 0 without a directory.
+    pub fn version(&self) -> DirectoryVersion {
+        self.directory.as_ref().map_or(0, Directory::version)
+    }
+
+    /// Applies `delta` if it is the next one, keeps it if it is a later one, and ignores it otherwise.
+    pub fn handle_delta(&mut self, delta: Delta, statistics: &mut ClusterStatistics) {
+        if self.directory.is_none() || delta.version <= self.version() {
+            return;
+        }
+        self.early_deltas.insert(delta.version, delta);
+        self.apply_early_deltas(statistics);
+        if self.early_deltas.len() > MAX_EARLY_DELTAS {
+            self.early_deltas.pop_last();
+        }
+    }
+
+    /// Returns whether `snapshot` belongs to this cluster and is ahead of the directory.
+    pub fn is_newer_snapshot(&self, snapshot: &Directory) -> bool {
+        snapshot.version() > self.version() && self.cluster_id.is_none_or(|expected| expected == snapshot.cluster_id())
+    }
+
+    /// Replaces the directory if `snapshot` is newer.
+    pub fn install_snapshot(&mut self, mut snapshot: Directory, statistics: &mut ClusterStatistics) {
+        if !self.is_newer_snapshot(&snapshot) {
+            return;
+        }
+        if let Some(cache) = &self.cache {
+            snapshot.attach_cache(cache);
+        }
+        statistics.snapshots_installed += 1;
+        self.early_deltas.retain(|&version, _| version > snapshot.version());
+        self.directory = Some(snapshot);
+        (self.history, self.update) = (History::default(), Some(DirectoryUpdate::new_reset()));
+        self.apply_early_deltas(statistics);
+    }
+
+    /// Returns what has changed since the last call.
+    pub fn take_update(&mut self) -> Option<DirectoryUpdate> {
+        self.update.take()
+    }
+
+    fn apply_early_deltas(&mut self, statistics: &mut ClusterStatistics) {
+        let Some(directory) = &mut self.directory else { return };
+        while let Some(delta) = self.early_deltas.remove(&(directory.version() + 1)) {
+            self.update.get_or_insert_default().record_delta(directory, &delta);
+            if let Err(error) = directory.apply_delta(&delta) {
+                tracing::warn!(%error, "dropped an invalid directory delta");
+                break;
+            }
+            self.history.record_delta(directory, &delta);
+            statistics.deltas_applied += 1;
+        }
+        if self.early_deltas.is_empty() {
+            // An emptied map keeps its root node.
+            self.early_deltas = BTreeMap::new();
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Finding the leader of the controllers: from the directory, from redirects, and by asking seeds.
+
+use crate::outbox::{Outbox, create_address_recipient, find_recipient};
+use listcast_directory::Directory;
+use listcast_directory::control::{Recipient, Sender, ToController};
+use listcast_wire::Time;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// How long a redirect or an answer overrides the directory's leader.
+const HINT_LIFETIME: Duration = Duration::from_secs(3);
+/// Each consecutive redirect waits this much longer than the one before, so a cycle of stale redirects is slow.
+const REDIRECT_DELAY_STEP: Duration = Duration::from_millis(20);
+const MAX_REDIRECT_DELAY_STEPS: u32 = 50;
+const MAX_LEARNED_CONTROLLERS: usize = 16;
+/// The number of addresses that a repeated request is sent to besides the presumed leader.
+const CANDIDATES_PER_ATTEMPT: usize = 2;
+
+/// Where requests to the controllers go.
+pub(crate) struct LeaderLocator {
+    local_address: SocketAddr,
+    seeds: Vec<SocketAddr>,
+    learned_controllers: Vec<SocketAddr>,
+    /// The first controller of the directory.
+    listed_leader: Option<Recipient>,
+    /// A leader that the directory does not list yet, and when to stop believing in it.
+    hint: Option<(SocketAddr, Time)>,
+    redirect_count: u32,
+    next_candidate_index: usize,
+    /// When the pending requests are repeated because the presumed leader changed.
+    resend_time: Option<Time>,
+}
+
+impl LeaderLocator {
+    pub fn new(local_address: SocketAddr, seeds: Vec<SocketAddr>) -> Self {
+        Self {
+            local_address,
+            seeds,
+            learned_controllers: Vec::new(),
+            listed_leader: None,
+            hint: None,
+            redirect_count: 0,
+            next_candidate_index: 0,
+            resend_time: None,
+        }
+    }
+
+    pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
+        self.seeds = seeds;
+    }
+
+    pub fn get_remote_seeds(&self) -> impl Iterator<Item = SocketAddr> {
+        self.seeds.iter().copied().filter(|&seed| seed != self.local_address)
+    }
+
+    pub fn get_leader(&self, now: Time) -> Option<Recipient> {
+        let hint = self.hint.filter(|&(_, expiry)| now < expiry);
+        hint.map(|(address, _)| create_address_recipient(address)).or(self.listed_leader)
+    }
+
+    pub fn handle_directory(&mut self, now: Time, directory: &Directory) {
+        let endpoint = directory.controllers().first().and_then(|&index| directory.get_live_endpoint(index));
+        if endpoint != self.listed_leader.and_then(|leader| leader.endpoint) {
+            self.listed_leader = endpoint.and_then(|endpoint| find_recipient(directory, endpoint));
+            (self.hint, self.redirect_count, self.resend_time) = (None, 0, Some(now));
+        }
+    }
+
+    /// Records that `sender` acts as the leader.
+    pub fn handle_answer(&mut self, now: Time, sender: Sender, directory: Option<&Directory>) {
+        let listed_endpoint = self.listed_leader.and_then(|leader| leader.endpoint);
+        let listed_record = listed_endpoint.and_then(|endpoint| directory?.get_peer(endpoint.index));
+        let is_listed = listed_record.is_some_and(|record| record.exchange_key == sender.exchange_key);
+        self.hint = (!is_listed).then_some((sender.address, now + HINT_LIFETIME));
+        self.redirect_count = 0;
+    }
+
+    pub fn handle_redirect(&mut self, now: Time, leader: Option<SocketAddr>, mut controllers: Vec<SocketAddr>) {
+        if !controllers.is_empty() {
+            controllers.truncate(MAX_LEARNED_CONTROLLERS);
+            self.learned_controllers = controllers;
+        }
+        let current_address = self.get_leader(now).map(|leader| leader.address);
+        let Some(leader) = leader.filter(|&leader| Some(leader) != current_address) else { return };
+        self.hint = Some((leader, now + HINT_LIFETIME));
+        self.resend_time.get_or_insert(now + REDIRECT_DELAY_STEP * self.redirect_count);
+        self.redirect_count = (self.redirect_count + 1).min(MAX_REDIRECT_DELAY_STEPS);
+    }
+
+    /// Records that the local controller has become the leader.
+    pub fn handle_local_election(&mut self, now: Time) {
+        (self.hint, self.resend_time) = (Some((self.local_address, now + HINT_LIFETIME)), Some(now));
+    }
+
+    /// Returns whether the pending requests should be repeated now.
+    pub fn poll_resend(&mut self, now: Time) -> bool {
+        self.resend_time.take_if(|&mut time| time <= now).is_some()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.resend_time
+    }
+
+    /// Sends the first `attempt` to the presumed leader. A later one uses addresses only, because either side's
+    /// directory may be stale, and also goes to the local controller and to a few others, which answer or redirect.
+    pub fn send_request(
+        &mut self,
+        now: Time,
+        directory: Option<&Directory>,
+        attempt: u32,
+        message: ToController,
+        outbox: &mut Outbox,
+    ) {
+        let leader = self.get_leader(now);
+        if let (Some(leader), 0) = (leader, attempt) {
+            return outbox.send_to_controller(leader, message);
+        }
+        let mut addresses = vec![self.local_address];
+        addresses.extend(leader.map(|leader| leader.address));
+        addresses
+            .extend((0..CANDIDATES_PER_ATTEMPT).filter_map(|_| self.take_candidate(directory, &mut outbox.random)));
+        addresses.sort_unstable();
+        addresses.dedup();
+        for address in addresses {
+            outbox.send_to_controller(create_address_recipient(address), message.clone());
+        }
+    }
+
+    /// Returns the next address in a rotation over the known controllers, a random peer and the seeds.
+    pub fn take_candidate(&mut self, directory: Option<&Directory>, random: &mut SmallRng) -> Option<SocketAddr> {
+        let mut candidates = Vec::new();
+        if let Some(directory) = directory {
+            let random_index = directory.choose_live_peer(random.random()).map(|endpoint| endpoint.index);
+            let indexes = directory.controllers().iter().copied().chain(random_index);
+            candidates.extend(indexes.filter_map(|index| Some(directory.get_peer(index)?.address)));
+        }
+        candidates.extend(self.learned_controllers.iter().chain(&self.seeds));
+        candidates.retain(|&address| address != self.local_address);
+        let index = self.next_candidate_index.checked_rem(candidates.len())?;
+        self.next_candidate_index = index + 1;
+        Some(candidates[index])
+    }
+}

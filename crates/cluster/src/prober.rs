@@ -1,0 +1,152 @@
+//! Pinging peers: the ring neighbors periodically, and any peer when the controllers ask for a witness.
+
+use crate::ClusterMessage;
+use crate::outbox::{Outbox, find_recipient};
+use crate::ring::get_watched_peers;
+use listcast_directory::control::{Recipient, ToController};
+use listcast_directory::{Directory, SiteId};
+use listcast_wire::{Endpoint, Time};
+use rand::RngExt;
+use std::time::Duration;
+
+const RING_INTERVAL: Duration = Duration::from_secs(1);
+/// Further probes are dropped; the controllers then lack this witness's answer.
+const MAX_PROBE_COUNT: usize = 256;
+/// The round-trip time that is assumed for another site until one is measured.
+const DEFAULT_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(100);
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
+
+/// Who needs the result of a probe.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Watch,
+    Witness { probe_id: u64, controller: Recipient },
+}
+
+impl Purpose {
+    /// Returns the number of pings, and the time to wait for each one in addition to the round trip.
+    fn get_schedule(self) -> (u32, Duration) {
+        match self {
+            Self::Watch => (4, Duration::from_millis(150)),
+            Self::Witness { .. } => (3, Duration::from_millis(70)),
+        }
+    }
+}
+
+struct Probe {
+    target: Endpoint,
+    purpose: Purpose,
+    ping_count: u32,
+    deadline: Time,
+}
+
+impl Probe {
+    fn report_result(&self, round_trip_time: Option<Duration>, outbox: &mut Outbox) {
+        if let Purpose::Witness { probe_id, controller } = self.purpose {
+            let result = ToController::ProbeResult { probe_id, target: self.target, round_trip_time };
+            outbox.send_to_controller(controller, result);
+        }
+    }
+}
+
+/// The probes in progress.
+#[derive(Default)]
+pub(crate) struct Prober {
+    probes: Vec<Probe>,
+    next_round_time: Option<Time>,
+    /// A slowly decaying maximum per site. Late answers raise it, so timeouts stretch under overload.
+    round_trip_times: Vec<(SiteId, Duration)>,
+}
+
+impl Prober {
+    /// Pings `target` as a ring neighbor would.
+    pub fn start_watch_probe(&mut self, now: Time, target: Endpoint) {
+        self.start_probe(now, target, Purpose::Watch);
+    }
+
+    pub fn start_witness_probe(&mut self, now: Time, target: Endpoint, probe_id: u64, controller: Recipient) {
+        self.start_probe(now, target, Purpose::Witness { probe_id, controller });
+    }
+
+    /// Forgets the pings that were sent, because their answers may have been delayed or dropped locally.
+    pub fn restart_probes(&mut self, now: Time) {
+        self.probes.iter_mut().for_each(|probe| (probe.ping_count, probe.deadline) = (0, now));
+    }
+
+    pub fn handle_pong(&mut self, directory: &Directory, from: Endpoint, round_trip: Duration, outbox: &mut Outbox) {
+        for probe in self.probes.extract_if(.., |probe| probe.target == from) {
+            probe.report_result(Some(round_trip), outbox);
+        }
+        let Some(location) = directory.get_live_location(from.index) else { return };
+        let sample = round_trip.min(MAX_ROUND_TRIP);
+        match self.round_trip_times.iter_mut().find(|(site, _)| *site == location.site) {
+            Some((_, estimate)) => *estimate = sample.max((*estimate * 3 + sample) / 4),
+            None => self.round_trip_times.push((location.site, sample)),
+        }
+    }
+
+    /// Sends the pings that are due, and returns the watched peers that have answered none.
+    pub fn flush(&mut self, now: Time, directory: &Directory, local: Endpoint, outbox: &mut Outbox) -> Vec<Endpoint> {
+        self.start_round(now, directory, local, outbox);
+        let mut silent_peers = Vec::new();
+        let mut probes = std::mem::take(&mut self.probes);
+        probes.retain_mut(|probe| {
+            if now < probe.deadline {
+                return true;
+            }
+            let (ping_limit, wait_time) = probe.purpose.get_schedule();
+            if probe.ping_count == ping_limit {
+                probe.report_result(None, outbox);
+                silent_peers.extend((probe.purpose == Purpose::Watch).then_some(probe.target));
+                return false;
+            }
+            let Some(recipient) = find_recipient(directory, probe.target) else {
+                // A target that is not in the local directory yet is no evidence: wait for the catch-up, then abstain.
+                (probe.ping_count, probe.deadline) = (probe.ping_count + 1, now + wait_time);
+                return probe.ping_count < ping_limit;
+            };
+            outbox.send_to_peer(recipient, ClusterMessage::Ping { timestamp: now.0, version: directory.version() });
+            outbox.statistics.pings_sent += 1;
+            probe.ping_count += 1;
+            probe.deadline = now + wait_time + self.estimate_round_trip(directory, local, probe.target);
+            true
+        });
+        self.probes = probes;
+        silent_peers
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.probes.iter().map(|probe| probe.deadline).chain(self.next_round_time).min()
+    }
+
+    fn start_probe(&mut self, now: Time, target: Endpoint, purpose: Purpose) {
+        let is_running = self.probes.iter().any(|probe| probe.target == target && probe.purpose == purpose);
+        if !is_running && self.probes.len() < MAX_PROBE_COUNT {
+            self.probes.push(Probe { target, purpose, ping_count: 0, deadline: now });
+        }
+    }
+
+    fn start_round(&mut self, now: Time, directory: &Directory, local: Endpoint, outbox: &mut Outbox) {
+        if self.next_round_time.is_some_and(|time| now < time) {
+            return;
+        }
+        // The first round waits an interval, by which time the neighbors have learned of this process.
+        if self.next_round_time.is_some() {
+            get_watched_peers(directory, local)
+                .into_iter()
+                .flatten()
+                .for_each(|peer| self.start_watch_probe(now, peer));
+        }
+        self.next_round_time = Some(now + RING_INTERVAL.mul_f64(outbox.random.random_range(0.9..1.1)));
+    }
+
+    fn estimate_round_trip(&self, directory: &Directory, local: Endpoint, target: Endpoint) -> Duration {
+        let get_site = |endpoint: Endpoint| directory.get_live_location(endpoint.index).map(|location| location.site);
+        let target_site = get_site(target);
+        match self.round_trip_times.iter().find(|(site, _)| Some(*site) == target_site) {
+            Some(&(_, estimate)) => estimate,
+            None if target_site == get_site(local) => Duration::ZERO,
+            None => DEFAULT_REMOTE_ROUND_TRIP,
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The messages that the cluster roles of two peers exchange. Any of them may be lost, repeated or reordered.
+
+use bytes::Bytes;
+use listcast_directory::Delta;
+use listcast_wire::{DirectoryVersion, Lane};
+use serde::{Deserialize, Serialize};
+
+/// A message between the cluster roles of two peers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClusterMessage {
+    /// Asks for a `Pong`.
+    Ping {
+        /// The sender's clock in microseconds.
+        timestamp: u64,
+        /// The sender's directory version.
+        version: DirectoryVersion,
+    },
+    /// The answer to `Ping`.
+    Pong {
+        /// The value from the request.
+        timestamp: u64,
+        /// The sender's directory version.
+        version: DirectoryVersion,
+    },
+    /// Answered by `Deltas` if the receiver's history reaches back to `version`, else by chunk 0 of a snapshot.
+    RequestDirectory {
+        /// The sender's cluster. A peer of another cluster does not answer.
+        cluster_id: [u8; 16],
+        /// The sender's directory version, or `None` if it has no directory.
+        version: Option<DirectoryVersion>,
+    },
+    /// The deltas after the requested version, possibly none or only the first ones.
+    Deltas {
+        /// Consecutive deltas.
+        deltas: Vec<Delta>,
+        /// The sender's directory version, or 0 if it has no directory.
+        latest_version: DirectoryVersion,
+    },
+    /// Asks for a later chunk of a snapshot. Not answered if the sender has released that snapshot.
+    RequestChunk {
+        /// The version of the snapshot.
+        version: DirectoryVersion,
+        /// The position of the chunk.
+        chunk_index: u32,
+    },
+    /// One chunk of a snapshot.
+    Chunk {
+        /// The version of the snapshot.
+        version: DirectoryVersion,
+        /// The position of the chunk.
+        chunk_index: u32,
+        /// Input for [`listcast_directory::SnapshotDecoder`].
+        bytes: Bytes,
+    },
+}
+
+impl ClusterMessage {
+    /// Returns the lane that carries this message.
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Self::Ping { .. } | Self::Pong { .. } => Lane::Unreliable,
+            Self::RequestDirectory { .. } | Self::RequestChunk { .. } | Self::Deltas { .. } => Lane::Control,
+            Self::Chunk { .. } => Lane::Bulk,
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! A retry timer with exponential backoff and jitter.
+
+use listcast_wire::Time;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use std::time::Duration;
+
+const FIRST_DELAY: Duration = Duration::from_millis(100);
+const MAX_DELAY: Duration = Duration::from_secs(2);
+
+/// When to send the next attempt of a request. The default is stopped.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Retry {
+    deadline: Option<Time>,
+    attempt_count: u32,
+}
+
+impl Retry {
+    /// Creates a timer whose first attempt is due at `deadline`.
+    pub fn new(deadline: Time) -> Self {
+        Self { deadline: Some(deadline), attempt_count: 0 }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.deadline
+    }
+
+    pub fn attempt_count(&self) -> u32 {
+        self.attempt_count
+    }
+
+    /// Makes the next attempt due no later than `deadline`, and starts the timer if it is stopped.
+    pub fn expedite_attempt(&mut self, deadline: Time) {
+        self.deadline = Some(self.deadline.map_or(deadline, |current| current.min(deadline)));
+    }
+
+    /// If an attempt is due, schedules the next one and returns the number of earlier attempts.
+    pub fn poll_attempt(&mut self, now: Time, random: &mut SmallRng) -> Option<u32> {
+        self.deadline.filter(|&deadline| deadline <= now)?;
+        let attempt = self.attempt_count;
+        let delay = (FIRST_DELAY * (1 << attempt.min(8))).min(MAX_DELAY);
+        self.deadline = Some(now + delay.mul_f64(random.random_range(0.75..1.25)));
+        self.attempt_count = attempt.saturating_add(1);
+        Some(attempt)
+    }
+}

@@ -1,0 +1,61 @@
+//! Carrying the shard replicas' reports to the leader, and its directives back.
+
+use listcast_directory::{ShardDirective, ShardReport};
+use listcast_wire::{DirectoryVersion, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The bound of each queue. The oldest entry is dropped beyond it, and its sender repeats it.
+const MAX_QUEUE_LENGTH: usize = 4096;
+/// A report is repeated to a new leader if it is at most this old. Its shard repeats it too, but with backoff.
+const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+
+/// Recent reports, and directives that wait for the directory.
+#[derive(Default)]
+pub(crate) struct ShardRelay {
+    reports: VecDeque<(Time, ShardReport)>,
+    /// The number of reports at the back of the queue that have not been sent to the presumed leader.
+    unsent_count: usize,
+    directives: VecDeque<(DirectoryVersion, ShardDirective)>,
+}
+
+impl ShardRelay {
+    pub fn add_report(&mut self, now: Time, report: ShardReport) {
+        push_bounded(&mut self.reports, (now, report));
+        self.unsent_count += 1;
+    }
+
+    pub fn repeat_reports(&mut self) {
+        self.unsent_count = self.reports.len();
+    }
+
+    /// Returns the reports to send now, in one message.
+    pub fn poll_reports(&mut self, now: Time) -> Option<Vec<ShardReport>> {
+        while self.reports.pop_front_if(|(time, _)| now - *time > REPORT_LIFETIME).is_some() {}
+        if self.reports.is_empty() {
+            self.reports.shrink_to_fit();
+        }
+        let sent_count = self.reports.len().saturating_sub(std::mem::take(&mut self.unsent_count));
+        let reports: Vec<_> = self.reports.range(sent_count..).map(|(_, report)| report.clone()).collect();
+        (!reports.is_empty()).then_some(reports)
+    }
+
+    /// Holds `directive`, and returns the directory version that releases it.
+    pub fn add_directive(&mut self, directive: ShardDirective) -> DirectoryVersion {
+        let version = directive.assignments.iter().map(|assignment| assignment.directory_version).max().unwrap_or(0);
+        push_bounded(&mut self.directives, (version, directive));
+        version
+    }
+
+    /// Returns the oldest directive if the directory at `version` suffices for it.
+    pub fn poll_directive(&mut self, version: DirectoryVersion) -> Option<ShardDirective> {
+        self.directives.pop_front_if(|(needed_version, _)| *needed_version <= version).map(|(_, directive)| directive)
+    }
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, entry: T) {
+    if queue.len() == MAX_QUEUE_LENGTH {
+        queue.pop_front();
+    }
+    queue.push_back(entry);
+}

@@ -1,0 +1,77 @@
+//! Reporting silent peers to the controllers at a limited rate.
+
+use listcast_directory::Directory;
+use listcast_wire::{Endpoint, Time};
+use std::time::Duration;
+
+/// Further suspicions are dropped. A peer that suspects this many others is probably the one that is cut off.
+const MAX_SUSPECT_COUNT: usize = 256;
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(50);
+const FIRST_REPEAT_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(4);
+/// A suspicion is repeated to a new leader if its last evidence is at most this old.
+const EVIDENCE_LIFETIME: Duration = Duration::from_secs(3);
+/// A suspicion and its backoff are forgotten after this time without evidence.
+const SUSPICION_LIFETIME: Duration = Duration::from_secs(10);
+
+struct Suspicion {
+    endpoint: Endpoint,
+    evidence_time: Time,
+    next_report_time: Time,
+    repeat_interval: Duration,
+    is_pending: bool,
+}
+
+/// The processes that this peer suspects. Each report needs new evidence, so reports end when the evidence does.
+#[derive(Default)]
+pub(crate) struct Suspicions {
+    entries: Vec<Suspicion>,
+    next_batch_time: Time,
+}
+
+impl Suspicions {
+    pub fn add_evidence(&mut self, now: Time, endpoint: Endpoint) {
+        if let Some(entry) = self.entries.iter_mut().find(|entry| entry.endpoint == endpoint) {
+            entry.evidence_time = now;
+            entry.is_pending |= now >= entry.next_report_time;
+        } else if self.entries.len() < MAX_SUSPECT_COUNT {
+            self.entries.push(Suspicion {
+                endpoint,
+                evidence_time: now,
+                next_report_time: now,
+                repeat_interval: FIRST_REPEAT_INTERVAL,
+                is_pending: true,
+            });
+        }
+    }
+
+    pub fn clear_suspicion(&mut self, endpoint: Endpoint) {
+        self.entries.retain(|entry| entry.endpoint != endpoint);
+    }
+
+    /// Schedules the recent suspicions again, for a new leader.
+    pub fn repeat_reports(&mut self, now: Time) {
+        for entry in self.entries.iter_mut().filter(|entry| now - entry.evidence_time <= EVIDENCE_LIFETIME) {
+            (entry.is_pending, entry.repeat_interval) = (true, FIRST_REPEAT_INTERVAL);
+        }
+    }
+
+    /// Returns the processes to report now.
+    pub fn poll_batch(&mut self, now: Time, directory: &Directory) -> Option<Vec<Endpoint>> {
+        self.entries
+            .retain(|entry| directory.is_live(entry.endpoint) && now - entry.evidence_time < SUSPICION_LIFETIME);
+        self.poll_timeout().filter(|&time| time <= now)?;
+        self.next_batch_time = now + MIN_BATCH_INTERVAL;
+        let mut endpoints = Vec::new();
+        for entry in self.entries.iter_mut().filter(|entry| entry.is_pending) {
+            (entry.is_pending, entry.next_report_time) = (false, now + entry.repeat_interval);
+            entry.repeat_interval = (entry.repeat_interval * 2).min(MAX_REPEAT_INTERVAL);
+            endpoints.push(entry.endpoint);
+        }
+        Some(endpoints)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.entries.iter().any(|entry| entry.is_pending).then_some(self.next_batch_time)
+    }
+}
