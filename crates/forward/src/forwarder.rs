@@ -3,20 +3,19 @@
 mod fan_out;
 mod reroute;
 
-use crate::frame::{DataFrame, Frame, Header, IndexRange, Report, Route, TraceTag, decode_frame};
+use crate::frame::{
+    DataFrame, Frame, Header, IndexRange, MAX_HOP_COUNT, Route, TraceReport, TraceTag, decode_frame, encode_report,
+};
 use crate::held_frames::{HeldFrame, HeldFrames};
 use crate::retry_budget::RetryBudget;
 use crate::suspects::Suspects;
 use crate::trace::TraceCollector;
-use crate::{ForwardOptions, ForwardOutput, ForwardStatistics, TooManyTraces, TraceHop, TraceId};
+use crate::{ForwardOptions, ForwardOutput, ForwardStatistics, TooManyTraces, TraceId};
 use bytes::Bytes;
 use fan_out::{Payload, get_local_placement, resolve_destinations};
 use listcast_directory::{Context, SiteId};
 use listcast_wire::{DestinationSet, Endpoint, Lane, Time};
-use rand::SeedableRng;
-use rand::rngs::Xoshiro256PlusPlus;
 use std::collections::VecDeque;
-use std::time::Duration;
 
 /// One peer's multicast forwarding. A new or restarted forwarder needs no set-up beyond a directory.
 #[derive(Debug)]
@@ -24,7 +23,6 @@ pub struct Forwarder {
     channel_tag: u8,
     options: ForwardOptions,
     random_seed: u64,
-    random: Xoshiro256PlusPlus,
     outputs: VecDeque<ForwardOutput>,
     held_frames: HeldFrames,
     suspects: Suspects,
@@ -45,7 +43,6 @@ impl Forwarder {
             channel_tag,
             options,
             random_seed,
-            random: Xoshiro256PlusPlus::seed_from_u64(random_seed),
             outputs: VecDeque::new(),
             held_frames: HeldFrames::default(),
             suspects: Suspects::default(),
@@ -100,7 +97,10 @@ impl Forwarder {
         self.statistics.received_frame_count += 1;
         match decode_frame(self.channel_tag, &frame) {
             Some(Frame::Data(frame)) => self.handle_data_frame(context, from, frame),
-            Some(Frame::Report(report)) => self.handle_report(context, from, report),
+            Some(Frame::Report(report)) => {
+                self.traces.record_report(context.now, from, report);
+                self.complete_traces(context.now);
+            }
             None => {
                 self.statistics.malformed_frame_count += 1;
                 tracing::debug!(?from, frame_length = frame.len(), "dropped a malformed multicast frame");
@@ -146,18 +146,10 @@ impl Forwarder {
     }
 
     fn create_header(&self, lane: Lane) -> Header {
-        Header { lane, hop_count: 0, remaining_retries: self.options.max_retry_count, trace: None, detour: None }
+        Header { lane, hop_count: 0, remaining_retries: self.options.max_retry_count, trace: None }
     }
 
-    fn handle_data_frame(&mut self, context: &Context, from: Endpoint, mut frame: DataFrame) {
-        match frame.header.detour.take() {
-            Some(detour) if detour.target != context.local => {
-                self.report_trace_hop(context, from, &frame, false);
-                return self.relay_detour(context, detour, &frame);
-            }
-            Some(detour) => self.send_report(context, from, Lane::Unreliable, Report::DetourConfirmed(detour)),
-            None => {}
-        }
+    fn handle_data_frame(&mut self, context: &Context, from: Endpoint, frame: DataFrame) {
         let is_destination = match &frame.route {
             Route::Direct | Route::Range(_) => true,
             Route::List(destinations) => is_local_listed(context, destinations),
@@ -177,29 +169,6 @@ impl Forwarder {
         }
         if is_destination && header.trace.is_none() {
             self.deliver_body(body);
-        }
-    }
-
-    fn handle_report(&mut self, context: &Context, from: Endpoint, report: Report) {
-        match report {
-            Report::TraceHop { trace_id, parent, hop_count, destination_count, is_destination } => {
-                let report_delay = Duration::ZERO;
-                let hop = TraceHop { peer: from, parent, hop_count, destination_count, is_destination, report_delay };
-                self.traces.record_hop(context.now, trace_id, hop);
-                self.complete_traces(context.now);
-            }
-            Report::DetourConfirmed(detour) if detour.source == context.local => {
-                self.suspects.confirm_relay(context.now, detour.target, from);
-                if self.suspects.claim_probe(context.now, detour.target) {
-                    self.send_report(context, detour.target, Lane::Unreliable, Report::Probe);
-                }
-            }
-            Report::DetourConfirmed(detour) if detour.target == from => {
-                self.send_report(context, detour.source, Lane::Unreliable, report);
-            }
-            Report::DetourConfirmed(_) => {}
-            Report::Probe => self.send_report(context, from, Lane::Unreliable, Report::ProbeReply),
-            Report::ProbeReply => self.suspects.remove_suspect(from),
         }
     }
 
@@ -232,7 +201,7 @@ impl Forwarder {
 
     /// Returns the payload of the next hop, or `None` at the hop limit.
     fn create_payload<'a>(&mut self, header: Header, body: &'a [u8]) -> Option<Payload<'a>> {
-        if header.hop_count >= self.options.hop_limit.min(crate::frame::MAX_HOP_COUNT) {
+        if header.hop_count >= self.options.hop_limit.min(MAX_HOP_COUNT) {
             self.statistics.hop_limit_drop_count += 1;
             return None;
         }
@@ -251,8 +220,8 @@ impl Forwarder {
             Route::Direct | Route::Range(_) => 1,
         };
         let hop_count = frame.header.hop_count;
-        let report = Report::TraceHop { trace_id, parent, hop_count, destination_count, is_destination };
-        self.send_report(context, origin, Lane::Data, report);
+        let report = TraceReport { trace_id, parent, hop_count, destination_count, is_destination };
+        self.emit_frame(context, origin, Lane::Data, encode_report(self.channel_tag, &report));
     }
 
     fn complete_traces(&mut self, now: Time) {

@@ -2,16 +2,15 @@
 //!
 //! ```text
 //! channel tag  1 byte
-//! flags        1 byte, from the lowest bit: kind (2), lane (2), is traced, is detoured, format version (2)
+//! flags        1 byte, from the lowest bit: kind (2), lane (2), is traced, unused (1), format version (2)
 //! counts       1 byte: hop count (5), remaining retries (3)
 //! trace        if traced: origin and trace ID
-//! detour       if detoured: source and target
 //! route        nothing, a destination set or an index range, by kind
 //! body         the remaining bytes
 //! ```
 //!
 //! A frame for a single destination therefore has 3 bytes of header. A report has only the tag, the flags and a
-//! [`Report`]. The variable-length fields are postcard.
+//! [`TraceReport`]. The variable-length fields are postcard.
 
 use crate::TraceId;
 use bytes::Bytes;
@@ -29,7 +28,6 @@ const KIND_RANGE: u8 = 2;
 const KIND_REPORT: u8 = 3;
 const LANE_SHIFT: u32 = 2;
 const TRACED_FLAG: u8 = 1 << 4;
-const DETOURED_FLAG: u8 = 1 << 5;
 const RETRY_SHIFT: u32 = 5;
 const MAX_RETRY_COUNT: u8 = 7;
 pub(crate) const MAX_HOP_COUNT: u8 = 31;
@@ -42,20 +40,12 @@ pub(crate) struct Header {
     pub(crate) hop_count: u8,
     pub(crate) remaining_retries: u8,
     pub(crate) trace: Option<TraceTag>,
-    pub(crate) detour: Option<Detour>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TraceTag {
     pub(crate) origin: Endpoint,
     pub(crate) trace_id: TraceId,
-}
-
-/// One hop of the tree, from `source` to `target`, that travels through a third peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Detour {
-    pub(crate) source: Endpoint,
-    pub(crate) target: Endpoint,
 }
 
 /// The peers of one site with an index in `start..end`.
@@ -83,23 +73,20 @@ pub(crate) struct DataFrame {
     pub(crate) body: Bytes,
 }
 
-/// A message between forwarders.
+/// What each receiver of a traced frame sends to its origin. [`crate::TraceHop`] describes the fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Report {
-    /// From each hop of a traced frame to its origin.
-    TraceHop { trace_id: TraceId, parent: Endpoint, hop_count: u8, destination_count: u32, is_destination: bool },
-    /// From the target of a detour, through its relay, to its source.
-    DetourConfirmed(Detour),
-    /// From the source of a detour straight to its target, to find out whether the direct path works again.
-    Probe,
-    /// The answer to a probe.
-    ProbeReply,
+pub(crate) struct TraceReport {
+    pub(crate) trace_id: TraceId,
+    pub(crate) parent: Endpoint,
+    pub(crate) hop_count: u8,
+    pub(crate) destination_count: u32,
+    pub(crate) is_destination: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Frame {
     Data(DataFrame),
-    Report(Report),
+    Report(TraceReport),
 }
 
 pub(crate) fn encode_data(channel_tag: u8, header: &Header, route: &Route, body: &[u8]) -> Bytes {
@@ -114,19 +101,13 @@ pub(crate) fn encode_data(channel_tag: u8, header: &Header, route: &Route, body:
         Lane::Bulk => 2,
         Lane::Unreliable => 3,
     };
-    let flags = FORMAT_VERSION << FORMAT_SHIFT
-        | kind
-        | lane_code << LANE_SHIFT
-        | header.trace.map_or(0, |_| TRACED_FLAG)
-        | header.detour.map_or(0, |_| DETOURED_FLAG);
+    let flags =
+        FORMAT_VERSION << FORMAT_SHIFT | kind | lane_code << LANE_SHIFT | header.trace.map_or(0, |_| TRACED_FLAG);
     let counts = header.hop_count.min(MAX_HOP_COUNT) | header.remaining_retries.min(MAX_RETRY_COUNT) << RETRY_SHIFT;
     let mut buffer = Vec::with_capacity(3 + route_capacity + body.len());
     buffer.extend_from_slice(&[channel_tag, flags, counts]);
     if let Some(trace) = &header.trace {
         encode_into(trace, &mut buffer);
-    }
-    if let Some(detour) = &header.detour {
-        encode_into(detour, &mut buffer);
     }
     match route {
         Route::Direct => {}
@@ -137,7 +118,7 @@ pub(crate) fn encode_data(channel_tag: u8, header: &Header, route: &Route, body:
     buffer.into()
 }
 
-pub(crate) fn encode_report(channel_tag: u8, report: &Report) -> Bytes {
+pub(crate) fn encode_report(channel_tag: u8, report: &TraceReport) -> Bytes {
     listcast_wire::encode(&(channel_tag, FORMAT_VERSION << FORMAT_SHIFT | KIND_REPORT, report))
 }
 
@@ -157,7 +138,6 @@ pub(crate) fn decode_frame(channel_tag: u8, frame: &Bytes) -> Option<Frame> {
         hop_count: counts & MAX_HOP_COUNT,
         remaining_retries: counts >> RETRY_SHIFT,
         trace: if flags & TRACED_FLAG == 0 { None } else { Some(take_field(&mut remainder)?) },
-        detour: if flags & DETOURED_FLAG == 0 { None } else { Some(take_field(&mut remainder)?) },
     };
     let route = match flags & KIND_MASK {
         KIND_LIST => Route::List(take_field(&mut remainder)?),

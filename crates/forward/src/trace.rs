@@ -1,5 +1,6 @@
 //! The collection of hop reports at the origin of a traced frame.
 
+use crate::frame::TraceReport;
 use listcast_wire::{Endpoint, Time};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 const MAX_ACTIVE_TRACE_COUNT: usize = 4;
 const TRACE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Rerouting and detours add reports. Those beyond this many per destination are ignored.
+/// Rerouting adds reports. Those beyond this many per destination are ignored.
 const MAX_REPORTS_PER_DESTINATION: usize = 4;
 
 /// Identifies a trace among those of one process.
@@ -54,7 +55,7 @@ struct ActiveTrace {
     trace: Trace,
     started_at: Time,
     pending_destinations: FxHashSet<Endpoint>,
-    max_hop_count: usize,
+    max_report_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -76,19 +77,27 @@ impl TraceCollector {
         let trace_id = TraceId(self.next_trace_id);
         self.next_trace_id = self.next_trace_id.wrapping_add(1);
         let trace = Trace { trace_id, origin, hops: Vec::new(), missing_destinations: Vec::new() };
-        let max_hop_count = (pending_destinations.len() + 1) * MAX_REPORTS_PER_DESTINATION;
-        self.active_traces.push(ActiveTrace { trace, started_at: now, pending_destinations, max_hop_count });
+        let max_report_count = (pending_destinations.len() + 1) * MAX_REPORTS_PER_DESTINATION;
+        self.active_traces.push(ActiveTrace { trace, started_at: now, pending_destinations, max_report_count });
         Ok(trace_id)
     }
 
-    /// Adds `hop`, with its `report_delay` set from `now`.
-    pub(crate) fn record_hop(&mut self, now: Time, trace_id: TraceId, hop: TraceHop) {
+    pub(crate) fn record_report(&mut self, now: Time, peer: Endpoint, report: TraceReport) {
+        let TraceReport { trace_id, parent, hop_count, destination_count, is_destination } = report;
         let Some(active) = self.active_traces.iter_mut().find(|active| active.trace.trace_id == trace_id) else {
             return;
         };
-        let is_first_delivery = hop.is_destination && active.pending_destinations.remove(&hop.peer);
-        if is_first_delivery || active.trace.hops.len() < active.max_hop_count {
-            active.trace.hops.push(TraceHop { report_delay: now - active.started_at, ..hop });
+        let is_first_delivery = is_destination && active.pending_destinations.remove(&peer);
+        if is_first_delivery || active.trace.hops.len() < active.max_report_count {
+            let report_delay = now - active.started_at;
+            active.trace.hops.push(TraceHop {
+                peer,
+                parent,
+                hop_count,
+                destination_count,
+                is_destination,
+                report_delay,
+            });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::Forwarder;
 use crate::ForwardOutput;
-use crate::frame::{Detour, Header, IndexRange, Report, Route, encode_data, encode_report};
+use crate::frame::{Header, IndexRange, Route, encode_data};
 use crate::split::{iter_range_peers, split_destinations, split_range};
 use bytes::Bytes;
 use listcast_directory::{Context, HostId, Location, PeerState, SiteId};
@@ -12,10 +12,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What all branches of one frame have in common.
 pub(super) struct Payload<'a> {
-    pub(super) header: Header,
-    pub(super) body: &'a [u8],
+    header: Header,
+    body: &'a [u8],
     /// Whether the frames count against the retry budget.
-    pub(super) is_retry: bool,
+    is_retry: bool,
     /// All single-destination branches share one buffer.
     direct_frame: OnceCell<Bytes>,
 }
@@ -54,7 +54,12 @@ impl Forwarder {
         if let [destination] = branch {
             self.send_branch(context, payload, destination.endpoint, &Route::Direct);
         } else if let Some(next_hop) = self.choose_next_hop(context, branch) {
-            self.send_branch(context, payload, next_hop, &create_route(branch));
+            self.send_branch(
+                context,
+                payload,
+                next_hop,
+                &Route::List(branch.iter().map(|location| location.endpoint).collect()),
+            );
         }
     }
 
@@ -67,7 +72,7 @@ impl Forwarder {
     }
 
     /// Chooses by rendezvous hashing, so the choice differs between forwarders and survives most changes of the list.
-    pub(super) fn choose_next_hop(&self, context: &Context, branch: &[Location]) -> Option<Endpoint> {
+    fn choose_next_hop(&self, context: &Context, branch: &[Location]) -> Option<Endpoint> {
         let seed = self.get_rotation_seed(context);
         let get_rank = |endpoint: &Endpoint| xxh3_64_with_seed(&endpoint.index.0.to_le_bytes(), seed);
         let candidates = branch.iter().map(|location| location.endpoint);
@@ -80,8 +85,7 @@ impl Forwarder {
 
     fn is_preferred_hop(&self, context: &Context, endpoint: Endpoint) -> bool {
         context.directory.get_state(endpoint.index) == Some(PeerState::Up)
-            && (!self.suspects.is_suspected(context.now, endpoint)
-                || self.suspects.get_relay(context.now, endpoint).is_some())
+            && !self.suspects.is_suspected(context.now, endpoint)
     }
 
     fn get_rotation_seed(&self, context: &Context) -> u64 {
@@ -90,44 +94,20 @@ impl Forwarder {
     }
 
     fn send_branch(&mut self, context: &Context, payload: &Payload, next_hop: Endpoint, route: &Route) {
-        let relay = self.suspects.get_relay(context.now, next_hop).filter(|&relay| context.directory.is_live(relay));
-        if let Some(relay) = relay {
-            return self.send_detour(context, payload, relay, next_hop, route);
-        }
         let encode_frame = || encode_data(self.channel_tag, &payload.header, route, payload.body);
         let frame = match route {
             Route::Direct => payload.direct_frame.get_or_init(encode_frame).clone(),
             Route::List(_) | Route::Range(_) => encode_frame(),
         };
-        self.send_data_frame(context, payload, next_hop, frame);
-    }
-
-    pub(super) fn send_detour(
-        &mut self,
-        context: &Context,
-        payload: &Payload,
-        relay: Endpoint,
-        target: Endpoint,
-        route: &Route,
-    ) {
-        let header = Header { detour: Some(Detour { source: context.local, target }), ..payload.header };
-        self.send_data_frame(context, payload, relay, encode_data(self.channel_tag, &header, route, payload.body));
-    }
-
-    pub(super) fn send_data_frame(&mut self, context: &Context, payload: &Payload, to: Endpoint, frame: Bytes) {
         if payload.is_retry {
             self.retry_budget.record_retry_frame(frame.len());
         } else {
             self.retry_budget.record_regular_frame(&self.options, frame.len());
         }
-        self.emit_frame(context, to, payload.header.lane, frame);
+        self.emit_frame(context, next_hop, payload.header.lane, frame);
     }
 
-    pub(super) fn send_report(&mut self, context: &Context, to: Endpoint, lane: Lane, report: Report) {
-        self.emit_frame(context, to, lane, encode_report(self.channel_tag, &report));
-    }
-
-    fn emit_frame(&mut self, context: &Context, to: Endpoint, lane: Lane, frame: Bytes) {
+    pub(super) fn emit_frame(&mut self, context: &Context, to: Endpoint, lane: Lane, frame: Bytes) {
         let get_site = |endpoint: Endpoint| {
             let location = context.directory.get_live_location(endpoint.index);
             location.filter(|location| location.endpoint == endpoint).map(|location| location.site)
@@ -145,13 +125,6 @@ pub(super) fn resolve_destinations(context: &Context, destinations: &Destination
     let indexes = destinations.indexes().iter().filter(|&&index| index != context.local.index);
     let locations = indexes.filter_map(|&index| context.directory.get_live_location(index));
     locations.filter(|location| location.endpoint.incarnation <= destinations.version())
-}
-
-pub(super) fn create_route(branch: &[Location]) -> Route {
-    match branch {
-        [_] => Route::Direct,
-        _ => Route::List(branch.iter().map(|location| location.endpoint).collect()),
-    }
 }
 
 /// A peer that is marked down still has a record, and keeps forwarding.

@@ -1,4 +1,4 @@
-//! Dead peers that the directory still shows as live, slow peers and broken links.
+//! Dead peers that the directory still shows as live, and slow peers.
 
 use crate::network::Network;
 use listcast_forward::ForwardOutput;
@@ -16,7 +16,7 @@ fn a_branch_is_rerouted_around_a_dead_next_hop_which_is_then_avoided() {
     network.is_link_broken = Box::new(move |_, to| to == dead_peer);
     network.send_multicast(&destinations, 100);
     network.assert_delivered_once(&members);
-    assert_eq!(network.count_transmissions(|from, _| from == 0), 3, "the original, the rest of the branch, a detour");
+    assert_eq!(network.count_transmissions(|from, _| from == 0), 2, "the original and the rest of the branch");
     network.send_multicast(&destinations, 100);
     network.assert_delivered_once(&members);
     assert_eq!(network.count_transmissions(|from, _| from == 0), 1);
@@ -31,11 +31,10 @@ fn half_dead_destinations_cause_no_storm() {
     network.send_multicast(&network.create_set(&members), 4096);
     let (frame_count, delivered_count) = (network.transmissions.len(), network.deliveries.len());
     println!("{frame_count} frames, {delivered_count} delivered, {:?}", network.get_statistics(0));
-    // A dead destination costs its own frame and the two legs of a detour, some of which meet another dead peer.
-    assert!(frame_count <= 40_000 * 21 / 10, "{frame_count} frames");
+    assert!(frame_count <= 40_000, "{frame_count} frames");
     assert!(delivered_count >= 20_000 * 9 / 10, "{delivered_count} deliveries");
     assert!(network.deliveries.values().all(|hop_counts| hop_counts.len() == 1));
-    assert!(network.get_statistics(0).sent_frame_count <= 80);
+    assert!(network.get_statistics(0).sent_frame_count <= 50);
 }
 
 #[test]
@@ -45,7 +44,7 @@ fn a_dead_site_costs_a_bounded_number_of_frames() {
     let members = network.choose_members(6000);
     network.send_multicast(&network.create_set(&members), 200);
     network.assert_delivered_once(&members.into_iter().filter(|member| member % 3 != 1).collect::<Vec<_>>());
-    assert!(network.count_transmissions(|_, to| to % 3 == 1) <= 30);
+    assert!(network.count_transmissions(|_, to| to % 3 == 1) <= 7);
 }
 
 #[test]
@@ -67,35 +66,4 @@ fn retries_stay_within_a_fraction_of_regular_traffic_when_every_neighbor_is_slow
         }
     });
     assert!(retry_count <= regular_count / 5 + 400, "{retry_count} retries of {regular_count} frames");
-}
-
-#[test]
-fn a_broken_link_is_bypassed_through_a_third_peer_until_it_recovers() {
-    let mut network = Network::new(20, 1, 20);
-    let destinations = network.create_set(&[1]);
-    network.is_link_broken = Box::new(|from, to| from + to == 1);
-    for _ in 0..10 {
-        network.now = network.now + Duration::from_secs(4);
-        network.send_multicast(&destinations, 100);
-        network.assert_delivered_once(&[1]);
-        assert_eq!(network.get_max_hop_count(), 2);
-    }
-    assert_eq!(network.get_statistics(0).rerouted_frame_count, 1);
-    network.is_link_broken = Box::new(|_, _| false);
-    network.now = network.now + Duration::from_secs(1);
-    (0..2).for_each(|_| network.send_multicast(&destinations, 100));
-    assert_eq!(network.transmissions.len(), 1);
-}
-
-#[test]
-fn a_non_member_that_is_the_only_path_between_two_sets_is_found() {
-    let mut network = Network::new(21, 2, 21);
-    network.is_link_broken = Box::new(|from, to| from != 20 && to != 20 && from % 2 != to % 2);
-    let members: Vec<_> = (1..20).collect();
-    for _ in 0..20 {
-        network.now = network.now + Duration::from_millis(100);
-        network.send_multicast(&network.create_set(&members), 100);
-    }
-    network.assert_delivered_once(&members);
-    assert_eq!(network.transmissions.iter().filter(|transmission| transmission.lane == Lane::Data).count(), 20);
 }
