@@ -206,3 +206,33 @@ impl KeyCache {
         Some(key)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signature_binds_the_identity_to_the_exchange_key() {
+        let [identity, other] = [1, 2].map(|seed| Identity::from_seed([seed; 32]));
+        let credentials = identity.sign_exchange_key([3; 32]);
+        assert_eq!(credentials.verify_signature(), Some(identity.peer_id()));
+        assert_eq!(Credentials { exchange_key: [4; 32], ..credentials }.verify_signature(), None);
+        let identity_key = other.sign_exchange_key([3; 32]).identity_key;
+        assert_eq!(Credentials { identity_key, ..credentials }.verify_signature(), None);
+    }
+
+    #[test]
+    fn packet_opens_only_at_the_other_end_of_the_pair() {
+        let secret = ClusterSecret::from_bytes(b"secret");
+        let [sender, receiver, third] = [1, 2, 3].map(|seed| ExchangeSecret::from_seed([seed; 32]));
+        let sending_key = sender.derive_pair_key(&secret, &receiver.compute_public_key(), b"a", b"b").unwrap();
+        let derive_receiving_key =
+            |local: &ExchangeSecret| local.derive_pair_key(&secret, &sender.compute_public_key(), b"b", b"a").unwrap();
+        let (mut cipher, mut sealed) = (Cipher::default(), b"text".to_vec());
+        let tag = cipher.seal_payload(&sending_key, 1, b"header", &mut sealed);
+        sealed.extend(tag);
+        let keys = [derive_receiving_key(&receiver), derive_receiving_key(&third), sending_key];
+        let can_open = keys.map(|key| cipher.open_payload(&key, 1, b"header", &mut sealed.clone()).is_some());
+        assert_eq!(can_open, [true, false, false]);
+    }
+}

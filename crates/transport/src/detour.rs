@@ -1,7 +1,8 @@
 //! Paths around a partial partition.
 //!
-//! Each direction of a link has its own path. A sender that gets no acknowledgment sends probes through third peers,
-//! and uses the first one that the neighbor confirms. On a detour, it keeps probing the direct path.
+//! Each direction of a link has its own path. A peer whose segments or acknowledgments do not arrive sends probes
+//! through third peers, and uses the first one that the neighbor confirms. On a detour, it keeps probing the direct
+//! path.
 
 use listcast_directory::Directory;
 use listcast_wire::{PeerIndex, Time};
@@ -9,8 +10,8 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use smallvec::SmallVec;
 use std::time::Duration;
 
-/// The search starts at this number of consecutive retransmission timeouts.
-const FIRST_SEARCH_TIMEOUT_COUNT: u32 = 2;
+/// The search starts at this number of consecutive retransmission timeouts or lost acknowledgments.
+const FIRST_SEARCH_FAILURE_COUNT: u32 = 2;
 /// The first rounds of a search try several relays. Later ones try one, because the neighbor is probably dead.
 const WIDE_ROUND_COUNT: u32 = 4;
 const WIDE_ROUND_SIZE: usize = 3;
@@ -96,16 +97,16 @@ impl RelaySelector {
         }
     }
 
-    /// Returns the relays to probe at a link's `timeout_count`-th timeout. `ends` are the link's own peers.
+    /// Returns the relays to probe at a link's `failure_count`-th failure. `ends` are the link's own peers.
     pub fn select_relays(
         &mut self,
         now: Time,
         directory: &Directory,
         ends: [PeerIndex; 2],
-        timeout_count: u32,
+        failure_count: u32,
         path: &mut PathState,
     ) -> Vec<PeerIndex> {
-        let Some(round) = timeout_count.checked_sub(FIRST_SEARCH_TIMEOUT_COUNT) else { return Vec::new() };
+        let Some(round) = failure_count.checked_sub(FIRST_SEARCH_FAILURE_COUNT) else { return Vec::new() };
         path.is_searching = true;
         if round == 0 {
             path.tried_relays.clear();

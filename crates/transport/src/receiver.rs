@@ -38,11 +38,19 @@ pub(crate) struct Receiver {
     /// The incomplete frame of each reliable lane. Empty if there is none, or if it was dropped.
     partial_frames: [Vec<u8>; 3],
     pending_ack: Option<PendingAck>,
+    /// Consecutive segments that were repeated after their acknowledgment had been sent.
+    lost_ack_count: u32,
 }
 
 impl Receiver {
     pub fn new(next_sequence: u64) -> Self {
-        Self { next_sequence, reordered: BTreeMap::new(), partial_frames: Default::default(), pending_ack: None }
+        Self {
+            next_sequence,
+            reordered: BTreeMap::new(),
+            partial_frames: Default::default(),
+            pending_ack: None,
+            lost_ack_count: 0,
+        }
     }
 
     pub fn next_sequence(&self) -> u64 {
@@ -55,6 +63,19 @@ impl Receiver {
 
     pub fn has_buffered_data(&self) -> bool {
         !self.reordered.is_empty() || self.partial_frames.iter().any(|frame| !frame.is_empty())
+    }
+
+    /// If the segment `sequence` shows that an acknowledgment was lost, returns how many were lost consecutively.
+    pub fn count_lost_acks(&mut self, sequence: u64) -> Option<u32> {
+        if sequence >= self.next_sequence {
+            self.lost_ack_count = 0;
+            return None;
+        }
+        // Duplicates that accumulated during a pause of this process arrive while the acknowledgment is pending.
+        self.pending_ack.is_none().then(|| {
+            self.lost_ack_count = self.lost_ack_count.saturating_add(1);
+            self.lost_ack_count
+        })
     }
 
     /// Accepts a segment, and passes each frame that is now complete and in order to `deliver`.
@@ -150,4 +171,63 @@ fn append_chunk(partial_frame: &mut Vec<u8>, chunk: &Chunk<'_>, usage: &mut Reas
     usage.bytes += size;
     *partial_frame = frame;
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::congestion::RttEstimator;
+    use crate::payload::PayloadHeader;
+    use crate::sender::Sender;
+    use proptest::prelude::*;
+
+    /// Mostly zero bytes, so that sequences and sizes are often plausible.
+    fn generate_payload() -> impl Strategy<Value = Vec<u8>> {
+        let byte = prop_oneof![12 => Just(0), 3 => 0..16u8, 1 => any::<u8>()];
+        (any::<u8>(), prop::collection::vec(byte, 0..80)).prop_map(|(flags, rest)| [vec![flags], rest].concat())
+    }
+
+    proptest! {
+        /// Payloads are authenticated, so only a faulty peer can send these.
+        #[test]
+        fn arbitrary_payloads_keep_the_byte_counts_consistent(
+            payloads in prop::collection::vec(generate_payload(), 0..100),
+        ) {
+            let (mut receiver, mut usage) = (Receiver::new(0), ReassemblyUsage::default());
+            let (mut sender, mut queued_bytes) = (Sender::new(0, RttEstimator::default()), 0);
+            sender.queue.push_frame(Lane::Data, vec![0; 100_000].into(), &mut queued_bytes).unwrap();
+            for (payload, number) in payloads.iter().zip(1..) {
+                sender.transmit_segment(Time(number), number);
+                let Some((header, chunks)) = PayloadHeader::decode(payload) else { continue };
+                header.ack.and_then(|ack| sender.handle_ack(Time(number), ack, &mut queued_bytes));
+                if let Some(segment) = header.segment {
+                    receiver.handle_segment(Time(number), segment, chunks, &mut usage, &mut drop);
+                    receiver.take_ack(Time(number), &mut Vec::new());
+                }
+            }
+            receiver.discard_through(u64::MAX, &mut usage);
+            sender.take_frames(&mut queued_bytes);
+            prop_assert_eq!((usage.bytes, queued_bytes), (0, 0));
+        }
+    }
+
+    #[test]
+    fn large_frame_is_dropped_at_the_reassembly_limit_and_a_small_one_is_not() {
+        let mut usage = ReassemblyUsage { bytes: MAX_REASSEMBLY_BYTES / 3 * 2, dropped_frames: 0 };
+        let mut partial_frame = Vec::new();
+        for (chunk_count, expected_size) in [(100, None), (4, Some(4000))] {
+            let mut frame = None;
+            for number in 1..=chunk_count {
+                let chunk = Chunk {
+                    lane: Lane::Data,
+                    is_first: number == 1,
+                    is_last: number == chunk_count,
+                    bytes: &[0; 1000],
+                };
+                frame = append_chunk(&mut partial_frame, &chunk, &mut usage);
+            }
+            assert_eq!(frame.map(|frame| frame.len()), expected_size);
+        }
+        assert_eq!((usage.bytes, usage.dropped_frames), (MAX_REASSEMBLY_BYTES / 3 * 2, 1));
+    }
 }

@@ -126,7 +126,11 @@ impl Transport {
         }
         let (header, chunks) = PayloadHeader::decode(payload).ok_or(Rejection::Invalid)?;
         self.update_path(now, directory, id, arrival.path, &header);
+        let lost_acks = header.segment.and_then(|segment| self.links[id].receiver.count_lost_acks(segment.sequence));
         self.handle_payload(now, id, arrival, &header, chunks);
+        if let (Some(count), Some(directory)) = (lost_acks, directory) {
+            self.search_path(now, directory, id, count);
+        }
         self.links.reschedule_link(now, id);
         Ok(())
     }

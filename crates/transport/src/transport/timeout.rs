@@ -6,7 +6,7 @@ use crate::detour::Path;
 use crate::dialer::DialTimeout;
 use crate::link_table::LinkId;
 use listcast_directory::Directory;
-use listcast_wire::{Endpoint, Time};
+use listcast_wire::Time;
 use std::time::Duration;
 
 /// A peer that is marked down gets retransmissions only if it was heard from within this time.
@@ -52,7 +52,7 @@ impl Transport {
                     self.events.push_back(TransportEvent::Unresponsive { endpoint });
                 }
                 if outcome.is_retransmitting {
-                    self.search_path(now, directory, id, endpoint);
+                    self.search_path(now, directory, id, self.links[id].sender.timeout_count());
                 }
             }
             (Some(_), _) if outcome.is_retransmitting && !is_heard => self.give_up_frames(id),
@@ -62,11 +62,12 @@ impl Transport {
         }
     }
 
-    fn search_path(&mut self, now: Time, directory: &Directory, id: LinkId, remote: Endpoint) {
-        let Some(local) = self.local else { return };
+    /// Probes other paths, after `failure_count` consecutive segments or acknowledgments got no response.
+    pub(super) fn search_path(&mut self, now: Time, directory: &Directory, id: LinkId, failure_count: u32) {
         let link = &mut self.links[id];
-        let (ends, timeout_count) = ([local.index, remote.index], link.sender.timeout_count());
-        let relays = self.relays.select_relays(now, directory, ends, timeout_count, &mut link.path);
+        let (Some(local), Some(remote)) = (self.local, link.endpoint()) else { return };
+        let ends = [local.index, remote.index];
+        let relays = self.relays.select_relays(now, directory, ends, failure_count, &mut link.path);
         if link.path.current != Path::Direct {
             self.send_probe(Some(directory), id, Path::Direct);
         }

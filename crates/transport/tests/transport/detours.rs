@@ -1,0 +1,81 @@
+//! Partial and one-way partitions.
+
+use crate::failures::create_warm_network;
+use crate::network::{Network, create_frame};
+use listcast_wire::Lane;
+
+/// Sends `count` frames in each direction between nodes 0 and 1, and asserts that they arrive.
+fn exchange_frames(network: &mut Network, count: u64) {
+    network.nodes.iter_mut().for_each(|node| node.events.clear());
+    let expected: Vec<_> = (0..count).map(|seed| create_frame(seed, 4000)).collect();
+    for frame in &expected {
+        network.send_frame(0, 1, Lane::Data, frame.clone());
+        network.send_frame(1, 0, Lane::Data, frame.clone());
+        network.run_for_millis(100);
+    }
+    network.run_for_millis(1000);
+    assert!(network.list_frames(0) == expected && network.list_frames(1) == expected);
+    network.assert_quiescent();
+}
+
+fn count_relayed(network: &Network) -> u64 {
+    (0..network.nodes.len()).map(|node| network.get_statistics(node).datagrams_relayed).sum()
+}
+
+#[test]
+fn detour_is_found_before_the_neighbor_is_reported() {
+    let partitions: [&[(usize, usize)]; 5] =
+        [&[(0, 1), (1, 0)], &[(0, 1)], &[(1, 0)], &[(0, 1), (2, 0)], &[(1, 0), (2, 1)]];
+    for blocked in partitions {
+        let mut network = create_warm_network(3, 0);
+        network.blocked.extend(blocked);
+        network.send_frame(0, 1, Lane::Data, "frame".into());
+        network.run_for_millis(1000);
+        assert_eq!(network.list_frames(1), ["frame"], "{blocked:?}");
+        assert_eq!(network.list_events(0), [], "{blocked:?}");
+        network.assert_quiescent();
+
+        exchange_frames(&mut network, 5);
+        let retransmissions = |network: &Network| [0, 1].map(|node| network.get_statistics(node).retransmissions);
+        let expected = retransmissions(&network);
+        exchange_frames(&mut network, 50);
+        assert_eq!(retransmissions(&network), expected, "{blocked:?}");
+        assert_eq!(network.get_statistics(2).link_count, 0);
+    }
+}
+
+#[test]
+fn sole_bridge_is_found() {
+    for bridge in 2..14 {
+        let mut network = create_warm_network(14, bridge as u64);
+        let side = |parity| (0..14).filter(move |&node| node != bridge && node % 2 == parity);
+        side(0).for_each(|even| side(1).for_each(|odd| network.block_pair(even, odd)));
+        exchange_frames(&mut network, 3);
+    }
+}
+
+#[test]
+fn traffic_leaves_a_dead_relay_and_returns_to_the_direct_path() {
+    let mut network = create_warm_network(4, 0);
+    network.block_pair(0, 1);
+    for (dead, alive) in [(2, 3), (3, 2)] {
+        (network.nodes[dead].is_paused, network.nodes[alive].is_paused) = (true, false);
+        exchange_frames(&mut network, 5);
+    }
+    network.blocked.clear();
+    exchange_frames(&mut network, 25);
+    let expected = count_relayed(&network);
+    exchange_frames(&mut network, 5);
+    assert_eq!(count_relayed(&network), expected);
+}
+
+#[test]
+fn probes_are_rate_limited_when_many_neighbors_are_dead() {
+    let mut network = create_warm_network(200, 0);
+    for to in 100..200 {
+        network.nodes[to].is_paused = true;
+        network.send_frame(0, to, Lane::Data, "frame".into());
+    }
+    network.run_for_millis(1000);
+    assert!(network.get_statistics(0).detour_probes_sent <= 150);
+}

@@ -1,0 +1,160 @@
+//! Dead, paused, restarted and newly admitted neighbors.
+
+use crate::network::{Network, SECRET, create_frame, get_address};
+use listcast_directory::{Change, DirectoryUpdate, PeerState};
+use listcast_transport::TransportEvent;
+use listcast_wire::{Lane, PeerIndex};
+
+/// Creates a network in which node 0 has exchanged a frame with node 1.
+pub fn create_warm_network(node_count: usize, seed: u64) -> Network {
+    let mut network = Network::new(node_count, seed);
+    network.send_frame(0, 1, Lane::Data, "warm-up".into());
+    network.run_for_millis(100);
+    network.nodes[1].events.clear();
+    network.capture.clear();
+    network
+}
+
+#[test]
+fn dead_neighbor_is_reported_then_abandoned_with_few_datagrams() {
+    let mut network = create_warm_network(50, 0);
+    network.nodes[1].is_paused = true;
+    let start = network.now;
+    network.send_frame(0, 1, Lane::Data, create_frame(0, 2000));
+    network.run_for_millis(6000);
+    let delays: Vec<_> = network.list_unresponsive_times(0).iter().map(|&time| (time - start).as_millis()).collect();
+    assert_eq!(delays[..3], [250, 501, 1002]);
+    let expected =
+        TransportEvent::Undelivered { endpoint: network.nodes[1].endpoint, frames: vec![create_frame(0, 2000)] };
+    assert_eq!(network.list_events(0).last(), Some(&expected));
+    assert!(network.capture.len() <= 60, "{} datagrams", network.capture.len());
+    network.assert_quiescent();
+}
+
+#[test]
+fn link_resynchronizes_after_giving_up_in_the_middle_of_a_frame() {
+    let mut network = create_warm_network(2, 0);
+    network.blocked.insert((1, 0));
+    network.send_frame(0, 1, Lane::Data, create_frame(0, 100_000));
+    network.run_for_millis(6000);
+    network.blocked.clear();
+    network.send_frame(0, 1, Lane::Data, create_frame(1, 5000));
+    network.run_for_millis(1);
+    assert_eq!(network.list_frames(1), [create_frame(1, 5000)]);
+    network.run_for_millis(100);
+    network.assert_quiescent();
+}
+
+#[test]
+fn local_pause_does_not_make_the_neighbor_unresponsive() {
+    for pause_start in [1, 40, 240] {
+        let mut network = create_warm_network(2, 0);
+        network.block_pair(0, 1);
+        network.send_frame(0, 1, Lane::Data, "frame".into());
+        network.run_for_millis(pause_start);
+        network.nodes[0].is_paused = true;
+        network.run_for_millis(8000);
+        network.nodes[0].is_paused = false;
+        network.blocked.clear();
+        network.run_for_millis(1000);
+        assert_eq!(network.list_events(0), []);
+        assert_eq!(network.list_frames(1), ["frame"]);
+    }
+}
+
+#[test]
+fn retransmission_after_eviction_of_the_receiving_link_is_not_delivered_again() {
+    let mut network = create_warm_network(3, 0);
+    network.blocked.insert((1, 0));
+    network.send_frame(0, 1, Lane::Data, "frame".into());
+    network.run_for_millis(1);
+    network.nodes[0].is_paused = true;
+    network.run_for_millis(11_000);
+    network.send_frame(1, 1, Lane::Data, "local".into());
+    assert_eq!(network.get_statistics(1).link_count, 0);
+    network.nodes[0].is_paused = false;
+    network.blocked.clear();
+    network.run_for_millis(100);
+    assert_eq!(network.list_frames(1), ["frame", "local"]);
+    assert_eq!(network.list_events(0), []);
+    network.assert_quiescent();
+}
+
+#[test]
+fn peer_marked_down_gets_no_retransmission_but_is_heard() {
+    let mut network = create_warm_network(2, 0);
+    network.run_for_millis(2000);
+    network.block_pair(0, 1);
+    network.send_frame(0, 1, Lane::Data, "before".into());
+    network.run_for_millis(1);
+    network.apply_change(Change::SetState { index: PeerIndex(1), state: PeerState::Down });
+    network.nodes[0].directory = Some(network.directory.clone());
+    let update = DirectoryUpdate { departed: vec![PeerIndex(1)], ..Default::default() };
+    network.nodes[0].transport.handle_directory_update(network.now, &network.directory, &update);
+    network.send_frame(0, 1, Lane::Data, "after".into());
+    network.run_for_millis(1000);
+    let endpoint = network.nodes[1].endpoint;
+    let expected =
+        ["before", "after"].map(|frame| TransportEvent::Undelivered { endpoint, frames: vec![frame.into()] });
+    assert_eq!(network.list_events(0), expected);
+    assert_eq!(network.capture.len(), 2);
+
+    network.blocked.clear();
+    network.send_frame(1, 0, Lane::Control, "alive".into());
+    network.send_frame(0, 1, Lane::Control, "marked down".into());
+    network.run_for_millis(100);
+    assert_eq!(network.list_frames(0), ["alive"]);
+    assert_eq!(network.list_frames(1), ["marked down"]);
+    network.assert_quiescent();
+}
+
+#[test]
+fn removed_peer_is_not_heard() {
+    let mut network = create_warm_network(2, 0);
+    network.apply_change(Change::Remove { index: PeerIndex(0) });
+    network.publish_directory([1]);
+    network.send_frame(0, 1, Lane::Data, "frame".into());
+    network.run_for_millis(1000);
+    assert_eq!(network.list_events(1), []);
+    assert_eq!(network.get_statistics(1).datagrams_sent, 1);
+}
+
+#[test]
+fn packet_from_a_newer_incarnation_waits_for_the_directory() {
+    let mut network = create_warm_network(2, 0);
+    network.restart_node(0, SECRET);
+    network.admit_node(0);
+    network.publish_directory([0]);
+    network.send_frame(0, 1, Lane::Data, "frame".into());
+    network.run_for_millis(5);
+    assert_eq!(network.list_events(1), [TransportEvent::DirectoryBehind { address: get_address(0), version: 3 }]);
+    network.publish_directory([1]);
+    network.run_for_millis(0);
+    assert_eq!(network.list_frames(1), ["frame"]);
+}
+
+#[test]
+fn packet_waits_for_the_local_endpoint() {
+    let mut network = create_warm_network(2, 0);
+    let previous = network.nodes[1].endpoint;
+    let (transport, directory) = (&network.nodes[1].transport, &network.directory);
+    let record = directory.get_peer(previous.index).unwrap();
+    network.apply_change(Change::Admit {
+        index: previous.index,
+        peer_id: transport.peer_id(),
+        address: record.address,
+        site_name: "site".into(),
+        host: record.host,
+        exchange_key: transport.exchange_key(),
+        is_storage: true,
+    });
+    network.nodes[1].endpoint.incarnation = network.directory.version();
+    network.publish_directory([0, 1]);
+    network.send_frame(0, 1, Lane::Data, "frame".into());
+    network.run_for_millis(5);
+    let node = &mut network.nodes[1];
+    assert_eq!(node.events, []);
+    node.transport.set_local_endpoint(node.endpoint);
+    network.run_for_millis(0);
+    assert_eq!(network.list_frames(1), ["frame"]);
+}

@@ -1,0 +1,8 @@
+//! Tests of transports that are connected by a simulated network.
+
+mod delivery;
+mod detours;
+mod failures;
+mod introduction;
+mod network;
+mod security;
