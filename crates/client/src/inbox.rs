@@ -156,10 +156,7 @@ impl Inbox {
 
     /// Returns false for a membership event that the application has received already.
     fn advance_position(&mut self, event: &Event) -> bool {
-        let (Event::Message { group, .. }
-        | Event::Gap { group, .. }
-        | Event::Joined { group, .. }
-        | Event::Left { group, .. }) = event;
+        let group = event.group();
         let position = match self.positions.get_mut(group) {
             Some(position) => position,
             None => self.positions.entry(group.clone()).or_default(),

@@ -24,6 +24,8 @@ pub const PEER_ID_HEADER: &str = "listcast-peer-id";
 /// The file in a data directory that holds the API's bearer token.
 pub const TOKEN_FILE_NAME: &str = "api.token";
 
+const MAX_MESSAGE_BYTES: usize = 512;
+
 /// The addresses that a node has bound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeAddresses {
@@ -40,7 +42,9 @@ impl NodeAddresses {
 
 /// Creates the error for a request that is malformed or outside a limit.
 pub fn refuse_invalid(message: impl Into<String>) -> OperationError {
-    OperationError::refused(ErrorCode::InvalidRequest, message)
+    // A parser's message may quote input of any length.
+    let message = message.into();
+    OperationError::refused(ErrorCode::InvalidRequest, &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)])
 }
 
 /// Checks that `timeout` is positive and at most [`MAX_TIMEOUT`].

@@ -64,3 +64,14 @@ pub enum Event {
         last_sequence: Sequence,
     },
 }
+
+impl Event {
+    /// Returns the group that the event belongs to.
+    pub fn group(&self) -> &GroupName {
+        let (Self::Message { group, .. }
+        | Self::Gap { group, .. }
+        | Self::Joined { group, .. }
+        | Self::Left { group, .. }) = self;
+        group
+    }
+}

@@ -1,0 +1,151 @@
+//! The routes of a group.
+
+use super::{
+    ApiError, SharedState,
+    extract::{GroupPath, GroupTarget, TimeoutQuery, parse_query, read_body},
+};
+use crate::{metrics::RequestTimer, state::ApiState};
+use axum::{
+    Json,
+    body::Body,
+    http::{HeaderMap, Uri},
+};
+use listcast_frames::{
+    json::{
+        DEFAULT_PAGE_MEMBERS, EmptyBody, ErrorBody, FirstSequenceBody, GroupBody, LastSequenceBody, MemberPageBody,
+        ResponseBody, SequenceBody,
+    },
+    refuse_invalid,
+};
+use listcast_group::{Operation, OperationError, Request};
+use listcast_wire::PeerId;
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+
+type OperationResult = Result<Json<ResponseBody>, ApiError>;
+
+/// A new group.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(default)]
+struct CreateBody {
+    /// The peer IDs of the first members. The creator is a member only if it is listed.
+    #[schema(value_type = Vec<String>)]
+    members: Vec<PeerId>,
+    /// Whether any peer may join by itself.
+    open: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct PageQuery {
+    /// The `next_after` of the previous page.
+    #[param(value_type = Option<String>)]
+    after: Option<PeerId>,
+    /// The page size, 1 to 10,000. Default: 1,000.
+    limit: Option<u32>,
+}
+
+/// Creates a group, with this peer as its admin.
+#[utoipa::path(put, path = "/v1/groups/{name}", params(GroupPath, TimeoutQuery), request_body = CreateBody,
+    responses((status = OK, body = FirstSequenceBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn create_group(state: SharedState, target: GroupTarget, body: Body) -> OperationResult {
+    let CreateBody { members, open } = parse_create_body(&read_body(body).await?)?;
+    submit_operation(&state, target, Operation::Create { members, is_open: open }).await
+}
+
+/// Reads a group's summary.
+#[utoipa::path(get, path = "/v1/groups/{name}", params(GroupPath, TimeoutQuery),
+    responses((status = OK, body = GroupBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn describe_group(state: SharedState, target: GroupTarget) -> OperationResult {
+    submit_operation(&state, target, Operation::Describe).await
+}
+
+/// Deletes a group. Saved messages are still delivered.
+#[utoipa::path(delete, path = "/v1/groups/{name}", params(GroupPath, TimeoutQuery),
+    responses((status = OK, body = LastSequenceBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn delete_group(state: SharedState, target: GroupTarget) -> OperationResult {
+    submit_operation(&state, target, Operation::Delete).await
+}
+
+/// Reads one page of members with their cursors.
+#[utoipa::path(get, path = "/v1/groups/{name}/members", params(GroupPath, PageQuery, TimeoutQuery),
+    responses((status = OK, body = MemberPageBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn list_members(state: SharedState, target: GroupTarget, uri: Uri) -> OperationResult {
+    let PageQuery { after, limit } = parse_query(&uri)?;
+    let operation = Operation::ListMembers { after, limit: limit.unwrap_or(DEFAULT_PAGE_MEMBERS) };
+    submit_operation(&state, target, operation).await
+}
+
+/// Adds a member. Adding it twice changes nothing.
+#[utoipa::path(put, path = "/v1/groups/{name}/members/{peer}",
+    params(GroupPath, ("peer" = String, Path, description = "A peer ID or `self`."), TimeoutQuery),
+    responses((status = OK, body = FirstSequenceBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn add_member(state: SharedState, target: GroupTarget) -> OperationResult {
+    let peer = target.peer;
+    submit_operation(&state, target, Operation::Join { peer }).await
+}
+
+/// Removes a member. Removing it twice changes nothing.
+#[utoipa::path(delete, path = "/v1/groups/{name}/members/{peer}",
+    params(GroupPath, ("peer" = String, Path, description = "A peer ID or `self`."), TimeoutQuery),
+    responses((status = OK, body = LastSequenceBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn remove_member(state: SharedState, target: GroupTarget) -> OperationResult {
+    let peer = target.peer;
+    submit_operation(&state, target, Operation::Leave { peer }).await
+}
+
+/// Grants the admin role.
+#[utoipa::path(put, path = "/v1/groups/{name}/admins/{peer}",
+    params(GroupPath, ("peer" = String, Path, description = "A peer ID or `self`."), TimeoutQuery),
+    responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn add_admin(state: SharedState, target: GroupTarget) -> OperationResult {
+    let peer = target.peer.unwrap_or(state.node.peer_id());
+    submit_operation(&state, target, Operation::SetAdmin { peer, is_admin: true }).await
+}
+
+/// Revokes the admin role. A group keeps at least one admin.
+#[utoipa::path(delete, path = "/v1/groups/{name}/admins/{peer}",
+    params(GroupPath, ("peer" = String, Path, description = "A peer ID or `self`."), TimeoutQuery),
+    responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn remove_admin(state: SharedState, target: GroupTarget) -> OperationResult {
+    let peer = target.peer.unwrap_or(state.node.peer_id());
+    submit_operation(&state, target, Operation::SetAdmin { peer, is_admin: false }).await
+}
+
+/// Sends the request body to every member, and answers once it is saved.
+#[utoipa::path(post, path = "/v1/groups/{name}/messages",
+    params(GroupPath, TimeoutQuery,
+        ("Idempotency-Key" = Option<String>, Header, description = "Sends with the same key take effect once.")),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, body = SequenceBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn send_message(
+    state: SharedState,
+    target: GroupTarget,
+    headers: HeaderMap,
+    body: Body,
+) -> OperationResult {
+    let payload = read_body(body).await?;
+    let idempotency_key = headers
+        .get("idempotency-key")
+        .map(|value| String::from_utf8(value.as_bytes().to_vec()))
+        .transpose()
+        .map_err(|_| refuse_invalid("the Idempotency-Key header must be UTF-8"))?;
+    submit_operation(&state, target, Operation::Send { payload, idempotency_key }).await
+}
+
+fn parse_create_body(body: &[u8]) -> Result<CreateBody, OperationError> {
+    match body.trim_ascii_start().first() {
+        None => Ok(CreateBody::default()),
+        Some(b'{') => serde_json::from_slice(body).map_err(|error| refuse_invalid(format!("malformed JSON: {error}"))),
+        // Serde would also accept an array as a struct.
+        Some(_) => Err(refuse_invalid("the request body must be a JSON object")),
+    }
+}
+
+async fn submit_operation(state: &ApiState, target: GroupTarget, operation: Operation) -> OperationResult {
+    let timer = RequestTimer::start(&operation);
+    let request = Request { group: target.group, operation, session: None, timeout: target.timeout };
+    let result = state.node.submit(request).await;
+    state.metrics.record_result(&timer, &result);
+    Ok(Json(result?.into()))
+}

@@ -1,0 +1,116 @@
+//! Prometheus metrics. No label depends on a group or on any other text of a user.
+
+use listcast_group::{Operation, OperationError, Outcome, Response};
+use listcast_node::PeerStatus;
+use prometheus::{
+    Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
+    core::Collector,
+};
+use std::{
+    fmt::Write,
+    time::{Duration, Instant},
+};
+
+const LATENCY_BUCKET_SECONDS: [f64; 14] =
+    [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.5, 5.0, 10.0];
+const KIND_LABELS: [&str; 4] = ["send", "membership", "ack", "read"];
+
+/// The `operation` label of a request. The discriminant indexes `KIND_LABELS`.
+#[derive(Clone, Copy)]
+enum OperationKind {
+    Send,
+    Membership,
+    Ack,
+    Read,
+}
+
+/// A request whose latency is being measured.
+pub(crate) struct RequestTimer {
+    kind: OperationKind,
+    start: Instant,
+}
+
+impl RequestTimer {
+    pub fn start(operation: &Operation) -> Self {
+        let kind = match operation {
+            Operation::Send { .. } => OperationKind::Send,
+            Operation::Ack { .. } => OperationKind::Ack,
+            Operation::Describe | Operation::ListMembers { .. } => OperationKind::Read,
+            Operation::Create { .. }
+            | Operation::Delete
+            | Operation::Join { .. }
+            | Operation::Leave { .. }
+            | Operation::SetAdmin { .. } => OperationKind::Membership,
+        };
+        Self { kind, start: Instant::now() }
+    }
+
+    pub fn get_elapsed(&self) -> Duration {
+        self.start.elapsed()
+    }
+}
+
+pub(crate) struct Metrics {
+    registry: Registry,
+    latencies: [Histogram; KIND_LABELS.len()],
+    errors: IntCounterVec,
+    pub events: IntCounter,
+    pub connections: IntGauge,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let registry = Registry::new();
+        let options =
+            HistogramOpts::new("listcast_request_duration_seconds", "The time from a request to its outcome.");
+        let latencies = HistogramVec::new(options.buckets(LATENCY_BUCKET_SECONDS.to_vec()), &["operation"]);
+        let latencies = register_metric(&registry, latencies);
+        let options = Opts::new("listcast_request_errors_total", "Requests that were not acknowledged.");
+        let errors = IntCounterVec::new(options, &["operation", "code", "outcome"]);
+        let events = IntCounter::new("listcast_stream_events_total", "Events written to subscribers.");
+        let connections = IntGauge::new("listcast_stream_connections", "Open WebSocket connections.");
+        Self {
+            latencies: KIND_LABELS.map(|label| latencies.with_label_values(&[label])),
+            errors: register_metric(&registry, errors),
+            events: register_metric(&registry, events),
+            connections: register_metric(&registry, connections),
+            registry,
+        }
+    }
+
+    pub fn record_result(&self, timer: &RequestTimer, result: &Result<Response, OperationError>) {
+        self.latencies[timer.kind as usize].observe(timer.get_elapsed().as_secs_f64());
+        if let Err(error) = result {
+            let code = serde_json::json!(error.code);
+            let outcome = if error.outcome == Outcome::Refused { "refused" } else { "unknown" };
+            let labels = [KIND_LABELS[timer.kind as usize], code.as_str().unwrap_or_default(), outcome];
+            self.errors.with_label_values(&labels).inc();
+        }
+    }
+
+    /// Returns the API's metrics and those of the peer in the Prometheus text format.
+    pub fn encode_text(&self, status: &PeerStatus) -> String {
+        let mut text = TextEncoder::new().encode_to_string(&self.registry.gather()).unwrap_or_default();
+        let gauges = [
+            ("ready", u64::from(status.is_ready)),
+            ("live_peer_count", status.live_peer_count as u64),
+            ("directory_version", status.directory_version),
+            ("controller", u64::from(status.roles.is_controller)),
+            ("controller_leader", u64::from(status.roles.is_controller_leader)),
+        ];
+        for (name, value) in gauges {
+            let _ = writeln!(text, "# TYPE listcast_{name} gauge\nlistcast_{name} {value}");
+        }
+        // The roles' statistics mix counters and gauges.
+        for (name, value) in &status.counters {
+            let _ = writeln!(text, "# TYPE listcast_{name} untyped\nlistcast_{name} {value}");
+        }
+        text
+    }
+}
+
+fn register_metric<M: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::Result<M>) -> M {
+    let metric = metric.expect("the metric's name and labels are valid constants");
+    registry.register(Box::new(metric.clone())).expect("each metric has its own name");
+    metric
+}

@@ -1,0 +1,57 @@
+//! What all connections share.
+
+use crate::metrics::Metrics;
+use listcast_group::{OperationError, SubscribeOptions};
+use listcast_node::{Node, Subscription};
+use std::sync::atomic::{AtomicBool, Ordering};
+use subtle::ConstantTimeEq;
+use tokio::sync::Mutex;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+pub(crate) struct ApiState {
+    pub node: Node,
+    pub metrics: Metrics,
+    pub is_draining: AtomicBool,
+    /// Cancelled once the node has stopped.
+    pub stopped: CancellationToken,
+    pub tasks: TaskTracker,
+    token: String,
+    /// The `subscriber_id` of the newest subscription.
+    last_subscriber_id: Mutex<Option<u64>>,
+}
+
+impl ApiState {
+    pub fn new(node: Node, token: String) -> Self {
+        Self {
+            node,
+            metrics: Metrics::new(),
+            is_draining: AtomicBool::new(false),
+            stopped: CancellationToken::new(),
+            tasks: TaskTracker::new(),
+            token,
+            last_subscriber_id: Mutex::new(None),
+        }
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Ordering::Relaxed)
+    }
+
+    /// Compares in a time that depends only on the lengths.
+    pub fn is_valid_token(&self, token: &str) -> bool {
+        token.as_bytes().ct_eq(self.token.as_bytes()).into()
+    }
+
+    /// Subscribes. A client that reconnects replaces its own dead subscription, and never that of another client.
+    pub async fn subscribe(
+        &self,
+        mut options: SubscribeOptions,
+        subscriber_id: Option<u64>,
+    ) -> Result<Subscription, OperationError> {
+        let mut last_subscriber_id = self.last_subscriber_id.lock().await;
+        options.takeover |= subscriber_id.is_some() && subscriber_id == *last_subscriber_id;
+        let subscription = self.node.subscribe(options).await?;
+        *last_subscriber_id = subscriber_id;
+        Ok(subscription)
+    }
+}

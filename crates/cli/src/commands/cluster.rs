@@ -1,0 +1,74 @@
+//! `listcast cluster`.
+
+use crate::{output::Output, signal::StopSignal};
+use anyhow::Context;
+use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
+use serde_json::json;
+use std::{env, fmt::Write, path::PathBuf};
+
+#[derive(clap::Subcommand)]
+pub enum ClusterCommand {
+    /// Run node processes on this machine until Ctrl-C
+    Up(UpArguments),
+}
+
+#[derive(clap::Args)]
+pub struct UpArguments {
+    /// The number of nodes
+    #[arg(long, env = "LISTCAST_NODES", default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: u16,
+    /// The directory of the nodes' data and logs; a cluster that exists there is started again [default: temporary]
+    #[arg(long = "dir", env = "LISTCAST_DIR", value_name = "DIR")]
+    directory: Option<PathBuf>,
+    /// Node i listens on this port + 2i, and serves its API on the next port [default: free ports]
+    #[arg(long, env = "LISTCAST_BASE_PORT", value_name = "PORT")]
+    base_port: Option<u16>,
+}
+
+pub async fn run_cluster(ClusterCommand::Up(arguments): ClusterCommand, output: Output) -> anyhow::Result<()> {
+    let mut stop_signal = StopSignal::install()?;
+    let options = LocalClusterOptions {
+        directory: arguments.directory,
+        base_port: arguments.base_port,
+        // With more replicas, a shard accepts no write on a single host.
+        replica_count: (arguments.nodes == 1).then_some(1),
+        ..create_cluster_options(arguments.nodes.into())?
+    };
+    let cluster = tokio::select! {
+        cluster = LocalCluster::start(options) => cluster?,
+        () = stop_signal.wait() => return Ok(()),
+    };
+    print_nodes(&cluster, output).await?;
+    // Dropping the cluster kills all nodes at once: there is no peer left to hand roles to, and saved data is on disk.
+    stop_signal.wait().await;
+    Ok(())
+}
+
+/// Returns the options of a temporary cluster of processes of this executable.
+pub fn create_cluster_options(node_count: usize) -> anyhow::Result<LocalClusterOptions> {
+    Ok(LocalClusterOptions::new(env::current_exe().context("cannot find the listcast executable")?, node_count))
+}
+
+async fn print_nodes(cluster: &LocalCluster, output: Output) -> anyhow::Result<()> {
+    let mut nodes = Vec::new();
+    let mut text = format!("{:<32}  {:<15}  {:<7}  DATA DIRECTORY\n", "PEER ID", "API", "PID");
+    for index in 0..cluster.node_count() {
+        let (node, peer_id) = (cluster.get_node(index)?, cluster.get_peer_id(index).await?);
+        let (directory, process_id) = (cluster.get_data_directory(index), cluster.get_process_id(index));
+        writeln!(text, "{peer_id}  {:<15}  {:<7}  {directory:?}", node.api_address, process_id.unwrap_or_default())?;
+        nodes.push(json!({
+            "peer_id": peer_id,
+            "listen": node.listen_address,
+            "api": node.api_address,
+            "process_id": process_id,
+            "data_directory": directory.to_string_lossy(),
+        }));
+    }
+    write!(
+        text,
+        "\nThe cluster is ready; Ctrl-C stops it. In another terminal:\n  export LISTCAST_DATA_DIR={:?}\n  \
+         listcast group create room --member self --open\n  listcast send room hello\n  listcast listen",
+        std::path::absolute(cluster.get_data_directory(0))?
+    )?;
+    Ok(output.print_result(&json!({ "nodes": nodes }), text)?)
+}

@@ -1,0 +1,46 @@
+//! `listcast init`.
+
+use crate::output::Output;
+use listcast_node::{ClusterSettings, InitOptions, init_cluster};
+use std::{path::PathBuf, time::Duration};
+
+#[derive(clap::Args)]
+pub struct InitArguments {
+    /// The data directory of the first node
+    #[arg(long = "data-dir", env = "LISTCAST_DATA_DIR", value_name = "DIR")]
+    data_directory: PathBuf,
+    /// The file of the cluster secret, which every node needs
+    #[arg(long, env = "LISTCAST_SECRET_FILE", value_name = "FILE")]
+    secret_file: PathBuf,
+    /// The number of replicas of each shard
+    #[arg(long, env = "LISTCAST_REPLICAS", default_value_t = ClusterSettings::default().replica_count)]
+    replicas: u8,
+    /// The number of fsyncs that a write needs [default: 4, or --replicas if that is less]
+    #[arg(long, env = "LISTCAST_WRITE_QUORUM")]
+    write_quorum: Option<u8>,
+    /// The time without progress after which a member's messages expire
+    #[arg(long, env = "LISTCAST_RETENTION", default_value = "24h", value_parser = humantime::parse_duration)]
+    retention: Duration,
+    /// The initial number of shards
+    #[arg(long, env = "LISTCAST_SHARDS", default_value_t = ClusterSettings::default().initial_shard_count)]
+    shards: u32,
+    /// The largest payload of a message
+    #[arg(long, env = "LISTCAST_MAX_PAYLOAD_BYTES", default_value_t = ClusterSettings::default().max_payload_bytes)]
+    max_payload_bytes: u32,
+}
+
+pub fn run_init(arguments: InitArguments, output: Output) -> anyhow::Result<()> {
+    let InitArguments { data_directory, secret_file, replicas, .. } = arguments;
+    let settings = ClusterSettings {
+        replica_count: replicas,
+        write_quorum: arguments.write_quorum.unwrap_or(ClusterSettings::default().write_quorum.min(replicas)),
+        retention: arguments.retention,
+        initial_shard_count: arguments.shards,
+        max_payload_bytes: arguments.max_payload_bytes,
+    };
+    let start_command =
+        format!("listcast node --data-dir {data_directory:?} --secret-file {secret_file:?} --listen IP:PORT");
+    let cluster = init_cluster(InitOptions { data_directory, secret_file, settings })?;
+    let text = format!("created cluster {}; start its first node with:\n  {start_command}", cluster.cluster_id);
+    Ok(output.print_result(&cluster, text)?)
+}

@@ -1,0 +1,10 @@
+//! One module per subcommand.
+
+pub mod cluster;
+pub mod demo;
+pub mod group;
+pub mod init;
+pub mod listen;
+pub mod node;
+pub mod send;
+pub mod status;

@@ -1,0 +1,95 @@
+//! `listcast node`.
+
+use crate::signal::StopSignal;
+use anyhow::Context;
+use bytesize::ByteSize;
+use clap::builder::FalseyValueParser;
+use listcast_api::ApiServer;
+use listcast_frames::NodeAddresses;
+use listcast_node::{Node, NodeOptions, load_api_token};
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+use tokio::net::TcpListener;
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The directory of the node's identity and data; created if absent
+    #[arg(long = "data-dir", env = "LISTCAST_DATA_DIR", value_name = "DIR")]
+    data_directory: PathBuf,
+    /// The file of the cluster secret
+    #[arg(long, env = "LISTCAST_SECRET_FILE", value_name = "FILE")]
+    secret_file: PathBuf,
+    /// The UDP address for other peers
+    #[arg(long, env = "LISTCAST_LISTEN", value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// The TCP address of the local API [default: 127.0.0.1 with the port of --listen]
+    #[arg(long, env = "LISTCAST_API", value_name = "IP:PORT")]
+    api: Option<SocketAddr>,
+    /// A peer through which to join; repeat the option or separate peers with commas
+    #[arg(long = "seed", env = "LISTCAST_SEED", value_name = "HOST:PORT", value_delimiter = ',')]
+    seeds: Vec<String>,
+    /// The address under which other peers reach this node, if not --listen
+    #[arg(long, env = "LISTCAST_ADVERTISE", value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// The name of the zone or region
+    #[arg(long, env = "LISTCAST_SITE", value_name = "NAME")]
+    site: Option<String>,
+    /// The name of the machine; a shard's replicas are on different hosts [default: its host name]
+    #[arg(long, env = "LISTCAST_HOST", value_name = "NAME")]
+    host: Option<String>,
+    /// Be only a relay and a member: hold no shard and no controller vote
+    #[arg(long, env = "LISTCAST_NO_STORAGE", value_parser = FalseyValueParser::new())]
+    no_storage: bool,
+    /// The size of stored messages, such as 20GiB, at which this node's shards refuse new sends
+    #[arg(long, env = "LISTCAST_DISK_QUOTA", value_name = "SIZE")]
+    disk_quota: Option<ByteSize>,
+}
+
+pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
+    let mut stop_signal = StopSignal::install()?;
+    // The API is bound first, so that a node that cannot serve never joins the cluster.
+    let api_address = arguments.api.unwrap_or((Ipv4Addr::LOCALHOST, arguments.listen.port()).into());
+    let listener = TcpListener::bind(api_address).await.with_context(|| format!("cannot bind --api {api_address}"))?;
+    let data_directory = arguments.data_directory.clone();
+    let node = Node::start(arguments.into_node_options()).await?;
+    let addresses = NodeAddresses { listen: node.local_address(), api: listener.local_addr()? };
+    let server = ApiServer::start(listener, node.clone(), load_api_token(&data_directory)?);
+    if let Err(error) = write_addresses(&data_directory, addresses) {
+        // A node on a full disk still has data to serve.
+        tracing::warn!(%error, "cannot write {}; commands need --api", NodeAddresses::FILE_NAME);
+    }
+    tracing::info!(peer_id = %node.peer_id(), listen = %addresses.listen, api = %addresses.api, "serving the API");
+    tokio::select! {
+        _ = node.wait_until_stopped() => {}
+        () = stop_signal.wait() => {}
+    }
+    Ok(server.shutdown().await?)
+}
+
+impl NodeArguments {
+    fn into_node_options(self) -> NodeOptions {
+        let seeds = self.seeds.iter().map(|seed| seed.trim()).filter(|seed| !seed.is_empty());
+        NodeOptions {
+            seeds: seeds.map(str::to_owned).collect(),
+            data_directory: self.data_directory,
+            secret_file: self.secret_file,
+            listen: self.listen,
+            advertise: self.advertise,
+            site: self.site,
+            host: self.host,
+            is_storage: !self.no_storage,
+            disk_quota: self.disk_quota.map(|size| size.as_u64()),
+        }
+    }
+}
+
+/// Renames a complete file into position, so that no reader sees a partial one.
+fn write_addresses(data_directory: &Path, addresses: NodeAddresses) -> std::io::Result<()> {
+    let path = data_directory.join(NodeAddresses::FILE_NAME);
+    let temporary_path = path.with_extension("tmp");
+    fs::write(&temporary_path, serde_json::to_vec(&addresses)?)?;
+    fs::rename(temporary_path, path)
+}

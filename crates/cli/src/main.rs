@@ -1,0 +1,113 @@
+//! The `listcast` executable: the node, and the commands that talk to a node or start a local cluster.
+//!
+//! Invariants:
+//! - Results go to standard output, and logs and errors to standard error. `--json` makes each one line of JSON.
+//! - The exit code tells a refused operation from one whose outcome is unknown.
+//! - Users' text is escaped before it reaches a terminal.
+
+mod commands;
+mod connection;
+mod member_list;
+mod output;
+mod signal;
+
+use clap::{CommandFactory, Parser, Subcommand, builder::FalseyValueParser};
+use commands::{cluster, demo, group, init, listen, node, send, status};
+use output::Output;
+use std::{io, process::ExitCode};
+use tracing_subscriber::{filter::Targets, prelude::*};
+
+/// Durable, ordered group messaging over a peer-to-peer overlay.
+#[derive(Parser)]
+#[command(name = "listcast", version)]
+#[command(after_help = "Exit codes: 0 success, 1 failure, 2 usage error, 3 refused, 4 outcome unknown.")]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Print results, errors and logs as JSON, one object per line
+    #[arg(long, global = true, env = "LISTCAST_JSON", value_parser = FalseyValueParser::new())]
+    json: bool,
+    /// The log level, optionally by module, such as `warn,listcast_shard=debug`
+    #[arg(long, global = true, env = "LISTCAST_LOG", default_value = "info", value_name = "FILTER")]
+    log: Targets,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create a cluster: write its first node's data directory, and the secret file if it is absent
+    Init(init::InitArguments),
+    /// Run a node in the foreground
+    Node(node::NodeArguments),
+    /// Run a cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Start a cluster, send messages, kill a node, and check every delivery
+    Demo(demo::DemoArguments),
+    /// Manage a group
+    #[command(subcommand)]
+    Group(group::GroupCommand),
+    /// Send to a group, and print the sequence once the message is saved
+    Send(send::SendArguments),
+    /// Print and acknowledge the messages of this peer's groups
+    Listen(listen::ListenArguments),
+    /// Show the state of a node and of its cluster
+    Status(status::StatusArguments),
+    /// Print a completion script
+    Completions {
+        /// The shell that reads the script
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let output = Output { is_json: arguments.json };
+    start_logging(arguments.log, arguments.json);
+    match run_command(arguments.command, output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => output.report_error(&error),
+    }
+}
+
+fn start_logging(filter: Targets, is_json: bool) {
+    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let layer = if is_json { layer.json().flatten_event(true).boxed() } else { layer.boxed() };
+    tracing_subscriber::registry().with(layer.with_filter(filter)).init();
+}
+
+fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
+    match command {
+        Command::Init(arguments) => init::run_init(arguments, output),
+        Command::Node(arguments) => run_on_current_thread(node::run_node(arguments)),
+        Command::Cluster(command) => run_on_current_thread(cluster::run_cluster(command, output)),
+        Command::Demo(arguments) => run_on_current_thread(demo::run_demo(arguments, output)),
+        Command::Group(command) => run_on_current_thread(group::run_group(command, output)),
+        Command::Send(arguments) => run_on_current_thread(send::run_send(arguments, output)),
+        Command::Listen(arguments) => run_on_current_thread(listen::run_listen(arguments, output)),
+        Command::Status(arguments) => run_on_current_thread(status::run_status(arguments, output)),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "listcast", &mut script);
+            Ok(io::Write::write_all(&mut io::stdout(), &script)?)
+        }
+    }
+}
+
+/// With one thread, the API and the peer exchange requests and events without a wake-up.
+fn run_on_current_thread(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(future);
+    // A blocked read of standard input or a slow DNS query must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arguments_are_consistent() {
+        Arguments::command().debug_assert();
+    }
+}

@@ -1,0 +1,102 @@
+//! Results and errors as text or JSON, and exit codes.
+
+use listcast_group::{OperationError, Outcome};
+use serde::Serialize;
+use serde_json::json;
+use std::{
+    fmt::{Display, Write as _},
+    io::{self, Write},
+    process::ExitCode,
+};
+
+const EXIT_REFUSED: u8 = 3;
+const EXIT_UNKNOWN: u8 = 4;
+
+/// The output format.
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub is_json: bool,
+}
+
+impl Output {
+    /// Prints `value` as one line of JSON, or else `text`, in which users' text must be escaped.
+    pub fn print_result(self, value: &impl Serialize, text: impl Display) -> io::Result<()> {
+        if self.is_json {
+            writeln!(io::stdout(), "{}", escape_json(&serde_json::to_string(value)?))
+        } else {
+            writeln!(io::stdout(), "{text}")
+        }
+    }
+
+    /// Prints a line that only the text format has.
+    pub fn print_progress(self, text: impl Display) -> io::Result<()> {
+        if self.is_json { Ok(()) } else { writeln!(io::stdout(), "{text}") }
+    }
+
+    /// Prints `error` to standard error and returns its exit code.
+    pub fn report_error(self, error: &anyhow::Error) -> ExitCode {
+        let message = format!("{error:#}");
+        let (body, label, exit_code) = match error.downcast_ref::<OperationError>() {
+            Some(OperationError { code, outcome, .. }) => {
+                let body = json!({ "code": code, "outcome": outcome, "message": message });
+                let code = body["code"].as_str().unwrap_or_default();
+                let (label, exit_code) = match outcome {
+                    Outcome::Refused => (format!("refused ({code})"), EXIT_REFUSED),
+                    Outcome::Unknown => (format!("outcome unknown ({code})"), EXIT_UNKNOWN),
+                };
+                (body, label, exit_code.into())
+            }
+            None => (json!({ "code": "failed", "message": message }), "error".to_owned(), ExitCode::FAILURE),
+        };
+        let text = if self.is_json {
+            escape_json(&body.to_string())
+        } else {
+            format!("{label}: {}", message.lines().map(escape_text).collect::<Vec<_>>().join("\n"))
+        };
+        // There is no other channel on which to report that standard error is closed.
+        let _ = writeln!(io::stderr(), "{text}");
+        exit_code
+    }
+}
+
+/// Escapes the characters that a terminal would interpret or hide.
+pub fn escape_text(text: &str) -> String {
+    const UNCHANGED: [char; 3] = ['"', '\'', '\\'];
+    let mut escaped = String::with_capacity(text.len());
+    for part in text.split_inclusive(UNCHANGED) {
+        let (content, suffix) = part.split_at(part.trim_end_matches(UNCHANGED).len());
+        escaped.extend(content.escape_debug());
+        escaped.push_str(suffix);
+    }
+    escaped
+}
+
+/// Escapes like [`escape_text`], and writes bytes that are not UTF-8 as `\xNN`.
+pub fn escape_bytes(bytes: &[u8]) -> String {
+    bytes.utf8_chunks().map(|chunk| escape_text(chunk.valid()) + &chunk.invalid().escape_ascii().to_string()).collect()
+}
+
+/// Escapes DEL and the C1 controls, which JSON allows in strings and terminals interpret.
+pub fn escape_json(json: &str) -> String {
+    let mut escaped = String::with_capacity(json.len());
+    for character in json.chars() {
+        if character.is_control() {
+            let _ = write!(escaped, "\\u{:04x}", u32::from(character));
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn control_characters_are_escaped_and_other_text_is_kept() {
+        assert_eq!(escape_text("it's \"caf\u{e9}\" \u{1b}[2J\n\u{202e}"), "it's \"caf\u{e9}\" \\u{1b}[2J\\n\\u{202e}");
+        assert_eq!(escape_bytes(b"a\xff\x07"), "a\\xff\\u{7}");
+        assert_eq!(escape_json("\"\u{9b}\""), "\"\\u009b\"");
+    }
+}

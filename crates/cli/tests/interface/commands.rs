@@ -1,0 +1,87 @@
+//! The commands that talk to a node, `cluster up` and `demo`.
+
+use crate::support::{assert_failure, await_in_time, create_command, run_command, start_cluster};
+use listcast_local_cluster::LocalCluster;
+use serde_json::{Value, json};
+use std::{
+    fs,
+    process::{Output, Stdio},
+};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+async fn run_on_node(cluster: &LocalCluster, arguments: &[&str]) -> Output {
+    run_command(create_command(arguments).env("LISTCAST_DATA_DIR", cluster.get_data_directory(0))).await
+}
+
+#[track_caller]
+fn get_stdout(output: Output) -> String {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+async fn run_json(cluster: &LocalCluster, arguments: &[&str]) -> Vec<Value> {
+    let stdout = get_stdout(run_on_node(cluster, &[arguments, &["--json"]].concat()).await);
+    stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[tokio::test]
+async fn commands_create_send_and_listen() {
+    let cluster = start_cluster(1).await;
+    let path = cluster.directory().join("input.txt");
+    let file = path.to_str().unwrap();
+    fs::write(file, format!("\u{feff}{}\r\n\r\nself\r\n", "AB".repeat(16))).unwrap();
+    run_json(&cluster, &["group", "create", "room", "--members-file", file]).await;
+    assert_eq!(run_json(&cluster, &["group", "show", "room"]).await[0]["member_count"], 2);
+    assert_eq!(run_json(&cluster, &["group", "members", "room"]).await.len(), 2);
+
+    assert_eq!(run_json(&cluster, &["send", "room", "\u{1b}[2J"]).await, [json!({"sequence": 1})]);
+    fs::write(file, "a\r\nb").unwrap();
+    assert_eq!(run_json(&cluster, &["send", "room", "--lines", "--file", file]).await.len(), 2);
+    let text = get_stdout(run_on_node(&cluster, &["listen", "--count", "1"]).await);
+    assert!(text.ends_with(": \\u{1b}[2J\n"), "{text:?}");
+    let events = run_json(&cluster, &["listen", "room", "--count", "2"]).await;
+    assert_eq!(events.iter().map(|event| &event["payload"]).collect::<Vec<_>>(), ["YQ==", "Yg=="]);
+
+    assert_eq!(run_json(&cluster, &["group", "leave", "room"]).await, [json!({"last_sequence": 3})]);
+    assert_eq!(run_json(&cluster, &["group", "join", "room"]).await, [json!({"first_sequence": 4})]);
+    run_json(&cluster, &["group", "delete", "room"]).await;
+    assert_eq!(run_json(&cluster, &["status"]).await[0]["cluster"]["unavailable_shard_count"], 0);
+}
+
+#[tokio::test]
+async fn exit_code_tells_refused_from_unknown() {
+    let cluster = start_cluster(2).await;
+    run_json(&cluster, &["group", "create", "room"]).await;
+    assert_failure(&run_on_node(&cluster, &["send", "absent", "a"]).await, 3, "group_not_found");
+    assert_failure(&run_on_node(&cluster, &["send", "room", &"x".repeat(4097)]).await, 3, "payload_too_large");
+    assert_failure(&run_on_node(&cluster, &["send", "", "a"]).await, 2, "1 to 255 bytes");
+    let api = cluster.get_node(0).unwrap().api_address.to_string();
+    assert_failure(&run_on_node(&cluster, &["status", "--api", &api, "--token", "wrong"]).await, 3, "unauthorized");
+
+    // The write quorum needs both nodes, and the paused one may hold the message.
+    cluster.pause_node(1).unwrap();
+    let output = run_on_node(&cluster, &["send", "room", "a", "--timeout", "1s", "--json"]).await;
+    let error: Value = serde_json::from_slice(&output.stderr).unwrap();
+    assert_failure(&output, if error["outcome"] == "unknown" { 4 } else { 3 }, "unavailable");
+
+    cluster.kill_node(0).await.unwrap();
+    assert_failure(&run_on_node(&cluster, &["send", "room", "a"]).await, 3, "cannot connect");
+}
+
+#[tokio::test]
+async fn cluster_up_prints_usable_nodes() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_command(&["cluster", "up", "--nodes", "2", "--json", "--dir"]);
+    let mut process = command.arg(directory.path()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
+    let cluster: Value = serde_json::from_str(&await_in_time(lines.next_line()).await.unwrap().unwrap()).unwrap();
+    let data_directory = cluster["nodes"][1]["data_directory"].as_str().unwrap();
+    get_stdout(run_command(&mut create_command(&["group", "create", "room", "--data-dir", data_directory])).await);
+}
+
+#[tokio::test]
+async fn demo_passes_its_check() {
+    let stdout = get_stdout(run_command(&mut create_command(&["demo", "--json"])).await);
+    let report: Value = serde_json::from_str(&stdout).unwrap();
+    assert_eq!((&report["acknowledged_count"], &report["delivery_count"]), (&json!(1200), &json!(7200)), "{report}");
+}

@@ -1,0 +1,8 @@
+//! The public interface, tested from outside against real node processes.
+
+mod client;
+mod commands;
+mod http;
+mod startup;
+mod support;
+mod websocket;

@@ -1,0 +1,89 @@
+//! `init`, and nodes that are started wrongly.
+
+use crate::support::{HttpClient, assert_failure, create_command, run_command, start_cluster, wait_until};
+use listcast_local_cluster::LocalCluster;
+use serde_json::Value;
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Stdio};
+use tokio::process::Command;
+
+/// Returns a command for a node that joins `cluster`. Options override these environment variables.
+fn create_node_command(cluster: &LocalCluster, data_directory: &Path, arguments: &[&str]) -> Command {
+    let mut command = create_command(&[&["node"], arguments].concat());
+    command.env("LISTCAST_DATA_DIR", data_directory).env("LISTCAST_SECRET_FILE", cluster.get_secret_file());
+    command.env("LISTCAST_LISTEN", "127.0.0.1:0").stderr(Stdio::piped());
+    command.env("LISTCAST_SEED", cluster.get_node(0).unwrap().listen_address.to_string());
+    command
+}
+
+async fn read_status(data_directory: &Path) -> Value {
+    let output = run_command(create_command(&["status", "--json", "--data-dir"]).arg(data_directory)).await;
+    serde_json::from_slice(&output.stdout).unwrap_or_default()
+}
+
+#[tokio::test]
+async fn init_runs_once_and_node_never_creates_a_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = async |arguments: &[&str]| {
+        let mut command = create_command(arguments);
+        run_command(command.args(["--secret-file", "secret"]).current_dir(directory.path())).await
+    };
+    assert_failure(&run(&["init", "--data-dir", "a", "--write-quorum", "6"]).await, 1, "--write-quorum");
+    assert_failure(&run(&["init", "--data-dir", "a", "--retention", "5"]).await, 2, "--retention");
+    assert!(run(&["init", "--data-dir", "a", "--replicas", "3", "--retention", "5s"]).await.status.success());
+    for file in ["secret", "a/identity.key", "a/api.token"] {
+        assert_eq!(fs::metadata(directory.path().join(file)).unwrap().permissions().mode() & 0o777, 0o600, "{file}");
+    }
+    assert_failure(&run(&["init", "--data-dir", "a"]).await, 1, "already initialized");
+    assert_failure(&run(&["node", "--data-dir", "b", "--listen", "127.0.0.1:0"]).await, 1, "--seed");
+}
+
+#[tokio::test]
+async fn directory_or_port_in_use_is_named() {
+    let cluster = start_cluster(1).await;
+    let http = HttpClient::new(&cluster, 0);
+    let output = run_command(&mut create_node_command(&cluster, &cluster.get_data_directory(0), &[])).await;
+    assert_failure(&output, 1, "in use by another node");
+    for (option, address) in [("--listen", http.node.listen_address), ("--api", http.node.api_address)] {
+        let mut command =
+            create_node_command(&cluster, &cluster.directory().join("new"), &[option, &address.to_string()]);
+        let output = run_command(command.env("LISTCAST_API", "127.0.0.1:0")).await;
+        assert_failure(&output, 1, &format!("{address}: Address already in use"));
+    }
+    assert_eq!(read_status(&cluster.get_data_directory(0)).await["is_ready"], true);
+}
+
+#[tokio::test]
+async fn secret_admits_with_a_trailing_newline_and_not_with_other_content() {
+    let cluster = start_cluster(1).await;
+    let secret = fs::read_to_string(cluster.get_secret_file()).unwrap();
+    let start_node = |name: &str, secret: String| {
+        let (directory, secret_file) =
+            (cluster.directory().join(name), cluster.directory().join(name).with_extension("secret"));
+        fs::write(&secret_file, secret).unwrap();
+        let mut command = create_node_command(&cluster, &directory, &["--no-storage"]);
+        (command.env("LISTCAST_SECRET_FILE", secret_file).stderr(Stdio::null()).spawn().unwrap(), directory)
+    };
+    let (_outsider, outsider_directory) = start_node("outsider", "0".repeat(64));
+    let (_insider, insider_directory) = start_node("insider", format!("{}\r\n", secret.trim()));
+    wait_until(async || read_status(&insider_directory).await["is_ready"] == true).await;
+    wait_until(async || {
+        read_status(&outsider_directory).await["not_ready_reason"].as_str().is_some_and(|text| text.contains("secret"))
+    })
+    .await;
+    let mut send = create_command(&["send", "room", "a", "--timeout", "500ms", "--data-dir"]);
+    assert_failure(&run_command(send.arg(&outsider_directory)).await, 3, "unavailable");
+    assert_eq!(cluster.get_json(0, "/v1/cluster").await.unwrap()["live_peer_count"], 2);
+}
+
+#[tokio::test]
+async fn directory_of_another_cluster_is_refused() {
+    let (cluster, other_cluster) = tokio::join!(start_cluster(1), start_cluster(2));
+    other_cluster.kill_node(0).await.unwrap();
+    other_cluster.kill_node(1).await.unwrap();
+    for index in 0..2 {
+        let output =
+            run_command(&mut create_node_command(&cluster, &other_cluster.get_data_directory(index), &[])).await;
+        assert_failure(&output, 1, "cluster");
+    }
+    assert_eq!(cluster.get_json(0, "/v1/cluster").await.unwrap()["live_peer_count"], 1);
+}

@@ -1,0 +1,170 @@
+//! The client against a scripted node, which controls exactly what a broken connection loses.
+
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt};
+use listcast_client::{
+    Client, ClientOptions, ErrorCode, Event, GapReason, GroupName, Operation, OperationError, Outcome, PeerId,
+    Response, SubscribeOptions, Subscription,
+};
+use listcast_frames::{Command, PEER_ID_HEADER, Reply, ServerItem, binary};
+use listcast_group::{SessionId, SessionTag};
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpStream};
+use tokio_tungstenite::{
+    WebSocketStream, accept_hdr_async,
+    tungstenite::{Message, handshake::server},
+};
+
+struct MockConnection {
+    socket: WebSocketStream<TcpStream>,
+    input: Bytes,
+}
+
+impl MockConnection {
+    #[allow(clippy::result_large_err, reason = "the library defines the callback's type")]
+    async fn accept(listener: &TcpListener) -> Self {
+        let add_headers = |_: &server::Request, mut response: server::Response| {
+            response.headers_mut().insert(PEER_ID_HEADER, PeerId::default().to_string().parse().unwrap());
+            response.headers_mut().insert("sec-websocket-protocol", binary::SUBPROTOCOL.parse().unwrap());
+            Ok(response)
+        };
+        let socket = accept_hdr_async(listener.accept().await.unwrap().0, add_headers).await.unwrap();
+        Self { socket, input: Bytes::new() }
+    }
+
+    async fn read_command(&mut self) -> (u64, Command) {
+        if self.input.is_empty() {
+            self.input = self.socket.next().await.unwrap().unwrap().into_data();
+        }
+        binary::take_command(&mut self.input).unwrap()
+    }
+
+    async fn read_session_tag(&mut self) -> (u64, SessionTag) {
+        let (id, Command::Request(request)) = self.read_command().await else { panic!("expected a request") };
+        (id, request.session.unwrap())
+    }
+
+    async fn write_items(&mut self, items: impl IntoIterator<Item = ServerItem<u64>>) {
+        let mut frame = Vec::new();
+        items.into_iter().for_each(|item| binary::encode_server_item(&item, &mut frame));
+        self.socket.send(Message::binary(frame)).await.unwrap();
+    }
+
+    async fn write_error(&mut self, id: u64, code: ErrorCode) {
+        self.write_items([ServerItem::Error { id, error: OperationError::refused(code, "scripted") }]).await;
+    }
+
+    async fn issue_session(&mut self, incarnation: u64) {
+        let (id, Command::Session) = self.read_command().await else { panic!("expected a session command") };
+        self.write_items([ServerItem::Result { id, reply: Reply::Session(SessionId { incarnation, number: 0 }) }])
+            .await;
+    }
+
+    async fn reconnect(self, listener: &TcpListener) -> Self {
+        drop(self);
+        let mut connection = Self::accept(listener).await;
+        connection.issue_session(2).await;
+        connection
+    }
+
+    async fn accept_subscription(&mut self, events: Vec<Event>) -> (SubscribeOptions, Option<u64>) {
+        let (id, Command::Subscribe { options, subscriber_id, .. }) = self.read_command().await else {
+            panic!("expected a subscribe command")
+        };
+        let result = ServerItem::Result { id, reply: Reply::Done };
+        self.write_items([result].into_iter().chain(events.into_iter().map(ServerItem::Event))).await;
+        (options, subscriber_id)
+    }
+}
+
+async fn connect_client() -> (TcpListener, Client, MockConnection) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let options = ClientOptions::new(listener.local_addr().unwrap(), "token");
+    let (client, connection) = tokio::join!(Client::connect(options), MockConnection::accept(&listener));
+    (listener, client.unwrap(), connection)
+}
+
+async fn subscribe(
+    client: &Client,
+    connection: &mut MockConnection,
+    events: Vec<Event>,
+) -> (Subscription, Option<u64>) {
+    connection.issue_session(1).await;
+    let options = SubscribeOptions { cursors: Vec::new(), takeover: true };
+    let (subscription, (_, id)) = tokio::join!(client.subscribe(options), connection.accept_subscription(events));
+    (subscription.unwrap(), id)
+}
+
+fn get_room() -> GroupName {
+    "room".parse().unwrap()
+}
+
+fn create_message(sequence: u64) -> Event {
+    Event::Message { group: get_room(), sequence, sender: PeerId::default(), payload: Bytes::new() }
+}
+
+#[tokio::test]
+async fn unresolved_sends_are_retried_in_order_under_the_first_session() {
+    let (listener, client, mut connection) = connect_client().await;
+    let sends = [client.send(&get_room(), "a"), client.send(&get_room(), "b")];
+    let (probe_id, _) = connection.read_command().await;
+    connection.write_error(probe_id, ErrorCode::Unavailable).await;
+    connection.issue_session(1).await;
+    let first_attempts = [connection.read_session_tag().await, connection.read_session_tag().await];
+    assert!(first_attempts.iter().all(|(_, tag)| !tag.is_retry && tag.floor == first_attempts[0].1.counter));
+
+    let mut connection = connection.reconnect(&listener).await;
+    for (id, tag) in first_attempts {
+        assert_eq!(connection.read_session_tag().await, (id, SessionTag { is_retry: true, ..tag }));
+    }
+    let reply = Reply::Response(Response::Sent { sequence: 7 });
+    connection.write_items([ServerItem::Result { id: first_attempts[0].0, reply }]).await;
+    connection.write_error(first_attempts[1].0, ErrorCode::Overloaded).await;
+    let [first, second] = sends;
+    assert_eq!(first.await, Ok(7));
+    assert_eq!(second.await.unwrap_err().outcome, Outcome::Unknown, "the first attempt may have taken effect");
+}
+
+#[tokio::test]
+async fn timeout_is_refused_only_if_the_request_was_never_written() {
+    let (_listener, client, mut connection) = connect_client().await;
+    let unwritten = client.submit_with_timeout(get_room(), Operation::Delete, Duration::from_millis(20));
+    assert_eq!(unwritten.await.unwrap_err().outcome, Outcome::Refused);
+    connection.issue_session(1).await;
+    let written = client.submit_with_timeout(get_room(), Operation::Delete, Duration::from_secs(1));
+    connection.read_session_tag().await;
+    assert_eq!(written.await.unwrap_err().outcome, Outcome::Unknown);
+}
+
+#[tokio::test]
+async fn subscription_resumes_after_the_received_events_and_repeats_acks() {
+    let (listener, client, mut connection) = connect_client().await;
+    let joined = Event::Joined { group: get_room(), first_sequence: 1 };
+    let gap = Event::Gap { group: get_room(), first_sequence: 2, last_sequence: 5, reason: GapReason::Expired };
+    let events = vec![joined.clone(), create_message(1), gap, create_message(6)];
+    let (mut subscription, subscriber_id) = subscribe(&client, &mut connection, events.clone()).await;
+    for expected in &events[..3] {
+        assert_eq!(&subscription.recv().await.unwrap(), expected);
+    }
+    client.ack(&get_room(), 1);
+    client.ack(&get_room(), 5);
+    let ack = Command::Ack { group: get_room(), sequence: 5 };
+    assert_eq!(connection.read_command().await.1, ack);
+
+    let mut connection = connection.reconnect(&listener).await;
+    let resubscription = connection.accept_subscription(vec![joined, create_message(6), create_message(7)]).await;
+    assert_eq!(resubscription, (SubscribeOptions { cursors: vec![(get_room(), 5)], takeover: false }, subscriber_id));
+    assert_eq!(connection.read_command().await.1, ack);
+    assert_eq!(subscription.recv().await.unwrap(), create_message(6));
+    assert_eq!(subscription.recv().await.unwrap(), create_message(7));
+}
+
+#[tokio::test]
+async fn subscription_ends_if_another_subscriber_started_during_a_reconnect() {
+    let (listener, client, mut connection) = connect_client().await;
+    let (mut subscription, _) = subscribe(&client, &mut connection, Vec::new()).await;
+    let mut connection = connection.reconnect(&listener).await;
+    let (id, _) = connection.read_command().await;
+    connection.write_error(id, ErrorCode::SubscriberExists).await;
+    assert_eq!(subscription.recv().await.unwrap_err().code, ErrorCode::TakenOver);
+}

@@ -1,0 +1,94 @@
+//! The documented frames, and decoding of arbitrary input.
+
+use bytes::Bytes;
+use listcast_frames::{Command, Reply, ServerItem, binary, json};
+use listcast_group::{ErrorCode, Event, GapReason, Operation, OperationError, Request, Response, SessionId};
+use proptest::{prelude::*, test_runner::RngSeed};
+use serde_json::{Value, json};
+
+fn decode_json(frame: Value) -> Command {
+    json::decode_command(&frame.to_string()).unwrap().1
+}
+
+fn encode_json(item: ServerItem<json::JsonId>) -> Value {
+    serde_json::from_str(&json::encode_server_item(item)).unwrap()
+}
+
+fn create_request(operation: Operation) -> Command {
+    Command::Request(Request::new("room".parse().unwrap(), operation))
+}
+
+fn create_config() -> ProptestConfig {
+    ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, cases: 2000, ..Default::default() }
+}
+
+#[test]
+fn ack_is_answered_only_with_an_id() {
+    let command = decode_json(json!({"op": "ack", "group": "room", "sequence": 18}));
+    assert_eq!(command, Command::Ack { group: "room".parse().unwrap(), sequence: 18 });
+    let command = decode_json(json!({"op": "ack", "id": 0, "group": "room", "sequence": 18}));
+    assert_eq!(command, create_request(Operation::Ack { sequence: 18 }));
+}
+
+#[test]
+fn session_id_of_a_result_is_accepted_in_a_request() {
+    let session = SessionId { incarnation: u64::MAX, number: 3 };
+    let result = encode_json(ServerItem::Result { id: None, reply: Reply::Session(session) });
+    let tag = json!({"id": result["session"], "counter": 7, "floor": 5, "retry": true});
+    let command = decode_json(json!({"op": "send", "group": "room", "payload": "", "session": tag, "timeout_ms": 9}));
+    let Command::Request(Request { session: Some(tag), timeout, .. }) = command else { panic!("got {command:?}") };
+    assert_eq!((tag.id, tag.counter, tag.floor, tag.is_retry, timeout.as_millis()), (session, 7, 5, true, 9));
+}
+
+#[test]
+fn server_items_have_the_documented_fields() {
+    let reply = Reply::Response(Response::Sent { sequence: 18 });
+    let frame = encode_json(ServerItem::Result { id: Some(json!(4)), reply });
+    assert_eq!(frame, json!({"type": "result", "id": 4, "sequence": 18}));
+    let error = OperationError::unknown(ErrorCode::Unavailable, "text");
+    let frame = encode_json(ServerItem::Error { id: Some(json!("a")), error });
+    assert_eq!(
+        frame,
+        json!({"type": "error", "id": "a", "code": "unavailable", "outcome": "unknown", "message": "text"})
+    );
+    let group = "room".parse().unwrap();
+    let gap = Event::Gap { group, first_sequence: 3, last_sequence: 9, reason: GapReason::Expired };
+    let expected =
+        json!({"type": "gap", "group": "room", "first_sequence": 3, "last_sequence": 9, "reason": "expired"});
+    assert_eq!(encode_json(ServerItem::Event(gap)), expected);
+}
+
+#[test]
+fn malformed_binary_item_keeps_its_id_and_the_next_item() {
+    let mut frame = vec![2, 0, 0, 0, 9, 0x7f];
+    binary::encode_command(10, &Command::Session, &mut frame);
+    let mut frame = Bytes::from(frame);
+    assert_eq!(binary::take_command(&mut frame).unwrap_err().id, 9);
+    assert_eq!(binary::take_command(&mut frame).unwrap(), (10, Command::Session));
+}
+
+proptest! {
+    #![proptest_config(create_config())]
+
+    #[test]
+    fn mutated_frames_never_panic(payload: Vec<u8>, mutations: Vec<(usize, u8)>) {
+        let command = create_request(Operation::Send { payload: payload.into(), idempotency_key: Some("key".into()) });
+        let mut frame = Vec::new();
+        binary::encode_command(1, &command, &mut frame);
+        prop_assert_eq!(binary::take_command(&mut frame.clone().into()).unwrap(), (1, command));
+
+        let mut text = br#"{"op":"send","id":4,"group":"room","payload":"aGk=","cursors":{"a":1}}"#.to_vec();
+        for (index, byte) in mutations.into_iter().take(3) {
+            for bytes in [&mut frame, &mut text] {
+                let length = bytes.len();
+                bytes[index % length] = byte;
+            }
+        }
+        let _ = json::decode_command(&String::from_utf8_lossy(&text));
+        let _ = binary::take_server_item(&mut frame.clone().into());
+        let mut frame = Bytes::from(frame);
+        while !frame.is_empty() {
+            let _ = binary::take_command(&mut frame);
+        }
+    }
+}
