@@ -1,0 +1,260 @@
+//! The calls in flight: numbering, retransmission across failover, timeouts and the sender's fan-out.
+
+use crate::outbox::{MemberOutput, Outbox};
+use listcast_directory::{ClusterSettings, Context};
+use listcast_group::protocol::{Broadcast, Call, Message, SizeClass, ToShard};
+use listcast_group::{
+    ErrorCode, GroupName, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PAGE_MEMBERS, Operation, OperationError,
+    Request, Response,
+};
+use listcast_wire::{DestinationSet, Endpoint, Lane, Time, Timers};
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// The bound on the size of unresolved calls. Past it, calls are refused as `overloaded`.
+const MAX_PENDING_BYTES: usize = 32 << 20;
+/// The transport is reliable, so this timer only covers a reply that was lost with its primary's role.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+const FIRST_REDIRECT_DELAY: Duration = Duration::from_millis(1);
+/// The delay after a redirect doubles this many times.
+const MAX_REDIRECT_DOUBLINGS: u32 = 7;
+
+struct PendingCall {
+    /// `None` if no caller waits for the result.
+    token: Option<u64>,
+    request: Request,
+    deadline: Time,
+    was_transmitted: bool,
+}
+
+/// The unresolved calls of one group.
+#[derive(Default)]
+struct GroupQueue {
+    counters: VecDeque<u64>,
+    /// The primary that all of `counters` were sent to, or `None` while they wait for a retry.
+    primary: Option<Endpoint>,
+    redirect_count: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Calls {
+    last_counter: u64,
+    pending: BTreeMap<u64, PendingCall>,
+    pending_bytes: usize,
+    queues: FxHashMap<GroupName, GroupQueue>,
+    deadlines: BTreeSet<(Time, u64)>,
+    retries: Timers<GroupName>,
+    pub completions: VecDeque<(u64, Result<Response, OperationError>)>,
+}
+
+impl Calls {
+    pub fn submit_request(&mut self, context: &Context, outbox: &mut Outbox, token: Option<u64>, request: Request) {
+        if let Err(error) = self.check_request(context.directory.settings(), &request) {
+            self.completions.extend(token.map(|token| (token, Err(error))));
+            return;
+        }
+        self.last_counter += 1;
+        let (counter, group, deadline) = (self.last_counter, request.group.clone(), context.now + request.timeout);
+        self.pending_bytes += get_request_size(&request);
+        self.pending.insert(counter, PendingCall { token, request, deadline, was_transmitted: false });
+        self.deadlines.insert((deadline, counter));
+        let queue = self.queues.entry(group.clone()).or_default();
+        let previous = queue.counters.back().copied();
+        queue.counters.push_back(counter);
+        if previous.is_none() {
+            self.transmit_queue(context, outbox, &group);
+        } else if let Some(primary) = queue.primary {
+            transmit_call(&mut self.pending, outbox, primary, counter, previous);
+        }
+    }
+
+    fn check_request(&self, settings: &ClusterSettings, request: &Request) -> Result<(), OperationError> {
+        check_limits(settings, &request.operation)?;
+        if self.pending_bytes > MAX_PENDING_BYTES {
+            let message = format!("this peer has more than {MAX_PENDING_BYTES} bytes of unresolved operations");
+            return Err(create_local_error(request, false, ErrorCode::Overloaded, message));
+        }
+        Ok(())
+    }
+
+    /// Sends every unresolved call of `group` to its current primary, in order.
+    fn transmit_queue(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
+        let Some(queue) = self.queues.get_mut(group) else { return };
+        queue.primary = outbox.find_primary(context, group);
+        self.retries.set(group.clone(), context.now + REPLY_TIMEOUT);
+        let Some(primary) = queue.primary else { return };
+        let mut previous = None;
+        for &counter in &queue.counters {
+            transmit_call(&mut self.pending, outbox, primary, counter, previous.replace(counter));
+        }
+    }
+
+    /// Resolves a call. Returns its group if it was still pending.
+    pub fn handle_reply(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        counter: u64,
+        result: Result<Response, ErrorCode>,
+        destinations: Option<DestinationSet>,
+    ) -> Option<GroupName> {
+        let PendingCall { token, request: Request { group, operation, .. }, .. } = self.remove_call(counter)?;
+        if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.primary.is_some()) {
+            queue.redirect_count = 0;
+            self.retries.set(group.clone(), context.now + REPLY_TIMEOUT);
+        }
+        let result = result.map_err(|code| describe_error(code, &group, &operation));
+        if let (Ok(Response::Sent { sequence }), Operation::Send { payload, .. }, Some(destinations)) =
+            (&result, operation, destinations)
+        {
+            let message = Broadcast::Message {
+                group: group.clone(),
+                size_class: SizeClass::from_member_count(destinations.indexes().len()),
+                message: Message { sequence: *sequence, sender: context.local_id, payload },
+            };
+            outbox.outputs.push_back(MemberOutput::Multicast { destinations, lane: Lane::Data, message });
+        }
+        self.completions.extend(token.map(|token| (token, result)));
+        Some(group)
+    }
+
+    pub fn handle_redirect(&mut self, context: &Context, group: &GroupName) {
+        if let Some(queue) = self.queues.get_mut(group)
+            && queue.primary.take().is_some()
+        {
+            let delay = FIRST_REDIRECT_DELAY * (1 << queue.redirect_count.min(MAX_REDIRECT_DOUBLINGS));
+            queue.redirect_count += 1;
+            self.retries.set(group.clone(), context.now + delay);
+        }
+    }
+
+    /// Sends the calls of each group whose primary has changed.
+    pub fn reroute_calls(&mut self, context: &Context, outbox: &mut Outbox) {
+        let is_moved = |(group, queue): &(&GroupName, &GroupQueue)| outbox.find_primary(context, group) != queue.primary;
+        let groups: Vec<GroupName> = self.queues.iter().filter(is_moved).map(|(group, _)| group.clone()).collect();
+        for group in groups {
+            self.transmit_queue(context, outbox, &group);
+        }
+    }
+
+    pub fn run_timers(&mut self, context: &Context, outbox: &mut Outbox) {
+        while let Some(&(deadline, counter)) = self.deadlines.first()
+            && deadline <= context.now
+            && let Some(PendingCall { token, request, was_transmitted, .. }) = self.remove_call(counter)
+        {
+            let message = format!("the shard of group {:?} did not answer within {:?}", request.group, request.timeout);
+            let error = create_local_error(&request, was_transmitted, ErrorCode::Unavailable, message);
+            self.completions.extend(token.map(|token| (token, Err(error))));
+        }
+        while let Some(group) = self.retries.pop_due(context.now) {
+            self.transmit_queue(context, outbox, &group);
+        }
+    }
+
+    fn remove_call(&mut self, counter: u64) -> Option<PendingCall> {
+        let call = self.pending.remove(&counter)?;
+        self.pending_bytes -= get_request_size(&call.request);
+        self.deadlines.remove(&(call.deadline, counter));
+        let group = &call.request.group;
+        if let Some(queue) = self.queues.get_mut(group)
+            && let Ok(index) = queue.counters.binary_search(&counter)
+        {
+            queue.counters.remove(index);
+            if queue.counters.is_empty() {
+                self.queues.remove(group);
+                self.retries.cancel(group);
+            }
+        }
+        Some(call)
+    }
+
+    pub fn get_pending_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.deadlines.first().map(|(deadline, _)| *deadline).into_iter().chain(self.retries.get_earliest()).min()
+    }
+}
+
+fn transmit_call(
+    pending: &mut BTreeMap<u64, PendingCall>,
+    outbox: &mut Outbox,
+    primary: Endpoint,
+    counter: u64,
+    previous: Option<u64>,
+) {
+    let floor = pending.first_key_value().map_or(counter, |(&first, _)| first);
+    let Some(call) = pending.get_mut(&counter) else { return };
+    outbox.statistics.call_retry_count += u64::from(call.was_transmitted);
+    call.was_transmitted = true;
+    let Request { group, operation, session, .. } = call.request.clone();
+    let call = Call { counter, previous, floor, session, group, operation };
+    outbox.send_to_shard(primary, Lane::Data, ToShard::Call(call));
+}
+
+fn get_request_size(request: &Request) -> usize {
+    256 + match &request.operation {
+        Operation::Send { payload, .. } => payload.len(),
+        Operation::Create { members, .. } => size_of_val(members.as_slice()),
+        _ => 0,
+    }
+}
+
+fn check_limits(settings: &ClusterSettings, operation: &Operation) -> Result<(), OperationError> {
+    let (code, subject, value, limits) = match operation {
+        Operation::Send { idempotency_key: Some(key), .. } if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => {
+            (ErrorCode::InvalidRequest, "idempotency key length", key.len(), 1..=MAX_IDEMPOTENCY_KEY_BYTES)
+        }
+        Operation::Send { payload, .. } => {
+            (ErrorCode::PayloadTooLarge, "payload length", payload.len(), 0..=settings.max_payload_bytes as usize)
+        }
+        Operation::Create { members, .. } => {
+            (ErrorCode::InvalidRequest, "member count", members.len(), 0..=MAX_GROUP_MEMBERS)
+        }
+        Operation::ListMembers { limit, .. } => {
+            (ErrorCode::InvalidRequest, "page limit", *limit as usize, 1..=MAX_PAGE_MEMBERS as usize)
+        }
+        _ => return Ok(()),
+    };
+    if limits.contains(&value) {
+        return Ok(());
+    }
+    let (low, high) = limits.into_inner();
+    Err(OperationError::refused(code, format!("the {subject} must be {low} to {high}, got {value}")))
+}
+
+/// Creates the error of a call that its shard has not answered.
+fn create_local_error(request: &Request, was_transmitted: bool, code: ErrorCode, message: String) -> OperationError {
+    let is_read = matches!(request.operation, Operation::Describe | Operation::ListMembers { .. });
+    if !is_read && (was_transmitted || request.session.is_some_and(|tag| tag.is_retry)) {
+        OperationError::unknown(code, message)
+    } else {
+        OperationError::refused(code, message)
+    }
+}
+
+/// Turns a shard's error code into an error with a message.
+pub(crate) fn describe_error(code: ErrorCode, group: &GroupName, operation: &Operation) -> OperationError {
+    let message = match (code, operation) {
+        (ErrorCode::GroupNotFound, _) => format!("group {group:?} does not exist"),
+        (ErrorCode::GroupExists, _) => format!("group {group:?} exists already"),
+        (ErrorCode::NotMember, _) => format!("this peer is not a member of group {group:?}"),
+        (ErrorCode::Forbidden, _) => format!("this peer is not an admin of group {group:?}"),
+        (ErrorCode::StorageFull, _) => format!("the disk of the shard of group {group:?} is full or at its quota"),
+        (ErrorCode::Superseded, _) => format!("a later operation of this session on group {group:?} took effect first"),
+        (ErrorCode::SessionExpired, _) => {
+            return OperationError::unknown(code, format!("the shard of group {group:?} has forgotten this session"));
+        }
+        (ErrorCode::InvalidRequest, Operation::Ack { sequence }) => {
+            format!("group {group:?} has no message with sequence {sequence} yet")
+        }
+        (ErrorCode::InvalidRequest, Operation::SetAdmin { .. }) => {
+            format!("group {group:?} needs 1 to {MAX_GROUP_MEMBERS} admins")
+        }
+        (ErrorCode::InvalidRequest, _) => format!("group {group:?} has reached {MAX_GROUP_MEMBERS} members"),
+        _ => format!("the shard of group {group:?} refused the operation: {code:?}"),
+    };
+    OperationError::refused(code, message)
+}

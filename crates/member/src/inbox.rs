@@ -1,0 +1,346 @@
+//! The receiving side: reorders arrivals, repairs holes and queues events for the subscriber.
+
+use crate::fetch_queue::FetchQueue;
+use crate::outbox::Outbox;
+use crate::position::Position;
+use crate::reports::{ReportSchedule, send_reports};
+use listcast_directory::Context;
+use listcast_group::protocol::{Broadcast, CursorReport, GroupStatus, Message, SizeClass, ToShard};
+use listcast_group::{Event, GroupName, Sequence};
+use listcast_wire::{Lane, Time};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// The bound on events that the subscriber has yet to take. Past it, groups wait for their turn.
+const MAX_READY_BYTES: usize = 1 << 20;
+/// The bound on multicast messages that wait for a predecessor or for room. Past it, they are fetched later.
+const MAX_BUFFERED_BYTES: usize = 2 << 20;
+/// A group that is further behind than this fetches its messages and buffers none.
+const MAX_REORDER_DISTANCE: Sequence = 8192;
+/// Longer than the skew between the fan-outs of two senders in different sites.
+const HOLE_DELAY: Duration = Duration::from_millis(150);
+const FETCH_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The time for which a group that was left is remembered, so that a delayed duplicate is recognized.
+const SETTLED_LIFETIME: Duration = Duration::from_secs(600);
+
+/// The state that ends with a subscription.
+#[derive(Default)]
+struct Subscription {
+    ready: VecDeque<Event>,
+    ready_bytes: usize,
+    buffers: FxHashMap<GroupName, BTreeMap<Sequence, Message>>,
+    buffered_bytes: usize,
+    /// The groups that wait for room in `ready`, in arrival order and as a set.
+    blocked_queue: VecDeque<GroupName>,
+    blocked: FxHashSet<GroupName>,
+    fetches: FetchQueue,
+    has_taken_event: bool,
+    last_take_time: Time,
+    last_ack_time: Option<Time>,
+}
+
+pub(crate) struct Inbox {
+    positions: FxHashMap<GroupName, Position>,
+    subscription: Option<Box<Subscription>>,
+    reports: ReportSchedule,
+    /// Groups whose `Left` event was taken since the last flush.
+    left_groups: Vec<GroupName>,
+    settled_groups: VecDeque<(Time, GroupName)>,
+    rng: SmallRng,
+}
+
+impl Inbox {
+    pub fn new(random_seed: u64) -> Self {
+        Self {
+            positions: FxHashMap::default(),
+            subscription: None,
+            reports: ReportSchedule::default(),
+            left_groups: Vec::new(),
+            settled_groups: VecDeque::new(),
+            rng: SmallRng::seed_from_u64(random_seed),
+        }
+    }
+
+    pub fn subscribe(&mut self, context: &Context, cursors: Vec<(GroupName, Sequence)>) {
+        self.positions.retain(|_, position| position.is_synchronized() || position.head > 0);
+        self.positions.values_mut().for_each(|position| position.rewind(None));
+        for (group, cursor) in cursors {
+            self.positions.entry(group).or_default().rewind(Some(cursor));
+        }
+        self.subscription = Some(Box::new(Subscription { last_take_time: context.now, ..Subscription::default() }));
+        for group in self.positions.keys().cloned().collect::<Vec<_>>() {
+            self.resume_group(context, &group);
+        }
+    }
+
+    pub fn unsubscribe(&mut self) {
+        self.subscription = None;
+    }
+
+    pub fn has_subscriber(&self) -> bool {
+        self.subscription.is_some()
+    }
+
+    pub fn get_group_count(&self) -> usize {
+        self.positions.len()
+    }
+
+    /// Records an ack for a later report. Returns false if only the shard can tell whether `sequence` exists.
+    pub fn record_ack(&mut self, context: &Context, group: &GroupName, sequence: Sequence) -> bool {
+        let Some(position) = self.positions.get_mut(group).filter(|position| sequence <= position.head) else {
+            return false;
+        };
+        if let Some(subscription) = &mut self.subscription {
+            subscription.last_ack_time = Some(context.now);
+        }
+        if sequence > position.acked {
+            position.acked = sequence;
+            if !std::mem::replace(&mut position.is_report_scheduled, true) {
+                self.reports.schedule_report(context, &mut self.rng, group.clone(), position.size_class);
+            }
+        }
+        true
+    }
+
+    /// Records an ack that the shard has replicated.
+    pub fn record_replicated_ack(&mut self, context: &Context, group: GroupName, sequence: Sequence) {
+        if let Some(subscription) = &mut self.subscription {
+            subscription.last_ack_time = Some(context.now);
+        }
+        let position = self.positions.entry(group).or_default();
+        position.acked = position.acked.max(sequence);
+    }
+
+    pub fn handle_broadcast(&mut self, context: &Context, broadcast: Broadcast) {
+        let (group, size_class, sequence, mut message) = match broadcast {
+            Broadcast::Message { group, size_class, message } => (group, size_class, message.sequence, Some(message)),
+            Broadcast::Head { group, size_class, sequence } => (group, size_class, sequence, None),
+        };
+        let needs_report = message.is_none();
+        let position = self.positions.entry(group.clone()).or_default();
+        position.head = position.head.max(sequence);
+        position.size_class = size_class;
+        if let Some(subscription) = &mut self.subscription {
+            let has_room = subscription.release_events(&group, position, &mut message);
+            if let Some(message) = message
+                && subscription.buffered_bytes < MAX_BUFFERED_BYTES
+                && message.sequence.saturating_sub(position.delivered.max(position.acked)) <= MAX_REORDER_DISTANCE
+            {
+                subscription.buffer_message(&group, position, message);
+            }
+            if has_room && !position.is_synchronized() && size_class.get_bit_count() < 8 {
+                subscription.fetches.queue_fetch(&group);
+            } else if has_room && position.is_behind() {
+                let get_deadline = || context.now + choose_hole_delay(&mut self.rng, size_class);
+                subscription.fetches.delay_fetch(&group, position.head, get_deadline);
+            }
+        }
+        if needs_report {
+            self.schedule_report(context, &group);
+        }
+    }
+
+    /// Handles a status that was pushed, or that answers a fetch together with `fetched` messages.
+    pub fn handle_status(&mut self, context: &Context, status: GroupStatus, fetched: Option<Vec<Message>>) {
+        let group = status.group.clone();
+        let position = self.positions.entry(group.clone()).or_default();
+        let (previous_delivered, was_settled) = (position.delivered, position.is_settled());
+        let is_report_lost = position.acked > status.cursor
+            || status.intervals.iter().any(|interval| (1..=position.confirmed_leave_index).contains(&interval.leave_index));
+        position.apply_status(status);
+        if position.is_settled() && !was_settled {
+            self.settled_groups.push_back((context.now + SETTLED_LIFETIME, group.clone()));
+        }
+        if let (Some(subscription), Some(messages)) = (&mut self.subscription, fetched) {
+            subscription.fetches.cancel_fetch(&group);
+            messages.into_iter().for_each(|message| subscription.buffer_message(&group, position, message));
+            subscription.release_events(&group, position, &mut None);
+            // An answer without progress comes from a deposed primary, so the retry must not spin.
+            if position.delivered == previous_delivered && position.is_behind() {
+                subscription.fetches.delay_fetch(&group, Sequence::MAX, || context.now + FETCH_RETRY_DELAY);
+                return;
+            }
+        }
+        self.resume_group(context, &group);
+        if is_report_lost {
+            self.schedule_report(context, &group);
+        }
+    }
+
+    pub fn handle_redirect(&mut self, context: &Context, group: &GroupName) {
+        if let Some(subscription) = &mut self.subscription
+            && subscription.fetches.cancel_fetch(group)
+        {
+            subscription.fetches.delay_fetch(group, Sequence::MAX, || context.now + FETCH_RETRY_DELAY);
+        }
+    }
+
+    /// Releases what `group` has available, and fetches the rest without waiting for a multicast.
+    fn resume_group(&mut self, context: &Context, group: &GroupName) {
+        let (Some(subscription), Some(position)) = (&mut self.subscription, self.positions.get_mut(group)) else {
+            return;
+        };
+        let has_room = subscription.release_events(group, position, &mut None);
+        if position.is_behind() {
+            if has_room {
+                subscription.fetches.queue_fetch(group);
+            }
+            self.schedule_report(context, group);
+        }
+    }
+
+    fn schedule_report(&mut self, context: &Context, group: &GroupName) {
+        if let Some(position) = self.positions.get_mut(group)
+            && !std::mem::replace(&mut position.is_report_scheduled, true)
+        {
+            self.reports.schedule_report(context, &mut self.rng, group.clone(), position.size_class);
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        let subscription = self.subscription.as_mut()?;
+        let event = subscription.ready.pop_front()?;
+        subscription.ready_bytes -= get_event_size(&event);
+        subscription.has_taken_event = true;
+        if let Event::Left { group, last_sequence } = &event
+            && let Some(position) = self.positions.get_mut(group)
+        {
+            position.confirmed_leave_index = position.confirmed_leave_index.max(position.find_leave_index(*last_sequence));
+            self.left_groups.push(group.clone());
+        }
+        Some(event)
+    }
+
+    /// Runs due timers and uses the room that the subscriber has made. `is_draining` sends every report now.
+    pub fn flush(&mut self, context: &Context, outbox: &mut Outbox, is_draining: bool) {
+        while let Some(group) = self.left_groups.pop() {
+            self.schedule_report(context, &group);
+        }
+        while let Some(group) = self.subscription.as_mut().and_then(|subscription| subscription.pop_blocked_group()) {
+            self.resume_group(context, &group);
+        }
+        self.run_fetches(context, outbox);
+        let (horizon, lane) = if is_draining { (Time(u64::MAX), Lane::Data) } else { (context.now, Lane::Unreliable) };
+        while let Some(groups) = self.reports.pop_due(horizon) {
+            let reports = groups.into_iter().filter_map(|group| self.create_report(context, group)).collect();
+            send_reports(context, outbox, lane, reports);
+        }
+        while let Some((_, group)) = self.settled_groups.pop_front_if(|(expiry, _)| *expiry <= context.now) {
+            if self.positions.get(&group).is_some_and(Position::is_settled) {
+                self.positions.remove(&group);
+            }
+        }
+    }
+
+    fn run_fetches(&mut self, context: &Context, outbox: &mut Outbox) {
+        let Some(subscription) = &mut self.subscription else { return };
+        if std::mem::take(&mut subscription.has_taken_event) {
+            subscription.last_take_time = context.now;
+        }
+        while let Some((group, awaited)) = subscription.fetches.pop_due(context.now) {
+            let Some(position) = self.positions.get(&group).filter(|position| position.is_behind()) else { continue };
+            if position.delivered < awaited || !position.is_synchronized() {
+                subscription.fetches.queue_fetch(&group);
+            } else {
+                let get_deadline = || context.now + choose_hole_delay(&mut self.rng, position.size_class);
+                subscription.fetches.delay_fetch(&group, position.head, get_deadline);
+            }
+        }
+        while subscription.ready_bytes < MAX_READY_BYTES
+            && let Some((group, max_bytes)) = subscription.fetches.start_fetch(context.now)
+        {
+            match (self.positions.get(&group), outbox.find_primary(context, &group)) {
+                (Some(position), Some(primary)) if !subscription.blocked.contains(&group) => {
+                    let after = position.is_synchronized().then_some(position.delivered);
+                    outbox.statistics.fetch_count += 1;
+                    outbox.send_to_shard(primary, Lane::Data, ToShard::Fetch { group, after, max_bytes });
+                }
+                _ => {
+                    subscription.fetches.cancel_fetch(&group);
+                    subscription.fetches.delay_fetch(&group, Sequence::MAX, || context.now + FETCH_RETRY_DELAY * 2);
+                }
+            }
+        }
+    }
+
+    fn create_report(&mut self, context: &Context, group: GroupName) -> Option<CursorReport> {
+        let position = self.positions.get_mut(&group)?;
+        position.is_report_scheduled = false;
+        let is_recent = |time: Time| context.now - time < context.directory.settings().retention / 2;
+        let is_progressing = self.subscription.as_ref().is_some_and(|subscription| {
+            subscription.last_ack_time.is_some_and(is_recent)
+                || (position.is_behind() && is_recent(subscription.last_take_time))
+        });
+        let Position { acked: cursor, confirmed_leave_index, .. } = *position;
+        Some(CursorReport { group, cursor, confirmed_leave_index, is_progressing })
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let fetch_timeout = self.subscription.as_ref().and_then(|subscription| subscription.fetches.poll_timeout());
+        fetch_timeout.into_iter().chain(self.reports.poll_timeout()).min()
+    }
+}
+
+impl Subscription {
+    /// Moves the available events of `group` to `ready`, using `arrival` if it is in order. Returns false if the room
+    /// ran out first; the group then resumes when its turn comes.
+    fn release_events(&mut self, group: &GroupName, position: &mut Position, arrival: &mut Option<Message>) -> bool {
+        let mut buffer = self.buffers.get_mut(group);
+        let has_room = loop {
+            if self.ready_bytes >= MAX_READY_BYTES {
+                break false;
+            }
+            let take_message = |sequence: Sequence| {
+                arrival.take_if(|message| message.sequence == sequence).or_else(|| {
+                    buffer.as_mut()?.remove(&sequence).inspect(|message| self.buffered_bytes -= message.get_size())
+                })
+            };
+            let Some(event) = position.pop_event(group, take_message) else { break true };
+            self.ready_bytes += get_event_size(&event);
+            self.ready.push_back(event);
+        };
+        if let Some(buffer) = buffer {
+            while let Some(first) = buffer.first_entry().filter(|first| *first.key() <= position.delivered) {
+                self.buffered_bytes -= first.remove().get_size();
+            }
+            if buffer.is_empty() {
+                self.buffers.remove(group);
+            }
+        }
+        if !position.is_behind() {
+            self.fetches.cancel_fetch(group);
+        }
+        if !has_room && self.blocked.insert(group.clone()) {
+            self.blocked_queue.push_back(group.clone());
+        }
+        has_room
+    }
+
+    fn buffer_message(&mut self, group: &GroupName, position: &Position, message: Message) {
+        if message.sequence > position.delivered {
+            self.buffered_bytes += message.get_size();
+            let replaced = self.buffers.entry(group.clone()).or_default().insert(message.sequence, message);
+            self.buffered_bytes -= replaced.map_or(0, |message| message.get_size());
+        }
+    }
+
+    fn pop_blocked_group(&mut self) -> Option<GroupName> {
+        let has_room = self.ready_bytes < MAX_READY_BYTES / 2;
+        self.blocked_queue.pop_front_if(|_| has_room).inspect(|group| _ = self.blocked.remove(group))
+    }
+}
+
+fn get_event_size(event: &Event) -> usize {
+    size_of::<Event>() + if let Event::Message { payload, .. } = event { payload.len() } else { 0 }
+}
+
+/// Returns the time to wait for a missing message. In a large group the number of members that have fetched doubles
+/// with each step, so the primary sees a few fetches, and answers by multicast, before most timers fire.
+fn choose_hole_delay(rng: &mut SmallRng, size_class: SizeClass) -> Duration {
+    const STEP: Duration = Duration::from_millis(40);
+    let step_count = size_class.get_bit_count().saturating_sub(4).saturating_sub(rng.random::<u32>().trailing_zeros());
+    HOLE_DELAY + STEP * step_count + STEP.mul_f32(rng.random())
+}

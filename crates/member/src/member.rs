@@ -1,0 +1,212 @@
+//! The member state machine's inputs and outputs.
+
+use crate::calls::{Calls, describe_error};
+use crate::inbox::Inbox;
+use crate::outbox::{MemberOutput, Outbox};
+use listcast_directory::{Context, DirectoryUpdate};
+use listcast_group::protocol::{Broadcast, ToMember, ToShard};
+use listcast_group::{
+    ErrorCode, Event, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId, SubscribeOptions,
+};
+use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const DESTINATIONS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Counters since the member started, and its current sizes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatistics {
+    /// Operations submitted.
+    pub call_count: u64,
+    /// Calls transmitted again.
+    pub call_retry_count: u64,
+    /// Messages that the subscriber took.
+    pub delivery_count: u64,
+    /// Gap notices that the subscriber took.
+    pub gap_count: u64,
+    /// Fetches sent.
+    pub fetch_count: u64,
+    /// Cursors reported.
+    pub cursor_report_count: u64,
+    /// Unresolved operations now.
+    pub pending_calls: u64,
+    /// Groups tracked now.
+    pub groups: u64,
+}
+
+/// The member role of one incarnation. Call [`Member::flush`] after each batch of inputs, at
+/// [`Member::poll_timeout`] and after taking events; then drain the `poll_*` methods.
+pub struct Member {
+    calls: Calls,
+    inbox: Inbox,
+    outbox: Outbox,
+    session_count: u64,
+    is_draining: bool,
+    needed_directory: Option<(Endpoint, DirectoryVersion)>,
+    destination_requests: VecDeque<(Time, u64, GroupName)>,
+    destination_results: VecDeque<(u64, Result<DestinationSet, OperationError>)>,
+}
+
+impl Member {
+    /// Creates a member that knows no group.
+    pub fn new(random_seed: u64) -> Self {
+        Self {
+            calls: Calls::default(),
+            inbox: Inbox::new(random_seed),
+            outbox: Outbox::default(),
+            session_count: 0,
+            is_draining: false,
+            needed_directory: None,
+            destination_requests: VecDeque::new(),
+            destination_results: VecDeque::new(),
+        }
+    }
+
+    /// Starts an operation. [`Member::poll_completion`] returns its result with `token`, within its timeout.
+    pub fn submit_request(&mut self, context: &Context, token: u64, request: Request) {
+        self.outbox.statistics.call_count += 1;
+        self.calls.submit_request(context, &mut self.outbox, Some(token), request);
+    }
+
+    /// Starts a subscription and ends the previous one. The caller enforces `options.takeover`.
+    pub fn subscribe(&mut self, context: &Context, options: SubscribeOptions) {
+        self.inbox.subscribe(context, options.cursors);
+    }
+
+    /// Ends the subscription. Events that were not acknowledged come again in the next one.
+    pub fn unsubscribe(&mut self) {
+        self.inbox.unsubscribe();
+    }
+
+    /// Returns whether a subscription exists.
+    pub fn has_subscriber(&self) -> bool {
+        self.inbox.has_subscriber()
+    }
+
+    /// Advances the cursor of `group`, and replicates it later.
+    pub fn ack(&mut self, context: &Context, group: &GroupName, sequence: Sequence) {
+        if !self.inbox.record_ack(context, group, sequence) {
+            let request = Request::new(group.clone(), Operation::Ack { sequence });
+            self.calls.submit_request(context, &mut self.outbox, None, request);
+        }
+    }
+
+    /// Returns a session ID that is greater than every earlier one of this peer.
+    pub fn create_session(&mut self, context: &Context) -> SessionId {
+        self.session_count += 1;
+        SessionId { incarnation: context.local.incarnation, number: self.session_count }
+    }
+
+    /// Asks for the live members of `group`. [`Member::poll_destinations`] returns them with `token`.
+    pub fn request_destinations(&mut self, context: &Context, token: u64, group: GroupName) {
+        self.destination_requests.push_back((context.now + DESTINATIONS_TIMEOUT, token, group.clone()));
+        if let Some(primary) = self.outbox.find_primary(context, &group) {
+            self.outbox.send_to_shard(primary, Lane::Data, ToShard::GetDestinations { token, group });
+        }
+    }
+
+    /// Handles a message from a shard.
+    pub fn handle_shard_message(&mut self, context: &Context, from: Endpoint, message: ToMember) {
+        match message {
+            ToMember::Reply { counter, result, destinations } => {
+                let acked = if let Ok(Response::Acked { sequence }) = result { Some(sequence) } else { None };
+                let group = self.calls.handle_reply(context, &mut self.outbox, counter, result, destinations);
+                if let (Some(group), Some(sequence)) = (group, acked) {
+                    self.inbox.record_replicated_ack(context, group, sequence);
+                }
+            }
+            ToMember::Redirect { group, primary, directory_version } => {
+                if directory_version > context.directory.version() {
+                    self.needed_directory = Some((from, directory_version));
+                }
+                self.outbox.set_hint(context, &group, primary);
+                self.calls.handle_redirect(context, &group);
+                self.inbox.handle_redirect(context, &group);
+            }
+            ToMember::Statuses(statuses) => {
+                statuses.into_iter().for_each(|status| self.inbox.handle_status(context, status, None));
+            }
+            ToMember::Messages { status, messages } => self.inbox.handle_status(context, status, Some(messages)),
+            ToMember::Destinations { token, result } => {
+                let index = self.destination_requests.iter().position(|(_, requested, _)| *requested == token);
+                if let Some((_, _, group)) = index.and_then(|index| self.destination_requests.remove(index)) {
+                    let result = result.map_err(|code| describe_error(code, &group, &Operation::Describe));
+                    self.destination_results.push_back((token, result));
+                }
+            }
+        }
+    }
+
+    /// Handles a multicast that lists this peer.
+    pub fn handle_broadcast(&mut self, context: &Context, broadcast: Broadcast) {
+        self.inbox.handle_broadcast(context, broadcast);
+    }
+
+    /// Redirects the calls whose primary has changed.
+    pub fn handle_directory_update(&mut self, context: &Context, update: &DirectoryUpdate) {
+        self.outbox.remove_stale_hints(context, update);
+        self.calls.reroute_calls(context, &mut self.outbox);
+    }
+
+    /// Runs due timers and the work that earlier inputs have made possible.
+    pub fn flush(&mut self, context: &Context) {
+        self.calls.run_timers(context, &mut self.outbox);
+        self.inbox.flush(context, &mut self.outbox, self.is_draining);
+        while let Some((_, token, group)) = self.destination_requests.pop_front_if(|request| request.0 <= context.now) {
+            let message = format!("the shard of group {group:?} did not answer within {DESTINATIONS_TIMEOUT:?}");
+            self.destination_results.push_back((token, Err(OperationError::refused(ErrorCode::Unavailable, message))));
+        }
+    }
+
+    /// Returns the next message to send.
+    pub fn poll_output(&mut self) -> Option<MemberOutput> {
+        self.outbox.outputs.pop_front()
+    }
+
+    /// Returns the next finished operation.
+    pub fn poll_completion(&mut self) -> Option<(u64, Result<Response, OperationError>)> {
+        self.calls.completions.pop_front()
+    }
+
+    /// Returns the subscription's next event. Not calling this is the backpressure.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        let event = self.inbox.poll_event()?;
+        self.outbox.statistics.delivery_count += u64::from(matches!(event, Event::Message { .. }));
+        self.outbox.statistics.gap_count += u64::from(matches!(event, Event::Gap { .. }));
+        Some(event)
+    }
+
+    /// Returns the next answer to [`Member::request_destinations`].
+    pub fn poll_destinations(&mut self) -> Option<(u64, Result<DestinationSet, OperationError>)> {
+        self.destination_results.pop_front()
+    }
+
+    /// Returns a neighbor whose newer directory this member needs.
+    pub fn poll_needed_directory(&mut self) -> Option<(Endpoint, DirectoryVersion)> {
+        self.needed_directory.take()
+    }
+
+    /// Returns when [`Member::flush`] must run next.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let destinations_timeout = self.destination_requests.front().map(|request| request.0);
+        [self.calls.poll_timeout(), self.inbox.poll_timeout(), destinations_timeout].into_iter().flatten().min()
+    }
+
+    /// Prepares for exit: from the next flush on, cursors are reported without delay.
+    pub fn begin_drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    /// Returns whether every operation has ended.
+    pub fn is_drained(&self) -> bool {
+        self.calls.get_pending_count() == 0
+    }
+
+    /// Returns the counters.
+    pub fn statistics(&self) -> MemberStatistics {
+        let (pending_calls, groups) = (self.calls.get_pending_count() as u64, self.inbox.get_group_count() as u64);
+        MemberStatistics { pending_calls, groups, ..self.outbox.statistics }
+    }
+}

@@ -1,0 +1,70 @@
+//! Outgoing messages, and the choice of the primary that receives them.
+
+use crate::MemberStatistics;
+use listcast_directory::{Context, DirectoryUpdate, ShardId};
+use listcast_group::GroupName;
+use listcast_group::protocol::{Broadcast, ToShard};
+use listcast_wire::{DestinationSet, Endpoint, Lane, Time};
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Longer than a directory change takes to reach every peer.
+const HINT_LIFETIME: Duration = Duration::from_secs(2);
+
+/// A message that the driver must send.
+#[derive(Debug)]
+pub enum MemberOutput {
+    /// A message to a primary.
+    ToShard {
+        /// The primary, which may be the local process.
+        to: Endpoint,
+        /// The transport lane.
+        lane: Lane,
+        /// The message.
+        message: ToShard,
+    },
+    /// The fan-out of a saved message.
+    Multicast {
+        /// The receivers.
+        destinations: DestinationSet,
+        /// The transport lane.
+        lane: Lane,
+        /// The body.
+        message: Broadcast,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    pub outputs: VecDeque<MemberOutput>,
+    pub statistics: MemberStatistics,
+    /// Primaries named by redirects, which are ahead of the directory during a handover.
+    hints: FxHashMap<ShardId, (Endpoint, Time)>,
+}
+
+impl Outbox {
+    pub fn find_primary(&self, context: &Context, group: &GroupName) -> Option<Endpoint> {
+        let shard = context.directory.find_shard(group.get_hash());
+        match self.hints.get(&shard) {
+            Some(&(hint, expiry)) if context.now < expiry && context.directory.is_live(hint) => Some(hint),
+            _ => context.directory.get_primary(shard),
+        }
+    }
+
+    pub fn set_hint(&mut self, context: &Context, group: &GroupName, primary: Option<Endpoint>) {
+        let shard = context.directory.find_shard(group.get_hash());
+        match primary {
+            Some(primary) => self.hints.insert(shard, (primary, context.now + HINT_LIFETIME)),
+            None => self.hints.remove(&shard),
+        };
+    }
+
+    pub fn remove_stale_hints(&mut self, context: &Context, update: &DirectoryUpdate) {
+        self.hints.retain(|shard, (_, expiry)| context.now < *expiry && !update.shards.contains(shard));
+    }
+
+    pub fn send_to_shard(&mut self, to: Endpoint, lane: Lane, message: ToShard) {
+        self.outputs.push_back(MemberOutput::ToShard { to, lane, message });
+    }
+}

@@ -1,0 +1,126 @@
+//! A member's position in one group, and the rule that yields the group's next event.
+
+use listcast_group::protocol::{GroupStatus, Intervals, Message, SizeClass};
+use listcast_group::{Event, GapReason, GroupName, Sequence};
+
+#[derive(Default)]
+pub(crate) struct Position {
+    /// The last sequence that the current subscription has passed.
+    pub delivered: Sequence,
+    /// The application's last ack, here or as replicated by the shard.
+    pub acked: Sequence,
+    /// The highest sequence that is known to exist.
+    pub head: Sequence,
+    /// The log index of the join or leave that the current subscription announced last.
+    announced_index: u64,
+    /// The log index of the last leave whose event the application took.
+    pub confirmed_leave_index: u64,
+    /// The fields of the newest [`GroupStatus`]. `status_index` is 0 before the first one.
+    status_index: u64,
+    status_sequence: Sequence,
+    expired_through: Sequence,
+    intervals: Intervals,
+    /// Whether the subscriber gave a cursor. Then acknowledged messages after it are a gap, not skipped silently.
+    has_given_cursor: bool,
+    pub is_report_scheduled: bool,
+    pub size_class: SizeClass,
+}
+
+impl Position {
+    /// Returns whether a status has arrived. Without one, the cursor and the intervals are unknown.
+    pub fn is_synchronized(&self) -> bool {
+        self.status_index > 0
+    }
+
+    /// Returns whether the shard has confirmed that nothing is owed or will be without a new join.
+    pub fn is_settled(&self) -> bool {
+        self.is_synchronized() && self.intervals.is_empty() && self.head <= self.status_sequence
+    }
+
+    /// Returns whether only the shard can supply the next event.
+    pub fn is_behind(&self) -> bool {
+        self.delivered < self.head || (!self.is_synchronized() && self.head > 0)
+    }
+
+    /// Starts a subscription after `cursor`, or else after the last ack.
+    pub fn rewind(&mut self, cursor: Option<Sequence>) {
+        self.has_given_cursor = cursor.is_some();
+        self.delivered = cursor.unwrap_or(self.acked);
+        let started = self.intervals.iter().take_while(|interval| interval.first_sequence <= self.delivered);
+        self.announced_index = started.last().map_or(0, |interval| interval.join_index);
+    }
+
+    pub fn apply_status(&mut self, status: GroupStatus) {
+        if status.log_index < self.status_index {
+            return;
+        }
+        let was_synchronized = self.is_synchronized();
+        self.acked = self.acked.max(status.cursor);
+        self.head = self.head.max(status.last_sequence);
+        self.status_index = status.log_index;
+        self.status_sequence = status.last_sequence;
+        self.expired_through = status.expired_through;
+        self.intervals = status.intervals;
+        if !was_synchronized {
+            self.rewind(self.has_given_cursor.then_some(self.delivered));
+        }
+    }
+
+    /// Returns the log index of the leave that `Left { last_sequence }` announces.
+    pub fn find_leave_index(&self, last_sequence: Sequence) -> u64 {
+        let announced = self.intervals.iter().filter(|interval| interval.leave_index <= self.announced_index);
+        let matching = announced.filter(|interval| interval.get_last_sequence() == last_sequence);
+        matching.map(|interval| interval.leave_index).max().unwrap_or(0)
+    }
+
+    /// Advances to the next event. `take_message` returns the message with the given sequence if it has arrived.
+    pub fn pop_event(
+        &mut self,
+        group: &GroupName,
+        mut take_message: impl FnMut(Sequence) -> Option<Message>,
+    ) -> Option<Event> {
+        if !self.is_synchronized() {
+            return None;
+        }
+        if !self.has_given_cursor {
+            self.delivered = self.delivered.max(self.acked);
+        }
+        let owed = self.intervals.iter().find_map(|interval| interval.get_overlap(self.delivered, self.status_sequence));
+        self.delivered = self.delivered.max(owed.map_or(self.status_sequence, |(first, _)| first - 1));
+        if let Some(event) = self.pop_membership_event(group) {
+            return Some(event);
+        }
+        let first_sequence = self.delivered.checked_add(1)?;
+        // An ack can be ahead of the status, and the intervals hold for the messages that it covers.
+        let last_owed = owed.map_or(self.acked, |(_, last)| last);
+        let (through, reason) = if first_sequence <= self.acked {
+            (self.acked, GapReason::Acknowledged)
+        } else if let Some(Message { sequence, sender, payload }) = take_message(first_sequence) {
+            self.delivered = sequence;
+            return Some(Event::Message { group: group.clone(), sequence, sender, payload });
+        } else if owed.is_some() && first_sequence <= self.expired_through {
+            (self.expired_through, GapReason::Expired)
+        } else {
+            return None;
+        };
+        self.delivered = through.min(last_owed);
+        Some(Event::Gap { group: group.clone(), first_sequence, last_sequence: self.delivered, reason })
+    }
+
+    fn pop_membership_event(&mut self, group: &GroupName) -> Option<Event> {
+        let announced_index = self.announced_index;
+        let interval = self.intervals.iter().find(|next| next.join_index.max(next.leave_index) > announced_index)?;
+        let (first_sequence, last_sequence) = (interval.first_sequence, interval.get_last_sequence());
+        if interval.join_index > announced_index {
+            (first_sequence.saturating_sub(1) <= self.delivered).then(|| {
+                self.announced_index = interval.join_index;
+                Event::Joined { group: group.clone(), first_sequence }
+            })
+        } else {
+            (last_sequence <= self.delivered).then(|| {
+                self.announced_index = interval.leave_index;
+                Event::Left { group: group.clone(), last_sequence }
+            })
+        }
+    }
+}
