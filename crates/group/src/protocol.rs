@@ -96,6 +96,11 @@ impl Interval {
         if self.is_open() { Sequence::MAX } else { self.last_sequence }
     }
 
+    /// Returns whether the interval is closed, and the peer has confirmed its messages and its leave.
+    pub fn is_settled(&self, cursor: Sequence, confirmed_leave_index: u64) -> bool {
+        self.get_last_sequence() <= cursor && (1..=confirmed_leave_index).contains(&self.leave_index)
+    }
+
     /// Returns the first and last owed sequence that is greater than `after` and at most `through`.
     pub fn get_overlap(&self, after: Sequence, through: Sequence) -> Option<(Sequence, Sequence)> {
         let (first, last) = (self.first_sequence.max(after.checked_add(1)?), self.get_last_sequence().min(through));

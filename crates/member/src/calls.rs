@@ -131,7 +131,8 @@ impl Calls {
 
     /// Sends the calls of each group whose primary has changed.
     pub fn reroute_calls(&mut self, context: &Context, outbox: &mut Outbox) {
-        let is_moved = |(group, queue): &(&GroupName, &GroupQueue)| outbox.find_primary(context, group) != queue.primary;
+        let is_moved =
+            |(group, queue): &(&GroupName, &GroupQueue)| outbox.find_primary(context, group) != queue.primary;
         let groups: Vec<GroupName> = self.queues.iter().filter(is_moved).map(|(group, _)| group.clone()).collect();
         for group in groups {
             self.transmit_queue(context, outbox, &group);

@@ -58,7 +58,8 @@ impl FetchQueue {
     /// Returns a group whose delay or fetch has timed out, with the sequence that it should have reached.
     pub fn pop_due(&mut self, now: Time) -> Option<(GroupName, Sequence)> {
         let group = self.timers.pop_due(now)?;
-        let awaited = if let Some(&Phase::Delayed(awaited)) = self.phases.get(&group) { awaited } else { Sequence::MAX };
+        let awaited =
+            if let Some(&Phase::Delayed(awaited)) = self.phases.get(&group) { awaited } else { Sequence::MAX };
         self.cancel_fetch(&group);
         Some((group, awaited))
     }

@@ -149,7 +149,10 @@ impl Inbox {
         let position = self.positions.entry(group.clone()).or_default();
         let (previous_delivered, was_settled) = (position.delivered, position.is_settled());
         let is_report_lost = position.acked > status.cursor
-            || status.intervals.iter().any(|interval| (1..=position.confirmed_leave_index).contains(&interval.leave_index));
+            || status
+                .intervals
+                .iter()
+                .any(|interval| (1..=position.confirmed_leave_index).contains(&interval.leave_index));
         position.apply_status(status);
         if position.is_settled() && !was_settled {
             self.settled_groups.push_back((context.now + SETTLED_LIFETIME, group.clone()));
@@ -208,7 +211,8 @@ impl Inbox {
         if let Event::Left { group, last_sequence } = &event
             && let Some(position) = self.positions.get_mut(group)
         {
-            position.confirmed_leave_index = position.confirmed_leave_index.max(position.find_leave_index(*last_sequence));
+            position.confirmed_leave_index =
+                position.confirmed_leave_index.max(position.find_leave_index(*last_sequence));
             self.left_groups.push(group.clone());
         }
         Some(event)

@@ -44,10 +44,15 @@ impl Position {
 
     /// Starts a subscription after `cursor`, or else after the last ack.
     pub fn rewind(&mut self, cursor: Option<Sequence>) {
+        self.intervals.retain(|interval| !interval.is_settled(self.acked, self.confirmed_leave_index));
         self.has_given_cursor = cursor.is_some();
         self.delivered = cursor.unwrap_or(self.acked);
         let started = self.intervals.iter().take_while(|interval| interval.first_sequence <= self.delivered);
         self.announced_index = started.last().map_or(0, |interval| interval.join_index);
+        // A leave before the interval in which the subscription resumes is never announced, so it counts as confirmed.
+        let leave_indexes = self.intervals.iter().map(|interval| interval.leave_index);
+        let skipped_index = leave_indexes.filter(|&index| index < self.announced_index).max().unwrap_or(0);
+        self.confirmed_leave_index = self.confirmed_leave_index.max(skipped_index);
     }
 
     pub fn apply_status(&mut self, status: GroupStatus) {
@@ -85,7 +90,8 @@ impl Position {
         if !self.has_given_cursor {
             self.delivered = self.delivered.max(self.acked);
         }
-        let owed = self.intervals.iter().find_map(|interval| interval.get_overlap(self.delivered, self.status_sequence));
+        let owed =
+            self.intervals.iter().find_map(|interval| interval.get_overlap(self.delivered, self.status_sequence));
         self.delivered = self.delivered.max(owed.map_or(self.status_sequence, |(first, _)| first - 1));
         if let Some(event) = self.pop_membership_event(group) {
             return Some(event);

@@ -5,8 +5,10 @@ mod destination_set;
 mod identifiers;
 mod rice_code;
 mod time;
+mod timers;
 
 pub use codec::{DecodeError, decode, encode, encode_into};
 pub use destination_set::DestinationSet;
 pub use identifiers::{DirectoryVersion, Endpoint, Incarnation, Lane, ParsePeerIdError, PeerId, PeerIndex};
 pub use time::Time;
+pub use timers::Timers;
