@@ -118,4 +118,8 @@ impl SendQueue {
         *total_bytes -= lanes.iter().map(|queue| queue.charged_bytes).sum::<usize>();
         lanes.into_iter().zip(LANES).flat_map(|(queue, lane)| queue.frames.into_iter().map(move |frame| (lane, frame)))
     }
+
+    pub fn iter_frames(&self) -> impl Iterator<Item = (Lane, &Bytes)> {
+        self.lanes.iter().zip(LANES).flat_map(|(queue, lane)| queue.frames.iter().map(move |frame| (lane, frame)))
+    }
 }

@@ -300,4 +300,11 @@ impl Sender {
         let fragments = segments.into_iter().flat_map(|segment| segment.fragments).filter(Fragment::is_last);
         fragments.map(|fragment| (fragment.lane, fragment.frame)).chain(queue.take_frames(total_bytes)).collect()
     }
+
+    /// Iterates over the frames that [`Self::take_frames`] would return.
+    pub fn iter_frames(&self) -> impl Iterator<Item = (Lane, &Bytes)> {
+        let fragments =
+            self.segments.iter().flat_map(|segment| &segment.fragments).filter(|fragment| fragment.is_last());
+        fragments.map(|fragment| (fragment.lane, &fragment.frame)).chain(self.queue.iter_frames())
+    }
 }

@@ -138,6 +138,13 @@ impl Transport {
         rtt.has_sample().then(|| rtt.round_trip_time())
     }
 
+    /// Iterates over the reliable frames to `endpoint` that are in flight or queued, so that the caller can try another
+    /// path after [`TransportEvent::Unresponsive`]. The transport keeps retransmitting them.
+    pub fn iter_unacknowledged_frames(&self, endpoint: Endpoint) -> impl Iterator<Item = &Bytes> {
+        let frames = self.links.find_admitted(endpoint).into_iter().flat_map(|id| self.links[id].sender.iter_frames());
+        frames.filter(|(lane, _)| *lane != Lane::Unreliable).map(|(_, frame)| frame)
+    }
+
     /// Returns the counters and the current sizes.
     pub fn statistics(&self) -> TransportStatistics {
         TransportStatistics {
