@@ -56,7 +56,7 @@ pub struct ClusterStatistics {
     pub stalls: u64,
 }
 
-/// The composition empties `outputs` after every call, which bounds it.
+/// The composition empties `outputs` after every batch of inputs, which bounds it.
 pub(crate) struct Outbox {
     pub outputs: VecDeque<ClusterOutput>,
     pub random: SmallRng,

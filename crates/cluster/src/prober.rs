@@ -59,11 +59,6 @@ pub(crate) struct Prober {
 }
 
 impl Prober {
-    /// Pings `target` as a ring neighbor would.
-    pub fn start_watch_probe(&mut self, now: Time, target: Endpoint) {
-        self.start_probe(now, target, Purpose::Watch);
-    }
-
     pub fn start_witness_probe(&mut self, now: Time, target: Endpoint, probe_id: u64, controller: Recipient) {
         self.start_probe(now, target, Purpose::Witness { probe_id, controller });
     }
@@ -135,7 +130,7 @@ impl Prober {
             get_watched_peers(directory, local)
                 .into_iter()
                 .flatten()
-                .for_each(|peer| self.start_watch_probe(now, peer));
+                .for_each(|peer| self.start_probe(now, peer, Purpose::Watch));
         }
         self.next_round_time = Some(now + RING_INTERVAL.mul_f64(outbox.random.random_range(0.9..1.1)));
     }

@@ -4,6 +4,10 @@ use super::Cluster;
 use crate::ClusterOutput;
 use listcast_directory::control::ToController;
 use listcast_wire::Time;
+use std::time::Duration;
+
+/// A flush this long after its deadline shows that the process was paused or starved.
+const STALL_THRESHOLD: Duration = Duration::from_millis(100);
 
 /// Requests to the controllers, each with the number of its earlier attempts.
 type Requests = Vec<(u32, ToController)>;
@@ -18,9 +22,13 @@ impl Cluster {
     }
 
     fn run_mechanisms(&mut self, now: Time) {
-        (self.is_dirty, self.deadline) = (false, None);
+        let is_stalled = self.deadline.take().is_some_and(|deadline| now - deadline > STALL_THRESHOLD);
         if self.get_fatal_error().is_some() {
             return;
+        }
+        if is_stalled {
+            self.outbox.statistics.stalls += 1;
+            self.prober.restart_probes(now);
         }
         if self.leader.poll_resend(now) {
             self.repeat_requests(now);
@@ -36,7 +44,7 @@ impl Cluster {
         self.spread_deltas(now);
         self.catch_up.flush(now, &self.follower, &mut self.leader, &mut self.outbox);
         self.snapshot_server.release_expired(now);
-        self.deadline = self.find_next_deadline();
+        (self.is_dirty, self.deadline) = (false, self.find_next_deadline());
     }
 
     /// Repeats what the previous leader may have dropped.

@@ -13,8 +13,6 @@ use std::time::Duration;
 
 /// How long a batch of deltas may take to arrive after it was spread, or after a later batch has arrived.
 const MULTICAST_DELAY: Duration = Duration::from_millis(100);
-/// How long after a stall the transport's timeouts are checked by a probe before they are reported.
-const DISTRUST_DURATION: Duration = Duration::from_millis(500);
 
 impl Cluster {
     /// Handles a message from the cluster role of another peer.
@@ -141,9 +139,9 @@ impl Cluster {
         self.is_dirty = true;
     }
 
-    /// Fetches directory `version` at once from `endpoint`, which has shown that it has that version.
-    pub fn request_version_from_endpoint(&mut self, now: Time, endpoint: Endpoint, version: DirectoryVersion) {
-        let source = self.follower.directory().and_then(|directory| find_recipient(directory, endpoint));
+    /// Fetches directory `version` at once from `endpoint`, which has that version, or else from any peer.
+    pub fn request_version_from_endpoint(&mut self, now: Time, endpoint: Option<Endpoint>, version: DirectoryVersion) {
+        let source = self.follower.directory().and_then(|directory| find_recipient(directory, endpoint?));
         self.request_version(now, version, source);
     }
 
@@ -152,26 +150,10 @@ impl Cluster {
         self.request_version(now, version, Some(create_address_recipient(address)));
     }
 
-    /// Handles the transport's notice that `endpoint` acknowledges nothing.
-    pub fn handle_unresponsive(&mut self, now: Time, endpoint: Endpoint) {
-        self.is_dirty = true;
-        if now < self.trust_time {
-            self.prober.start_watch_probe(now, endpoint);
-        } else {
-            self.suspect_peer(now, endpoint);
-        }
-    }
-
-    /// Handles the finding that this process ran much later than it should have, as after a pause or under overload.
-    pub fn handle_stall(&mut self, now: Time) {
-        self.outbox.statistics.stalls += 1;
-        (self.trust_time, self.is_dirty) = (now + DISTRUST_DURATION, true);
-        self.prober.restart_probes(now);
-    }
-
-    /// Reports `endpoint`, and checks whether it is silent because the local directory is out of date.
-    pub(super) fn suspect_peer(&mut self, now: Time, endpoint: Endpoint) {
+    /// Reports `endpoint`, which does not answer, and checks whether that is because the local directory is out of date.
+    pub fn suspect_peer(&mut self, now: Time, endpoint: Endpoint) {
         if self.get_directory().is_some_and(|directory| directory.is_live(endpoint)) {
+            self.is_dirty = true;
             self.suspicions.add_evidence(now, endpoint);
             self.catch_up.request_refresh(now, None);
         }

@@ -47,8 +47,6 @@ pub struct Cluster {
     /// Whether an input has arrived since the last flush.
     is_dirty: bool,
     deadline: Option<Time>,
-    /// Before this time, the transport's timeouts may be due to a stall of this process.
-    trust_time: Time,
     outbox: Outbox,
     leader: LeaderLocator,
     admission: Admission,
@@ -73,7 +71,6 @@ impl Cluster {
             update: None,
             is_dirty: true,
             deadline: Some(now),
-            trust_time: now,
             outbox: Outbox::new(options.random_seed),
             leader: LeaderLocator::new(options.admission.address, options.seeds),
             follower: Follower::new(options.admission.expected_cluster_id),
