@@ -31,7 +31,7 @@ impl Default for ForwardOptions {
     fn default() -> Self {
         Self {
             max_fan_out: 32,
-            max_fan_out_bytes: 72 * 1024,
+            max_fan_out_bytes: 48 * 1024,
             hop_limit: 16,
             max_retry_count: 6,
             retry_burst_bytes: 512 * 1024,
