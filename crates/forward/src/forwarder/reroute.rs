@@ -14,7 +14,7 @@ use listcast_directory::Context;
 use listcast_wire::Endpoint;
 
 impl Forwarder {
-    /// Avoids `endpoint` as a next hop, and reroutes `frames`, which the transport holds for it and still retransmits.
+    /// Avoids `endpoint` as a next hop, and reroutes `frames`, the transport's `iter_unacknowledged_frames(endpoint)`.
     /// It ignores frames of other channels, frames for `endpoint` alone, and those that an earlier call has rerouted.
     pub fn handle_unresponsive(
         &mut self,
