@@ -1,0 +1,125 @@
+//! Finding the other controllers without a leader, and detecting that a sole voter's disk was rolled back.
+
+use super::log_store::decode_batch;
+use super::message::{Announcement, Body};
+use super::persistence::INITIAL_INDEX;
+use super::replica::Replica;
+use crate::output::OutputQueue;
+use crate::state::RaftId;
+use listcast_directory::control::Sender;
+use listcast_wire::{DirectoryVersion, Time};
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(2);
+/// The limit on the addresses contacted in one round.
+const MAX_ADDRESS_COUNT: usize = 64;
+/// The time for which a sole voter waits for silent seeds before it elects itself.
+const ROLLBACK_CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
+
+pub(super) struct Discovery {
+    next_round_time: Time,
+    round_interval: Duration,
+    rollback_check_deadline: Time,
+    /// The addresses contacted in this round.
+    contacted: BTreeSet<SocketAddr>,
+    /// The addresses of this round that have not answered.
+    unanswered: BTreeSet<SocketAddr>,
+    is_rolled_back: bool,
+}
+
+impl Discovery {
+    pub fn new(now: Time) -> Self {
+        Self {
+            next_round_time: now,
+            round_interval: MIN_ROUND_INTERVAL,
+            rollback_check_deadline: now + ROLLBACK_CHECK_TIMEOUT,
+            contacted: BTreeSet::new(),
+            unanswered: BTreeSet::new(),
+            is_rolled_back: false,
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn get_discovery_deadline(&self) -> Option<Time> {
+        (self.node.raft.leader_id == raft::INVALID_ID).then_some(self.discovery.next_round_time)
+    }
+
+    pub(super) fn run_discovery_timer(&mut self, now: Time, seeds: &[SocketAddr], outputs: &mut OutputQueue) {
+        let Some(deadline) = self.get_discovery_deadline() else {
+            self.discovery.round_interval = MIN_ROUND_INTERVAL;
+            self.discovery.next_round_time = now + MIN_ROUND_INTERVAL;
+            return;
+        };
+        if now >= deadline {
+            self.discovery.next_round_time = now + self.discovery.round_interval;
+            self.discovery.round_interval = MAX_ROUND_INTERVAL.min(2 * self.discovery.round_interval);
+            self.discovery.contacted.clear();
+            self.discovery.unanswered.clear();
+            let mut addresses = self.get_member_addresses();
+            addresses.extend(self.contacts.values().rev().take(8).map(|contact| contact.address));
+            addresses.extend(seeds.iter().take(MAX_ADDRESS_COUNT / 2));
+            self.contact_addresses(&addresses, outputs);
+        }
+    }
+
+    fn contact_addresses(&mut self, addresses: &[SocketAddr], outputs: &mut OutputQueue) {
+        for &address in addresses {
+            let contacted = &mut self.discovery.contacted;
+            if address != self.options.address && contacted.len() < MAX_ADDRESS_COUNT && contacted.insert(address) {
+                self.discovery.unanswered.insert(address);
+                self.send_body(address, Body::Discovery { raft_id: self.options.raft_id }, outputs);
+            }
+        }
+    }
+
+    /// `has_joined` tells whether the sender is another peer that has been admitted to this cluster.
+    pub fn handle_announcement(
+        &mut self,
+        sender: &Sender,
+        has_joined: bool,
+        announcement: &Announcement,
+        outputs: &mut OutputQueue,
+    ) {
+        self.discovery.unanswered.remove(&sender.address);
+        if has_joined {
+            self.check_for_rollback(announcement.commit_index.max(INITIAL_INDEX + 1), announcement.directory_version);
+        }
+        if self.get_discovery_deadline().is_some() {
+            self.contact_addresses(&announcement.controllers, outputs);
+        }
+    }
+
+    /// Takes note that another peer was admitted to this cluster at some time, which a new founder cannot have done.
+    pub fn observe_former_admission(&mut self) {
+        self.check_for_rollback(INITIAL_INDEX + 1, 0);
+    }
+
+    /// Compares what another peer knows to be committed with the log of a sole voter, which must contain all of it.
+    pub(super) fn check_for_rollback(&mut self, commit_index: u64, directory_version: DirectoryVersion) {
+        let Some(state) = self.get_state().filter(|_| !self.is_current && self.is_sole_voter()) else { return };
+        let batches = self.node.store().get_unapplied_entries().iter().filter_map(|entry| decode_batch(entry).ok());
+        let last_version = state.directory.version() + batches.map(|batch| batch.deltas.len() as u64).sum::<u64>();
+        self.discovery.is_rolled_back |=
+            commit_index > self.node.store().get_last_index() || directory_version > last_version;
+    }
+
+    /// Returns whether the log is known to lack committed entries although it names no other voter.
+    pub fn is_rolled_back(&self) -> bool {
+        self.discovery.is_rolled_back
+    }
+
+    pub(super) fn is_awaiting_rollback_check(&self, now: Time) -> bool {
+        let is_waiting = !self.discovery.unanswered.is_empty() && now < self.discovery.rollback_check_deadline;
+        is_waiting && self.is_sole_voter()
+    }
+
+    /// Returns whether this is the leader and the removal of `raft_id` is committed.
+    pub fn has_removed(&self, raft_id: RaftId) -> bool {
+        let was_member = self.get_state().is_some_and(|state| raft_id <= state.tables.last_raft_id);
+        self.is_leader() && was_member && self.get_members().iter().all(|member| member.raft_id != raft_id)
+    }
+}

@@ -1,0 +1,227 @@
+//! Election and heartbeat timers, and the quorum rule for voters that have restarted.
+
+use super::message::LogCondition;
+use super::replica::{Follower, Replica};
+use crate::state::{RaftId, RunId};
+use listcast_wire::Time;
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(75);
+const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(300);
+/// Voters time out one after another, this far apart, so that votes rarely split even between distant sites.
+const ELECTION_STAGGER: Duration = Duration::from_millis(45);
+/// A follower ignores pre-vote requests for this long after it has heard the leader.
+const LEADER_LEASE: Duration = Duration::from_millis(200);
+/// A leader that has not heard a majority for this long steps down.
+const QUORUM_TIMEOUT: Duration = Duration::from_millis(1200);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The election timeout doubles at most this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+
+pub(super) struct Election {
+    /// The next heartbeat of a leader, or the next campaign of any other member.
+    pub deadline: Time,
+    /// The last leader other than this member.
+    pub last_leader_id: RaftId,
+    /// The runs that were known when the campaign of this term began, or that were enrolled since.
+    pub authorized_runs: BTreeMap<RaftId, RunId>,
+    role: (StateRole, u64),
+    lease_deadline: Time,
+    transfer_deadline: Time,
+    backoff_exponent: u32,
+    /// Votes that raft-rs does not see until they form a safe quorum.
+    withheld_votes: BTreeMap<RaftId, (LogCondition, Message)>,
+    random: SmallRng,
+}
+
+impl Election {
+    pub fn new(now: Time, random_seed: u64) -> Self {
+        Self {
+            deadline: now,
+            last_leader_id: 0,
+            authorized_runs: BTreeMap::new(),
+            role: (StateRole::Follower, 0),
+            lease_deadline: now,
+            transfer_deadline: now,
+            backoff_exponent: 0,
+            withheld_votes: BTreeMap::new(),
+            random: SmallRng::seed_from_u64(random_seed),
+        }
+    }
+}
+
+/// Returns whether these votes include a copy of every committed entry, even if one disk is lost or rolled back.
+fn is_safe_quorum(votes: &[LogCondition], voter_count: usize) -> bool {
+    let count_votes = |condition| votes.iter().filter(|&&vote| vote == condition).count();
+    let majority = voter_count / 2 + 1;
+    let current_count = count_votes(LogCondition::Current);
+    let total_count = current_count + count_votes(LogCondition::Restored) + count_votes(LogCondition::Empty).min(1);
+    current_count >= majority || total_count >= voter_count.min(majority + 1)
+}
+
+impl Replica {
+    pub(super) fn reset_election_timer(&mut self, now: Time) {
+        let is_earlier_voter = |&id: &RaftId| id < self.options.raft_id && id != self.election.last_leader_id;
+        let rank = self.iter_voters().filter(is_earlier_voter).count() as u32;
+        let jitter = ELECTION_STAGGER.mul_f32(self.election.random.random_range(0.0..0.5));
+        let timeout = (MIN_ELECTION_TIMEOUT + jitter) * (1 << self.election.backoff_exponent) + ELECTION_STAGGER * rank;
+        self.election.deadline = now + if self.is_sole_voter() { 2 * HEARTBEAT_INTERVAL } else { timeout };
+    }
+
+    pub(super) fn record_leader_contact(&mut self, now: Time) {
+        self.election.last_leader_id = self.node.raft.leader_id;
+        self.election.lease_deadline = now + LEADER_LEASE;
+        self.election.backoff_exponent = 0;
+        self.reset_election_timer(now);
+    }
+
+    /// Reacts to a change of role or term in raft-rs.
+    pub(super) fn observe_role(&mut self, now: Time) {
+        let role = (self.node.raft.state, self.node.raft.term);
+        let previous_role = std::mem::replace(&mut self.election.role, role);
+        if previous_role == role {
+            return;
+        }
+        self.election.withheld_votes.clear();
+        self.followers.clear();
+        self.transfers.clear_outgoing();
+        if role.0 != StateRole::Leader || previous_role.0 != StateRole::Candidate {
+            self.election.authorized_runs = self.contacts.iter().map(|(&id, contact)| (id, contact.run_id)).collect();
+        }
+        if role.0 == StateRole::Leader {
+            tracing::info!(term = role.1, "this controller is the leader");
+            (self.is_current, self.election.backoff_exponent, self.election.deadline) = (true, 0, now);
+        } else {
+            self.reset_election_timer(now);
+        }
+    }
+
+    pub(super) fn handle_pre_vote_request(&mut self, now: Time, request: Message) {
+        if self.is_leader() || now < self.election.lease_deadline {
+            return;
+        }
+        let log = &self.node.raft.raft_log;
+        let is_granted = request.term > self.get_term() && log.is_up_to_date(request.index, request.log_term);
+        // Deferring to a candidate avoids a split vote. One that has already failed could defer the others forever.
+        if is_granted && std::mem::take(&mut self.election.lease_deadline) > Time::default() {
+            self.reset_election_timer(now);
+        }
+        self.step_message(now, request);
+    }
+
+    pub(super) fn handle_granted_vote(&mut self, now: Time, vote: Message, condition: LogCondition, run_id: RunId) {
+        let is_expected = match (self.node.raft.state, vote.msg_type) {
+            (StateRole::PreCandidate, MessageType::MsgRequestPreVoteResponse) => vote.term == self.get_term() + 1,
+            (StateRole::Candidate, MessageType::MsgRequestVoteResponse) => {
+                let is_authorized = self.election.authorized_runs.get(&vote.from) == Some(&run_id);
+                vote.term == self.get_term() && (is_authorized || condition == LogCondition::Current)
+            }
+            _ => false,
+        };
+        if !is_expected || now > self.election.deadline || !self.iter_voters().any(|raft_id| raft_id == vote.from) {
+            return;
+        }
+        self.election.withheld_votes.insert(vote.from, (condition, vote));
+        let votes = self.election.withheld_votes.values().map(|&(condition, _)| condition);
+        if is_safe_quorum(&votes.chain([self.get_log_condition()]).collect::<Vec<_>>(), self.iter_voters().count()) {
+            for (_, vote) in std::mem::take(&mut self.election.withheld_votes).into_values() {
+                self.step_message(now, vote);
+            }
+        }
+    }
+
+    pub(super) fn run_election_timer(&mut self, now: Time) {
+        if now < self.election.deadline {
+            return;
+        }
+        if self.is_leader() {
+            return self.send_heartbeats(now);
+        }
+        self.node.raft.leader_id = raft::INVALID_ID;
+        let max_exponent = if self.node.raft.state == StateRole::Candidate { MAX_BACKOFF_EXPONENT } else { 1 };
+        if self.node.raft.state != StateRole::Follower && self.election.backoff_exponent < max_exponent {
+            self.election.backoff_exponent += 1;
+        }
+        let is_log_durable = self.pending_writes.is_empty() && !self.node.has_ready();
+        if self.is_voter() && is_log_durable && !self.is_awaiting_rollback_check(now) {
+            self.election.withheld_votes.clear();
+            if let Err(error) = self.node.campaign() {
+                tracing::debug!(%error, "could not start an election");
+            }
+        }
+        self.reset_election_timer(now);
+        self.observe_role(now);
+    }
+
+    fn send_heartbeats(&mut self, now: Time) {
+        self.election.deadline = now + if self.get_members().len() > 1 { HEARTBEAT_INTERVAL } else { QUORUM_TIMEOUT };
+        if now > self.election.transfer_deadline {
+            self.node.raft.abort_leader_transfer();
+        }
+        self.update_followers(now);
+        self.expire_snapshot_transfers(now);
+        self.node.ping();
+        self.check_quorum(now);
+    }
+
+    /// Brings the follower records in line with the configuration and the replication progress.
+    pub(super) fn update_followers(&mut self, now: Time) {
+        let raft = &self.node.raft;
+        self.followers.retain(|&raft_id, _| raft.prs().get(raft_id).is_some());
+        for (&raft_id, progress) in raft.prs().iter().filter(|&(&raft_id, _)| raft_id != raft.id) {
+            let follower = self.followers.entry(raft_id).or_insert(Follower {
+                last_response_time: now,
+                last_progress_time: now,
+                matched_index: 0,
+                has_restarted: false,
+            });
+            if progress.matched > follower.matched_index || progress.matched == raft.raft_log.last_index() {
+                (follower.matched_index, follower.last_progress_time) = (progress.matched, now);
+            }
+        }
+    }
+
+    /// Steps down unless a majority follows this leader.
+    pub(super) fn check_quorum(&mut self, now: Time) {
+        let is_lost =
+            |follower: &Follower| follower.has_restarted || now - follower.last_response_time > QUORUM_TIMEOUT;
+        let lost_count = self.iter_voters().filter(|id| self.followers.get(id).is_some_and(is_lost)).count();
+        if 2 * lost_count >= self.iter_voters().count() {
+            tracing::warn!(lost_count, "the controller leader has lost its majority and steps down");
+            self.node.raft.become_follower(self.get_term(), raft::INVALID_ID);
+            self.observe_role(now);
+        }
+    }
+
+    /// Starts handing the leadership to the voter `raft_id`, unless a transfer is running or has just failed.
+    pub fn transfer_leadership(&mut self, now: Time, raft_id: RaftId) {
+        if now > self.election.transfer_deadline + HEARTBEAT_INTERVAL * 2 {
+            self.election.transfer_deadline = now + TRANSFER_TIMEOUT;
+            self.node.transfer_leader(raft_id);
+        }
+    }
+
+    pub fn is_transferring_leadership(&self) -> bool {
+        self.node.raft.lead_transferee.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::LogCondition::{Current, Empty, Restored};
+    use super::is_safe_quorum;
+
+    #[test]
+    fn restarted_voters_need_one_vote_more_than_a_majority() {
+        assert!(is_safe_quorum(&[Current; 3], 5));
+        assert!(!is_safe_quorum(&[Current, Current, Restored], 5));
+        assert!(is_safe_quorum(&[Restored; 4], 5));
+        assert!(is_safe_quorum(&[Restored, Empty], 2));
+        assert!(!is_safe_quorum(&[Restored, Empty, Empty], 3));
+    }
+}

@@ -1,0 +1,209 @@
+//! The disk format: an image of the whole replica, followed by log records.
+
+use super::log_store::LogStore;
+use super::message::LogEntry;
+use crate::state::{FOUNDER_ID, RaftId, State, StateError};
+use bytes::Bytes;
+use listcast_directory::ClusterSettings;
+use listcast_storage::Storage;
+use listcast_wire::{PeerId, decode, encode};
+use raft::eraftpb::{Entry, HardState};
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u8 = 1;
+const CHUNK_BYTES: usize = 256 << 10;
+/// A checkpoint starts when the log exceeds both this size and that of the last image.
+const MIN_CHECKPOINT_LOG_BYTES: u64 = 1 << 20;
+/// The index of the snapshot that [`create_cluster`] writes, which is also its term.
+pub(super) const INITIAL_INDEX: u64 = 1;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Image {
+    /// Raft IDs up to this one have been removed from the group.
+    removed_id: RaftId,
+    raft_id: RaftId,
+    applied_index: u64,
+    applied_term: u64,
+    state: Option<Bytes>,
+    tail: LogUpdate,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct LogUpdate {
+    term: u64,
+    vote: RaftId,
+    commit: u64,
+    entries: Vec<LogEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Update(LogUpdate),
+    /// Part of an image that replaces everything before it once it is complete.
+    ImageChunk {
+        is_first: bool,
+        is_last: bool,
+        bytes: Bytes,
+    },
+}
+
+/// What a controller finds on its disk.
+#[derive(Default)]
+pub(crate) struct StoredReplica {
+    pub removed_id: RaftId,
+    pub raft_id: RaftId,
+    pub store: LogStore,
+}
+
+/// Writes the initial state of a cluster whose only controller is `founder` to an empty `storage`. The cluster exists
+/// once the checkpoint that this starts has completed.
+pub fn create_cluster(storage: &mut dyn Storage, founder: PeerId, cluster_id: [u8; 16], settings: ClusterSettings) {
+    let mut store = LogStore::default();
+    store.hard_state.term = INITIAL_INDEX;
+    store.install_state(Some(State::new(founder, cluster_id, settings)), INITIAL_INDEX, INITIAL_INDEX);
+    write_checkpoint(storage, &encode_image(0, FOUNDER_ID, &store));
+}
+
+/// The controller's storage.
+pub(crate) struct Disk {
+    storage: Box<dyn Storage>,
+    /// The highest Raft ID of this peer that is known to have been removed from the group.
+    pub removed_id: RaftId,
+    /// The number of records that the last sync makes durable.
+    pub synced_count: u64,
+    image_bytes: u64,
+    /// The stored data is unreadable or obsolete, so the next checkpoint should not wait for the log to grow.
+    needs_checkpoint: bool,
+}
+
+impl Disk {
+    /// Reads the stored replica. A damaged disk counts as an empty one.
+    pub fn open(mut storage: Box<dyn Storage>) -> (Self, StoredReplica) {
+        let result = load_replica(&mut *storage);
+        let needs_checkpoint = result.is_err();
+        let stored = result.unwrap_or_else(|error| {
+            tracing::error!(%error, "the controller's log is damaged and is treated as empty");
+            StoredReplica::default()
+        });
+        (Self { storage, removed_id: stored.removed_id, synced_count: 0, image_bytes: 0, needs_checkpoint }, stored)
+    }
+
+    pub fn get_durable_count(&self) -> u64 {
+        self.storage.get_durable_count()
+    }
+
+    pub fn write_update(&mut self, hard_state: &HardState, entries: &[Entry], must_sync: bool) {
+        let record = Record::Update(LogUpdate::new(hard_state, entries));
+        let record_count = self.storage.append_record(&encode(&(FORMAT_VERSION, record)));
+        if must_sync {
+            self.synced_count = record_count;
+            self.storage.start_sync();
+        }
+    }
+
+    /// Replaces the stored replica. The image goes through the log, so that it is ordered with later updates.
+    pub fn write_image(&mut self, raft_id: RaftId, store: &LogStore) {
+        let image = encode_image(self.removed_id, raft_id, store);
+        for start in (0..image.len()).step_by(CHUNK_BYTES) {
+            let end = image.len().min(start + CHUNK_BYTES);
+            let (is_first, is_last) = (start == 0, end == image.len());
+            let record = Record::ImageChunk { is_first, is_last, bytes: image.slice(start..end) };
+            self.synced_count = self.storage.append_record(&encode(&(FORMAT_VERSION, record)));
+        }
+        self.storage.start_sync();
+    }
+
+    /// Erases the replica and records that `raft_id` must never vote again.
+    pub fn write_removal(&mut self, raft_id: RaftId) {
+        self.removed_id = self.removed_id.max(raft_id);
+        self.write_image(raft_id, &LogStore::default());
+        self.needs_checkpoint = true;
+        self.compact_log(raft_id, &LogStore::default());
+    }
+
+    /// Starts a checkpoint if one is due.
+    pub fn compact_log(&mut self, raft_id: RaftId, store: &LogStore) {
+        let is_log_long = self.storage.get_log_bytes() > self.image_bytes.max(MIN_CHECKPOINT_LOG_BYTES);
+        if (is_log_long || self.needs_checkpoint) && !self.storage.is_checkpoint_running() {
+            let image = encode_image(self.removed_id, raft_id, store);
+            write_checkpoint(&mut *self.storage, &image);
+            (self.image_bytes, self.needs_checkpoint) = (image.len() as u64, false);
+        }
+    }
+}
+
+impl LogUpdate {
+    fn new(hard_state: &HardState, entries: &[Entry]) -> Self {
+        let entries = entries.iter().map(LogEntry::from).collect();
+        Self { term: hard_state.term, vote: hard_state.vote, commit: hard_state.commit, entries }
+    }
+
+    fn apply_to_store(self, store: &mut LogStore) -> Result<(), StateError> {
+        store.hard_state = HardState { term: self.term, vote: self.vote, commit: self.commit, ..HardState::default() };
+        self.entries.into_iter().try_for_each(|entry| store.append_entry(entry.into()))
+    }
+}
+
+fn encode_image(removed_id: RaftId, raft_id: RaftId, store: &LogStore) -> Bytes {
+    let image = Image {
+        removed_id,
+        raft_id,
+        applied_index: store.applied_index,
+        applied_term: store.get_applied_term(),
+        state: store.state.as_ref().map(State::encode_snapshot),
+        tail: LogUpdate::new(&store.hard_state, store.get_unapplied_entries()),
+    };
+    encode(&(FORMAT_VERSION, image))
+}
+
+fn decode_versioned<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, StateError> {
+    match bytes {
+        [FORMAT_VERSION, rest @ ..] => Ok(decode(rest)?),
+        _ => Err(StateError::Inconsistent("the format version is not 1")),
+    }
+}
+
+fn decode_image(bytes: &[u8]) -> Result<StoredReplica, StateError> {
+    let image: Image = decode_versioned(bytes)?;
+    let mut store = LogStore::default();
+    let state = image.state.as_deref().map(State::decode_snapshot).transpose()?;
+    store.install_state(state, image.applied_index, image.applied_term);
+    image.tail.apply_to_store(&mut store)?;
+    Ok(StoredReplica { removed_id: image.removed_id, raft_id: image.raft_id, store })
+}
+
+fn write_checkpoint(storage: &mut dyn Storage, image: &Bytes) {
+    storage.delete_rows(&[0; 4], &[u8::MAX; 4]);
+    for (chunk_index, chunk) in (0u32..).zip(image.chunks(CHUNK_BYTES)) {
+        storage.put_row(&chunk_index.to_be_bytes(), image.slice_ref(chunk));
+    }
+    storage.start_checkpoint();
+}
+
+fn load_replica(storage: &mut dyn Storage) -> Result<StoredReplica, StateError> {
+    let mut records = Vec::new();
+    storage.replay_log(&mut |_, record| records.push(decode_versioned::<Record>(record)))?;
+    let rows = storage.scan_rows(&[0; 4], &[u8::MAX; 4], usize::MAX)?;
+    let mut image = rows.into_iter().map(|(_, value)| value).collect::<Vec<_>>().concat();
+    let mut stored = if image.is_empty() { StoredReplica::default() } else { decode_image(&image)? };
+    for record in records {
+        match record? {
+            Record::Update(update) => update.apply_to_store(&mut stored.store)?,
+            Record::ImageChunk { is_first, is_last, bytes } => {
+                if is_first {
+                    image.clear();
+                }
+                image.extend_from_slice(&bytes);
+                if is_last {
+                    stored = decode_image(&image)?;
+                }
+            }
+        }
+    }
+    while stored.store.applied_index < stored.store.hard_state.commit {
+        stored.store.apply_next_entry()?;
+    }
+    stored.store.hard_state.commit = stored.store.applied_index;
+    stored.store.compact_entries();
+    Ok(stored)
+}

@@ -1,0 +1,262 @@
+//! Changes to the directory's peers: admission, state, removal and the reuse of indexes.
+
+use super::MAX_BATCH_ITEM_COUNT;
+use super::draft::Draft;
+use super::shard_table::ShardTable;
+use crate::state::find_peer;
+use listcast_directory::control::{AdmissionRequest, FromController, MAX_NAME_BYTES, Refusal, Sender, ToController};
+use listcast_directory::{Change, Directory, HostId, PeerState};
+use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// The time for which a peer stays in the directory after it was marked down.
+const REMOVAL_DELAY: Duration = Duration::from_secs(600);
+const SNAPSHOT_SOURCE_COUNT: usize = 4;
+
+pub(super) struct Roster {
+    free_indexes: BTreeSet<PeerIndex>,
+    index_limit: u32,
+    /// The removal time of each index that is down, or vacant but still named by a shard.
+    removal_times: FxHashMap<PeerIndex, Time>,
+    /// The same in order of time, with obsolete items.
+    removal_queue: VecDeque<(Time, PeerIndex)>,
+    /// Processes that announced their exit. A delayed `Alive` does not bring them back.
+    exited_peers: FxHashSet<PeerIndex>,
+    /// The peers changed by this batch. The draft does not show the change yet, so their other requests wait.
+    changed_peers: FxHashSet<PeerId>,
+    changed_indexes: Vec<PeerIndex>,
+    new_site_names: BTreeSet<String>,
+}
+
+impl Roster {
+    pub fn new(now: Time, directory: &Directory, shards: &ShardTable) -> Self {
+        let mut roster = Self {
+            free_indexes: BTreeSet::new(),
+            index_limit: directory.index_limit(),
+            removal_times: FxHashMap::default(),
+            removal_queue: VecDeque::new(),
+            exited_peers: FxHashSet::default(),
+            changed_peers: FxHashSet::default(),
+            changed_indexes: Vec::new(),
+            new_site_names: BTreeSet::new(),
+        };
+        (0..directory.index_limit()).for_each(|index| roster.track_index(now, directory, shards, PeerIndex(index)));
+        roster
+    }
+
+    fn track_index(&mut self, now: Time, directory: &Directory, shards: &ShardTable, index: PeerIndex) {
+        let state = directory.get_state(index);
+        if state == Some(PeerState::Down) || (state.is_none() && shards.loads.is_named(index)) {
+            self.removal_times.insert(index, now + REMOVAL_DELAY);
+            self.removal_queue.push_back((now + REMOVAL_DELAY, index));
+        } else {
+            self.removal_times.remove(&index);
+            self.exited_peers.remove(&index);
+            self.free_indexes.extend(state.is_none().then_some(index));
+        }
+    }
+
+    /// Returns the request if it has to wait for the next batch.
+    pub fn handle_request(
+        &mut self,
+        draft: &mut Draft,
+        shards: &mut ShardTable,
+        random: &mut SmallRng,
+        sender: Sender,
+        request: ToController,
+    ) -> Option<ToController> {
+        let subject = if let ToController::Revoke { peer_id } = request { peer_id } else { sender.peer_id };
+        if self.changed_peers.contains(&subject) {
+            return Some(request);
+        }
+        let answer = match (request, draft.find_endpoint(&sender)) {
+            (ToController::Admit(request), _) => {
+                self.admit_peer(draft, shards, random, &sender, request).unwrap_or_else(FromController::Refused)
+            }
+            (ToController::Exit, endpoint) => {
+                if let Ok(endpoint) = endpoint {
+                    self.mark_down(draft, endpoint);
+                    self.exited_peers.insert(endpoint.index);
+                }
+                FromController::ExitConfirmed
+            }
+            (_, Err(refusal)) => FromController::Refused(refusal),
+            (ToController::Alive { is_draining, is_storage_full }, Ok(Endpoint { index, .. })) => {
+                if self.exited_peers.contains(&index) {
+                    return None;
+                }
+                let is_changed = self.mark_alive(draft, sender.peer_id, index, is_draining);
+                shards.set_storage_full(draft, index, is_storage_full);
+                let directory_version = draft.directory.version() + u64::from(is_changed);
+                FromController::AliveConfirmed { is_draining, is_storage_full, directory_version }
+            }
+            (ToController::Revoke { peer_id }, Ok(_)) => {
+                if !draft.directory.is_revoked(&peer_id) {
+                    self.changed_indexes.extend(draft.directory.find_index(&peer_id));
+                    self.changed_peers.insert(peer_id);
+                    draft.changes.push(Change::Revoke { peer_id });
+                }
+                FromController::RevokeConfirmed { peer_id }
+            }
+            _ => return None,
+        };
+        draft.send_message(sender, answer);
+        None
+    }
+
+    fn admit_peer(
+        &mut self,
+        draft: &mut Draft,
+        shards: &mut ShardTable,
+        random: &mut SmallRng,
+        sender: &Sender,
+        request: AdmissionRequest,
+    ) -> Result<FromController, Refusal> {
+        let Sender { peer_id, exchange_key, .. } = *sender;
+        validate_admission(&draft.directory, &peer_id, &request)?;
+        let snapshot_sources = choose_snapshot_sources(&draft.directory, random, &peer_id, &request);
+        let endpoint = match find_peer(&draft.directory, &peer_id) {
+            Some((index, record)) if record.exchange_key == exchange_key => {
+                if !self.exited_peers.contains(&index) {
+                    self.mark_alive(draft, peer_id, index, false);
+                }
+                record.get_endpoint(index)
+            }
+            Some((_, record)) if request.replaced_incarnation != Some(record.incarnation) => {
+                return Ok(FromController::AdmissionConflict { current_incarnation: record.incarnation });
+            }
+            previous => {
+                self.reserve_site(&draft.directory, &request.site)?;
+                let index = previous.map_or_else(|| self.allocate_index(), |(index, _)| Ok(index))?;
+                let AdmissionRequest { address, site: site_name, is_storage, .. } = request;
+                let host = HostId::from_name(&request.host);
+                let change = Change::Admit { index, peer_id, address, site_name, host, exchange_key, is_storage };
+                self.add_change(draft, peer_id, index, change);
+                shards.set_storage_full(draft, index, false);
+                Endpoint { index, incarnation: draft.directory.version() + 1 }
+            }
+        };
+        let directory_version = draft.directory.version() + u64::from(!draft.changes.is_empty());
+        Ok(FromController::Admitted {
+            cluster_id: draft.directory.cluster_id(),
+            endpoint,
+            directory_version,
+            snapshot_sources,
+        })
+    }
+
+    fn reserve_site(&mut self, directory: &Directory, site_name: &str) -> Result<(), Refusal> {
+        if directory.find_site(site_name).is_none() && !self.new_site_names.contains(site_name) {
+            if directory.site_count() + self.new_site_names.len() >= Directory::MAX_SITE_COUNT {
+                return Err(Refusal::DirectoryFull);
+            }
+            self.new_site_names.insert(site_name.to_owned());
+        }
+        Ok(())
+    }
+
+    fn allocate_index(&mut self) -> Result<PeerIndex, Refusal> {
+        if let Some(index) = self.free_indexes.pop_first() {
+            return Ok(index);
+        }
+        if self.index_limit >= Directory::MAX_PEER_COUNT {
+            return Err(Refusal::DirectoryFull);
+        }
+        self.index_limit += 1;
+        Ok(PeerIndex(self.index_limit - 1))
+    }
+
+    fn add_change(&mut self, draft: &mut Draft, peer_id: PeerId, index: PeerIndex, change: Change) {
+        self.changed_peers.insert(peer_id);
+        self.changed_indexes.push(index);
+        draft.changes.push(change);
+    }
+
+    /// Returns whether the state changes.
+    fn mark_alive(&mut self, draft: &mut Draft, peer_id: PeerId, index: PeerIndex, is_draining: bool) -> bool {
+        let old_state = draft.directory.get_state(index);
+        let state =
+            if is_draining || old_state == Some(PeerState::Draining) { PeerState::Draining } else { PeerState::Up };
+        if old_state != Some(state) {
+            self.add_change(draft, peer_id, index, Change::SetState { index, state });
+        }
+        old_state != Some(state)
+    }
+
+    /// Has no effect if this batch already changes the peer, since that is later news of it.
+    pub fn mark_down(&mut self, draft: &mut Draft, endpoint: Endpoint) {
+        let index = endpoint.index;
+        let Some(record) = draft.directory.get_peer(index).filter(|_| draft.directory.is_live(endpoint)) else {
+            return;
+        };
+        if !self.changed_peers.contains(&record.peer_id) {
+            tracing::info!(peer_id = %record.peer_id, "marking a peer down");
+            self.add_change(draft, record.peer_id, index, Change::SetState { index, state: PeerState::Down });
+        }
+    }
+
+    /// Removes the peers that have been down for long and that no shard names. It runs with the leader's heartbeat.
+    pub fn remove_expired_peers(&mut self, draft: &mut Draft, shards: &ShardTable) {
+        for _ in 0..MAX_BATCH_ITEM_COUNT {
+            let Some((time, index)) = self.removal_queue.pop_front_if(|(time, _)| *time <= draft.now) else { return };
+            let peer_id = draft.directory.get_peer(index).map(|record| record.peer_id);
+            let is_changed = peer_id.is_some_and(|peer_id| self.changed_peers.contains(&peer_id));
+            if is_changed || self.removal_times.get(&index) != Some(&time) {
+                continue;
+            }
+            match peer_id.filter(|_| !shards.loads.is_named(index)) {
+                Some(peer_id) => self.add_change(draft, peer_id, index, Change::Remove { index }),
+                None => self.track_index(draft.now, &draft.directory, shards, index),
+            }
+        }
+    }
+
+    /// Reports the changed peers to `shards`, once the draft shows their changes.
+    pub fn finish_batch(&mut self, draft: &Draft, shards: &mut ShardTable) {
+        for index in std::mem::take(&mut self.changed_indexes) {
+            shards.handle_peer_change(&draft.directory, index);
+            self.track_index(draft.now, &draft.directory, shards, index);
+        }
+        self.changed_peers.clear();
+        self.new_site_names.clear();
+    }
+}
+
+fn validate_admission(directory: &Directory, peer_id: &PeerId, request: &AdmissionRequest) -> Result<(), Refusal> {
+    if request.expected_cluster_id.is_some_and(|cluster_id| cluster_id != directory.cluster_id()) {
+        Err(Refusal::WrongCluster)
+    } else if directory.is_revoked(peer_id) {
+        Err(Refusal::Revoked)
+    } else if request.site.len().max(request.host.len()) > MAX_NAME_BYTES {
+        Err(Refusal::NameTooLong)
+    } else {
+        Ok(())
+    }
+}
+
+/// Samples live peers, nearest first. The leader comes last, as the one peer that is certain to have the directory.
+fn choose_snapshot_sources(
+    directory: &Directory,
+    random: &mut SmallRng,
+    peer_id: &PeerId,
+    request: &AdmissionRequest,
+) -> Vec<SocketAddr> {
+    let (site, host) = (directory.find_site(&request.site), HostId::from_name(&request.host));
+    let samples = (0..2 * SNAPSHOT_SOURCE_COUNT).filter_map(|_| directory.choose_live_peer(random.random()));
+    let mut records: Vec<_> = samples.filter_map(|endpoint| directory.get_peer(endpoint.index)).collect();
+    records.sort_by_key(|record| (Some(record.site) != site, record.host != host));
+    records.truncate(SNAPSHOT_SOURCE_COUNT - 1);
+    records.extend(directory.controllers().first().and_then(|&index| directory.get_peer(index)));
+    let mut addresses = Vec::new();
+    for record in records {
+        if record.peer_id != *peer_id && !addresses.contains(&record.address) {
+            addresses.push(record.address);
+        }
+    }
+    addresses
+}

@@ -1,0 +1,204 @@
+//! Turns suspicions into failures by asking the suspect and witnesses on other hosts.
+
+use super::MAX_BATCH_ITEM_COUNT;
+use super::draft::find_recipient;
+use crate::ControllerOutput;
+use crate::output::OutputQueue;
+use listcast_directory::control::FromController;
+use listcast_directory::{Directory, HostId, Location};
+use listcast_wire::{Endpoint, Time};
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+const WITNESS_COUNT: usize = 3;
+/// The time after which a round is decided without the witnesses that have not answered.
+const ROUND_TIMEOUT: Duration = Duration::from_millis(700);
+/// An investigation that has no verdict after this many rounds is dropped.
+const MAX_ROUND_COUNT: u32 = 4;
+/// The limit on open investigations. Further suspicions are dropped, and their reporters repeat them.
+const MAX_INVESTIGATION_COUNT: usize = 1 << 14;
+/// Failures count as a mass failure when this window has more than [`MIN_MASS_FAILURE_COUNT`] and 5% of the peers.
+const MASS_FAILURE_WINDOW: Duration = Duration::from_secs(10);
+const MIN_MASS_FAILURE_COUNT: usize = 8;
+/// During a mass failure, a verdict must be confirmed by new witnesses after this delay.
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Investigation {
+    /// The end of the running round, or the start of the next if `probe_id` is absent.
+    deadline: Time,
+    probe_id: Option<u64>,
+    round_count: u32,
+    is_confirming: bool,
+    reporter_host: HostId,
+    /// The witnesses of this round that have not answered.
+    pending_witnesses: Vec<Location>,
+    /// The hosts of the witnesses of this round whose probe failed.
+    failed_hosts: Vec<HostId>,
+}
+
+impl Investigation {
+    /// Two hosts must agree. One is enough only if the cluster has no second host to ask.
+    fn has_evidence(&self) -> bool {
+        let has_second_host = self.failed_hosts.iter().any(|&host| host != self.reporter_host);
+        has_second_host || (!self.failed_hosts.is_empty() && self.pending_witnesses.is_empty())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Detector {
+    investigations: BTreeMap<Endpoint, Investigation>,
+    deadlines: BTreeSet<(Time, Endpoint)>,
+    /// Verdicts that wait for the next batch.
+    failures: BTreeSet<Endpoint>,
+    recent_failure_times: VecDeque<Time>,
+    live_peer_count: usize,
+    last_probe_id: u64,
+}
+
+impl Detector {
+    pub fn add_suspicion(&mut self, now: Time, directory: &Directory, reporter: Endpoint, suspect: Endpoint) {
+        let Some(record) = directory.get_peer(reporter.index) else { return };
+        let is_known = self.investigations.contains_key(&suspect) || self.failures.contains(&suspect);
+        if !is_known && directory.is_live(suspect) && self.investigations.len() < MAX_INVESTIGATION_COUNT {
+            self.schedule_investigation(
+                now,
+                suspect,
+                Investigation { reporter_host: record.host, ..Investigation::default() },
+            );
+        }
+    }
+
+    fn schedule_investigation(&mut self, deadline: Time, suspect: Endpoint, investigation: Investigation) {
+        self.deadlines.insert((deadline, suspect));
+        self.investigations.insert(suspect, Investigation { deadline, ..investigation });
+    }
+
+    fn take_investigation(&mut self, suspect: Endpoint) -> Option<Investigation> {
+        let investigation = self.investigations.remove(&suspect)?;
+        self.deadlines.remove(&(investigation.deadline, suspect));
+        Some(investigation)
+    }
+
+    pub fn clear_suspicion(&mut self, suspect: Endpoint) {
+        self.take_investigation(suspect);
+        self.failures.remove(&suspect);
+    }
+
+    /// Makes every investigation start a new round.
+    pub fn discard_evidence(&mut self, now: Time) {
+        self.deadlines.clear();
+        for (suspect, investigation) in std::mem::take(&mut self.investigations) {
+            self.schedule_investigation(now, suspect, Investigation { probe_id: None, ..investigation });
+        }
+    }
+
+    pub fn record_probe(&mut self, now: Time, probe_id: u64, witness: Endpoint, suspect: Endpoint, is_reachable: bool) {
+        let Some(investigation) = self.investigations.get_mut(&suspect) else { return };
+        let position = investigation.pending_witnesses.iter().position(|location| location.endpoint == witness);
+        let Some(position) = position.filter(|_| investigation.probe_id == Some(probe_id)) else { return };
+        if is_reachable {
+            return self.clear_suspicion(suspect);
+        }
+        investigation.failed_hosts.push(investigation.pending_witnesses.swap_remove(position).host);
+        if investigation.failed_hosts.len() >= 2 || investigation.pending_witnesses.is_empty() {
+            self.finish_round(now, suspect);
+        }
+    }
+
+    fn finish_round(&mut self, now: Time, suspect: Endpoint) {
+        let Some(mut investigation) = self.take_investigation(suspect) else { return };
+        investigation.probe_id = None;
+        while self.recent_failure_times.pop_front_if(|time| now - *time > MASS_FAILURE_WINDOW).is_some() {}
+        let is_mass_failure = self.recent_failure_times.len() >= MIN_MASS_FAILURE_COUNT.max(self.live_peer_count / 20);
+        if !investigation.has_evidence() {
+            if investigation.round_count < MAX_ROUND_COUNT {
+                self.schedule_investigation(now, suspect, investigation);
+            }
+        } else if is_mass_failure && !investigation.is_confirming {
+            investigation.is_confirming = true;
+            self.schedule_investigation(now + CONFIRMATION_DELAY, suspect, investigation);
+        } else {
+            self.recent_failure_times.push_back(now);
+            self.failures.insert(suspect);
+        }
+    }
+
+    fn find_due_suspects(&self, now: Time, is_running: bool) -> Vec<Endpoint> {
+        let suspects = self.deadlines.iter().take_while(|&&(deadline, _)| deadline <= now).map(|&(_, suspect)| suspect);
+        suspects.filter(|suspect| self.investigations[suspect].probe_id.is_some() == is_running).collect()
+    }
+
+    pub fn run_timers(&mut self, now: Time) {
+        for suspect in self.find_due_suspects(now, true) {
+            self.finish_round(now, suspect);
+        }
+    }
+
+    /// Starts the rounds that are due. `local` is the leader's own process, which is the first witness.
+    pub fn send_probes(
+        &mut self,
+        now: Time,
+        directory: &Directory,
+        local: Option<Endpoint>,
+        random: &mut SmallRng,
+        outputs: &mut OutputQueue,
+    ) {
+        self.live_peer_count = directory.live_peer_count();
+        let mut send_message = |endpoint: Endpoint, message| {
+            outputs
+                .extend(find_recipient(directory, endpoint.index).map(|to| ControllerOutput::ToPeer { to, message }));
+        };
+        for target in self.find_due_suspects(now, false) {
+            let Some(mut investigation) = self.take_investigation(target) else { continue };
+            let location = directory.get_live_location(target.index).filter(|location| location.endpoint == target);
+            let Some(location) = location else { continue };
+            self.last_probe_id += 1;
+            investigation.probe_id = Some(self.last_probe_id);
+            investigation.round_count += 1;
+            investigation.failed_hosts.clear();
+            investigation.pending_witnesses = self.choose_witnesses(directory, local, location, random);
+            send_message(target, FromController::Ping);
+            for witness in &investigation.pending_witnesses {
+                send_message(witness.endpoint, FromController::Probe { probe_id: self.last_probe_id, target });
+            }
+            self.schedule_investigation(now + ROUND_TIMEOUT, target, investigation);
+        }
+    }
+
+    /// Chooses peers on distinct hosts other than the suspect's, or on that host if there is no other.
+    fn choose_witnesses(
+        &self,
+        directory: &Directory,
+        local: Option<Endpoint>,
+        suspect: Location,
+        random: &mut SmallRng,
+    ) -> Vec<Location> {
+        let samples = (0..4 * WITNESS_COUNT).filter_map(|_| directory.choose_live_peer(random.random()));
+        let indexes = local.into_iter().chain(samples).map(|endpoint| endpoint.index);
+        let indexes = indexes.chain(directory.controllers().iter().copied());
+        let mut candidates: Vec<_> = indexes.filter_map(|index| directory.get_live_location(index)).collect();
+        candidates.retain(|candidate| candidate.endpoint != suspect.endpoint);
+        candidates.sort_by_key(|candidate| self.investigations.contains_key(&candidate.endpoint));
+        let mut witnesses: Vec<Location> = Vec::new();
+        for candidate in candidates.iter().filter(|candidate| candidate.host != suspect.host) {
+            if witnesses.len() < WITNESS_COUNT && witnesses.iter().all(|witness| witness.host != candidate.host) {
+                witnesses.push(*candidate);
+            }
+        }
+        if witnesses.is_empty() {
+            witnesses.extend(candidates.first());
+        }
+        witnesses
+    }
+
+    pub fn take_failures(&mut self) -> Vec<Endpoint> {
+        std::iter::from_fn(|| self.failures.pop_first()).take(MAX_BATCH_ITEM_COUNT).collect()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.deadlines.first().map(|&(deadline, _)| deadline)
+    }
+}

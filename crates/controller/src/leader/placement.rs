@@ -1,0 +1,78 @@
+//! Rates and chooses the locations of a shard's replicas.
+
+use super::load_index::LoadIndex;
+use crate::state::SiteDistances;
+use listcast_directory::{ClusterSettings, Location, SiteId};
+
+/// A shard is spread over this many sites, if there are that many.
+const SPREAD_SITE_COUNT: usize = 3;
+
+/// The defects of a target, the more serious first. With five replicas, a write quorum of four and three sites, the
+/// least cost is two replicas in the primary's site, two in the nearest and one in the third.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LayoutCost {
+    /// The number of replicas beyond an even share of their site.
+    excess_count: usize,
+    /// The round trip from the preferred primary to its write quorum.
+    quorum_distance_ms: u32,
+}
+
+pub(super) struct Placement<'a> {
+    pub loads: &'a LoadIndex,
+    pub distances: &'a SiteDistances,
+    pub settings: &'a ClusterSettings,
+}
+
+impl Placement<'_> {
+    fn get_distance(&self, first: SiteId, second: SiteId) -> u32 {
+        self.distances.get(&(first.min(second), first.max(second))).copied().unwrap_or(0)
+    }
+
+    /// Rates `target`, whose first element is the preferred primary.
+    pub fn get_cost<'a>(&self, target: impl IntoIterator<Item = &'a Location>) -> LayoutCost {
+        let site_count = self.loads.site_count().clamp(1, SPREAD_SITE_COUNT);
+        let site_limit = usize::from(self.settings.replica_count).div_ceil(site_count);
+        let sites: Vec<_> = target.into_iter().map(|location| location.site).collect();
+        let is_excess =
+            |position: usize| sites[..position].iter().filter(|&&site| site == sites[position]).count() >= site_limit;
+        let mut distances: Vec<_> = sites.iter().map(|&site| self.get_distance(sites[0], site)).collect();
+        distances.sort_unstable();
+        distances.truncate(self.settings.write_quorum.into());
+        LayoutCost {
+            excess_count: (0..sites.len()).filter(|&position| is_excess(position)).count(),
+            quorum_distance_ms: distances.last().copied().unwrap_or(0),
+        }
+    }
+
+    /// Returns whether more peers could lower the cost of `target`.
+    pub fn has_defect(&self, target: &[Location]) -> bool {
+        let Some(primary) = target.first() else { return true };
+        let other_sites = self.loads.iter_sites().filter(|&site| site != primary.site);
+        let quorum_distance_ms = other_sites.map(|site| self.get_distance(primary.site, site)).min().unwrap_or(0);
+        self.get_cost(target) > LayoutCost { excess_count: 0, quorum_distance_ms }
+    }
+
+    /// Returns whether `candidate` holds so many replicas that balance matters more than the layout, as in a tiny site.
+    pub fn is_overloaded(&self, candidate: &Location) -> bool {
+        self.loads.get_replica_count(candidate.endpoint.index) > 3 * self.loads.get_mean_replica_count() + 8
+    }
+
+    /// Returns the best peer to add to `target`, on a host that it does not use.
+    pub fn choose_addition(&self, target: &[Location], is_acceptable: impl Fn(&Location) -> bool) -> Option<Location> {
+        let used_hosts: Vec<_> = target.iter().map(|location| location.host).collect();
+        let sites = self.loads.iter_sites();
+        let candidates = sites.filter_map(|site| self.loads.find_least_loaded(site, &used_hosts, &is_acceptable));
+        candidates.min_by_key(|candidate| {
+            let cost = self.get_cost(target.iter().chain([candidate]));
+            (self.is_overloaded(candidate), cost, self.loads.get_replica_count(candidate.endpoint.index))
+        })
+    }
+
+    /// Returns the best substitute for the replica at `position`, and `target` without that replica.
+    pub fn choose_substitute(&self, target: &[Location], position: usize) -> Option<(Location, Vec<Location>)> {
+        let mut remaining = target.to_vec();
+        let replaced = remaining.remove(position);
+        let substitute = self.choose_addition(&remaining, |candidate| candidate.endpoint != replaced.endpoint)?;
+        Some((substitute, remaining))
+    }
+}

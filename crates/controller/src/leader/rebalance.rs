@@ -1,0 +1,234 @@
+//! Voluntary changes: splits, better layouts and an even load. They touch only settled shards, one replica at a time.
+//!
+//! Each move lowers, in this order of precedence, the imbalance of primaries, a layout's cost, or the imbalance of
+//! replicas, and raises nothing earlier in that order. So rebalancing ends.
+
+use super::MAX_BATCH_ITEM_COUNT;
+use super::draft::Draft;
+use super::shard_table::{ShardTable, is_settled};
+use listcast_directory::{Assignment, Change, Directory, Location, ShardId};
+use listcast_wire::{PeerIndex, Time};
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(20);
+/// The limit on moves in flight is this number plus one for every 16 storage peers.
+const BASE_MOVE_LIMIT: usize = 32;
+/// A move that has timed out this many times no longer counts toward the limit.
+const MAX_MOVE_ATTEMPT_COUNT: usize = 4;
+/// The limits on the donors of a site, and on the shards of a donor, that one round examines.
+const MAX_DONOR_COUNT: usize = 64;
+const MAX_DONOR_SHARD_COUNT: usize = 16;
+/// Imperfect shards are reviewed again after this time for each of them, which bounds the share of the leader's time.
+const REVIEW_TIME_PER_SHARD: Duration = Duration::from_micros(500);
+const STORAGE_PEERS_PER_SHARD: usize = 2;
+/// The limits on the number of shards for splits by fleet size, and for splits on request.
+const MAX_FLEET_SHARD_COUNT: usize = 1 << 16;
+const MAX_SHARD_COUNT: usize = 1 << 18;
+/// At most [`MAX_REQUESTED_SPLIT_COUNT`] requested splits happen in this time, and none of a half of another.
+const REQUESTED_SPLIT_WINDOW: Duration = Duration::from_secs(10);
+const MAX_REQUESTED_SPLIT_COUNT: usize = 64;
+
+/// Returns a new target that relieves the given donor, if there is one.
+type MoveFinder = fn(&ShardTable, &Directory, PeerIndex, &[Location]) -> Option<Vec<Location>>;
+
+#[derive(Default)]
+pub(super) struct RebalanceSchedule {
+    /// Something has changed since the last round.
+    pub is_due: bool,
+    /// Something that could improve an imperfect shard has changed since the last review.
+    pub has_new_candidate: bool,
+    /// The shards with a voluntary change in flight.
+    pub moving_shards: BTreeSet<ShardId>,
+    review_queue: BTreeSet<ShardId>,
+    is_review_due: bool,
+    next_round_time: Time,
+    next_review_time: Time,
+    requested_splits: VecDeque<(Time, ShardId)>,
+}
+
+impl RebalanceSchedule {
+    pub fn add_review(&mut self, shard: ShardId) {
+        self.review_queue.insert(shard);
+    }
+
+    pub fn release_stuck_move(&mut self, shard: ShardId, attempt_count: usize) {
+        self.is_due |= attempt_count >= MAX_MOVE_ATTEMPT_COUNT && self.moving_shards.remove(&shard);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let round_time = (self.is_due || self.is_review_due).then_some(self.next_round_time);
+        let review_time = self.has_new_candidate.then_some(self.next_review_time.max(self.next_round_time));
+        round_time.into_iter().chain(review_time).min()
+    }
+}
+
+impl ShardTable {
+    pub fn rebalance_shards(&mut self, draft: &mut Draft) {
+        if self.schedule.poll_timeout().is_none_or(|time| draft.now < time) {
+            return;
+        }
+        let schedule = &mut self.schedule;
+        (schedule.is_due, schedule.next_round_time) = (false, draft.now + ROUND_INTERVAL);
+        if schedule.has_new_candidate && draft.now >= schedule.next_review_time {
+            schedule.has_new_candidate = false;
+            schedule.next_review_time = draft.now + REVIEW_TIME_PER_SHARD * self.imperfect_shards.len() as u32;
+            schedule.review_queue.extend(&self.imperfect_shards);
+        }
+        self.review_shards(draft);
+        self.split_for_fleet_size(draft);
+        for donor in self.loads.find_replica_donors(MAX_DONOR_COUNT) {
+            self.move_from_donor(draft, donor, Self::find_replica_move);
+        }
+        let mean = self.assignments.len().div_ceil(self.loads.candidate_count().max(1)) as u32;
+        for donor in self.loads.find_primary_donors(mean, MAX_DONOR_COUNT) {
+            self.move_from_donor(draft, donor, Self::find_primary_move);
+        }
+    }
+
+    fn get_move_budget(&self) -> usize {
+        let move_limit = BASE_MOVE_LIMIT + self.loads.candidate_count() / 16;
+        move_limit.saturating_sub(self.schedule.moving_shards.len()).min(MAX_BATCH_ITEM_COUNT / 4)
+    }
+
+    /// Returns the record and the target of `shard`, if it is settled on healthy peers.
+    fn get_movable_shard(&self, shard: ShardId) -> Option<(Assignment, Vec<Location>)> {
+        let assignment = self.assignments.get(&shard).filter(|assignment| is_settled(assignment))?;
+        let target = assignment
+            .target
+            .iter()
+            .map(|endpoint| self.loads.get_candidate(endpoint.index).filter(|location| location.endpoint == *endpoint));
+        let target = target.collect::<Option<_>>()?;
+        Some((Assignment::clone(assignment), target))
+    }
+
+    fn start_move(&mut self, draft: &Draft, mut assignment: Assignment, target: &[Location]) {
+        assignment.target = target.iter().map(|location| location.endpoint).collect();
+        self.schedule.moving_shards.insert(assignment.shard);
+        self.store_assignment(draft.now, assignment, true);
+    }
+
+    /// Completes short targets and improves layouts. A shard that finds no budget stays queued.
+    fn review_shards(&mut self, draft: &Draft) {
+        let mut postponed_shards = Vec::new();
+        for _ in 0..MAX_BATCH_ITEM_COUNT {
+            let Some(shard) = self.schedule.review_queue.pop_first() else { break };
+            self.repair_shard(draft, shard);
+            let movable = self.imperfect_shards.contains(&shard).then(|| self.get_movable_shard(shard));
+            let Some((assignment, target)) = movable.flatten() else { continue };
+            match self.find_layout_move(&draft.directory, &target) {
+                Some(_) if self.get_move_budget() == 0 => postponed_shards.push(shard),
+                Some(new_target) => self.start_move(draft, assignment, &new_target),
+                None => {}
+            }
+        }
+        self.schedule.is_review_due = !self.schedule.review_queue.is_empty() && postponed_shards.is_empty();
+        self.schedule.review_queue.extend(postponed_shards);
+    }
+
+    fn find_layout_move(&self, directory: &Directory, target: &[Location]) -> Option<Vec<Location>> {
+        let placement = self.get_placement(directory);
+        let alternatives = (1..target.len()).filter_map(|position| {
+            let (substitute, mut new_target) = placement.choose_substitute(target, position)?;
+            new_target.push(substitute);
+            let replaced_load = self.loads.get_replica_count(target[position].endpoint.index);
+            (!placement.is_overloaded(&substitute)).then_some((new_target, replaced_load))
+        });
+        let best = alternatives.min_by_key(|(target, load)| (placement.get_cost(target), std::cmp::Reverse(*load)))?.0;
+        (placement.get_cost(&best) < placement.get_cost(target)).then_some(best)
+    }
+
+    fn move_from_donor(&mut self, draft: &Draft, donor: PeerIndex, find_move: MoveFinder) {
+        if self.get_move_budget() == 0 {
+            return;
+        }
+        // The shards that the donor leads come first, since only they can move a primary.
+        let settled_shards = self.loads.iter_shards(donor).filter(|shard| !self.watches.contains_key(shard));
+        let mut shards: Vec<_> = settled_shards.take(MAX_BATCH_ITEM_COUNT).collect();
+        shards
+            .sort_by_cached_key(|shard| self.assignments.get(shard).is_none_or(|record| record.primary.index != donor));
+        let mut failure_count = 0;
+        for shard in shards {
+            if self.get_move_budget() == 0 || failure_count >= MAX_DONOR_SHARD_COUNT {
+                return;
+            }
+            let Some((assignment, target)) = self.get_movable_shard(shard) else { continue };
+            match find_move(self, &draft.directory, donor, &target) {
+                Some(new_target) => self.start_move(draft, assignment, &new_target),
+                None => failure_count += 1,
+            }
+        }
+    }
+
+    fn find_replica_move(&self, directory: &Directory, donor: PeerIndex, target: &[Location]) -> Option<Vec<Location>> {
+        let placement = self.get_placement(directory);
+        let position = target.iter().position(|location| location.endpoint.index == donor)?;
+        let (substitute, mut new_target) = placement.choose_substitute(target, position)?;
+        if self.loads.get_replica_count(substitute.endpoint.index) + 2 > self.loads.get_replica_count(donor) {
+            return None;
+        }
+        new_target.push(substitute);
+        if position == 0 {
+            let get_primary_count = |location: &Location| self.loads.get_primary_count(location.endpoint.index);
+            let successor = (0..new_target.len())
+                .filter(|&position| get_primary_count(&new_target[position]) < get_primary_count(&target[0]))
+                .min_by_key(|&position| {
+                    (new_target[position].site != target[0].site, get_primary_count(&new_target[position]))
+                })?;
+            new_target[..=successor].rotate_right(1);
+        }
+        (placement.get_cost(&new_target) <= placement.get_cost(target)).then_some(new_target)
+    }
+
+    fn find_primary_move(&self, _: &Directory, donor: PeerIndex, target: &[Location]) -> Option<Vec<Location>> {
+        let get_primary_count = |position: usize| self.loads.get_primary_count(target[position].endpoint.index);
+        target.first().filter(|primary| primary.endpoint.index == donor)?;
+        let successor =
+            (1..target.len())
+                .filter(|&position| get_primary_count(position) + 2 <= get_primary_count(0))
+                .min_by_key(|&position| (target[position].site != target[0].site, get_primary_count(position)))?;
+        let mut new_target = target.to_vec();
+        new_target[..=successor].rotate_right(1);
+        Some(new_target)
+    }
+
+    fn split_for_fleet_size(&mut self, draft: &mut Draft) {
+        let shard_count = MAX_FLEET_SHARD_COUNT.min(self.loads.candidate_count() / STORAGE_PEERS_PER_SHARD);
+        let split_count = shard_count.saturating_sub(self.assignments.len()).min(self.get_move_budget().div_ceil(4));
+        // An even division into `shard_count` shards has the IDs from `shard_count` on.
+        let large_shards =
+            self.assignments.keys().copied().take_while(|&shard| (u32::from(shard) as usize) < shard_count);
+        let shards: Vec<_> = large_shards.filter(|shard| !self.watches.contains_key(shard)).take(split_count).collect();
+        shards.into_iter().for_each(|shard| self.split_shard(draft, shard));
+    }
+
+    pub fn split_oversized_shard(&mut self, draft: &mut Draft, shard: ShardId) {
+        let splits = &mut self.schedule.requested_splits;
+        splits.retain(|&(time, _)| draft.now - time < REQUESTED_SPLIT_WINDOW);
+        let is_new_half = splits.iter().any(|&(_, parent)| Some(parent) == shard.get_parent());
+        if !is_new_half && splits.len() < MAX_REQUESTED_SPLIT_COUNT && self.assignments.len() < MAX_SHARD_COUNT {
+            splits.push_back((draft.now, shard));
+            self.split_shard(draft, shard);
+        }
+    }
+
+    fn split_shard(&mut self, draft: &mut Draft, shard: ShardId) {
+        // A primary must see its activation before the split that builds on it.
+        if self.is_changed(shard) {
+            return;
+        }
+        let Some((parent, children)) = self.copy_assignment(shard).zip(shard.get_children()) else { return };
+        self.remove_assignment(shard);
+        draft.changes.push(Change::Split { shard });
+        let is_dirty = self.dirty_shards.remove(&shard);
+        for child in children {
+            self.dirty_shards.extend(is_dirty.then_some(child));
+            self.schedule.moving_shards.insert(child);
+            self.store_assignment(
+                draft.now,
+                Assignment { shard: child, epoch: parent.epoch + 1, ..parent.clone() },
+                true,
+            );
+        }
+    }
+}

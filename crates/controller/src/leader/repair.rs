@@ -1,0 +1,173 @@
+//! Replaces the targets and the primaries of shards whose peers have failed.
+
+use super::MAX_BATCH_ITEM_COUNT;
+use super::draft::Draft;
+use super::load_index::get_members;
+use super::shard_table::{ShardTable, is_activated};
+use listcast_directory::{Assignment, Directory, Location, PeerState, ShardId};
+use listcast_wire::Endpoint;
+use std::time::Duration;
+
+/// A primary that has reported `Blocked` within this time is not rotated.
+const BLOCKED_REPORT_LIFETIME: Duration = Duration::from_secs(10);
+
+/// Gives `primary` a new epoch. With `is_preferred`, it also keeps the role if it is a target.
+pub(super) fn appoint_primary(assignment: &mut Assignment, primary: Endpoint, is_preferred: bool) {
+    (assignment.epoch, assignment.primary) = (assignment.epoch + 1, primary);
+    if let Some(position) = assignment.target.iter().position(|&target| target == primary).filter(|_| is_preferred) {
+        assignment.target[..=position].rotate_right(1);
+    }
+}
+
+fn is_member_peer(assignment: &Assignment, location: &Location) -> bool {
+    get_members(assignment).iter().any(|member| member.index == location.endpoint.index)
+}
+
+impl ShardTable {
+    pub fn repair_shards(&mut self, draft: &Draft) {
+        for _ in 0..MAX_BATCH_ITEM_COUNT {
+            let Some(shard) = self.dirty_shards.pop_first() else { return };
+            self.repair_shard(draft, shard);
+        }
+    }
+
+    pub fn repair_shard(&mut self, draft: &Draft, shard: ShardId) {
+        let directory = &draft.directory;
+        let Some(mut assignment) = self.copy_assignment(shard).or_else(|| self.create_assignment(directory, shard))
+        else {
+            self.imperfect_shards.extend(directory.has_shard(shard).then_some(shard));
+            return;
+        };
+        let target = self.choose_target(directory, &assignment);
+        let is_imperfect = target.len() < directory.settings().replica_count.into()
+            || target.iter().any(|location| self.loads.get_candidate(location.endpoint.index).is_none())
+            || self.get_placement(directory).has_defect(&target);
+        _ = if is_imperfect { self.imperfect_shards.insert(shard) } else { self.imperfect_shards.remove(&shard) };
+        assignment.target = target.iter().map(|location| location.endpoint).collect();
+        if !directory.is_live(assignment.primary)
+            && let Some(&primary) = self.rank_primary_candidates(directory, &assignment).first()
+        {
+            appoint_primary(&mut assignment, primary, true);
+        }
+        self.store_assignment(draft.now, assignment, true);
+    }
+
+    /// Returns a first record, whose primary is not live, if there is a peer to hold the shard.
+    fn create_assignment(&self, directory: &Directory, shard: ShardId) -> Option<Assignment> {
+        (directory.has_shard(shard) && self.loads.candidate_count() > 0).then(|| Assignment {
+            shard,
+            revision: 0,
+            directory_version: 0,
+            epoch: 0,
+            primary: Endpoint::default(),
+            active: None,
+            activation_count: 0,
+            target: Vec::new(),
+        })
+    }
+
+    /// Keeps as much of the current target as possible.
+    fn choose_target(&self, directory: &Directory, assignment: &Assignment) -> Vec<Location> {
+        let placement = self.get_placement(directory);
+        let replica_count = usize::from(directory.settings().replica_count);
+        let mut target: Vec<Location> = Vec::new();
+        for &Endpoint { index, .. } in &assignment.target {
+            let is_eligible =
+                directory.get_peer(index).is_some_and(|peer| peer.is_storage && peer.state == PeerState::Up);
+            let location = directory.get_live_location(index).filter(|_| is_eligible);
+            target.extend(location.filter(|location| target.iter().all(|other| other.host != location.host)));
+        }
+        self.restore_members(assignment, replica_count, &mut target);
+        self.order_target(directory, assignment, &mut target);
+        while target.len() < replica_count
+            && let Some(addition) = placement.choose_addition(&target, |_| true)
+        {
+            target.push(addition);
+        }
+        for position in (0..target.len()).rev() {
+            if self.loads.get_candidate(target[position].endpoint.index).is_none()
+                && let Some((substitute, remaining)) = placement.choose_substitute(&target, position)
+            {
+                target = remaining;
+                target.push(substitute);
+            }
+        }
+        self.order_target(directory, assignment, &mut target);
+        target
+    }
+
+    /// Adds the peers of the active configuration, which hold the data, where `target` has room. One that has restarted
+    /// also displaces a substitute that has not joined yet.
+    fn restore_members(&self, assignment: &Assignment, replica_count: usize, target: &mut Vec<Location>) {
+        for member in get_members(assignment) {
+            let Some(location) = self.loads.get_candidate(member.index) else { continue };
+            let conflict = target.iter().position(|other| other.host == location.host);
+            if conflict.is_none() && target.len() < replica_count {
+                target.push(location);
+            } else if location.endpoint != *member
+                && let Some(position) =
+                    conflict.or_else(|| target.iter().rposition(|other| !is_member_peer(assignment, other)))
+                && !is_member_peer(assignment, &target[position])
+            {
+                target[position] = location;
+            }
+        }
+    }
+
+    /// Puts the preferred primary first: the previous one, else the current primary, else a member in the same site.
+    fn order_target(&self, directory: &Directory, assignment: &Assignment, target: &mut [Location]) {
+        let preferred = assignment.target.first().copied();
+        let home_site = preferred.and_then(|endpoint| directory.get_peer(endpoint.index)).map(|peer| peer.site);
+        let best_position = (0..target.len()).min_by_key(|&position| {
+            let Location { endpoint, site, .. } = target[position];
+            let is_member = get_members(assignment).contains(&endpoint);
+            let primary_count = self.loads.get_primary_count(endpoint.index);
+            (
+                Some(endpoint) != preferred,
+                endpoint != assignment.primary,
+                !is_member,
+                Some(site) != home_site,
+                primary_count,
+            )
+        });
+        if let Some(position) = best_position {
+            target[..=position].rotate_right(1);
+        }
+    }
+
+    /// Returns the live processes that can recover the shard, the best first.
+    pub fn rank_primary_candidates(&self, directory: &Directory, assignment: &Assignment) -> Vec<Endpoint> {
+        let holders = if assignment.active.is_some() { get_members(assignment) } else { &assignment.target };
+        let records = holders.iter().filter_map(|holder| Some((holder, directory.get_peer(holder.index)?)));
+        let mut records: Vec<_> = records.filter(|(_, record)| record.is_live() && record.is_storage).collect();
+        records.sort_by_key(|(holder, record)| {
+            let position = assignment.target.iter().position(|target| target.index == holder.index);
+            (record.incarnation != holder.incarnation, record.state != PeerState::Up, position.unwrap_or(usize::MAX))
+        });
+        records.iter().map(|(holder, record)| record.get_endpoint(holder.index)).collect()
+    }
+
+    /// Repeats the directive of each shard that makes no progress, and rotates a primary that does not activate.
+    pub fn run_watches(&mut self, draft: &Draft) {
+        self.expire_stalls(draft);
+        for _ in 0..MAX_BATCH_ITEM_COUNT {
+            let Some(shard) = self.find_due_watch(draft.now) else { return };
+            let watch = self.watches.entry(shard).or_default();
+            watch.attempt_count += 1;
+            let attempt_count = watch.attempt_count as usize;
+            let is_blocked =
+                watch.missing_replicas.is_some() && draft.now - watch.last_blocked_time < BLOCKED_REPORT_LIFETIME;
+            self.arm_watch(draft.now, shard);
+            self.schedule.release_stuck_move(shard, attempt_count);
+            let Some(mut assignment) = self.copy_assignment(shard) else { continue };
+            self.send_assignment(assignment.primary.index, shard);
+            let has_enough_targets = assignment.target.len() >= draft.directory.settings().get_min_replica_count();
+            let mut candidates = self.rank_primary_candidates(&draft.directory, &assignment);
+            candidates.retain(|&candidate| candidate != assignment.primary);
+            if !is_activated(&assignment) && !is_blocked && has_enough_targets && !candidates.is_empty() {
+                appoint_primary(&mut assignment, candidates[(attempt_count - 1) % candidates.len()], true);
+                self.store_assignment(draft.now, assignment, true);
+            }
+        }
+    }
+}

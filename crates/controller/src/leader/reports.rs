@@ -1,0 +1,91 @@
+//! Handles the reports of shard replicas.
+
+use super::draft::Draft;
+use super::load_index::get_members;
+use super::repair::appoint_primary;
+use super::shard_table::{ShardTable, is_activated};
+use listcast_directory::control::{FromController, Sender};
+use listcast_directory::{Assignment, Change, Configuration, Directory, ShardReport};
+use listcast_wire::Endpoint;
+
+/// The limit on the endpoints kept from one report. A longer configuration is refused.
+const MAX_ENDPOINT_COUNT: usize = 512;
+
+impl ShardTable {
+    pub fn handle_report(&mut self, draft: &mut Draft, sender: Sender, from: Endpoint, report: ShardReport) {
+        if !draft.directory.is_live(from) {
+            // The peer cannot receive directives until it has reported that it is alive.
+            return draft.send_message(sender, FromController::Ping);
+        }
+        let (shard, epoch) = match report {
+            ShardReport::Query { shards } => {
+                return shards.into_iter().for_each(|shard| self.send_assignment(from.index, shard));
+            }
+            ShardReport::Activate { shard, epoch, .. }
+            | ShardReport::Resign { shard, epoch, .. }
+            | ShardReport::Blocked { shard, epoch, .. }
+            | ShardReport::Stalled { shard, epoch, .. }
+            | ShardReport::Oversized { shard, epoch } => (shard, epoch),
+        };
+        let Some(assignment) =
+            self.copy_assignment(shard).filter(|record| (record.primary, record.epoch) == (from, epoch))
+        else {
+            return self.send_assignment(from.index, shard);
+        };
+        match report {
+            ShardReport::Activate { activation_count, configuration, .. } => {
+                self.send_assignment(from.index, shard);
+                if activation_count == assignment.activation_count {
+                    self.activate_configuration(draft, assignment, configuration);
+                }
+            }
+            ShardReport::Resign { successor, .. } => self.replace_primary(draft, assignment, successor),
+            ShardReport::Blocked { mut missing_replicas, .. } => {
+                missing_replicas.truncate(MAX_ENDPOINT_COUNT);
+                if let Some(watch) = self.watches.get_mut(&shard) {
+                    (watch.missing_replicas, watch.last_blocked_time) = (Some(missing_replicas), draft.now);
+                }
+            }
+            ShardReport::Stalled { replica, .. } if assignment.target.contains(&replica) => {
+                self.mark_stalled(draft, replica.index);
+                self.dirty_shards.insert(shard);
+            }
+            ShardReport::Oversized { .. } if is_activated(&assignment) => self.split_oversized_shard(draft, shard),
+            _ => {}
+        }
+    }
+
+    fn activate_configuration(&mut self, draft: &mut Draft, mut assignment: Assignment, configuration: Configuration) {
+        if configuration.start.epoch != assignment.epoch
+            || !are_members_valid(&draft.directory, &assignment, &configuration)
+        {
+            return tracing::warn!(shard = ?assignment.shard, ?configuration, "refused an invalid configuration");
+        }
+        if !is_activated(&assignment) {
+            draft.changes.push(Change::SetPrimary { shard: assignment.shard, primary: Some(assignment.primary.index) });
+        }
+        assignment.active = Some(configuration);
+        assignment.activation_count += 1;
+        self.schedule.add_review(assignment.shard);
+        self.store_assignment(draft.now, assignment, false);
+    }
+
+    fn replace_primary(&mut self, draft: &Draft, mut assignment: Assignment, successor: Option<Endpoint>) {
+        let candidates = self.rank_primary_candidates(&draft.directory, &assignment);
+        let named_successor = successor.filter(|successor| candidates.contains(successor));
+        match named_successor.or_else(|| candidates.into_iter().find(|&candidate| candidate != assignment.primary)) {
+            Some(primary) => {
+                appoint_primary(&mut assignment, primary, successor.is_none());
+                self.store_assignment(draft.now, assignment, true);
+            }
+            None => self.send_assignment(assignment.primary.index, assignment.shard),
+        }
+    }
+}
+
+/// A new member must be in the directory, since a vacant index may be given to another peer.
+fn are_members_valid(directory: &Directory, assignment: &Assignment, configuration: &Configuration) -> bool {
+    let is_known =
+        |member: &Endpoint| get_members(assignment).contains(member) || directory.get_peer(member.index).is_some();
+    (1..=MAX_ENDPOINT_COUNT).contains(&configuration.members.len()) && configuration.members.iter().all(is_known)
+}

@@ -1,0 +1,265 @@
+//! The leader's draft of the assignments, with the indexes and timers that keep its work proportional to events.
+
+use super::draft::{Draft, find_recipient};
+use super::load_index::{LoadIndex, get_members, iter_named_endpoints};
+use super::placement::Placement;
+use super::rebalance::RebalanceSchedule;
+use crate::state::{SiteDistances, State};
+use listcast_directory::control::FromController;
+use listcast_directory::{Assignment, Directory, PeerState, ShardDirective, ShardId};
+use listcast_wire::{Endpoint, PeerIndex, Time};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The time for which an unsettled shard may show no progress before the leader acts. It doubles with each attempt.
+const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_WATCH_BACKOFF_EXPONENT: u32 = 4;
+/// The time for which a peer that was reported as stalled receives no replica.
+const STALL_PENALTY: Duration = Duration::from_secs(30);
+/// The limit on the assignments in one message.
+const MAX_DIRECTIVE_LENGTH: usize = 1024;
+
+/// The timer of a shard that is not settled.
+#[derive(Default)]
+pub(super) struct Watch {
+    deadline: Time,
+    pub attempt_count: u32,
+    /// The replicas that the primary of the current epoch waits for.
+    pub missing_replicas: Option<Vec<Endpoint>>,
+    pub last_blocked_time: Time,
+}
+
+#[derive(Default)]
+pub(super) struct ShardTable {
+    pub assignments: BTreeMap<ShardId, Arc<Assignment>>,
+    pub loads: LoadIndex,
+    pub distances: SiteDistances,
+    full_peers: BTreeSet<PeerIndex>,
+    stalled_peers: BTreeSet<PeerIndex>,
+    stall_deadlines: VecDeque<(Time, PeerIndex)>,
+    /// Shards that name a peer whose state has changed.
+    pub dirty_shards: BTreeSet<ShardId>,
+    /// Shards whose target an additional storage peer could improve.
+    pub imperfect_shards: BTreeSet<ShardId>,
+    pub watches: BTreeMap<ShardId, Watch>,
+    watch_deadlines: BTreeSet<(Time, ShardId)>,
+    pub schedule: RebalanceSchedule,
+    /// The shards changed in this batch, and whether the change depends on the batch's directory version.
+    changed_shards: BTreeMap<ShardId, bool>,
+    /// The assignments to send when this batch commits.
+    directives: BTreeMap<PeerIndex, BTreeSet<ShardId>>,
+}
+
+pub(super) fn is_activated(assignment: &Assignment) -> bool {
+    assignment.active.as_ref().is_some_and(|configuration| configuration.start.epoch == assignment.epoch)
+}
+
+/// Returns whether the shard serves with exactly its target and its preferred primary.
+pub(super) fn is_settled(assignment: &Assignment) -> bool {
+    let members = get_members(assignment);
+    is_activated(assignment)
+        && assignment.target.first() == Some(&assignment.primary)
+        && members.len() == assignment.target.len()
+        && members.iter().all(|member| assignment.target.contains(member))
+}
+
+impl ShardTable {
+    pub fn new(now: Time, state: &State) -> Self {
+        let mut table = Self {
+            assignments: state.tables.assignments.clone(),
+            distances: state.tables.site_distances.clone(),
+            full_peers: state.tables.full_peers.clone(),
+            dirty_shards: state.directory.iter_shards().map(|(shard, _)| shard).collect(),
+            ..Self::default()
+        };
+        for assignment in state.tables.assignments.values() {
+            table.loads.add_assignment(assignment);
+            if !is_settled(assignment) {
+                // The previous leader may have failed between committing a change and sending it.
+                table.send_assignment(assignment.primary.index, assignment.shard);
+                table.arm_watch(now, assignment.shard);
+            }
+        }
+        (0..state.directory.index_limit()).for_each(|index| table.update_candidate(&state.directory, PeerIndex(index)));
+        table
+    }
+
+    pub fn get_placement<'a>(&'a self, directory: &'a Directory) -> Placement<'a> {
+        Placement { loads: &self.loads, distances: &self.distances, settings: directory.settings() }
+    }
+
+    fn update_candidate(&mut self, directory: &Directory, index: PeerIndex) {
+        let is_eligible = directory.get_peer(index).is_some_and(|peer| peer.is_storage && peer.state == PeerState::Up);
+        let is_healthy = !self.full_peers.contains(&index) && !self.stalled_peers.contains(&index);
+        let location = directory.get_live_location(index).filter(|_| is_eligible && is_healthy);
+        let site_count = self.loads.site_count();
+        self.loads.set_candidate(index, location);
+        if self.loads.site_count() > site_count {
+            self.imperfect_shards.extend(self.assignments.keys());
+        }
+        self.schedule.has_new_candidate |= location.is_some();
+        self.schedule.is_due = true;
+    }
+
+    pub fn handle_peer_change(&mut self, directory: &Directory, index: PeerIndex) {
+        self.stalled_peers.remove(&index);
+        self.update_candidate(directory, index);
+        self.dirty_shards.extend(self.loads.iter_shards(index));
+    }
+
+    pub fn set_storage_full(&mut self, draft: &mut Draft, index: PeerIndex, is_full: bool) {
+        if if is_full { self.full_peers.insert(index) } else { self.full_peers.remove(&index) } {
+            draft.batch.storage_changes.push((index, is_full));
+            self.handle_peer_change(&draft.directory, index);
+        }
+    }
+
+    pub fn mark_stalled(&mut self, draft: &Draft, index: PeerIndex) {
+        if self.stalled_peers.insert(index) {
+            self.stall_deadlines.push_back((draft.now + STALL_PENALTY, index));
+            self.update_candidate(&draft.directory, index);
+        }
+    }
+
+    pub fn expire_stalls(&mut self, draft: &Draft) {
+        while let Some((_, index)) = self.stall_deadlines.pop_front_if(|(deadline, _)| *deadline <= draft.now) {
+            self.stalled_peers.remove(&index);
+            self.update_candidate(&draft.directory, index);
+        }
+    }
+
+    pub fn update_site_distances(&mut self, changes: &SiteDistances) {
+        if !changes.is_empty() {
+            self.distances.extend(changes);
+            self.imperfect_shards.extend(self.assignments.keys());
+            self.schedule.has_new_candidate = true;
+        }
+    }
+
+    /// Returns a copy of the record of `shard`, to be changed and stored.
+    pub fn copy_assignment(&self, shard: ShardId) -> Option<Assignment> {
+        self.assignments.get(&shard).map(|assignment| Assignment::clone(assignment))
+    }
+
+    /// Stores `assignment` if it differs, and notifies its primary and the peers that it drops. `needs_directory` tells
+    /// whether the receivers must know the peers' current states to act on it.
+    pub fn store_assignment(&mut self, now: Time, mut assignment: Assignment, needs_directory: bool) {
+        let shard = assignment.shard;
+        if let Some(previous) = self.assignments.get(&shard).cloned() {
+            if *previous == assignment {
+                return;
+            }
+            self.loads.remove_assignment(&previous);
+            let is_dropped = |old: &Endpoint| iter_named_endpoints(&assignment).all(|new| new.index != old.index);
+            for endpoint in iter_named_endpoints(&previous).filter(is_dropped).chain([previous.primary]) {
+                self.send_assignment(endpoint.index, shard);
+            }
+            if let Some(watch) = self.watches.get_mut(&shard) {
+                watch.missing_replicas.take_if(|_| previous.epoch != assignment.epoch || is_activated(&assignment));
+                if previous.activation_count != assignment.activation_count {
+                    watch.attempt_count = 0;
+                }
+            }
+        }
+        assignment.revision += 1;
+        self.loads.add_assignment(&assignment);
+        self.send_assignment(assignment.primary.index, shard);
+        *self.changed_shards.entry(shard).or_default() |= needs_directory;
+        if is_settled(&assignment) {
+            self.remove_watch(shard);
+        } else {
+            self.arm_watch(now, shard);
+        }
+        self.schedule.is_due = true;
+        self.assignments.insert(shard, Arc::new(assignment));
+    }
+
+    /// Forgets a shard that is being split.
+    pub fn remove_assignment(&mut self, shard: ShardId) {
+        if let Some(assignment) = self.assignments.remove(&shard) {
+            self.loads.remove_assignment(&assignment);
+        }
+        self.remove_watch(shard);
+        self.changed_shards.remove(&shard);
+        self.imperfect_shards.remove(&shard);
+    }
+
+    pub fn is_changed(&self, shard: ShardId) -> bool {
+        self.changed_shards.contains_key(&shard)
+    }
+
+    /// Sends the record of `shard`, or those of its descendants, as they are at the end of this batch.
+    pub fn send_assignment(&mut self, index: PeerIndex, shard: ShardId) {
+        self.directives.entry(index).or_default().insert(shard);
+    }
+
+    pub fn arm_watch(&mut self, now: Time, shard: ShardId) {
+        let watch = self.watches.entry(shard).or_default();
+        self.watch_deadlines.remove(&(watch.deadline, shard));
+        watch.deadline = now + WATCH_TIMEOUT * (1 << watch.attempt_count.min(MAX_WATCH_BACKOFF_EXPONENT));
+        self.watch_deadlines.insert((watch.deadline, shard));
+    }
+
+    fn remove_watch(&mut self, shard: ShardId) {
+        if let Some(watch) = self.watches.remove(&shard) {
+            self.watch_deadlines.remove(&(watch.deadline, shard));
+        }
+        self.schedule.moving_shards.remove(&shard);
+    }
+
+    pub fn get_watch_deadline(&self) -> Option<Time> {
+        self.watch_deadlines.first().map(|&(deadline, _)| deadline)
+    }
+
+    pub fn find_due_watch(&self, now: Time) -> Option<ShardId> {
+        self.watch_deadlines.first().filter(|&&(deadline, _)| deadline <= now).map(|&(_, shard)| shard)
+    }
+
+    /// Restarts the timers that have expired.
+    pub fn postpone_watches(&mut self, now: Time) {
+        while let Some(shard) = self.find_due_watch(now) {
+            self.arm_watch(now, shard);
+        }
+    }
+
+    /// Adds the changed records to the batch and prepares the directives, once the draft has its final version.
+    pub fn finish_batch(&mut self, draft: &mut Draft) {
+        for (shard, needs_directory) in std::mem::take(&mut self.changed_shards) {
+            let Some(assignment) = self.assignments.get_mut(&shard) else { continue };
+            if needs_directory {
+                Arc::make_mut(assignment).directory_version = draft.directory.version();
+            }
+            draft.batch.assignments.push(assignment.clone());
+        }
+        for (index, shards) in std::mem::take(&mut self.directives) {
+            let Some(recipient) = find_recipient(&draft.directory, index) else { continue };
+            let mut leaves = BTreeMap::new();
+            shards.into_iter().for_each(|shard| self.collect_leaves(&draft.directory, shard, &mut leaves));
+            let assignments: Vec<_> = leaves.into_values().collect();
+            for chunk in assignments.chunks(MAX_DIRECTIVE_LENGTH) {
+                let assignments = chunk.iter().map(|&assignment| assignment.clone()).collect();
+                draft.send_message(recipient, FromController::Shards(ShardDirective { assignments }));
+            }
+        }
+    }
+
+    fn collect_leaves<'a>(
+        &'a self,
+        directory: &Directory,
+        shard: ShardId,
+        leaves: &mut BTreeMap<ShardId, &'a Assignment>,
+    ) {
+        let first_leaf = directory.find_shard(*shard.get_hash_range().start());
+        if first_leaf.contains_shard(shard) {
+            leaves.extend(self.assignments.get(&first_leaf).map(|assignment| (first_leaf, &**assignment)));
+        } else {
+            shard.get_children().into_iter().flatten().for_each(|child| self.collect_leaves(directory, child, leaves));
+        }
+    }
+
+    pub fn poll_timeout(&self, now: Time) -> Option<Time> {
+        let repair_time = (!self.dirty_shards.is_empty()).then_some(now);
+        [repair_time, self.get_watch_deadline(), self.schedule.poll_timeout()].into_iter().flatten().min()
+    }
+}
