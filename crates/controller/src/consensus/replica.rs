@@ -236,6 +236,7 @@ impl Replica {
         let last_index = self.node.raft.raft_log.last_index();
         match message.msg_type {
             MessageType::MsgHeartbeat if message.commit > last_index => {}
+            MessageType::MsgTimeoutNow if self.node.raft.raft_log.applied < self.node.store().applied_index => {}
             MessageType::MsgAppendResponse if message.index > last_index => {}
             MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
                 if let Some(follower) = self.followers.get_mut(&from).filter(|_| term == self.node.raft.term) {

@@ -76,6 +76,8 @@ impl Replica {
                 self.node.on_persist_ready(write.ready_number);
                 write.messages.into_iter().for_each(|message| self.send_message(now, message, outputs));
             }
+            // A snapshot is applied at once, but raft-rs must not be told before it is durable.
+            self.node.advance_apply_to(self.node.store().applied_index.min(self.node.raft.raft_log.persisted));
             if !self.node.has_ready() {
                 return Ok(());
             }
@@ -107,7 +109,6 @@ impl Replica {
         for _ in 0..committed_count {
             self.apply_next_entry(now, outputs)?;
         }
-        self.node.advance_apply();
         Ok(())
     }
 
