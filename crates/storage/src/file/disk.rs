@@ -1,0 +1,55 @@
+//! The system calls that a full or failing disk affects, behind a trait so that tests can make them fail.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+/// The size of a file system and the part of it that is free for an unprivileged user.
+pub(super) struct DiskSpace {
+    pub(super) total_bytes: u64,
+    pub(super) available_bytes: u64,
+}
+
+pub(super) trait Disk: Send + Sync + std::fmt::Debug {
+    fn write_at(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        file.write_all_at(bytes, offset)
+    }
+
+    fn sync_file(&self, file: &File) -> io::Result<()> {
+        file.sync_data()
+    }
+
+    fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        let statistics = rustix::fs::statvfs(path)?;
+        Ok(DiskSpace {
+            total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
+            available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
+        })
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct SystemDisk;
+
+impl Disk for SystemDisk {}
+
+pub(super) fn is_out_of_space(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+}
+
+pub(super) fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+pub(super) fn remove_directory_if_present(path: &Path) -> io::Result<()> {
+    match std::fs::remove_dir_all(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+pub(super) fn get_parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

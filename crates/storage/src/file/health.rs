@@ -1,0 +1,52 @@
+//! Reports a full disk while there is still room for the writes that free space.
+
+use super::disk::get_parent;
+use super::row_store::RowStore;
+use super::shared::Shared;
+use crate::StorageHealth;
+use std::cell::Cell;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+/// The free space to keep, or a twentieth of the file system if that is less.
+const RESERVE_BYTES: u64 = 256 << 20;
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+pub(super) struct HealthCheck {
+    quota_bytes: Option<u64>,
+    /// When the free space was last read, and whether it was below the reserve.
+    last_space_check: Cell<Option<(Instant, bool)>>,
+}
+
+impl HealthCheck {
+    pub(super) fn new(quota_bytes: Option<u64>) -> Self {
+        Self { quota_bytes, last_space_check: Cell::new(None) }
+    }
+
+    /// `unwritten_bytes` is the size of the rows that are not yet in the row store.
+    pub(super) fn get_health(&self, shared: &Shared, unwritten_bytes: u64) -> StorageHealth {
+        let row_bytes = shared.observed.row_bytes.load(Ordering::Relaxed);
+        let is_full = self.quota_bytes.is_some_and(|quota_bytes| row_bytes + unwritten_bytes >= quota_bytes)
+            || shared.retrying_thread_count.load(Ordering::Relaxed) > 0
+            || self.is_space_low(shared, row_bytes);
+        if is_full { StorageHealth::Full } else { StorageHealth::Healthy }
+    }
+
+    fn is_space_low(&self, shared: &Shared, row_bytes: u64) -> bool {
+        let now = Instant::now();
+        if let Some((_, is_low)) = self.last_space_check.get().filter(|(time, _)| now - *time < SPACE_CHECK_INTERVAL) {
+            return is_low;
+        }
+        let is_low = shared.disk.get_space(get_parent(&shared.directory)).is_ok_and(|space| {
+            // The row store seldom shrinks, so its free pages count, or deleting a backlog would never end the refusals.
+            // Rows take at most about three times their size. Free pages are of no use to the log, so they can make up
+            // only part of the reserve.
+            let reusable_bytes =
+                shared.rows.get().map_or(0, RowStore::get_allocated_bytes).saturating_sub(3 * row_bytes);
+            let reserve_bytes = RESERVE_BYTES.min(space.total_bytes / 20);
+            space.available_bytes.saturating_add(reusable_bytes.min(reserve_bytes / 2)) < reserve_bytes
+        });
+        self.last_space_check.set(Some((now, is_low)));
+        is_low
+    }
+}

@@ -1,0 +1,234 @@
+//! A full disk, failing syncs, slow checkpoints and power loss.
+
+use super::*;
+use crate::StorageHealth;
+use crate::file::disk::{Disk, DiskSpace};
+use parking_lot::Mutex;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+#[derive(Debug, Default)]
+struct Faults {
+    is_full: bool,
+    /// The names of the threads whose writes, or syncs, fail or block.
+    full_thread: Option<&'static str>,
+    failing_sync_thread: Option<&'static str>,
+    blocked_sync_thread: Option<&'static str>,
+    /// The number of writes after which the next is torn and all later ones fail.
+    writes_until_crash: Option<usize>,
+    has_crashed: bool,
+}
+
+#[derive(Debug, Default)]
+struct FaultyDisk(Mutex<Faults>);
+
+fn is_current_thread(name: Option<&str>) -> bool {
+    name.is_some() && std::thread::current().name() == name
+}
+
+impl Disk for FaultyDisk {
+    fn write_at(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let mut faults = self.0.lock();
+        if faults.is_full || faults.has_crashed || is_current_thread(faults.full_thread) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        if faults.writes_until_crash == Some(0) {
+            faults.has_crashed = true;
+            file.write_all_at(&bytes[..bytes.len() / 8192 * 4096], offset)?;
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        faults.writes_until_crash = faults.writes_until_crash.map(|count| count - 1);
+        file.write_all_at(bytes, offset)
+    }
+
+    fn sync_file(&self, _: &File) -> io::Result<()> {
+        wait_until(|| !is_current_thread(self.0.lock().blocked_sync_thread));
+        if is_current_thread(self.0.lock().failing_sync_thread) { Err(io::Error::other("injected")) } else { Ok(()) }
+    }
+
+    fn get_space(&self, _: &Path) -> io::Result<DiskSpace> {
+        Ok(DiskSpace { total_bytes: 1 << 40, available_bytes: if self.0.lock().is_full { 0 } else { 1 << 39 } })
+    }
+}
+
+struct Fixture {
+    parent: tempfile::TempDir,
+    disk: Arc<FaultyDisk>,
+}
+
+impl Fixture {
+    fn create() -> Self {
+        Self { parent: tempfile::tempdir().unwrap(), disk: Arc::default() }
+    }
+
+    fn open_with_quota(&self, quota_bytes: Option<u64>) -> FileStorage {
+        let options = FileStorageOptions { quota_bytes, ..FileStorageOptions::default() };
+        FileStorage::open_on_disk(self.parent.path().join("storage"), options, self.disk.clone()).unwrap()
+    }
+
+    fn open_storage(&self) -> FileStorage {
+        self.open_with_quota(None)
+    }
+
+    fn set_faults(&self, faults: Faults) {
+        *self.disk.0.lock() = faults;
+    }
+}
+
+fn wait_for_retry(storage: &FileStorage) {
+    let get_error_count = || storage.create_monitor().get_counters()[5].1;
+    let initial_count = get_error_count();
+    wait_until(|| get_error_count() > initial_count);
+    assert_eq!(storage.get_health(), StorageHealth::Full);
+}
+
+#[test]
+fn failed_log_write_or_sync_is_not_durable_until_a_retry_succeeds() {
+    let fixture = Fixture::create();
+    let mut storage = fixture.open_storage();
+    let faults = [
+        Faults { is_full: true, ..Faults::default() },
+        Faults { failing_sync_thread: Some("listcast-log"), ..Faults::default() },
+        Faults { is_full: true, ..Faults::default() },
+    ];
+    for faults in faults {
+        fixture.set_faults(faults);
+        let record_count = storage.append_record(b"record");
+        storage.start_sync();
+        wait_for_retry(&storage);
+        assert_eq!(storage.get_durable_count(), record_count - 1);
+        fixture.set_faults(Faults::default());
+        wait_until(|| storage.get_durable_count() == record_count && storage.get_health() == StorageHealth::Healthy);
+    }
+    drop(storage);
+    assert_eq!(read_contents(&mut fixture.open_storage()).records, [b"record"; 3]);
+}
+
+#[test]
+fn checkpoint_waits_for_space_while_reads_and_syncs_continue() {
+    let fixture = Fixture::create();
+    let mut storage = fixture.open_storage();
+    for round in 1..=2u8 {
+        fixture.set_faults(Faults { full_thread: Some("listcast-rows"), ..Faults::default() });
+        (0..200).for_each(|index| storage.put_row(&[round, index], vec![index; 5000].into()));
+        let expected = scan_all_rows(&storage);
+        storage.start_checkpoint();
+        wait_for_retry(&storage);
+        append_durably(&mut storage, b"record");
+        assert!(storage.is_checkpoint_running() && scan_all_rows(&storage) == expected);
+        fixture.set_faults(Faults::default());
+        wait_until(|| !storage.is_checkpoint_running());
+        drop(storage);
+        storage = fixture.open_storage();
+        assert!(read_contents(&mut storage) == Contents { rows: expected, records: vec![b"record".into()] });
+    }
+}
+
+#[test]
+fn restart_on_a_full_disk_keeps_the_data_and_resumes() {
+    let fixture = Fixture::create();
+    let mut storage = fixture.open_storage();
+    storage.put_row(b"key", "value".into());
+    run_checkpoint(&mut storage);
+    append_durably(&mut storage, b"record");
+    fixture.set_faults(Faults { is_full: true, ..Faults::default() });
+    storage.append_record(b"lost");
+    assert!(storage.close().is_err());
+
+    let mut storage = fixture.open_storage();
+    let rows = vec![("key".into(), "value".into())];
+    assert_eq!(read_contents(&mut storage), Contents { rows: rows.clone(), records: vec![b"record".into()] });
+    assert_eq!(storage.get_health(), StorageHealth::Full);
+    fixture.set_faults(Faults::default());
+    wait_until(|| storage.get_health() == StorageHealth::Healthy);
+    run_checkpoint(&mut storage);
+    drop(storage);
+    assert_eq!(read_contents(&mut fixture.open_storage()), Contents { rows, records: Vec::new() });
+}
+
+#[test]
+fn blocked_checkpoint_delays_no_sync_and_a_failed_one_never_completes() {
+    let fixture = Fixture::create();
+    let mut storage = fixture.open_storage();
+    storage.put_row(b"first", "value".into());
+    run_checkpoint(&mut storage);
+    fixture.set_faults(Faults { blocked_sync_thread: Some("listcast-rows"), ..Faults::default() });
+    storage.put_row(b"second", "value".into());
+    storage.start_checkpoint();
+    for _ in 0..50 {
+        append_durably(&mut storage, b"record");
+        assert_eq!(scan_all_rows(&storage).len(), 2);
+    }
+    fixture.set_faults(Faults { failing_sync_thread: Some("listcast-rows"), ..Faults::default() });
+    wait_until(|| storage.create_monitor().get_failure().is_some());
+    assert!(storage.is_checkpoint_running());
+    drop(storage);
+    assert_eq!(read_contents(&mut fixture.open_storage()).records.len(), 50);
+}
+
+#[test]
+fn quota_counts_staged_and_stored_rows_until_they_are_deleted() {
+    let fixture = Fixture::create();
+    let mut storage = fixture.open_with_quota(Some(1000));
+    assert_eq!(storage.get_health(), StorageHealth::Healthy);
+    storage.put_row(b"key", vec![0; 1000].into());
+    assert_eq!(storage.get_health(), StorageHealth::Full);
+    run_checkpoint(&mut storage);
+    assert_eq!(storage.get_health(), StorageHealth::Full);
+    storage.delete_rows(b"key", b"key");
+    run_checkpoint(&mut storage);
+    assert_eq!(storage.get_health(), StorageHealth::Healthy);
+}
+
+/// Appends numbered records from `first_number`, and checkpoints them as one row each, until the disk crashes or
+/// `record_count` are written. Returns the number after the last durable record.
+fn write_until_crash(fixture: &Fixture, storage: &mut FileStorage, first_number: u8, record_count: u8) -> u8 {
+    let has_crashed = || fixture.disk.0.lock().has_crashed;
+    for number in first_number..first_number + record_count {
+        let appended_count = storage.append_record(&[number; 9000]);
+        if number % 3 == 0 {
+            (0..=number).for_each(|key| storage.put_row(&[key], vec![key; 500].into()));
+            storage.start_checkpoint();
+        }
+        storage.start_sync();
+        let is_checkpoint_due = number % 3 == 2;
+        let is_done =
+            || storage.get_durable_count() == appended_count && !(is_checkpoint_due && storage.is_checkpoint_running());
+        wait_until(|| is_done() || has_crashed());
+        if has_crashed() {
+            break;
+        }
+    }
+    first_number + storage.get_durable_count() as u8
+}
+
+fn check_two_crashes(writes_until_crash: usize) {
+    let fixture = Fixture::create();
+    let (mut storage, mut next_number) = (fixture.open_storage(), 0);
+    for writes_until_crash in [Some(writes_until_crash), Some(writes_until_crash * 7 % 31), None] {
+        fixture.set_faults(Faults { writes_until_crash, ..Faults::default() });
+        let durable_number = write_until_crash(&fixture, &mut storage, next_number, 10);
+        drop(storage);
+        fixture.set_faults(Faults::default());
+        storage = fixture.open_storage();
+        let Contents { rows, records } = read_contents(&mut storage);
+        let numbers: Vec<u8> =
+            rows.iter().map(|(key, _)| key[0]).chain(records.iter().map(|record| record[0])).collect();
+        next_number = numbers.len() as u8;
+        assert_eq!(numbers, Vec::from_iter(0..next_number));
+        assert!(next_number >= durable_number, "a durable record was lost");
+        assert!(!fixture.parent.path().join("storage.damaged").exists(), "a crash was taken for damage");
+    }
+}
+
+#[test]
+fn crash_at_any_write_keeps_every_durable_record() {
+    // The cases run in parallel because each waits for a retry interval.
+    std::thread::scope(|scope| {
+        for first_count in 0..10 {
+            scope.spawn(move || (first_count..80).step_by(10).for_each(check_two_crashes));
+        }
+    });
+}
