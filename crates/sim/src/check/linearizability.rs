@@ -1,0 +1,205 @@
+//! Searches for one order of a group's calls that explains every result and delivery (Wing and Gong, with memoization).
+//!
+//! Known sequences fix the order of most sends, and reads and denials are taken as soon as they fit, so the search
+//! branches only on membership changes and unknown outcomes.
+
+use std::fmt::Write;
+
+use fixedbitset::FixedBitSet;
+use listcast_group::{ErrorCode, Response, Sequence};
+use rustc_hash::FxHashSet;
+
+use super::group_model::GroupModel;
+use super::messages::GroupLog;
+use super::subscriptions::Coverage;
+use super::{Promise, Violation};
+use crate::history::{Action, Call, CallResult, GroupNumber, History};
+
+/// A search that visits more states fails the run, because an undecided history is not a checked one.
+const MAX_STATE_COUNT: usize = 2_000_000;
+
+/// A call with its ordering constraints. Sets hold indexes into `Search::steps`.
+struct Step<'a> {
+    call: &'a Call,
+    /// The sequence of the call's message, if any application has learned it.
+    sequence: Option<Sequence>,
+    /// The highest sequence that was known when the call started.
+    min_sequence: Sequence,
+    /// The calls with a definite result that come first.
+    predecessors: FixedBitSet,
+    /// The calls with an unknown result that cannot take effect after this one.
+    superseded: FixedBitSet,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct State {
+    /// The steps that have taken effect or no longer can.
+    decided: FixedBitSet,
+    model: GroupModel,
+}
+
+struct Search<'a> {
+    group: GroupNumber,
+    log: &'a GroupLog,
+    coverage: &'a Coverage,
+    steps: Vec<Step<'a>>,
+    /// The steps with a definite result.
+    required: FixedBitSet,
+    /// The highest sequence that any peer has received or been acknowledged.
+    final_sequence: Sequence,
+}
+
+/// Returns whether `call` reveals or may change the group's state.
+fn is_relevant(call: &Call) -> bool {
+    use ErrorCode::{Overloaded, SessionExpired, StorageFull, Superseded, Unavailable};
+    !matches!(
+        (&call.action, call.get_result()),
+        (Action::Ack { .. }, _)
+            | (Action::Describe, CallResult::Unknown)
+            | (_, CallResult::Refused(Overloaded | SessionExpired | StorageFull | Superseded | Unavailable))
+    )
+}
+
+fn is_read_only(call: &Call) -> bool {
+    call.action == Action::Describe || call.is_refused()
+}
+
+/// Returns whether call order puts `earlier` before `later`, if both take effect.
+fn is_call_ordered(earlier: &Call, later: &Call) -> bool {
+    let are_both_writes = !is_read_only(earlier) && !is_read_only(later);
+    // A read, or an attempt that was repeated, may be evaluated after a later call that changed nothing.
+    let is_evaluated_once =
+        earlier.action != Action::Describe && earlier.attempts.len() == 1 && earlier.get_end().is_some();
+    earlier.peer == later.peer && (are_both_writes || is_evaluated_once)
+}
+
+fn build_step<'a>(calls: &[&'a Call], index: usize, log: &GroupLog) -> Step<'a> {
+    let call = calls[index];
+    let mut predecessors = FixedBitSet::with_capacity(calls.len());
+    let mut superseded = predecessors.clone();
+    for (earlier_index, earlier) in calls[..index].iter().enumerate() {
+        match earlier.get_end() {
+            Some(end) => predecessors.set(earlier_index, end < call.get_start() || is_call_ordered(earlier, call)),
+            None => superseded.set(earlier_index, is_call_ordered(earlier, call)),
+        }
+    }
+    let min_sequence = log.get_last_known_sequence(call.get_start());
+    Step { call, sequence: log.find_sequence(call), min_sequence, predecessors, superseded }
+}
+
+impl Search<'_> {
+    /// Returns the model after `step`, or why the step cannot be next.
+    fn apply_step(&self, model: &GroupModel, step: &Step) -> Result<GroupModel, String> {
+        let result = step.call.get_result();
+        if model.last_sequence < step.min_sequence {
+            return Err(format!("sequence {} was known at its start", step.min_sequence));
+        }
+        if let (Action::Send { is_keyed: true, .. }, Some(sequence)) = (&step.call.action, step.sequence)
+            && sequence <= model.last_sequence
+        {
+            let is_original = *result == CallResult::Acknowledged(Response::Sent { sequence });
+            return if is_original { Ok(model.clone()) } else { Err(format!("its key has sequence {sequence}")) };
+        }
+        match (model.find_denial(step.call), result) {
+            (Some(expected), CallResult::Refused(code)) if expected == *code => return Ok(model.clone()),
+            (Some(expected), _) => return Err(format!("expected {expected:?}")),
+            (None, CallResult::Refused(_)) => return Err("expected no denial".to_owned()),
+            (None, _) => {}
+        }
+        if step.call.get_message().is_some() {
+            self.check_next_message(model, step)?;
+        }
+        let mut next = model.clone();
+        if next.apply_call(step.call) { Ok(next) } else { Err("expected another response".to_owned()) }
+    }
+
+    /// Checks that the step's message can have the next sequence, and that exactly the members received that.
+    fn check_next_message(&self, model: &GroupModel, step: &Step) -> Result<(), String> {
+        let sequence = model.last_sequence + 1;
+        if step.sequence != self.log.messages.contains_key(&sequence).then_some(sequence) {
+            return Err("the next sequence is another message's".to_owned());
+        }
+        if let Some(peer) = model.members.keys().find(|peer| self.coverage.is_missing(self.group, **peer, sequence)) {
+            return Err(format!("member {peer} lacks sequence {sequence}"));
+        }
+        let mut receivers = self.coverage.iter_receivers(self.group);
+        match receivers.find(|(peer, received)| received.contains(&sequence) && !model.members.contains_key(peer)) {
+            Some((peer, _)) => Err(format!("non-member {peer} received sequence {sequence}")),
+            None => Ok(()),
+        }
+    }
+
+    fn iter_enabled_steps<'s>(&'s self, state: &'s State) -> impl Iterator<Item = (usize, &'s Step<'s>)> {
+        let undecided = state.decided.zeroes().map(|index| (index, &self.steps[index]));
+        undecided.filter(|(_, step)| step.predecessors.is_subset(&state.decided))
+    }
+
+    /// Returns the states that may follow `state`, the most promising last.
+    fn list_successors(&self, state: &State) -> Vec<State> {
+        let mut successors = Vec::new();
+        for (index, step) in self.iter_enabled_steps(state) {
+            let Ok(model) = self.apply_step(&state.model, step) else { continue };
+            if !self.required[index] && model == state.model {
+                continue;
+            }
+            let mut decided = &state.decided | &step.superseded;
+            decided.insert(index);
+            if is_read_only(step.call) {
+                return vec![State { decided, model }];
+            }
+            successors.push((self.required[index], step.call.get_message().is_none(), State { decided, model }));
+        }
+        successors.reverse();
+        successors.sort_by_key(|(is_required, is_membership_change, _)| (*is_required, *is_membership_change));
+        successors.into_iter().map(|(_, _, state)| state).collect()
+    }
+
+    fn describe_dead_end(&self, state: &State) -> String {
+        let mut text = format!("group {}: no order continues from {:?}", self.group, state.model);
+        for (_, step) in self.iter_enabled_steps(state) {
+            let reason = self.apply_step(&state.model, step).err().unwrap_or_else(|| "possible".to_owned());
+            let _ = write!(text, "\n    {}: {reason}", step.call);
+        }
+        text
+    }
+
+    fn find_order(&self) -> Result<(), Violation> {
+        let initial = State { decided: FixedBitSet::with_capacity(self.steps.len()), model: GroupModel::default() };
+        let get_depth = |state: &State| (state.decided.intersection_count(&self.required), state.model.last_sequence);
+        let mut deepest = initial.clone();
+        let mut visited = FxHashSet::default();
+        let mut stack = vec![initial];
+        while let Some(state) = stack.pop() {
+            if self.required.is_subset(&state.decided) && state.model.last_sequence >= self.final_sequence {
+                return Ok(());
+            }
+            if visited.len() > MAX_STATE_COUNT {
+                let dead_end = self.describe_dead_end(&deepest);
+                return Promise::Linearizable.fail(format!("undecided after {MAX_STATE_COUNT} states; {dead_end}"));
+            }
+            if get_depth(&state) > get_depth(&deepest) {
+                deepest = state.clone();
+            }
+            if !visited.contains(&state) {
+                stack.extend(self.list_successors(&state));
+                visited.insert(state);
+            }
+        }
+        Promise::Linearizable.fail(self.describe_dead_end(&deepest))
+    }
+}
+
+pub(super) fn check_group(
+    history: &History,
+    group: GroupNumber,
+    log: &GroupLog,
+    coverage: &Coverage,
+) -> Result<(), Violation> {
+    let calls: Vec<&Call> = history.iter_group_calls(group).filter(|call| is_relevant(call)).collect();
+    let steps = (0..calls.len()).map(|index| build_step(&calls, index, log)).collect();
+    let mut required = FixedBitSet::with_capacity(calls.len());
+    required.extend((0..calls.len()).filter(|index| calls[*index].get_end().is_some()));
+    let last_received = coverage.iter_receivers(group).filter_map(|(_, received)| received.last());
+    let final_sequence = last_received.chain(log.messages.keys()).copied().max().unwrap_or(0);
+    Search { group, log, coverage, steps, required, final_sequence }.find_order()
+}

@@ -1,0 +1,91 @@
+//! One checker per promise. Each reads only the [`History`].
+//!
+//! The direct checkers name the broken promise precisely. The last one, `linearizability`, searches for one order of
+//! each group's calls that explains every result and delivery, which also covers the cases that unknown outcomes hide
+//! from the direct ones.
+
+mod calls;
+mod group_model;
+mod linearizability;
+mod membership;
+mod messages;
+mod subscriptions;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+use crate::history::{History, PeerNumber};
+
+/// A property that a run must have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// Every call ends within its timeout.
+    CallsEnd,
+    /// A sequence names one message and a message has one sequence, for senders and all members.
+    OneSequence,
+    /// A refused send is never delivered.
+    RefusedHasNoEffect,
+    /// Sequences follow real time and each sender's call order, unknown sends included.
+    SendOrder,
+    /// A subscription resumes after its cursor, and neither repeats nor reorders.
+    NoDuplicates,
+    /// A subscription without a cursor resumes after the last ack, and a confirmed ack survives every fault.
+    AcksHold,
+    /// A gap notice follows a whole retention period without progress.
+    GapOnlyIfExpired,
+    /// A member receives every saved message or a gap notice for it.
+    SavedIsDelivered,
+    /// A peer receives nothing from before its join or after its leave.
+    MembershipBoundaries,
+    /// One order of each group's calls explains all results and deliveries: denials and reads are not stale, and an
+    /// unknown send reaches every member or none.
+    Linearizable,
+    /// After the faults end, the cluster serves, restores its replicas and drains its backlogs.
+    Progress,
+    /// No state machine panics, spins, or stops with an error.
+    NoCrash,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// The promise.
+    pub promise: Promise,
+    /// The evidence.
+    pub details: String,
+}
+
+impl Promise {
+    /// Returns a violation of this promise as an error.
+    pub fn fail<T>(self, details: impl Into<String>) -> Result<T, Violation> {
+        Err(Violation { promise: self, details: details.into() })
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}: {}", self.promise, self.details)
+    }
+}
+
+impl std::error::Error for Violation {}
+
+/// Checks `history` against every promise.
+///
+/// The peers in `complete_peers` must have received all that they are owed. Any other peer may lack a suffix of each
+/// group, so an empty list checks safety only.
+pub fn check_history(history: &History, complete_peers: &[PeerNumber]) -> Result<(), Violation> {
+    calls::check_calls_end(history)?;
+    let logs = messages::build_group_logs(history)?;
+    messages::check_refused_sends(history, &logs)?;
+    messages::check_send_order(history, &logs)?;
+    let coverage = subscriptions::check_subscriptions(history, complete_peers)?;
+    subscriptions::check_gaps(history, &logs)?;
+    for (&group, log) in &logs {
+        membership::check_saved_is_delivered(history, group, &coverage)?;
+        membership::check_boundaries(history, group, &coverage)?;
+        linearizability::check_group(history, group, log, &coverage)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,186 @@
+//! The promises about what one subscriber sees: no duplicates, acks hold, and gap notices are justified.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use listcast_group::{GapReason, Sequence};
+use listcast_wire::Time;
+
+use super::messages::GroupLogs;
+use super::{Promise, Violation};
+use crate::history::{Action, GroupNumber, History, Observation, PeerNumber, Stamp, SubscriberRecord};
+
+/// What one peer has seen of one group.
+#[derive(Debug, Default)]
+struct Stream {
+    /// The sequences that ever arrived, as messages or in gap notices.
+    received: BTreeSet<Sequence>,
+    /// The subset of `received` that the application still has. A subscription discards those above its resume point.
+    retained: BTreeSet<Sequence>,
+    /// The highest sequence that the application has declared processed, by an ack or a cursor.
+    declared_sequence: Sequence,
+    /// The highest ack that the current process has been given.
+    local_ack: Sequence,
+    /// The current subscription must deliver only above this sequence, by its cursor or by its own deliveries.
+    position: Sequence,
+    /// The current subscription must deliver only above this sequence, because it was acknowledged.
+    ack_floor: Sequence,
+}
+
+/// The sequences that each peer has received.
+#[derive(Debug)]
+pub(super) struct Coverage {
+    streams: BTreeMap<(GroupNumber, PeerNumber), Stream>,
+    complete_peers: BTreeSet<PeerNumber>,
+}
+
+impl Coverage {
+    /// Returns each peer that has received something of `group`, with the sequences.
+    pub fn iter_receivers(&self, group: GroupNumber) -> impl Iterator<Item = (PeerNumber, &BTreeSet<Sequence>)> {
+        self.streams.range((group, 0)..(group + 1, 0)).map(|((_, peer), stream)| (*peer, &stream.received))
+    }
+
+    /// Returns whether `peer` has skipped `sequence`, or is complete without it.
+    pub fn is_missing(&self, group: GroupNumber, peer: PeerNumber, sequence: Sequence) -> bool {
+        let next = self.streams.get(&(group, peer)).and_then(|stream| stream.retained.range(sequence..).next());
+        next.map_or(self.complete_peers.contains(&peer), |next| *next != sequence)
+    }
+}
+
+impl Stream {
+    fn start_subscription(&mut self, cursor: Option<Sequence>, confirmed_ack: Sequence) {
+        self.declared_sequence = self.declared_sequence.max(cursor.unwrap_or(0));
+        self.position = cursor.unwrap_or(0);
+        self.ack_floor = if cursor.is_some() { 0 } else { confirmed_ack.max(self.local_ack) };
+        self.retained.split_off(&(self.declared_sequence + 1));
+    }
+
+    fn receive_range(&mut self, first: Sequence, last: Sequence, record: &SubscriberRecord) -> Result<(), Violation> {
+        if first <= self.position || last < first {
+            return Promise::NoDuplicates.fail(format!("expected a sequence above {}, got {record:?}", self.position));
+        }
+        if first <= self.ack_floor {
+            return Promise::AcksHold.fail(format!("sequence {} was acknowledged, got {record:?}", self.ack_floor));
+        }
+        if self.retained.last().is_some_and(|highest| first < *highest) && !self.retained.contains(&first) {
+            return Promise::NoDuplicates.fail(format!("a later sequence arrived before {record:?}"));
+        }
+        self.position = last;
+        self.received.extend(first..=last);
+        self.retained.extend(first..=last);
+        Ok(())
+    }
+}
+
+/// Returns the start, end and sequence of each confirmed ack of `peer` in `group`.
+fn iter_confirmed_acks(
+    history: &History,
+    group: GroupNumber,
+    peer: PeerNumber,
+) -> impl Iterator<Item = (Stamp, Stamp, Sequence)> {
+    history.iter_group_calls(group).filter(move |call| call.peer == peer).filter_map(|call| {
+        let Action::Ack { sequence } = call.action else { return None };
+        call.get_response().and(call.get_end()).map(|end| (call.get_start(), end, sequence))
+    })
+}
+
+/// Replays every subscription, and returns what each peer has received.
+pub(super) fn check_subscriptions(history: &History, complete_peers: &[PeerNumber]) -> Result<Coverage, Violation> {
+    let groups: BTreeSet<GroupNumber> = history.calls.iter().map(|call| call.group).collect();
+    let mut streams = BTreeMap::<(GroupNumber, PeerNumber), Stream>::new();
+    let mut calls = history.calls.iter().peekable();
+    for record in &history.records {
+        while let Some(call) = calls.next_if(|call| call.get_start() < record.stamp) {
+            if let Action::Ack { sequence } = call.action {
+                let stream = streams.entry((call.group, call.peer)).or_default();
+                stream.declared_sequence = stream.declared_sequence.max(sequence);
+            }
+        }
+        let peer = record.peer;
+        match &record.observation {
+            Observation::ProcessEnded => {
+                groups.iter().for_each(|group| streams.entry((*group, peer)).or_default().local_ack = 0);
+            }
+            Observation::Subscribed { cursors } => {
+                for &group in &groups {
+                    let cursor = cursors.iter().find(|(other, _)| *other == group).map(|(_, cursor)| *cursor);
+                    let earlier_acks =
+                        iter_confirmed_acks(history, group, peer).filter(|(_, end, _)| *end < record.stamp);
+                    let confirmed_ack = earlier_acks.map(|(_, _, sequence)| sequence).max().unwrap_or(0);
+                    streams.entry((group, peer)).or_default().start_subscription(cursor, confirmed_ack);
+                }
+            }
+            &Observation::Acked { group, sequence } => {
+                let stream = streams.entry((group, peer)).or_default();
+                stream.declared_sequence = stream.declared_sequence.max(sequence);
+                stream.local_ack = stream.local_ack.max(sequence);
+            }
+            &Observation::Message { group, sequence, .. } => {
+                streams.entry((group, peer)).or_default().receive_range(sequence, sequence, record)?;
+            }
+            &Observation::Gap { group, first_sequence, last_sequence, reason } => {
+                let stream = streams.entry((group, peer)).or_default();
+                let limit = match reason {
+                    GapReason::Acknowledged => stream.declared_sequence,
+                    GapReason::Expired => history.calls.len() as Sequence,
+                };
+                if last_sequence > limit {
+                    return Promise::GapOnlyIfExpired.fail(format!("expected no sequence above {limit}: {record:?}"));
+                }
+                stream.receive_range(first_sequence, last_sequence, record)?;
+            }
+        }
+    }
+    Ok(Coverage { streams, complete_peers: complete_peers.iter().copied().collect() })
+}
+
+/// Fails on an expiry notice unless a whole retention period without provable progress lies between the send of its
+/// first message and the notice. A confirmed ack above all earlier ones proves progress.
+pub(super) fn check_gaps(history: &History, logs: &GroupLogs) -> Result<(), Violation> {
+    for record in &history.records {
+        let Observation::Gap { group, first_sequence, reason: GapReason::Expired, .. } = record.observation else {
+            continue;
+        };
+        // A message takes effect after the start of every send with a lower or equal sequence.
+        let earlier_sends = history.iter_group_calls(group).filter(|call| {
+            matches!(call.action, Action::Send { is_keyed: false, .. })
+                && logs[&group].find_sequence(call).is_some_and(|sequence| sequence <= first_sequence)
+        });
+        let mut idle_since = earlier_sends.map(|call| call.get_start().time).max().unwrap_or(Time(0));
+        let mut longest_idle_time = std::time::Duration::ZERO;
+        for (start, end, sequence) in iter_confirmed_acks(history, group, record.peer) {
+            if end < record.stamp && sequence > get_declared_sequence(history, group, record.peer, start, end) {
+                longest_idle_time = longest_idle_time.max(end.time - idle_since);
+                idle_since = idle_since.max(start.time);
+            }
+        }
+        longest_idle_time = longest_idle_time.max(record.stamp.time - idle_since);
+        if longest_idle_time < history.retention {
+            return Promise::GapOnlyIfExpired.fail(format!(
+                "at most {longest_idle_time:?} without progress, retention {:?}: {record:?}",
+                history.retention
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the highest sequence that `peer` declared processed before `end`, other than by the call at `call_start`.
+fn get_declared_sequence(
+    history: &History,
+    group: GroupNumber,
+    peer: PeerNumber,
+    call_start: Stamp,
+    end: Stamp,
+) -> u64 {
+    let records = history.records.iter().filter(|record| record.peer == peer && record.stamp < end);
+    let recorded = records.filter_map(|record| match &record.observation {
+        Observation::Acked { group: other, sequence } if *other == group => Some(*sequence),
+        Observation::Subscribed { cursors } => cursors.iter().find(|(other, _)| *other == group).map(|entry| entry.1),
+        _ => None,
+    });
+    let called = history.iter_group_calls(group).filter_map(|call| match call.action {
+        Action::Ack { sequence } if call.peer == peer && call.get_start() < call_start => Some(sequence),
+        _ => None,
+    });
+    recorded.chain(called).max().unwrap_or(0)
+}

@@ -1,0 +1,237 @@
+//! Each checker rejects a history with a planted violation, and accepts its nearest correct neighbor.
+
+use std::time::Duration;
+
+use listcast_group::{ErrorCode, GapReason, GroupInfo, Response, Sequence};
+use listcast_wire::Time;
+
+use super::{Promise, check_history};
+use crate::history::{Action, Attempt, Call, CallResult, History, MessageNumber, Observation, PeerNumber};
+
+const RETENTION: Duration = Duration::from_secs(60);
+
+/// Builds the history of one open group that peer 0 created with members 0 and 1.
+#[derive(Clone)]
+struct Builder {
+    history: History,
+    now: Time,
+}
+
+impl Builder {
+    fn new() -> Self {
+        let mut builder = Self { history: History { retention: RETENTION, ..History::default() }, now: Time(0) };
+        let create = Action::Create { members: vec![0, 1], is_open: true };
+        builder.acknowledge_call(0, create, Response::Created { first_sequence: 1 });
+        builder
+    }
+
+    fn start_call(&mut self, peer: PeerNumber, action: Action) -> usize {
+        let start = self.history.create_stamp(self.now);
+        let attempts = vec![Attempt { start, deadline: self.now + Duration::from_secs(10), end: None }];
+        self.history.calls.push(Call { peer, group: 0, action, attempts });
+        self.history.calls.len() - 1
+    }
+
+    fn end_call(&mut self, index: usize, result: CallResult) -> &mut Self {
+        self.history.calls[index].attempts[0].end = Some((self.history.create_stamp(self.now), result));
+        self
+    }
+
+    fn record_call(&mut self, peer: PeerNumber, action: Action, result: CallResult) -> &mut Self {
+        let index = self.start_call(peer, action);
+        self.end_call(index, result)
+    }
+
+    fn acknowledge_call(&mut self, peer: PeerNumber, action: Action, response: Response) -> &mut Self {
+        self.record_call(peer, action, CallResult::Acknowledged(response))
+    }
+
+    fn save_message(&mut self, message: MessageNumber, sequence: Sequence) -> &mut Self {
+        self.acknowledge_call(0, create_send(message), Response::Sent { sequence })
+    }
+
+    fn record_observation(&mut self, peer: PeerNumber, observation: Observation) -> &mut Self {
+        self.history.record_observation(self.now, peer, observation);
+        self
+    }
+
+    fn deliver_message(&mut self, peers: &[PeerNumber], message: MessageNumber, sequence: Sequence) -> &mut Self {
+        for &peer in peers {
+            self.record_observation(peer, Observation::Message { group: 0, sequence, message: Some(message) });
+        }
+        self
+    }
+
+    fn deliver_gap(&mut self, peer: PeerNumber, sequence: Sequence) -> &mut Self {
+        let reason = GapReason::Expired;
+        self.record_observation(
+            peer,
+            Observation::Gap { group: 0, first_sequence: sequence, last_sequence: sequence, reason },
+        )
+    }
+
+    fn restart_subscriber(&mut self, peer: PeerNumber, cursor: Option<Sequence>) -> &mut Self {
+        let cursors = cursor.map(|cursor| (0, cursor)).into_iter().collect();
+        self.record_observation(peer, Observation::ProcessEnded)
+            .record_observation(peer, Observation::Subscribed { cursors })
+    }
+
+    fn advance_time(&mut self, duration: Duration) -> &mut Self {
+        self.now = self.now + duration;
+        self
+    }
+
+    #[track_caller]
+    fn assert_broken(&self, expected: Promise) {
+        assert_eq!(check_history(&self.history, &[0, 1, 2]).map_err(|violation| violation.promise), Err(expected));
+    }
+
+    #[track_caller]
+    fn assert_valid(&mut self) -> &mut Self {
+        assert_eq!(check_history(&self.history, &[0, 1, 2]), Ok(()));
+        self
+    }
+}
+
+fn create_send(message: MessageNumber) -> Action {
+    Action::Send { message, is_keyed: false }
+}
+
+#[test]
+fn late_completion_is_rejected() {
+    let mut builder = Builder::new();
+    let index = builder.start_call(0, create_send(7));
+    builder.clone().advance_time(Duration::from_secs(10)).end_call(index, CallResult::Unknown).assert_valid();
+    builder.advance_time(Duration::from_secs(11)).end_call(index, CallResult::Unknown).assert_broken(Promise::CallsEnd);
+}
+
+#[test]
+fn reused_sequence_and_duplicated_message_are_rejected() {
+    Builder::new().save_message(7, 1).save_message(8, 1).assert_broken(Promise::OneSequence);
+    Builder::new().save_message(7, 1).deliver_message(&[0], 7, 2).assert_broken(Promise::OneSequence);
+    Builder::new().deliver_message(&[0], 7, 1).assert_broken(Promise::OneSequence);
+}
+
+#[test]
+fn delivery_of_refused_send_is_rejected() {
+    let mut builder = Builder::new();
+    builder.record_call(0, create_send(7), CallResult::Refused(ErrorCode::Unavailable)).assert_valid();
+    builder.deliver_message(&[0, 1], 7, 1).assert_broken(Promise::RefusedHasNoEffect);
+}
+
+#[test]
+fn unknown_send_after_later_send_is_rejected() {
+    let mut builder = Builder::new();
+    builder.record_call(0, create_send(7), CallResult::Unknown);
+    builder.clone().save_message(8, 2).deliver_message(&[0, 1], 7, 1).deliver_message(&[0, 1], 8, 2).assert_valid();
+    builder.save_message(8, 1).deliver_message(&[0, 1], 8, 1).assert_valid();
+    builder.deliver_message(&[0, 1], 7, 2).assert_broken(Promise::SendOrder);
+}
+
+#[test]
+fn order_against_real_time_is_rejected() {
+    let mut builder = Builder::new();
+    builder.save_message(7, 2).acknowledge_call(1, create_send(8), Response::Sent { sequence: 1 });
+    builder.assert_broken(Promise::SendOrder);
+}
+
+#[test]
+fn partly_delivered_unknown_send_is_rejected() {
+    let mut builder = Builder::new();
+    builder.record_call(0, create_send(7), CallResult::Unknown).deliver_message(&[0], 7, 1);
+    builder.assert_broken(Promise::Linearizable);
+    builder.deliver_message(&[1], 7, 1).assert_valid();
+}
+
+#[test]
+fn repeated_delivery_is_rejected_unless_the_subscription_resumes_before_it() {
+    let mut builder = Builder::new();
+    builder.save_message(7, 1).deliver_message(&[0, 1], 7, 1);
+    builder.clone().deliver_message(&[1], 7, 1).assert_broken(Promise::NoDuplicates);
+    builder.clone().restart_subscriber(1, Some(1)).deliver_message(&[1], 7, 1).assert_broken(Promise::NoDuplicates);
+    builder.restart_subscriber(1, None).assert_broken(Promise::SavedIsDelivered);
+    builder.deliver_message(&[1], 7, 1).assert_valid();
+}
+
+#[test]
+fn delivery_below_confirmed_ack_is_rejected() {
+    let mut builder = Builder::new();
+    builder.save_message(7, 1).deliver_message(&[0, 1], 7, 1);
+    builder.record_observation(1, Observation::Acked { group: 0, sequence: 1 });
+    builder.restart_subscriber(1, None).deliver_message(&[1], 7, 1).assert_valid();
+    builder.acknowledge_call(1, Action::Ack { sequence: 1 }, Response::Acked { sequence: 1 });
+    builder.restart_subscriber(1, None).deliver_message(&[1], 7, 1).assert_broken(Promise::AcksHold);
+}
+
+#[test]
+fn gap_needs_a_retention_period_without_progress() {
+    let mut builder = Builder::new();
+    builder.save_message(7, 1).save_message(8, 2).deliver_message(&[0, 1], 7, 1).deliver_message(&[0], 8, 2);
+    builder.advance_time(RETENTION / 2);
+    builder.clone().deliver_gap(1, 2).assert_broken(Promise::GapOnlyIfExpired);
+    builder.clone().advance_time(RETENTION / 2).deliver_gap(1, 2).assert_valid();
+    builder.acknowledge_call(1, Action::Ack { sequence: 1 }, Response::Acked { sequence: 1 });
+    builder.advance_time(RETENTION / 2).deliver_gap(1, 2).assert_broken(Promise::GapOnlyIfExpired);
+}
+
+#[test]
+fn skipped_message_is_rejected_even_for_an_incomplete_peer() {
+    let mut builder = Builder::new();
+    builder.save_message(7, 1).save_message(8, 2).assert_broken(Promise::SavedIsDelivered);
+    assert_eq!(check_history(&builder.history, &[]), Ok(()));
+    builder.deliver_message(&[1], 8, 2);
+    assert_eq!(check_history(&builder.history, &[]).unwrap_err().promise, Promise::SavedIsDelivered);
+}
+
+#[test]
+fn delivery_outside_membership_is_rejected() {
+    let mut builder = Builder::new();
+    builder.save_message(7, 1).deliver_message(&[0, 1], 7, 1);
+    builder.acknowledge_call(2, Action::Join { peer: 2 }, Response::Joined { first_sequence: 2 });
+    builder.clone().deliver_message(&[2], 7, 1).assert_broken(Promise::MembershipBoundaries);
+    builder.acknowledge_call(1, Action::Leave { peer: 1 }, Response::Left { last_sequence: 1 });
+    builder.save_message(8, 2).deliver_message(&[0, 2], 8, 2).assert_valid();
+    builder.deliver_message(&[1], 8, 2).assert_broken(Promise::MembershipBoundaries);
+}
+
+#[test]
+fn stale_denial_is_rejected() {
+    let mut builder = Builder::new();
+    let denial = CallResult::Refused(ErrorCode::NotMember);
+    let join = builder.start_call(0, Action::Join { peer: 2 });
+    builder.record_call(2, create_send(7), denial.clone());
+    builder.end_call(join, CallResult::Acknowledged(Response::Joined { first_sequence: 1 })).assert_valid();
+    builder.record_call(2, create_send(8), denial).assert_broken(Promise::Linearizable);
+}
+
+#[test]
+fn stale_read_is_rejected() {
+    let create_response = |last_sequence| {
+        let info =
+            GroupInfo { member_count: 2, last_sequence, retained_message_count: 0, is_open: true, admins: vec![] };
+        Response::Group(Box::new(info))
+    };
+    let mut builder = Builder::new();
+    builder.record_call(0, create_send(7), CallResult::Unknown).deliver_message(&[0, 1], 7, 1);
+    builder.clone().acknowledge_call(2, Action::Describe, create_response(1)).assert_valid();
+    builder.acknowledge_call(2, Action::Describe, create_response(0)).assert_broken(Promise::Linearizable);
+}
+
+#[test]
+fn recreated_group_must_continue_its_sequences() {
+    let create = Action::Create { members: vec![], is_open: false };
+    let mut builder = Builder::new();
+    builder.save_message(7, 1).deliver_message(&[0, 1], 7, 1).record_call(0, Action::Delete, CallResult::Unknown);
+    builder.clone().acknowledge_call(1, create.clone(), Response::Created { first_sequence: 2 }).assert_valid();
+    builder.acknowledge_call(1, create, Response::Created { first_sequence: 1 }).assert_broken(Promise::Linearizable);
+}
+
+#[test]
+fn keyed_retry_returns_the_original_sequence() {
+    let keyed_send = Action::Send { message: 7, is_keyed: true };
+    let mut builder = Builder::new();
+    builder.record_call(0, keyed_send.clone(), CallResult::Unknown).save_message(8, 2);
+    builder.deliver_message(&[0, 1], 7, 1).deliver_message(&[0, 1], 8, 2);
+    builder.clone().acknowledge_call(0, keyed_send.clone(), Response::Sent { sequence: 1 }).assert_valid();
+    builder.acknowledge_call(0, keyed_send, Response::Sent { sequence: 3 }).assert_broken(Promise::OneSequence);
+}

@@ -1,0 +1,204 @@
+//! What a seed decides before the run starts.
+
+use std::time::Duration;
+
+use listcast_directory::ClusterSettings;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::{LinkQuality, Random, draw_duration};
+
+/// A class of faults that the injector draws from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FaultKind {
+    /// SIGKILL and a later restart.
+    Kill,
+    /// SIGTERM and a later restart.
+    Drain,
+    /// SIGSTOP and a later SIGCONT.
+    Pause,
+    /// Several kills of one peer, each soon after its start.
+    CrashLoop,
+    /// All peers, or those of one site, lose power and their unsynced writes.
+    PowerLoss,
+    /// All peers get SIGTERM at once.
+    ClusterRestart,
+    /// One peer stays down for about the retention period.
+    OfflineAroundRetention,
+    /// A symmetric, one-way, partial or site partition.
+    Partition,
+    /// Heavy loss, duplication and reordering on all links.
+    DegradedNetwork,
+    /// A slow, full or stalled disk.
+    DegradedDisk,
+    /// New peers join, which moves and splits shards.
+    Growth,
+    /// A restart on an empty disk.
+    EmptyDisk,
+    /// A restart on an older image of the disk.
+    RolledBackDisk,
+    /// A restart on a disk whose logs have lost durable records.
+    TruncatedDisk,
+    /// Reads fail until the next restart.
+    UnreadableDisk,
+    /// A new peer joins and an old one leaves for good.
+    Replacement,
+    /// Every peer is replaced, one after another.
+    FleetReplacement,
+}
+
+impl FaultKind {
+    /// Each kind, and the probability that a run uses it.
+    const PROBABILITIES: [(Self, f64); 17] = [
+        (Self::Kill, 0.7),
+        (Self::Drain, 0.4),
+        (Self::Pause, 0.5),
+        (Self::CrashLoop, 0.3),
+        (Self::PowerLoss, 0.3),
+        (Self::ClusterRestart, 0.1),
+        (Self::OfflineAroundRetention, 0.3),
+        (Self::Partition, 0.6),
+        (Self::DegradedNetwork, 0.3),
+        (Self::DegradedDisk, 0.3),
+        (Self::Growth, 0.2),
+        (Self::EmptyDisk, 0.2),
+        (Self::RolledBackDisk, 0.2),
+        (Self::TruncatedDisk, 0.15),
+        (Self::UnreadableDisk, 0.05),
+        (Self::Replacement, 0.2),
+        (Self::FleetReplacement, 0.04),
+    ];
+
+    /// Returns whether this kind destroys a copy of durable data.
+    pub fn is_destructive(self) -> bool {
+        self >= Self::EmptyDisk
+    }
+}
+
+/// The first peers of a cluster.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    /// The number of peers that may hold replicas. They have the lowest peer numbers.
+    pub storage_peer_count: usize,
+    /// The number of peers without storage.
+    pub relay_peer_count: usize,
+    /// Consecutive peers share a host.
+    pub peers_per_host: usize,
+    /// Hosts are spread evenly over 1 to 3 sites.
+    pub site_count: usize,
+}
+
+/// The parameters of one run.
+#[derive(Clone, Debug)]
+pub struct RunConfiguration {
+    /// The source of all randomness.
+    pub seed: u64,
+    /// The settings of `init`.
+    pub settings: ClusterSettings,
+    /// The first peers.
+    pub topology: Topology,
+    /// The network's condition between faults.
+    pub link_quality: LinkQuality,
+    /// The uplink of each peer.
+    pub uplink_bytes_per_second: u64,
+    /// The typical duration of an fsync.
+    pub sync_latency: Duration,
+    /// The longest time between a peer's input and its flush, which sets how much it batches.
+    pub max_scheduling_delay: Duration,
+    /// The number of group names that the workload uses.
+    pub group_count: usize,
+    /// The mean time between two steps of the workload.
+    pub workload_interval: Duration,
+    /// The probability that a payload is near the size limit.
+    pub large_payload_probability: f64,
+    /// The kinds of fault to draw from.
+    pub fault_kinds: Vec<FaultKind>,
+    /// The number of faults to draw.
+    pub fault_count: usize,
+    /// Whether a destructive fault may overlap other faults. No safe recovery may exist then, so only safety is checked.
+    pub overlaps_destructive_faults: bool,
+}
+
+impl RunConfiguration {
+    /// A retention period that no run reaches.
+    pub const LONG_RETENTION: Duration = Duration::from_secs(24 * 3600);
+
+    /// Returns a fault-free configuration with default settings on one site, as the base of a scripted scenario.
+    pub fn new(seed: u64, storage_peer_count: usize, relay_peer_count: usize) -> Self {
+        Self {
+            seed,
+            settings: ClusterSettings { retention: Self::LONG_RETENTION, ..ClusterSettings::default() },
+            topology: Topology { storage_peer_count, relay_peer_count, peers_per_host: 1, site_count: 1 },
+            link_quality: LinkQuality::default(),
+            uplink_bytes_per_second: 125_000_000,
+            sync_latency: Duration::from_millis(1),
+            max_scheduling_delay: Duration::from_micros(50),
+            group_count: 4,
+            workload_interval: Duration::from_millis(100),
+            large_payload_probability: 0.02,
+            fault_kinds: Vec::new(),
+            fault_count: 0,
+            overlaps_destructive_faults: false,
+        }
+    }
+
+    /// Draws every parameter from `seed`. Each run omits some fault kinds, so that rare combinations get their turn.
+    pub fn from_seed(seed: u64) -> Self {
+        let random = &mut Random::seed_from_u64(!seed);
+        let (replica_count, write_quorum) =
+            choose_value(random, &[(5, 4), (5, 4), (5, 4), (5, 3), (3, 2), (3, 3), (2, 2), (1, 1)]);
+        let retention = match random.random_bool(0.3) {
+            true => Duration::from_secs(random.random_range(4..=10)),
+            false => Self::LONG_RETENTION,
+        };
+        let initial_shard_count = choose_value(random, &[1, 1, 2, 4, 8]);
+        let host_count = choose_value(random, &[2, 3, 3, 4, 5, 5, 6, 6, 7, 8]);
+        let peers_per_host = if host_count <= 5 && random.random_bool(0.15) { 2 } else { 1 };
+        // One lost copy is survivable only with a second replica and a controller majority without it.
+        let tolerates_data_loss = replica_count >= 2 && host_count >= 3;
+        let mut fault_kinds: Vec<FaultKind> = (FaultKind::PROBABILITIES.iter())
+            .filter(|(kind, probability)| {
+                random.random_bool(*probability) && (tolerates_data_loss || !kind.is_destructive())
+            })
+            .map(|(kind, _)| *kind)
+            .collect();
+        if fault_kinds.is_empty() {
+            fault_kinds.push(FaultKind::Kill);
+        }
+        Self {
+            seed,
+            settings: ClusterSettings {
+                replica_count,
+                write_quorum,
+                retention,
+                initial_shard_count,
+                ..ClusterSettings::default()
+            },
+            topology: Topology {
+                storage_peer_count: host_count * peers_per_host,
+                relay_peer_count: choose_value(random, &[0, 0, 1, 2, 4]),
+                peers_per_host,
+                site_count: choose_value(random, &[1, 1, 2, 3]),
+            },
+            link_quality: LinkQuality {
+                loss_probability: choose_value(random, &[0.0, 0.0, 0.001, 0.02]),
+                duplication_probability: choose_value(random, &[0.0, 0.0, 0.01]),
+                reordering_probability: choose_value(random, &[0.0, 0.01, 0.1]),
+                max_reordering_delay: Duration::from_millis(10),
+            },
+            uplink_bytes_per_second: choose_value(random, &[1_250_000, 12_500_000, 125_000_000]),
+            sync_latency: draw_duration(random, Duration::from_micros(100), Duration::from_millis(20)),
+            max_scheduling_delay: draw_duration(random, Duration::from_micros(10), Duration::from_millis(1)),
+            group_count: random.random_range(1..=8),
+            workload_interval: draw_duration(random, Duration::from_millis(50), Duration::from_millis(400)),
+            large_payload_probability: choose_value(random, &[0.0, 0.02, 0.02, 0.5]),
+            fault_kinds,
+            fault_count: random.random_range(2..=12),
+            overlaps_destructive_faults: random.random_bool(0.25),
+        }
+    }
+}
+
+fn choose_value<T: Copy>(random: &mut Random, values: &[T]) -> T {
+    *values.choose(random).expect("values must not be empty")
+}

@@ -1,0 +1,144 @@
+//! The last phase of a run: after the faults end, the cluster must heal, serve, and deliver everything it owes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use listcast_group::{DEFAULT_TIMEOUT, ErrorCode, Response};
+use listcast_peer::ClusterStatus;
+
+use crate::check::{Promise, Violation, check_history};
+use crate::history::{Action, CallResult, GroupNumber, PeerNumber};
+use crate::{RunConfiguration, Simulation};
+
+/// The simulated time that a fault-free cluster gets to restore its replicas, and again to drain its backlogs.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// A failure may go undetected for a moment, so a cluster counts as healthy only on consecutive answers.
+const HEALTHY_ANSWER_COUNT: usize = 3;
+const STATUS_INTERVAL: Duration = Duration::from_millis(400);
+
+impl Simulation {
+    /// Asks the controllers through `peer`, and lets time pass until the answer.
+    pub fn query_cluster_status(&mut self, peer: PeerNumber) -> Result<Result<ClusterStatus, String>, Violation> {
+        let (now, token) = (self.cluster.now, self.status_query.0 + 1);
+        self.status_query = (token, None);
+        if let Some(process) = self.cluster.get_active_process(peer) {
+            process.peer.query_cluster_status(process.read_clock(now), token);
+            self.cluster.request_flush(peer);
+            self.wait_until(STATUS_TIMEOUT, |simulation| simulation.status_query.1.is_some())?;
+        }
+        Ok(self.status_query.1.take().unwrap_or_else(|| Err(format!("peer {peer} did not answer"))))
+    }
+
+    /// Returns why the cluster is not healthy, if it is not.
+    fn find_health_problem(&mut self) -> Result<Option<String>, Violation> {
+        let peers = self.cluster.list_current_peers();
+        for &peer in &peers {
+            let Some(process) = self.cluster.get_active_process(peer) else {
+                return Ok(Some(format!("peer {peer} is not running")));
+            };
+            if !process.peer.is_ready() {
+                return Ok(Some(format!("peer {peer} is not ready: {:?}", process.peer.get_status().not_ready_reason)));
+            }
+        }
+        let peer = self.choose_peer();
+        let status = match self.query_cluster_status(peer)? {
+            Ok(status) => status,
+            Err(error) => return Ok(Some(format!("the status query of peer {peer} failed: {error}"))),
+        };
+        let machines = || peers.iter().map(|peer| &self.cluster.machines[*peer]);
+        let storage_hosts: BTreeSet<usize> =
+            machines().filter(|machine| machine.is_storage).map(|machine| machine.host).collect();
+        let are_controllers_healthy = status.controllers.len() >= if storage_hosts.len() >= 3 { 3 } else { 1 }
+            && (status.controllers.iter()).all(|controller| {
+                controller.is_voter && machines().any(|machine| machine.peer_id == controller.peer_id)
+            });
+        let shard_problem_count =
+            status.unavailable_shard_count + status.under_replicated_shard_count + status.moving_shard_count;
+        let is_healthy = status.live_peer_count == peers.len() && shard_problem_count == 0 && are_controllers_healthy;
+        Ok((!is_healthy).then(|| format!("expected {} live peers and no degraded role, got {status:?}", peers.len())))
+    }
+
+    /// Lets time pass until every current peer is admitted, and every shard and controller is at full strength.
+    pub fn wait_until_healthy(&mut self) -> Result<(), Violation> {
+        let start = self.cluster.now;
+        let mut healthy_count = 0;
+        loop {
+            match self.find_health_problem()? {
+                None if healthy_count + 1 == HEALTHY_ANSWER_COUNT => return Ok(()),
+                None => healthy_count += 1,
+                Some(problem) if self.cluster.now - start > CONVERGENCE_TIMEOUT => {
+                    return Promise::Progress.fail(problem);
+                }
+                Some(_) => healthy_count = 0,
+            }
+            self.advance_time(STATUS_INTERVAL)?;
+        }
+    }
+
+    /// Ends the faults and the workload, and checks every promise, progress included.
+    pub fn check_convergence(&mut self) -> Result<(), Violation> {
+        self.heal_faults()?;
+        self.stop_workload();
+        self.wait_until_healthy()?;
+        let are_calls_closed =
+            |simulation: &Self| !simulation.applications.iter().any(|application| application.client.has_open_calls());
+        if !self.wait_until(CONVERGENCE_TIMEOUT, are_calls_closed)? {
+            return Promise::CallsEnd.fail(format!("calls are open after {CONVERGENCE_TIMEOUT:?} without faults"));
+        }
+        let groups: BTreeSet<GroupNumber> = self.history.calls.iter().map(|call| call.group).collect();
+        // A new group, because a send to an old one would repair a notification that the cluster has forgotten.
+        self.probe_new_group(groups.last().map_or(0, |group| group + 1).max(self.cluster.configuration.group_count))?;
+        let start = self.cluster.now;
+        loop {
+            let elapsed = self.cluster.now - start;
+            self.advance_time(elapsed.max(Duration::from_millis(500)))?;
+            let backlog_result = groups.iter().try_for_each(|group| self.check_backlog_drained(*group));
+            match check_history(&self.history, &self.cluster.list_current_peers()).and(backlog_result) {
+                // A violation of safety is final. Any other may be a delivery that is still on its way.
+                Err(_) if self.cluster.now - start < CONVERGENCE_TIMEOUT => check_history(&self.history, &[])?,
+                result => return result,
+            }
+        }
+    }
+
+    /// Creates `group` with all current peers, and demands that each of them can send to it.
+    fn probe_new_group(&mut self, group: GroupNumber) -> Result<(), Violation> {
+        let (peers, first_index) = (self.cluster.list_current_peers(), self.history.calls.len());
+        self.complete_call(peers[0], group, Action::Create { members: peers.clone(), is_open: false })?;
+        for &peer in &peers {
+            let send = self.create_send(peer, 100, false);
+            if self.start_call(peer, group, send, DEFAULT_TIMEOUT).is_none() {
+                return Promise::Progress.fail(format!("peer {peer} of a healthy cluster does not accept calls"));
+            }
+        }
+        self.wait_until(DEFAULT_TIMEOUT, |simulation| {
+            simulation.history.calls[first_index..].iter().all(|call| call.get_end().is_some())
+        })?;
+        match self.history.calls[first_index..].iter().find(|call| call.get_response().is_none()) {
+            Some(call) => Promise::Progress.fail(format!("a healthy cluster did not acknowledge {call}")),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails unless `group` answers, and stores no message that only current peers are owed.
+    fn check_backlog_drained(&mut self, group: GroupNumber) -> Result<(), Violation> {
+        let is_retired = |peer: &PeerNumber| self.cluster.machines[*peer].is_retired;
+        let may_owe_retired_peer = self.history.retention >= RunConfiguration::LONG_RETENTION
+            && self.history.iter_group_calls(group).any(|call| match &call.action {
+                Action::Create { members, .. } => members.iter().any(is_retired),
+                Action::Join { peer } => is_retired(peer),
+                _ => false,
+            });
+        let peer = self.choose_peer();
+        match self.complete_call(peer, group, Action::Describe)? {
+            CallResult::Acknowledged(Response::Group(info))
+                if info.retained_message_count == 0 || may_owe_retired_peer =>
+            {
+                Ok(())
+            }
+            CallResult::Refused(ErrorCode::GroupNotFound) => Ok(()),
+            result => Promise::Progress.fail(format!("expected a drained group {group}, peer {peer} got {result:?}")),
+        }
+    }
+}

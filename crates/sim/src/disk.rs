@@ -1,0 +1,127 @@
+//! One storage directory of a simulated machine, across the runs of its process.
+
+use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage};
+use rand::RngExt;
+
+use crate::Random;
+
+/// How a machine's disk behaves. It outlasts restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskCondition {
+    /// Writes take the configured time.
+    Healthy,
+    /// Writes take 10 ms to 2 s.
+    Slow,
+    /// The storage reports that it is full, and writes still complete.
+    AtQuota,
+    /// The storage reports that it is full, and no write completes.
+    Full,
+    /// No write completes, and nothing is reported.
+    Stalled,
+}
+
+/// What happens to the disk of a stopped process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskDamage {
+    /// Everything but the identity key is lost, and the peer gets a new address.
+    Erase,
+    /// The contents return to the last [`crate::Fault::BackUpDisk`].
+    RollBack,
+    /// Each log loses a random suffix, durable records included.
+    Truncate,
+}
+
+/// A write that completes later.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Write {
+    Sync { record_count: u64 },
+    Checkpoint,
+}
+
+#[derive(Default)]
+pub(crate) struct Volume {
+    /// The contents while no process runs.
+    pub image: DiskImage,
+    backup: DiskImage,
+    handle: Option<MemoryDisk>,
+    is_syncing: bool,
+    is_checkpointing: bool,
+}
+
+impl Volume {
+    pub fn open_storage(&mut self, condition: DiskCondition) -> Box<MemoryStorage> {
+        let storage = MemoryStorage::open(std::mem::take(&mut self.image));
+        (self.handle, self.is_syncing, self.is_checkpointing) = (Some(storage.get_disk()), false, false);
+        self.set_condition(condition);
+        Box::new(storage)
+    }
+
+    /// Ends the run with `outcome`, or with a random legal one.
+    pub fn close_storage(&mut self, random: &mut Random, outcome: Option<CrashOutcome>) {
+        let Some(handle) = self.handle.take() else { return };
+        self.image = handle.capture_image(outcome.unwrap_or_else(|| CrashOutcome {
+            kept_unsynced_count: random.random_range(0..=handle.get_unsynced_count()),
+            is_checkpoint_applied: random.random(),
+        }));
+    }
+
+    pub fn set_condition(&self, condition: DiskCondition) {
+        if let Some(handle) = &self.handle {
+            handle.set_full(matches!(condition, DiskCondition::AtQuota | DiskCondition::Full));
+        }
+    }
+
+    /// Makes every read of the current run fail.
+    pub fn fail_reads(&self) {
+        if let Some(handle) = &self.handle {
+            handle.set_read_errors(true);
+        }
+    }
+
+    pub fn save_backup(&mut self) {
+        self.backup = match &self.handle {
+            Some(handle) => handle.capture_image(CrashOutcome::default()),
+            None => self.image.clone(),
+        };
+    }
+
+    pub fn apply_damage(&mut self, random: &mut Random, damage: DiskDamage) {
+        match damage {
+            DiskDamage::Erase => self.image = DiskImage::default(),
+            DiskDamage::RollBack => self.image = self.backup.clone(),
+            DiskDamage::Truncate => {
+                let record_count = self.image.record_count();
+                let max_lost_count = if random.random() { record_count } else { record_count.min(4) };
+                self.image.truncate_log(record_count - random.random_range(0..=max_lost_count));
+            }
+        }
+    }
+
+    /// Returns the next write that the process has started and the disk has not. One of each kind runs at a time.
+    pub fn poll_write(&mut self) -> Option<Write> {
+        let handle = self.handle.as_ref()?;
+        if !self.is_syncing
+            && let Some(record_count) = handle.get_pending_sync()
+        {
+            self.is_syncing = true;
+            return Some(Write::Sync { record_count });
+        }
+        let starts_checkpoint = !self.is_checkpointing && handle.is_checkpoint_running();
+        self.is_checkpointing |= starts_checkpoint;
+        starts_checkpoint.then_some(Write::Checkpoint)
+    }
+
+    pub fn complete_write(&mut self, write: Write) {
+        let Some(handle) = &self.handle else { return };
+        match write {
+            Write::Sync { record_count } => {
+                self.is_syncing = false;
+                handle.complete_sync(record_count);
+            }
+            Write::Checkpoint => {
+                self.is_checkpointing = false;
+                handle.complete_checkpoint();
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The faults that a script or the injector can apply, and their repair.
+
+use std::time::Duration;
+
+use listcast_storage::CrashOutcome;
+
+use crate::check::Violation;
+use crate::history::PeerNumber;
+use crate::machine::ClusterFile;
+use crate::network::create_address;
+use crate::queue::EventQueue;
+use crate::{DiskCondition, DiskDamage, LinkQuality, Partition, Simulation, trace};
+
+/// A change of the environment. One that does not apply to its peer's current state is ignored.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// SIGKILL: a random prefix of the unsynced writes survives.
+    Kill(PeerNumber),
+    /// No unsynced write survives.
+    CutPower(PeerNumber),
+    /// SIGTERM: the process exits once it has handed over its roles.
+    Drain(PeerNumber),
+    /// Starts a stopped peer. A process that is still draining is killed first.
+    Start(PeerNumber),
+    /// Kills the peer, which never returns.
+    Retire(PeerNumber),
+    /// SIGSTOP.
+    Pause(PeerNumber),
+    /// SIGCONT.
+    Resume(PeerNumber),
+    /// Saves the image that [`DiskDamage::RollBack`] restores.
+    BackUpDisk(PeerNumber),
+    /// Kills the peer and damages its disk.
+    DamageDisk(PeerNumber, DiskDamage),
+    /// Makes every read of the running process fail.
+    FailReads(PeerNumber),
+    /// Changes the speed or free space of the disk.
+    SetDiskCondition(PeerNumber, DiskCondition),
+    /// Adds a partition to the existing ones.
+    AddPartition(Partition),
+    /// Removes the partitions that equal this one.
+    RemovePartition(Partition),
+    /// Changes the loss, duplication and reordering of all links.
+    SetLinkQuality(LinkQuality),
+}
+
+impl Simulation {
+    /// Applies `fault` after `delay`, unless [`Simulation::heal_faults`] comes first.
+    pub fn schedule_fault(&mut self, delay: Duration, fault: Fault) {
+        self.scheduled_faults.push(self.cluster.now + delay, fault);
+    }
+
+    /// Applies `fault` now.
+    pub fn apply_fault(&mut self, fault: Fault) -> Result<(), Violation> {
+        trace::set_context(self.cluster.now, None);
+        tracing::info!(?fault, "applying");
+        match fault {
+            Fault::Kill(peer) => self.stop_peer(peer, None),
+            Fault::CutPower(peer) => self.stop_peer(peer, Some(CrashOutcome::default())),
+            Fault::Drain(peer) => self.drain_peer(peer),
+            Fault::Start(peer) => self.start_peer(peer)?,
+            Fault::Retire(peer) => {
+                self.stop_peer(peer, None);
+                self.cluster.machines[peer].is_retired = true;
+                self.applications[peer].client.abandon_session();
+            }
+            Fault::Pause(peer) => {
+                if let Some(process) = self.cluster.get_active_process(peer) {
+                    process.is_paused = true;
+                }
+            }
+            Fault::Resume(peer) => self.resume_peer(peer),
+            Fault::BackUpDisk(peer) => {
+                self.cluster.machines[peer].volumes.iter_mut().for_each(|volume| volume.save_backup())
+            }
+            Fault::DamageDisk(peer, damage) => self.damage_disk(peer, damage),
+            Fault::FailReads(peer) => self.cluster.machines[peer].volumes.iter().for_each(|volume| volume.fail_reads()),
+            Fault::SetDiskCondition(peer, condition) => self.set_disk_condition(peer, condition),
+            Fault::AddPartition(partition) => self.cluster.network.partitions.push(partition),
+            Fault::RemovePartition(partition) => self.cluster.network.partitions.retain(|other| *other != partition),
+            Fault::SetLinkQuality(quality) => self.cluster.network.quality = quality,
+        }
+        Ok(())
+    }
+
+    /// Cancels the scheduled faults, repairs the network and the disks, and runs every peer that has not retired.
+    pub fn heal_faults(&mut self) -> Result<(), Violation> {
+        trace::set_context(self.cluster.now, None);
+        tracing::info!("healing all faults");
+        self.scheduled_faults = EventQueue::new();
+        self.cluster.network.partitions.clear();
+        self.cluster.network.quality = self.cluster.configuration.link_quality;
+        for peer in self.cluster.list_current_peers() {
+            self.set_disk_condition(peer, DiskCondition::Healthy);
+            self.resume_peer(peer);
+            self.start_peer(peer)?;
+            // A node resolves its seeds' names again while it is not admitted.
+            let seeds = self.cluster.list_seeds(peer);
+            if let Some(process) = self.cluster.get_active_process(peer).filter(|process| !process.peer.is_ready()) {
+                process.peer.set_seeds(seeds);
+            }
+        }
+        Ok(())
+    }
+
+    fn start_peer(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        let machine = &self.cluster.machines[peer];
+        if machine.is_retired || machine.process.as_ref().is_some_and(|process| !process.is_draining) {
+            return Ok(());
+        }
+        self.stop_peer(peer, None);
+        self.cluster.start_process(peer)
+    }
+
+    fn drain_peer(&mut self, peer: PeerNumber) {
+        let now = self.cluster.now;
+        let Some(process) = self.cluster.get_active_process(peer).filter(|process| !process.is_draining) else {
+            return;
+        };
+        trace::set_context(now, Some(peer));
+        process.is_draining = true;
+        process.peer.begin_drain(process.read_clock(now));
+        self.cluster.request_flush(peer);
+    }
+
+    fn resume_peer(&mut self, peer: PeerNumber) {
+        if self.cluster.machines[peer].process.as_ref().is_some_and(|process| process.is_paused) {
+            self.applications[peer].client.handle_pause_end(self.cluster.now, &mut self.history);
+            self.cluster.resume_process(peer);
+        }
+    }
+
+    fn damage_disk(&mut self, peer: PeerNumber, damage: DiskDamage) {
+        self.stop_peer(peer, None);
+        let machine = &mut self.cluster.machines[peer];
+        machine.volumes.iter_mut().for_each(|volume| volume.apply_damage(&mut self.cluster.random, damage));
+        if damage == DiskDamage::Erase {
+            machine.cluster_file = ClusterFile::default();
+            machine.address = create_address(peer, machine.address.port() + 1);
+        }
+    }
+
+    fn set_disk_condition(&mut self, peer: PeerNumber, condition: DiskCondition) {
+        let machine = &mut self.cluster.machines[peer];
+        machine.disk_condition = condition;
+        machine.volumes.iter().for_each(|volume| volume.set_condition(condition));
+        self.cluster.request_flush(peer);
+    }
+}

@@ -1,0 +1,267 @@
+//! Draws faults within the fault model.
+//!
+//! Crashes, pauses, partitions and slow disks overlap freely, because intact disks always allow a recovery once they
+//! are back. A destructive fault starts from a healthy cluster, and no other process restarts until the cluster is
+//! healthy again. With `overlaps_destructive_faults` that restriction is dropped, except that a run has at most one
+//! rollback or truncation, because a replica cannot always detect those.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::check::Violation;
+use crate::history::PeerNumber;
+use crate::{
+    DiskCondition, DiskDamage, Fault, FaultKind, LinkQuality, Partition, RunConfiguration, Simulation, draw_duration,
+};
+
+/// Growth stops here, which bounds the cost of a run.
+const MAX_PEER_COUNT: usize = 24;
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Injector<'a> {
+    simulation: &'a mut Simulation,
+    kinds: Vec<FaultKind>,
+    /// Whether a destructive fault has overlapped others, so that a safe recovery may not exist.
+    may_be_unrecoverable: bool,
+}
+
+impl<'a> Injector<'a> {
+    /// Applies the configured number of faults, and returns whether progress can be demanded afterwards.
+    pub fn inject_faults(simulation: &'a mut Simulation) -> Result<bool, Violation> {
+        let kinds = simulation.cluster.configuration.fault_kinds.clone();
+        let mut injector = Self { simulation, kinds, may_be_unrecoverable: false };
+        for _ in 0..injector.simulation.cluster.configuration.fault_count {
+            injector.back_up_disks()?;
+            let interval = injector.draw_milliseconds(10, 4000);
+            injector.simulation.advance_time(interval)?;
+            let Some(&kind) = injector.kinds.choose(&mut injector.simulation.cluster.random) else { break };
+            injector.inject_fault(kind)?;
+        }
+        let duration = injector.draw_milliseconds(100, 8000);
+        injector.simulation.advance_time(duration)?;
+        Ok(!injector.may_be_unrecoverable)
+    }
+
+    fn draw_milliseconds(&mut self, min: u64, max: u64) -> Duration {
+        draw_duration(&mut self.simulation.cluster.random, Duration::from_millis(min), Duration::from_millis(max))
+    }
+
+    fn draw_bool(&mut self, probability: f64) -> bool {
+        self.simulation.cluster.random.random_bool(probability)
+    }
+
+    fn back_up_disks(&mut self) -> Result<(), Violation> {
+        if self.kinds.contains(&FaultKind::RolledBackDisk) && self.draw_bool(0.5) {
+            for peer in self.simulation.cluster.list_current_peers() {
+                self.simulation.apply_fault(Fault::BackUpDisk(peer))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts calls and lets them get part of the way, then returns a peer that they are likely to depend on.
+    fn prepare_victim(&mut self) -> Result<PeerNumber, Violation> {
+        let group = self.simulation.choose_group();
+        for _ in 0..3 {
+            self.simulation.start_random_calls(group);
+        }
+        let max_delay =
+            Duration::from_millis(if self.simulation.cluster.configuration.topology.site_count > 1 { 200 } else { 20 });
+        let delay = draw_duration(&mut self.simulation.cluster.random, Duration::from_micros(200), max_delay);
+        self.simulation.advance_time(delay)?;
+        let preferred = match self.simulation.cluster.random.random_range(0..10) {
+            0..4 => self.simulation.find_primary(group),
+            4..6 => self.simulation.find_controller_leader(),
+            _ => None,
+        };
+        let preferred = preferred.filter(|peer| !self.simulation.cluster.machines[*peer].is_retired);
+        Ok(preferred.unwrap_or_else(|| self.simulation.choose_peer()))
+    }
+
+    /// Applies `fault` now and `repair` after a random time.
+    fn apply_temporarily(&mut self, fault: Fault, repair: Fault) -> Result<(), Violation> {
+        let duration =
+            if self.draw_bool(0.5) { self.draw_milliseconds(1000, 15_000) } else { self.draw_milliseconds(5, 2000) };
+        self.simulation.schedule_fault(duration, repair);
+        self.simulation.apply_fault(fault)
+    }
+
+    fn inject_fault(&mut self, kind: FaultKind) -> Result<(), Violation> {
+        if kind.is_destructive() {
+            return self.inject_destructive_fault(kind);
+        }
+        let peer = self.prepare_victim()?;
+        match kind {
+            FaultKind::Drain => self.apply_temporarily(Fault::Drain(peer), Fault::Start(peer)),
+            FaultKind::Pause => self.apply_temporarily(Fault::Pause(peer), Fault::Resume(peer)),
+            FaultKind::CrashLoop => self.start_crash_loop(peer),
+            FaultKind::PowerLoss => {
+                let peers = if self.draw_bool(0.3) { self.list_site_peers(peer) } else { self.list_peers() };
+                self.restart_peers(peers, Fault::CutPower)
+            }
+            FaultKind::ClusterRestart => self.restart_peers(self.list_peers(), Fault::Drain),
+            FaultKind::OfflineAroundRetention => self.stop_around_retention(peer),
+            FaultKind::Partition => {
+                let partition = self.draw_partition(peer);
+                self.apply_temporarily(Fault::AddPartition(partition.clone()), Fault::RemovePartition(partition))
+            }
+            FaultKind::DegradedNetwork => self.degrade_network(),
+            FaultKind::DegradedDisk => self.degrade_disks(peer),
+            FaultKind::Growth => self.add_peers(),
+            _ => self.apply_temporarily(Fault::Kill(peer), Fault::Start(peer)),
+        }
+    }
+
+    fn list_peers(&self) -> BTreeSet<PeerNumber> {
+        self.simulation.cluster.list_current_peers().into_iter().collect()
+    }
+
+    fn list_site_peers(&self, peer: PeerNumber) -> BTreeSet<PeerNumber> {
+        let machines = &self.simulation.cluster.machines;
+        self.list_peers().into_iter().filter(|other| machines[*other].site == machines[peer].site).collect()
+    }
+
+    fn start_crash_loop(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        let mut delay = Duration::ZERO;
+        for _ in 0..self.simulation.cluster.random.random_range(2..=6) {
+            self.simulation.schedule_fault(delay, Fault::Kill(peer));
+            delay += self.draw_milliseconds(1, 500);
+            self.simulation.schedule_fault(delay, Fault::Start(peer));
+            delay += self.draw_milliseconds(1, 1500);
+        }
+        self.simulation.advance_time(Duration::ZERO)
+    }
+
+    fn restart_peers(
+        &mut self,
+        peers: BTreeSet<PeerNumber>,
+        create_fault: fn(PeerNumber) -> Fault,
+    ) -> Result<(), Violation> {
+        for peer in peers {
+            let downtime = self.draw_milliseconds(50, 4000);
+            self.simulation.schedule_fault(downtime, Fault::Start(peer));
+            self.simulation.apply_fault(create_fault(peer))?;
+        }
+        Ok(())
+    }
+
+    fn stop_around_retention(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        let retention = self.simulation.history.retention;
+        if retention >= RunConfiguration::LONG_RETENTION {
+            return self.apply_temporarily(Fault::Kill(peer), Fault::Start(peer));
+        }
+        let downtime = retention * self.simulation.cluster.random.random_range(70..250) / 100;
+        self.simulation.apply_fault(Fault::Kill(peer))?;
+        self.simulation.schedule_fault(downtime, Fault::Start(peer));
+        self.simulation.advance_time(retention)
+    }
+
+    fn draw_partition(&mut self, peer: PeerNumber) -> Partition {
+        let mut side = match self.simulation.cluster.random.random_range(0..4) {
+            0 if self.simulation.cluster.configuration.topology.site_count > 1 => self.list_site_peers(peer),
+            0 | 1 => self.list_peers().into_iter().filter(|_| self.draw_bool(0.4)).collect(),
+            _ => BTreeSet::new(),
+        };
+        side.insert(peer);
+        let inclusion_probability = if self.draw_bool(0.3) { 0.5 } else { 1.0 };
+        let others =
+            (&self.list_peers() - &side).into_iter().filter(|_| self.draw_bool(inclusion_probability)).collect();
+        let (sources, destinations) = if self.draw_bool(0.5) { (side, others) } else { (others, side) };
+        Partition { sources, destinations, is_symmetric: self.draw_bool(0.6) }
+    }
+
+    fn degrade_network(&mut self) -> Result<(), Violation> {
+        let max_reordering_delay = self.draw_milliseconds(10, 5000);
+        let random = &mut self.simulation.cluster.random;
+        let quality = LinkQuality {
+            loss_probability: random.random_range(0.0..0.5),
+            duplication_probability: random.random_range(0.0..0.3),
+            reordering_probability: random.random_range(0.0..0.5),
+            max_reordering_delay,
+        };
+        let normal_quality = self.simulation.cluster.configuration.link_quality;
+        self.apply_temporarily(Fault::SetLinkQuality(quality), Fault::SetLinkQuality(normal_quality))
+    }
+
+    fn degrade_disks(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        let conditions = [DiskCondition::Slow, DiskCondition::AtQuota, DiskCondition::Full, DiskCondition::Stalled];
+        let condition = conditions[self.simulation.cluster.random.random_range(0..conditions.len())];
+        for peer in if self.draw_bool(0.2) { self.list_peers() } else { BTreeSet::from([peer]) } {
+            let repair = Fault::SetDiskCondition(peer, DiskCondition::Healthy);
+            self.apply_temporarily(Fault::SetDiskCondition(peer, condition), repair)?;
+        }
+        Ok(())
+    }
+
+    fn add_peers(&mut self) -> Result<(), Violation> {
+        let max_count = MAX_PEER_COUNT.saturating_sub(self.list_peers().len());
+        for _ in 0..self.simulation.cluster.random.random_range(1..=8).min(max_count) {
+            let is_storage = self.draw_bool(0.9);
+            self.simulation.add_peer(is_storage)?;
+        }
+        Ok(())
+    }
+
+    fn restore_health(&mut self) -> Result<(), Violation> {
+        self.simulation.heal_faults()?;
+        self.simulation.wait_until_healthy()
+    }
+
+    fn inject_destructive_fault(&mut self, kind: FaultKind) -> Result<(), Violation> {
+        if kind == FaultKind::FleetReplacement {
+            self.kinds.retain(|other| *other != kind);
+            let mut peers = self.simulation.cluster.list_current_peers();
+            peers.shuffle(&mut self.simulation.cluster.random);
+            return peers.into_iter().try_for_each(|peer| self.destroy_copy(FaultKind::Replacement, Some(peer)));
+        }
+        self.destroy_copy(kind, None)
+    }
+
+    fn destroy_copy(&mut self, kind: FaultKind, victim: Option<PeerNumber>) -> Result<(), Violation> {
+        let overlaps = self.simulation.cluster.configuration.overlaps_destructive_faults;
+        if overlaps {
+            self.may_be_unrecoverable = true;
+            if matches!(kind, FaultKind::RolledBackDisk | FaultKind::TruncatedDisk) {
+                self.kinds.retain(|other| !matches!(other, FaultKind::RolledBackDisk | FaultKind::TruncatedDisk));
+            }
+        } else {
+            self.restore_health()?;
+        }
+        let peer = victim.unwrap_or(self.prepare_victim()?);
+        match kind {
+            FaultKind::Replacement => self.replace_peer(peer)?,
+            FaultKind::UnreadableDisk => self.simulation.apply_fault(Fault::FailReads(peer))?,
+            FaultKind::RolledBackDisk => self.damage_disk(peer, DiskDamage::RollBack)?,
+            FaultKind::TruncatedDisk => self.damage_disk(peer, DiskDamage::Truncate)?,
+            _ => self.damage_disk(peer, DiskDamage::Erase)?,
+        }
+        if !overlaps && self.draw_bool(0.3) {
+            let other_kind = if self.draw_bool(0.5) { FaultKind::Partition } else { FaultKind::Pause };
+            self.inject_fault(other_kind)?;
+        }
+        let duration = self.draw_milliseconds(100, 3000);
+        self.simulation.advance_time(duration)?;
+        if kind == FaultKind::UnreadableDisk {
+            self.simulation.apply_fault(Fault::Kill(peer))?;
+            self.simulation.apply_fault(Fault::Start(peer))?;
+        }
+        if overlaps { Ok(()) } else { self.restore_health() }
+    }
+
+    fn damage_disk(&mut self, peer: PeerNumber, damage: DiskDamage) -> Result<(), Violation> {
+        self.apply_temporarily(Fault::DamageDisk(peer, damage), Fault::Start(peer))
+    }
+
+    fn replace_peer(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        self.simulation.add_peer(self.simulation.cluster.machines[peer].is_storage)?;
+        if self.draw_bool(0.5) {
+            self.simulation.apply_fault(Fault::Drain(peer))?;
+            self.simulation
+                .wait_until(DRAIN_TIMEOUT, |simulation| simulation.cluster.machines[peer].process.is_none())?;
+        }
+        self.simulation.apply_fault(Fault::Retire(peer))
+    }
+}

@@ -1,0 +1,43 @@
+//! A seeded simulator that runs the production [`listcast_peer::Peer`] on a simulated network, disk and clock.
+//!
+//! Invariants:
+//! - A run is a function of its seed: nothing here reads a clock, OS randomness, a file or a socket.
+//! - Checkers read only the [`history::History`], which holds what applications did and saw.
+//! - Safety is checked in every run. Progress is demanded unless the faults may have destroyed a recovery quorum.
+//! - The cost of an event does not depend on the number of peers.
+
+pub mod check;
+mod client;
+mod cluster;
+mod configuration;
+mod convergence;
+mod disk;
+mod fault;
+pub mod history;
+mod injector;
+mod machine;
+mod network;
+mod queue;
+mod run;
+mod simulation;
+mod subscriber;
+pub mod trace;
+mod workload;
+
+pub use configuration::{FaultKind, RunConfiguration, Topology};
+pub use disk::{DiskCondition, DiskDamage};
+pub use fault::Fault;
+pub use network::{LinkQuality, Partition};
+pub use run::{RunReport, run_configuration, run_seed};
+pub use simulation::Simulation;
+
+/// A generator whose output does not depend on the platform.
+type Random = rand::rngs::Xoshiro256PlusPlus;
+
+/// Returns a duration between `min` and `max` whose logarithm is roughly uniform, so every scale is equally likely.
+fn draw_duration(random: &mut Random, min: std::time::Duration, max: std::time::Duration) -> std::time::Duration {
+    use rand::RngExt;
+    let (min, max) = ((min.as_micros() as u64).max(1), (max.as_micros() as u64).max(1));
+    let lower_bound = min << random.random_range(0..=(max / min).ilog2());
+    std::time::Duration::from_micros(random.random_range(lower_bound..=max.min(lower_bound * 2)))
+}

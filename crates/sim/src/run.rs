@@ -1,0 +1,102 @@
+//! One whole run: start, faults under load, and convergence.
+
+use std::hash::{Hash, Hasher};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use listcast_wire::Time;
+use rand::RngExt;
+
+use crate::check::{Promise, Violation, check_history};
+use crate::history::{Observation, format_time};
+use crate::injector::Injector;
+use crate::{RunConfiguration, Simulation};
+
+/// What a run did. Equal seeds give equal reports.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RunReport {
+    /// The first broken promise.
+    pub violation: Option<Violation>,
+    /// Whether the cluster recovered. It need not if destructive faults overlapped.
+    pub has_converged: bool,
+    /// The simulated time of the run.
+    pub duration: Duration,
+    /// The number of calls.
+    pub call_count: usize,
+    /// The number of calls that were acknowledged.
+    pub acknowledged_count: usize,
+    /// The number of calls whose outcome stayed unknown.
+    pub unknown_count: usize,
+    /// The number of messages that subscribers received.
+    pub delivery_count: usize,
+    /// The number of gap notices that subscribers received.
+    pub gap_count: usize,
+    /// The number of shards beyond the initial ones.
+    pub split_count: usize,
+    /// The number of datagrams sent.
+    pub datagram_count: u64,
+    /// A hash of the times of all results and deliveries.
+    pub fingerprint: u64,
+}
+
+/// Runs the configuration that `seed` selects.
+pub fn run_seed(seed: u64) -> RunReport {
+    run_configuration(RunConfiguration::from_seed(seed))
+}
+
+/// Runs `configuration`. A panic in a state machine is reported as a violation.
+pub fn run_configuration(configuration: RunConfiguration) -> RunReport {
+    let mut simulation = None;
+    let result = catch_unwind(AssertUnwindSafe(|| run_phases(simulation.insert(Simulation::start(configuration)?))));
+    let result = result.unwrap_or_else(|payload| {
+        let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+        let time = format_time(simulation.as_ref().map_or(Time(0), Simulation::get_time));
+        Promise::NoCrash.fail(format!("panic at {time}: {}", text.unwrap_or("no message")))
+    });
+    let report = simulation.as_ref().map(summarize_run).unwrap_or_default();
+    RunReport { has_converged: result == Ok(true), violation: result.err(), ..report }
+}
+
+/// Returns whether the cluster converged.
+fn run_phases(simulation: &mut Simulation) -> Result<bool, Violation> {
+    // Some runs start their faults while the cluster is still forming.
+    if simulation.cluster.random.random_bool(0.9) || simulation.cluster.configuration.overlaps_destructive_faults {
+        simulation.wait_until_healthy()?;
+    }
+    simulation.start_workload();
+    let result = Injector::inject_faults(simulation).and_then(|is_recoverable| match simulation.check_convergence() {
+        Err(violation) if !is_recoverable && violation.promise != Promise::NoCrash => Ok(false),
+        result => result.map(|()| true),
+    });
+    if result != Ok(true) {
+        // A violation of safety is the better evidence, and the only one that counts in an unrecoverable run.
+        simulation.heal_faults()?;
+        check_history(&simulation.history, &[])?;
+    }
+    result
+}
+
+fn summarize_run(simulation: &Simulation) -> RunReport {
+    let (calls, records) = (&simulation.history.calls, &simulation.history.records);
+    let mut hasher = rustc_hash::FxHasher::default();
+    calls.iter().for_each(|call| call.get_end().hash(&mut hasher));
+    records.iter().for_each(|record| (record.stamp, record.peer).hash(&mut hasher));
+    let initial_shard_count = simulation.cluster.configuration.settings.initial_shard_count as usize;
+    let shard_count = simulation.find_newest_directory().map_or(0, |directory| directory.shard_count());
+    RunReport {
+        violation: None,
+        has_converged: false,
+        duration: simulation.get_time() - Time(0),
+        call_count: calls.len(),
+        acknowledged_count: calls.iter().filter(|call| call.get_response().is_some()).count(),
+        unknown_count: calls.iter().filter(|call| call.get_end().is_none()).count(),
+        delivery_count: records
+            .iter()
+            .filter(|record| matches!(record.observation, Observation::Message { .. }))
+            .count(),
+        gap_count: records.iter().filter(|record| matches!(record.observation, Observation::Gap { .. })).count(),
+        split_count: shard_count.saturating_sub(initial_shard_count),
+        datagram_count: simulation.cluster.network.datagram_count,
+        fingerprint: hasher.finish(),
+    }
+}

@@ -1,0 +1,252 @@
+//! The event loop that connects the cluster, the applications and the scheduled faults.
+
+use std::time::Duration;
+
+use listcast_directory::Directory;
+use listcast_group::{DEFAULT_TIMEOUT, Operation};
+use listcast_peer::ClusterStatus;
+use listcast_storage::CrashOutcome;
+use listcast_wire::Time;
+use rand::RngExt;
+
+use crate::check::{Promise, Violation};
+use crate::client::{Client, MessageTable, format_group_name};
+use crate::cluster::Cluster;
+use crate::history::{Action, CallResult, GroupNumber, History, Observation, PeerNumber};
+use crate::queue::EventQueue;
+use crate::subscriber::Subscriber;
+use crate::workload::Workload;
+use crate::{Fault, RunConfiguration, trace};
+
+/// The application next to one peer. It outlives the peer's processes.
+#[derive(Default)]
+pub(crate) struct Application {
+    pub client: Client,
+    pub subscriber: Subscriber,
+}
+
+/// A cluster with its applications. Time passes only in the methods that say so, which fail on a [`Violation`].
+pub struct Simulation {
+    pub(crate) cluster: Cluster,
+    pub(crate) applications: Vec<Application>,
+    pub(crate) history: History,
+    pub(crate) messages: MessageTable,
+    pub(crate) workload: Workload,
+    pub(crate) scheduled_faults: EventQueue<Fault>,
+    /// The token of the last status query, and its answer.
+    pub(crate) status_query: (u64, Option<Result<ClusterStatus, String>>),
+}
+
+impl Simulation {
+    /// Starts the peers of `configuration`. They are admitted once time passes.
+    pub fn start(configuration: RunConfiguration) -> Result<Self, Violation> {
+        let topology = configuration.topology.clone();
+        let mut simulation = Self {
+            history: History { retention: configuration.settings.retention, ..History::default() },
+            workload: Workload::new(configuration.group_count),
+            cluster: Cluster::new(configuration),
+            applications: Vec::new(),
+            messages: MessageTable::default(),
+            scheduled_faults: EventQueue::new(),
+            status_query: (0, None),
+        };
+        for peer in 0..topology.storage_peer_count + topology.relay_peer_count {
+            simulation.add_peer(peer < topology.storage_peer_count)?;
+        }
+        Ok(simulation)
+    }
+
+    /// Starts a new peer with an empty disk.
+    pub fn add_peer(&mut self, is_storage: bool) -> Result<PeerNumber, Violation> {
+        let peer = self.cluster.add_machine(is_storage);
+        let mut application = Application::default();
+        application.client.uses_session = self.cluster.random.random();
+        self.applications.push(application);
+        self.cluster.start_process(peer)?;
+        Ok(peer)
+    }
+
+    /// Returns the simulated time.
+    pub fn get_time(&self) -> Time {
+        self.cluster.now
+    }
+
+    /// Returns what the applications have done and seen.
+    pub fn get_history(&self) -> &History {
+        &self.history
+    }
+
+    /// Returns the newest directory that a running peer has.
+    pub fn find_newest_directory(&self) -> Option<&Directory> {
+        let processes = self.cluster.machines.iter().filter_map(|machine| machine.process.as_ref());
+        processes.filter_map(|process| process.peer.get_directory()).max_by_key(|directory| directory.version())
+    }
+
+    /// Returns the primary of the shard of `group`, according to the newest directory.
+    pub fn find_primary(&self, group: GroupNumber) -> Option<PeerNumber> {
+        let directory = self.find_newest_directory()?;
+        let index = directory.get_primary_index(directory.find_shard(format_group_name(group).get_hash()))?;
+        let peer_id = directory.get_peer(index)?.peer_id;
+        self.cluster.machines.iter().position(|machine| machine.peer_id == peer_id)
+    }
+
+    /// Returns a running peer that considers itself the leader of the controllers.
+    pub fn find_controller_leader(&self) -> Option<PeerNumber> {
+        self.cluster.machines.iter().position(|machine| {
+            machine.process.as_ref().is_some_and(|process| process.peer.get_status().roles.is_controller_leader)
+        })
+    }
+
+    /// Lets `duration` pass.
+    pub fn advance_time(&mut self, duration: Duration) -> Result<(), Violation> {
+        let end = self.cluster.now + duration;
+        loop {
+            let limit = [self.scheduled_faults.peek_time(), self.workload.next_step_time]
+                .into_iter()
+                .flatten()
+                .fold(end, Time::min);
+            while let Some(peer) = self.cluster.poll_woken_peer(limit) {
+                self.flush_peer(peer)?;
+            }
+            if let Some((_, fault)) = self.scheduled_faults.pop_due(limit) {
+                self.apply_fault(fault)?;
+            } else if self.workload.next_step_time == Some(limit) {
+                self.run_workload_step();
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    fn flush_peer(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        let now = self.cluster.now;
+        let Some(process) = self.cluster.get_active_process(peer) else { return Ok(()) };
+        let Application { client, subscriber } = &mut self.applications[peer];
+        loop {
+            process.peer.flush(process.read_clock(now));
+            while let Some((token, result)) = process.peer.poll_completion() {
+                let index = token as usize;
+                client.handle_completion(now, &mut self.history, index, result);
+                let call = &self.history.calls[index];
+                self.workload.observe_result(index, call);
+                if let (Action::Ack { sequence }, None) = (&call.action, call.get_response()) {
+                    subscriber.repeat_ack(call.group, *sequence);
+                }
+            }
+            let has_retried = client.retry_calls(now, process, &mut self.history);
+            if !subscriber.poll_events(now, peer, process, &mut self.history, &self.messages) && !has_retried {
+                break;
+            }
+        }
+        while let Some((token, result)) = process.peer.poll_cluster_status() {
+            if token == self.status_query.0 {
+                self.status_query.1 = Some(result.map_err(|error| error.message));
+            }
+        }
+        if let Some(error) = process.peer.get_fatal_error() {
+            return Promise::NoCrash.fail(format!("peer {peer} stopped: {error}"));
+        }
+        let (is_draining, needs_restart) = (process.is_draining, process.peer.needs_restart());
+        let has_exited = needs_restart || (is_draining && process.peer.is_drained());
+        self.cluster.perform_io(peer)?;
+        if has_exited {
+            self.stop_peer(peer, None);
+        }
+        if needs_restart && !is_draining { self.cluster.start_process(peer) } else { Ok(()) }
+    }
+
+    /// Ends the process of `peer`, if any, and tells its application.
+    pub(crate) fn stop_peer(&mut self, peer: PeerNumber, outcome: Option<CrashOutcome>) {
+        let Some(process) = &self.cluster.machines[peer].process else { return };
+        let (now, application) = (self.cluster.now, &mut self.applications[peer]);
+        trace::set_context(now, Some(peer));
+        tracing::info!("process ended");
+        if process.is_paused {
+            application.client.handle_pause_end(now, &mut self.history);
+        }
+        application.client.handle_disconnection(now, &mut self.history);
+        application.subscriber.end_subscription();
+        self.history.record_observation(now, peer, Observation::ProcessEnded);
+        self.cluster.stop_process(peer, outcome);
+    }
+
+    /// Returns a send of a new message of `byte_count` bytes from `peer`.
+    pub fn create_send(&mut self, peer: PeerNumber, byte_count: usize, is_keyed: bool) -> Action {
+        Action::Send {
+            message: self.messages.create_message(self.cluster.machines[peer].peer_id, byte_count),
+            is_keyed,
+        }
+    }
+
+    fn build_operation(&self, caller: PeerNumber, action: &Action) -> Operation {
+        let get_peer_id = |peer: PeerNumber| self.cluster.machines[peer].peer_id;
+        let get_target = |peer: PeerNumber| (peer != caller).then(|| get_peer_id(peer));
+        match *action {
+            Action::Create { ref members, is_open } => {
+                Operation::Create { members: members.iter().copied().map(get_peer_id).collect(), is_open }
+            }
+            Action::Delete => Operation::Delete,
+            Action::Join { peer } => Operation::Join { peer: get_target(peer) },
+            Action::Leave { peer } => Operation::Leave { peer: get_target(peer) },
+            Action::Send { message, is_keyed } => Operation::Send {
+                payload: self.messages.get_payload(message),
+                idempotency_key: is_keyed.then(|| format!("key-{message}")),
+            },
+            Action::Ack { sequence } => Operation::Ack { sequence },
+            Action::Describe => Operation::Describe,
+        }
+    }
+
+    /// Starts a call and returns its index in the history, or `None` if the application cannot reach its node.
+    pub fn start_call(
+        &mut self,
+        peer: PeerNumber,
+        group: GroupNumber,
+        action: Action,
+        timeout: Duration,
+    ) -> Option<usize> {
+        let (now, operation) = (self.cluster.now, self.build_operation(peer, &action));
+        let process = self.cluster.get_active_process(peer)?;
+        trace::set_context(now, Some(peer));
+        let client = &mut self.applications[peer].client;
+        let index = client.start_call(now, process, &mut self.history, (peer, group, action), (operation, timeout));
+        self.cluster.request_flush(peer);
+        index
+    }
+
+    /// Makes a call with the default timeout, and lets time pass until its first attempt has ended.
+    pub fn complete_call(
+        &mut self,
+        peer: PeerNumber,
+        group: GroupNumber,
+        action: Action,
+    ) -> Result<CallResult, Violation> {
+        let Some(index) = self.start_call(peer, group, action, DEFAULT_TIMEOUT) else {
+            return Promise::Progress.fail(format!("peer {peer} does not accept calls"));
+        };
+        let has_ended = |simulation: &Self| simulation.history.calls[index].attempts[0].end.is_some();
+        if !self.wait_until(DEFAULT_TIMEOUT * 2, has_ended)? {
+            return Promise::CallsEnd.fail(self.history.calls[index].to_string());
+        }
+        Ok(self.history.calls[index].get_result().clone())
+    }
+
+    /// Lets time pass until `condition` holds or `timeout` has passed, and returns whether it holds.
+    pub fn wait_until(&mut self, timeout: Duration, condition: impl Fn(&Self) -> bool) -> Result<bool, Violation> {
+        let start = self.cluster.now;
+        while !condition(self) {
+            let elapsed = self.cluster.now - start;
+            if elapsed >= timeout {
+                return Ok(false);
+            }
+            self.advance_time((elapsed / 8).max(Duration::from_millis(1)).min(timeout - elapsed))?;
+        }
+        Ok(true)
+    }
+
+    /// Makes the subscriber of `peer` stop or resume reading.
+    pub fn set_subscriber_stalled(&mut self, peer: PeerNumber, is_stalled: bool) {
+        self.applications[peer].subscriber.is_stalled = is_stalled;
+        self.cluster.request_flush(peer);
+    }
+}

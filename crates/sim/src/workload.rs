@@ -1,0 +1,206 @@
+//! The random behavior of the applications.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use listcast_group::DEFAULT_TIMEOUT;
+use listcast_wire::Time;
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+
+use crate::history::{Action, Call, CallResult, GroupNumber, PeerNumber};
+use crate::{RunConfiguration, Simulation, draw_duration, trace};
+
+/// After this many calls the steps become rarer, which bounds the cost of a long run.
+const FULL_RATE_CALL_COUNT: usize = 600;
+
+/// A guess at a group's state from the acknowledged calls. It only steers the workload toward calls that succeed.
+#[derive(Clone, Default)]
+struct GroupEstimate {
+    admin: Option<PeerNumber>,
+    members: BTreeSet<PeerNumber>,
+}
+
+pub struct Workload {
+    /// `None` while the workload is stopped.
+    pub next_step_time: Option<Time>,
+    groups: Vec<GroupEstimate>,
+    /// The indexes of the keyed sends to repeat.
+    keyed_calls: VecDeque<usize>,
+}
+
+impl Workload {
+    pub fn new(group_count: usize) -> Self {
+        Self { next_step_time: None, groups: vec![GroupEstimate::default(); group_count], keyed_calls: VecDeque::new() }
+    }
+
+    pub fn observe_result(&mut self, index: usize, call: &Call) {
+        let Some(group) = self.groups.get_mut(call.group) else { return };
+        match (&call.action, call.get_result()) {
+            (Action::Send { is_keyed: true, .. }, CallResult::Unknown) => self.keyed_calls.push_front(index),
+            (Action::Send { is_keyed: true, .. }, _) => self.keyed_calls.push_back(index),
+            (Action::Create { members, .. }, CallResult::Acknowledged(_) | CallResult::Unknown) => {
+                *group = GroupEstimate { admin: Some(call.peer), members: members.iter().copied().collect() };
+            }
+            (Action::Delete, CallResult::Acknowledged(_)) => *group = GroupEstimate::default(),
+            (Action::Join { peer }, CallResult::Acknowledged(_)) => group.members.extend([*peer]),
+            (Action::Leave { peer }, CallResult::Acknowledged(_)) => group.members.retain(|member| member != peer),
+            (Action::Ack { .. }, _) => {}
+            (_, CallResult::Refused(listcast_group::ErrorCode::GroupNotFound)) => *group = GroupEstimate::default(),
+            _ => {}
+        }
+    }
+}
+
+impl Simulation {
+    /// Makes the applications act at random from now on.
+    pub fn start_workload(&mut self) {
+        self.workload.next_step_time = Some(self.cluster.now);
+    }
+
+    /// Starts no more calls, and makes every subscriber read and acknowledge at once.
+    pub fn stop_workload(&mut self) {
+        self.workload.next_step_time = None;
+        for peer in 0..self.applications.len() {
+            self.applications[peer].subscriber.delays_acks = false;
+            self.set_subscriber_stalled(peer, false);
+        }
+    }
+
+    pub(crate) fn run_workload_step(&mut self) {
+        let slowdown = 1 + 4 * (self.history.calls.len() / FULL_RATE_CALL_COUNT) as u32;
+        let max_interval = self.cluster.configuration.workload_interval * 2 * slowdown;
+        let interval = self.cluster.random.random_range(Duration::from_micros(1)..max_interval);
+        self.workload.next_step_time = Some(self.cluster.now + interval);
+        let (peer, group) = (self.choose_peer(), self.choose_group());
+        match self.cluster.random.random_range(0..100) {
+            0..65 => self.start_random_calls(group),
+            65..70 => self.repeat_keyed_send(),
+            70..85 => self.acknowledge_messages(peer),
+            _ => self.change_application(peer),
+        }
+    }
+
+    /// Returns a peer that has not left for good.
+    pub(crate) fn choose_peer(&mut self) -> PeerNumber {
+        loop {
+            let peer = self.cluster.random.random_range(0..self.cluster.machines.len());
+            if !self.cluster.machines[peer].is_retired {
+                return peer;
+            }
+        }
+    }
+
+    /// Returns a group, lower numbers more often.
+    pub(crate) fn choose_group(&mut self) -> GroupNumber {
+        let limit = self.cluster.random.random_range(0..self.workload.groups.len());
+        self.cluster.random.random_range(0..=limit)
+    }
+
+    fn choose_member(&mut self, group: GroupNumber) -> PeerNumber {
+        let members =
+            self.workload.groups[group].members.iter().filter(|peer| !self.cluster.machines[**peer].is_retired);
+        match members.choose(&mut self.cluster.random) {
+            Some(member) if self.cluster.random.random_bool(0.9) => *member,
+            _ => self.choose_peer(),
+        }
+    }
+
+    /// Makes one peer start one call or a pipeline of calls on `group`.
+    pub(crate) fn start_random_calls(&mut self, group: GroupNumber) {
+        let peer = match self.workload.groups[group].admin {
+            Some(admin) if self.cluster.random.random_bool(0.3) => admin,
+            _ => self.choose_member(group),
+        };
+        let random = &mut self.cluster.random;
+        let call_count = if random.random_bool(0.3) { random.random_range(2..=8) } else { 1 };
+        for position in 0..call_count {
+            let action = match self.workload.groups[group].admin {
+                None if position == 0 => self.draw_creation(),
+                _ => self.draw_action(peer, group),
+            };
+            let timeout = self.draw_timeout();
+            self.start_call(peer, group, action, timeout);
+        }
+    }
+
+    fn draw_timeout(&mut self) -> Duration {
+        match self.cluster.random.random_bool(0.3) {
+            true => draw_duration(&mut self.cluster.random, Duration::from_millis(2), Duration::from_secs(3)),
+            false => DEFAULT_TIMEOUT,
+        }
+    }
+
+    fn draw_creation(&mut self) -> Action {
+        let draw_count = self.cluster.random.random_range(0..=12);
+        let members: BTreeSet<PeerNumber> = (0..draw_count).map(|_| self.choose_peer()).collect();
+        Action::Create { members: members.into_iter().collect(), is_open: self.cluster.random.random_bool(0.7) }
+    }
+
+    fn draw_action(&mut self, caller: PeerNumber, group: GroupNumber) -> Action {
+        let estimate = &self.workload.groups[group];
+        let (is_admin, is_member) = (estimate.admin == Some(caller), estimate.members.contains(&caller));
+        let targets_other_peer = self.cluster.random.random_bool(if is_admin { 0.8 } else { 0.05 });
+        match self.cluster.random.random_range(0..100) {
+            0..8 => Action::Join { peer: if targets_other_peer { self.choose_peer() } else { caller } },
+            8..13 => Action::Leave { peer: if targets_other_peer { self.choose_member(group) } else { caller } },
+            13..15 => Action::Delete,
+            15..16 => self.draw_creation(),
+            16..24 => Action::Describe,
+            24..60 if !is_member && !is_admin => Action::Join { peer: caller },
+            _ => self.draw_send(caller),
+        }
+    }
+
+    fn draw_send(&mut self, sender: PeerNumber) -> Action {
+        let (configuration, random) = (&self.cluster.configuration, &mut self.cluster.random);
+        let max_bytes = configuration.settings.max_payload_bytes as usize;
+        let byte_count = match random.random_bool(configuration.large_payload_probability) {
+            true => random.random_range(max_bytes / 4..=max_bytes + 200).min(max_bytes),
+            false => random.random_range(4..200),
+        };
+        // A key is promised only for the retention period, which a pause or partition could exceed if it is short.
+        let may_use_key = configuration.settings.retention >= RunConfiguration::LONG_RETENTION;
+        let is_keyed = may_use_key && random.random_bool(0.2);
+        self.create_send(sender, byte_count, is_keyed)
+    }
+
+    /// Sends an earlier message with its idempotency key again: an unknown one, or else the oldest.
+    fn repeat_keyed_send(&mut self) {
+        let Some(index) = self.workload.keyed_calls.pop_front() else { return };
+        let Call { peer, group, action, .. } = self.history.calls[index].clone();
+        let timeout = self.draw_timeout();
+        self.start_call(peer, group, action, timeout);
+    }
+
+    fn acknowledge_messages(&mut self, peer: PeerNumber) {
+        let (now, needs_confirmation) = (self.cluster.now, self.cluster.random.random_bool(0.5));
+        let Some(process) = self.cluster.get_active_process(peer) else { return };
+        trace::set_context(now, Some(peer));
+        let subscriber = &mut self.applications[peer].subscriber;
+        if !needs_confirmation {
+            subscriber.send_acks(now, peer, process, &mut self.history);
+            return self.cluster.request_flush(peer);
+        }
+        for (group, sequence) in subscriber.get_pending_acks().clone() {
+            if self.start_call(peer, group, Action::Ack { sequence }, DEFAULT_TIMEOUT).is_some() {
+                self.applications[peer].subscriber.record_ack(group, sequence);
+            }
+        }
+    }
+
+    fn change_application(&mut self, peer: PeerNumber) {
+        let (application, random) = (&mut self.applications[peer], &mut self.cluster.random);
+        let subscriber = &mut application.subscriber;
+        subscriber.is_stalled = random.random_bool(0.2);
+        subscriber.delays_acks = random.random_bool(0.5);
+        subscriber.loses_cursors = random.random_bool(0.4);
+        if random.random_bool(0.4) {
+            subscriber.end_subscription();
+        }
+        if random.random_bool(0.1) {
+            application.client.abandon_session();
+        }
+        self.cluster.request_flush(peer);
+    }
+}
