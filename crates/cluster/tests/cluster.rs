@@ -1,0 +1,199 @@
+//! The cluster role on its own, with the test playing the controllers and the network.
+
+use listcast_cluster::{Cluster, ClusterMessage, ClusterOptions, ClusterOutput};
+use listcast_directory::control::{AdmissionRequest, FromController, Refusal, Sender, ToController};
+use listcast_directory::{
+    Assignment, Change, ClusterSettings, Delta, Directory, HostId, ShardDirective, ShardId, ShardReport,
+};
+use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+const CLUSTER_ID: [u8; 16] = [7; 16];
+
+fn create_sender(index: u32) -> Sender {
+    let address = SocketAddr::from((Ipv4Addr::from_bits(0x0a00_0000 + index), 7000));
+    let endpoint = Some(Endpoint { index: PeerIndex(index), incarnation: 1 });
+    Sender { peer_id: PeerId(u128::from(index).to_be_bytes()), exchange_key: [index as u8; 32], address, endpoint }
+}
+
+/// Returns version 1, in which peer 0 leads the controllers.
+fn create_directory(peer_count: u32) -> Directory {
+    let create_change = |index| {
+        let Sender { peer_id, exchange_key, address, .. } = create_sender(index);
+        let (host, site_name) = (HostId(index / 10), "main".into());
+        Change::Admit { index: PeerIndex(index), peer_id, address, site_name, host, exchange_key, is_storage: true }
+    };
+    let changes =
+        (0..peer_count).map(create_change).chain([Change::SetControllers { controllers: vec![PeerIndex(0)] }]);
+    let mut directory = Directory::new(CLUSTER_ID, ClusterSettings::default());
+    directory.apply_delta(&Delta { version: 1, changes: changes.collect() }).unwrap();
+    directory
+}
+
+fn create_delta(version: u64) -> Delta {
+    Delta { version, changes: vec![Change::Remove { index: PeerIndex(1 << 20) }] }
+}
+
+fn take_outputs(cluster: &mut Cluster, now: Time) -> Vec<ClusterOutput> {
+    cluster.flush(now);
+    std::iter::from_fn(|| cluster.poll_output()).collect()
+}
+
+/// Creates an admitted peer that is told to fetch the directory from peer 1, unless it is given `directory`.
+fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
+    let Sender { peer_id, address, endpoint, .. } = create_sender(index);
+    let (site, host) = ("main".into(), "host".into());
+    let admission = AdmissionRequest {
+        address,
+        site,
+        host,
+        is_storage: true,
+        expected_cluster_id: None,
+        replaced_incarnation: None,
+    };
+    let mut cluster = Cluster::new(Time(0), ClusterOptions { peer_id, admission, seeds: Vec::new(), random_seed: 1 });
+    let admitted = FromController::Admitted {
+        cluster_id: CLUSTER_ID,
+        endpoint: endpoint.unwrap(),
+        directory_version: 1,
+        snapshot_sources: vec![create_sender(1).address],
+    };
+    cluster.handle_controller_message(Time(0), create_sender(0), admitted);
+    if let Some(directory) = directory {
+        cluster.offer_directory(Time(0), directory);
+        take_outputs(&mut cluster, Time(0));
+    }
+    cluster
+}
+
+/// Passes the peer messages between `client` (peer 2) and `server` (peer 1) once, and returns whether there were any.
+fn exchange_messages(client: &mut Cluster, server: &mut Cluster, now: Time) -> bool {
+    let pass_messages = |from: &mut Cluster, from_index, to: &mut Cluster| {
+        let mut has_message = false;
+        for output in take_outputs(from, now) {
+            if let ClusterOutput::ToPeer { message, .. } = output {
+                to.handle_peer_message(now, create_sender(from_index), message);
+                has_message = true;
+            }
+        }
+        has_message
+    };
+    pass_messages(client, 2, server) | pass_messages(server, 1, client)
+}
+
+fn list_requests(outputs: Vec<ClusterOutput>) -> Vec<(SocketAddr, ToController)> {
+    let get_request = |output| match output {
+        ClusterOutput::ToController { to, message } => Some((to.address, message)),
+        _ => None,
+    };
+    outputs.into_iter().filter_map(get_request).collect()
+}
+
+#[test]
+fn snapshot_download_follows_a_directory_that_changes_meanwhile() {
+    let mut server = admit_peer(1, Some(&create_directory(3000)));
+    let mut client = admit_peer(2, None);
+    for version in 2..5 {
+        exchange_messages(&mut client, &mut server, Time(0));
+        server.handle_spread_deltas(Time(0), vec![create_delta(version)]);
+        assert!(!client.is_ready());
+    }
+    while exchange_messages(&mut client, &mut server, Time(0)) {}
+    assert!(client.is_ready());
+    assert_eq!(client.get_directory(), server.get_directory());
+    assert_eq!(server.statistics().snapshot_chunks_served, 6);
+}
+
+#[test]
+fn lagging_peer_gets_deltas_within_the_history_and_a_snapshot_beyond_it() {
+    for (last_version, expected_chunk_count) in [(3000, 0), (30_000, 1)] {
+        let directory = create_directory(5);
+        let (mut server, mut client) = (admit_peer(1, Some(&directory)), admit_peer(2, Some(&directory)));
+        server.handle_spread_deltas(Time(0), (2..=last_version).map(create_delta).collect());
+        client.request_version_from_endpoint(Time(0), create_sender(1).endpoint, last_version);
+        while exchange_messages(&mut client, &mut server, Time(0)) {}
+        assert_eq!(client.get_directory(), server.get_directory());
+        assert_eq!(server.statistics().snapshot_chunks_served, expected_chunk_count);
+    }
+}
+
+#[test]
+fn reordered_batches_need_no_catch_up() {
+    let mut cluster = admit_peer(2, Some(&create_directory(5)));
+    for version in [4, 3, 2] {
+        cluster.handle_spread_deltas(Time(0), vec![create_delta(version)]);
+        take_outputs(&mut cluster, Time(0));
+    }
+    assert_eq!(take_outputs(&mut cluster, Time(500_000)), []);
+    assert_eq!(cluster.get_directory().unwrap().version(), 4);
+}
+
+#[test]
+fn leader_spreads_the_first_delta_at_once_and_batches_the_next() {
+    let mut cluster = admit_peer(0, Some(&create_directory(1000)));
+    let mut commit_delta = |version| {
+        cluster.handle_committed_delta(Time(0), create_delta(version), true);
+        take_outputs(&mut cluster, Time(0))
+    };
+    assert_eq!([2, 3, 4].map(&mut commit_delta), [vec![ClusterOutput::Spread(vec![create_delta(2)])], vec![], vec![]]);
+    let deadline = cluster.poll_timeout().unwrap();
+    assert_eq!(take_outputs(&mut cluster, deadline), [ClusterOutput::Spread(vec![create_delta(3), create_delta(4)])]);
+}
+
+#[test]
+fn directive_waits_for_its_directory_version() {
+    let mut cluster = admit_peer(2, Some(&create_directory(5)));
+    let assignment = Assignment {
+        shard: ShardId::ROOT,
+        revision: 1,
+        directory_version: 2,
+        epoch: 1,
+        primary: create_sender(2).endpoint.unwrap(),
+        active: None,
+        activation_count: 0,
+        target: Vec::new(),
+    };
+    let directive = ShardDirective { assignments: vec![assignment] };
+    cluster.handle_controller_message(Time(0), create_sender(0), FromController::Shards(directive.clone()));
+    let message = ClusterMessage::RequestDirectory { cluster_id: CLUSTER_ID, version: Some(1) };
+    assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::ToPeer { to: create_sender(0).into(), message }]);
+    cluster.handle_spread_deltas(Time(0), vec![create_delta(2)]);
+    assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::ToShards(directive)]);
+}
+
+#[test]
+fn shard_reports_follow_a_redirect() {
+    let mut cluster = admit_peer(2, Some(&create_directory(5)));
+    let report = ShardReport::Query { shards: vec![ShardId::ROOT] };
+    let expected_request = |index| [(create_sender(index).address, ToController::Shards(vec![report.clone()]))];
+    cluster.submit_shard_report(Time(0), report.clone());
+    assert_eq!(list_requests(take_outputs(&mut cluster, Time(0))), expected_request(0));
+    let redirect = FromController::Redirect { leader: Some(create_sender(3).address), controllers: Vec::new() };
+    cluster.handle_controller_message(Time(0), create_sender(0), redirect);
+    assert_eq!(list_requests(take_outputs(&mut cluster, Time(0))), expected_request(3));
+}
+
+#[test]
+fn silent_neighbors_are_reported_only_by_a_peer_that_runs_on_time() {
+    for (lateness, is_report_expected) in [(Duration::ZERO, true), (Duration::from_secs(1), false)] {
+        let mut cluster = admit_peer(2, Some(&create_directory(100)));
+        let mut requests = Vec::new();
+        for _ in 0..30 {
+            let now = cluster.poll_timeout().unwrap() + lateness;
+            requests.extend(list_requests(take_outputs(&mut cluster, now)));
+        }
+        let endpoints = [3, 53].map(|index| create_sender(index).endpoint.unwrap()).to_vec();
+        let expected_request = (create_sender(0).address, ToController::Suspect { endpoints });
+        assert_eq!(requests.first(), is_report_expected.then_some(&expected_request));
+    }
+}
+
+#[test]
+fn refusals_of_a_stale_leader_do_not_end_the_process() {
+    let mut cluster = admit_peer(2, Some(&create_directory(5)));
+    for refusal in [Refusal::Superseded, Refusal::NotAdmitted] {
+        cluster.handle_controller_message(Time(0), create_sender(3), FromController::Refused(refusal));
+    }
+    assert!(cluster.is_ready() && !cluster.needs_restart());
+}

@@ -1,0 +1,43 @@
+# Spreading the directory
+
+**Problem.** Every peer holds the directory. At 150,000 peers it changes about 50 times a second, a wake-up costs 30 µs
+(measured), and a node may use 1 ms of CPU per second when idle. But a failover in a small cluster should reach the
+senders in milliseconds, and the controllers' load must not grow with the number of peers.
+
+## Options
+
+None but the last was built. The costs are extrapolated from the wake-up cost.
+
+| option | idle cost per peer | why not |
+|---|---|---|
+| peers poll the controllers | 2 wake-ups per poll | 150,000 requests/s at the leader for a 1 s delay |
+| multicast each delta at once | 50 wake-ups/s and their acknowledgments: over 3 ms/s | three times the budget |
+| pull from ring neighbors only | free, on the pings | with two fixed neighbors a change needs thousands of rounds |
+| a fixed 1 s batch | under 0.1 ms/s | adds up to 1 s to every failover, even with 3 peers |
+| **batches whose interval grows with the fleet, and pull on demand** | the same at full size | chosen |
+
+## Decision
+
+- The leader multicasts its committed deltas at most once per 2.5 ms × √peers, from 10 ms to 1 s. The first delta after a
+  quiet interval does not wait. The first draft was linear in the fleet size, which gives 10 ms at 1,000 peers: while they
+  start, that is 100,000 deliveries/s. The square root gives 78 ms there and the same 1 s at 150,000.
+- A peer that needs a version now does not wait for the batch. A held datagram, multicast frame, shard directive or
+  redirect names a version and a peer that has it, and the deltas are fetched from that peer.
+- Pings carry versions, which repairs a lost last batch. A neighbor that is ahead is asked only after one batch interval.
+  The controllers and those who pulled are always ahead of the batch, so asking at once would spread every delta twice.
+- The history is 384 KiB of encoded deltas. Peers in one process read the shared directory cache instead: a private
+  history for each of 150,000 simulated peers would need 59 GB (extrapolated).
+- Snapshots come from ordinary peers, one 40 kB chunk per round trip. The server pins at most two versions for all its
+  clients, so it has no state per client. A new peer whose source lacks its admission gets that delta from the leader.
+
+## What ends a process
+
+The first design exited on the leader's `Superseded` and restarted on its `NotAdmitted`. A deposed leader with old state
+gives both answers for a healthy new process. Now only the committed directory proves a takeover. A restart takes the
+identity over, so it needs the removal in the directory and also the leader's word that no newer process has followed.
+
+## Known limits
+
+- At full size a sender that is not redirected learns of a new primary up to 1 s late.
+- A download takes one round trip per chunk: about 300 at full size, so 24 s at 80 ms if no source is in the same site
+  (extrapolated).
