@@ -142,12 +142,12 @@ impl Replica {
         if self.is_leader() {
             return self.send_heartbeats(now);
         }
+        let is_log_durable = self.pending_writes.is_empty() && !self.node.has_ready();
         self.node.raft.leader_id = raft::INVALID_ID;
         let max_exponent = if self.node.raft.state == StateRole::Candidate { MAX_BACKOFF_EXPONENT } else { 1 };
         if self.node.raft.state != StateRole::Follower && self.election.backoff_exponent < max_exponent {
             self.election.backoff_exponent += 1;
         }
-        let is_log_durable = self.pending_writes.is_empty() && !self.node.has_ready();
         if self.is_voter() && is_log_durable && !self.is_awaiting_rollback_check(now) {
             self.election.withheld_votes.clear();
             if let Err(error) = self.node.campaign() {

@@ -24,6 +24,9 @@ const MASS_FAILURE_WINDOW: Duration = Duration::from_secs(10);
 const MIN_MASS_FAILURE_COUNT: usize = 8;
 /// During a mass failure, a verdict must be confirmed by new witnesses after this delay.
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
+/// Peers that start together have adjacent indexes and often fail together, which leaves no live ring neighbor to report
+/// them. So each failure casts suspicion on its ring successor and, if that has failed too, on this many more.
+const SUCCESSOR_FAN_OUT: usize = 4;
 
 #[derive(Default)]
 struct Investigation {
@@ -32,7 +35,8 @@ struct Investigation {
     probe_id: Option<u64>,
     round_count: u32,
     is_confirming: bool,
-    reporter_host: HostId,
+    /// Absent if it was opened because a ring predecessor had failed.
+    reporter_host: Option<HostId>,
     /// The witnesses of this round that have not answered.
     pending_witnesses: Vec<Location>,
     /// The hosts of the witnesses of this round whose probe failed.
@@ -42,7 +46,8 @@ struct Investigation {
 impl Investigation {
     /// Two hosts must agree. One is enough only if the cluster has no second host to ask.
     fn has_evidence(&self) -> bool {
-        let has_second_host = self.failed_hosts.iter().any(|&host| host != self.reporter_host);
+        let mut hosts = self.failed_hosts.iter().chain(&self.reporter_host);
+        let has_second_host = hosts.any(|host| self.failed_hosts.first().is_some_and(|first| first != host));
         has_second_host || (!self.failed_hosts.is_empty() && self.pending_witnesses.is_empty())
     }
 }
@@ -53,6 +58,8 @@ pub(super) struct Detector {
     deadlines: BTreeSet<(Time, Endpoint)>,
     /// Verdicts that wait for the next batch.
     failures: BTreeSet<Endpoint>,
+    /// Peers with new evidence of failure, and how many of their successors to investigate.
+    pending_inferences: Vec<(Endpoint, usize)>,
     recent_failure_times: VecDeque<Time>,
     live_peer_count: usize,
     last_probe_id: u64,
@@ -61,12 +68,11 @@ pub(super) struct Detector {
 impl Detector {
     pub fn add_suspicion(&mut self, now: Time, directory: &Directory, reporter: Endpoint, suspect: Endpoint) {
         let Some(record) = directory.get_peer(reporter.index) else { return };
-        let is_known = self.investigations.contains_key(&suspect) || self.failures.contains(&suspect);
-        if !is_known && directory.is_live(suspect) && self.investigations.len() < MAX_INVESTIGATION_COUNT {
+        if directory.is_live(suspect) && self.can_investigate(suspect) {
             self.schedule_investigation(
                 now,
                 suspect,
-                Investigation { reporter_host: record.host, ..Investigation::default() },
+                Investigation { reporter_host: Some(record.host), ..Investigation::default() },
             );
         }
     }
@@ -113,6 +119,10 @@ impl Detector {
         investigation.probe_id = None;
         while self.recent_failure_times.pop_front_if(|time| now - *time > MASS_FAILURE_WINDOW).is_some() {}
         let is_mass_failure = self.recent_failure_times.len() >= MIN_MASS_FAILURE_COUNT.max(self.live_peer_count / 20);
+        if investigation.has_evidence() && !investigation.is_confirming {
+            self.pending_inferences
+                .push((suspect, if investigation.reporter_host.is_none() { SUCCESSOR_FAN_OUT } else { 1 }));
+        }
         if !investigation.has_evidence() {
             if investigation.round_count < MAX_ROUND_COUNT {
                 self.schedule_investigation(now, suspect, investigation);
@@ -147,6 +157,7 @@ impl Detector {
         outputs: &mut OutputQueue,
     ) {
         self.live_peer_count = directory.live_peer_count();
+        self.suspect_successors(now, directory);
         let mut send_message = |endpoint: Endpoint, message| {
             outputs
                 .extend(find_recipient(directory, endpoint.index).map(|to| ControllerOutput::ToPeer { to, message }));
@@ -166,6 +177,21 @@ impl Detector {
             }
             self.schedule_investigation(now + ROUND_TIMEOUT, target, investigation);
         }
+    }
+
+    fn suspect_successors(&mut self, now: Time, directory: &Directory) {
+        for (failed, count) in std::mem::take(&mut self.pending_inferences) {
+            let successors = directory.iter_live_successors(failed.index).take(MAX_BATCH_ITEM_COUNT);
+            let suspects: Vec<_> = successors.filter(|&suspect| self.can_investigate(suspect)).take(count).collect();
+            for suspect in suspects {
+                self.schedule_investigation(now, suspect, Investigation::default());
+            }
+        }
+    }
+
+    fn can_investigate(&self, suspect: Endpoint) -> bool {
+        let is_known = self.investigations.contains_key(&suspect) || self.failures.contains(&suspect);
+        !is_known && self.investigations.len() < MAX_INVESTIGATION_COUNT
     }
 
     /// Chooses peers on distinct hosts other than the suspect's, or on that host if there is no other.

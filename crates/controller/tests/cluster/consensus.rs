@@ -1,0 +1,194 @@
+//! The Raft group under crashes, partitions and disk faults.
+
+use crate::harness::{Cluster, get_address};
+use listcast_directory::ClusterSettings;
+use listcast_storage::{CrashOutcome, DiskImage};
+use rand::RngExt;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+fn count_leaderships(cluster: &Cluster) -> u64 {
+    let processes = cluster.nodes.iter().filter_map(|node| node.process.as_ref());
+    processes.map(|process| process.controller.statistics().leadership_count).sum()
+}
+
+#[test]
+fn a_peer_that_is_no_controller_has_no_timer_and_writes_nothing() {
+    let mut cluster = Cluster::start_settled(1, 12, 1);
+    let nodes = cluster.find_nodes(|process| !process.controller.is_controller());
+    assert_eq!(nodes.len(), 5);
+    for node in nodes {
+        let process = cluster.get_process(node);
+        assert_eq!(process.controller.poll_timeout(), None);
+        assert_eq!(process.disk.capture_image(CrashOutcome::KEEP_ALL).byte_count(), 0);
+    }
+}
+
+#[test]
+fn voters_spread_over_sites_and_keep_their_leader_with_slow_disks_and_loss() {
+    let mut cluster = Cluster::start_settled(2, 30, 3);
+    let voters = cluster.find_nodes(|process| process.controller.is_controller());
+    for site in 0..3 {
+        assert!((2..=3).contains(&voters.iter().filter(|&&node| cluster.nodes[node].site == site).count()));
+    }
+    (cluster.sync_time, cluster.loss_rate) = (Duration::from_millis(400), 0.02);
+    cluster.add_nodes(10);
+    cluster.run_for(Duration::from_secs(60));
+    assert_eq!(count_leaderships(&cluster), 1);
+}
+
+#[test]
+fn shards_of_a_killed_leader_are_activated_within_a_second() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::start_settled(seed, 3 + seed as usize % 8, 1);
+        let leader = cluster.find_leader().unwrap();
+        cluster.kill_node(leader);
+        let duration = cluster.wait_until(|cluster| {
+            let is_served = |(shard, _)| cluster.directory.get_primary(shard).is_some();
+            !cluster.get_state(leader).is_some_and(|state| state != listcast_directory::PeerState::Down)
+                && cluster.directory.iter_shards().all(is_served)
+        });
+        println!("seed {seed}: healed in {duration:?}");
+        assert!(duration < Duration::from_secs(1), "seed {seed}: {duration:?} of simulated time");
+    }
+}
+
+#[test]
+fn a_whole_cluster_restarts_with_one_old_or_empty_disk() {
+    for (node_count, seed) in (2..=9).flat_map(|node_count| (0..6).map(move |seed| (node_count, seed))) {
+        let mut cluster = Cluster::start_settled(seed, node_count, 1);
+        let victim = seed as usize / 2 % node_count;
+        let old_image = cluster.get_process(victim).disk.capture_image(CrashOutcome::default());
+        cluster.kill_node(node_count - 1);
+        cluster.start_node(node_count - 1);
+        cluster.wait_until_settled();
+        (0..node_count).for_each(|node| cluster.kill_node(node));
+        cluster.nodes[victim].image = if seed % 2 == 0 { old_image } else { DiskImage::default() };
+        (0..node_count).for_each(|node| cluster.start_node(node));
+        cluster.wait_until_settled();
+    }
+}
+
+#[test]
+fn a_bare_majority_of_restarted_voters_elects_no_leader() {
+    let mut cluster = Cluster::start_settled(3, 5, 1);
+    (0..5).for_each(|node| cluster.kill_node(node));
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(count_leaderships(&cluster), 0);
+    cluster.start_node(3);
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn controllers_find_each_other_on_new_addresses_through_a_seed() {
+    let mut cluster = Cluster::start_settled(4, 9, 1);
+    let voters = cluster.find_nodes(|process| process.controller.is_controller());
+    cluster.seeds = (0..9).filter(|node| !voters.contains(node)).take(1).collect();
+    (0..9).for_each(|node| cluster.kill_node(node));
+    voters.iter().for_each(|&node| cluster.nodes[node].address = get_address(1000 + node));
+    (0..9).for_each(|node| cluster.start_node(node));
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn a_founder_restored_to_its_initial_state_starts_no_second_cluster() {
+    for (node_count, is_whole_restart) in [(2, false), (2, true), (3, false), (3, true), (10, false), (10, true)] {
+        let mut cluster = Cluster::start_settled(5, node_count, 1);
+        let restarted_nodes = 0..if is_whole_restart { node_count } else { 1 };
+        restarted_nodes.clone().for_each(|node| cluster.kill_node(node));
+        cluster.run_for(Duration::from_secs(5));
+        cluster.nodes[0].image = cluster.create_initial_image();
+        restarted_nodes.for_each(|node| cluster.start_node(node));
+        cluster.wait_until_settled();
+    }
+}
+
+#[test]
+fn every_original_peer_can_be_replaced() {
+    for (node_count, is_orderly) in [(2, true), (3, true), (3, false), (9, true), (9, false)] {
+        let mut cluster = Cluster::start_settled(6, node_count, 1);
+        for node in 0..node_count {
+            cluster.add_nodes(1);
+            cluster.wait_until_settled();
+            if is_orderly {
+                let (now, process) = (cluster.now, cluster.get_process(node));
+                process.is_draining = true;
+                process.controller.begin_drain(now);
+                cluster.wait_until(|cluster| cluster.get_process(node).controller.is_drained());
+                assert!(!cluster.get_process(node).controller.is_controller());
+            }
+            cluster.kill_node(node);
+            cluster.wait_until_settled();
+        }
+    }
+}
+
+#[test]
+fn a_cluster_on_one_host_restarts_from_a_checkpoint() {
+    let mut cluster =
+        Cluster::new(7, 1, ClusterSettings { replica_count: 1, initial_shard_count: 8192, ..Default::default() });
+    (0..4).for_each(|_| cluster.add_node(0));
+    cluster.wait_until_settled();
+    assert_eq!(cluster.find_nodes(|process| process.controller.is_controller()).len(), 3);
+    (0..4).for_each(|node| cluster.kill_node(node));
+    (0..4).for_each(|node| cluster.start_node(node));
+    cluster.wait_until_settled();
+}
+
+/// Applies random faults, with one disk fault at most between two settled states.
+fn run_random_faults(seed: u64) -> Cluster {
+    let node_count = 2 + seed as usize % 10;
+    let mut cluster = Cluster::start_settled(seed, node_count, 1 + seed as usize / 10 % 3);
+    let mut backups: Vec<_> = (0..node_count).map(|_| vec![DiskImage::default()]).collect();
+    for _ in 0..4 {
+        cluster.loss_rate = [0.0, 0.02, 0.2][cluster.random.random_range(0..3)];
+        cluster.sync_time = Duration::from_millis([1, 20, 200][cluster.random.random_range(0..3)]);
+        let mut disk_fault_budget = BTreeSet::from([cluster.random.random_range(0..node_count)]);
+        for _ in 0..25 {
+            let node = cluster.random.random_range(0..node_count);
+            match cluster.random.random_range(0..8) {
+                0 | 1 => cluster.kill_node(node),
+                2 => cluster.nodes[node].partition = cluster.random.random_range(0..2),
+                3 => {
+                    cluster.nodes[node].pause_deadline =
+                        cluster.now + Duration::from_millis(cluster.random.random_range(0..3000))
+                }
+                _ if cluster.nodes[node].process.is_none() => {
+                    backups[node].push(cluster.nodes[node].image.clone());
+                    if disk_fault_budget.remove(&node) {
+                        cluster.nodes[node].image =
+                            backups[node][cluster.random.random_range(0..backups[node].len())].clone();
+                    }
+                    cluster.start_node(node);
+                }
+                _ => {}
+            }
+            let duration = Duration::from_millis(cluster.random.random_range(0..600));
+            cluster.run_for(duration);
+        }
+        (cluster.loss_rate, cluster.sync_time) = (0.0, Duration::from_millis(2));
+        for node in 0..node_count {
+            cluster.nodes[node].partition = 0;
+            if cluster.nodes[node].process.is_none() {
+                cluster.start_node(node);
+            }
+        }
+        cluster.run_for(Duration::from_secs(3));
+        cluster.wait_until_settled();
+    }
+    cluster
+}
+
+/// `LISTCAST_CONTROLLER_SEEDS` sets the number of seeds.
+#[test]
+fn random_faults_neither_fork_nor_stop_the_directory() {
+    let seed_count = std::env::var("LISTCAST_CONTROLLER_SEEDS").map_or(60, |count| count.parse().unwrap());
+    let is_failed = |&seed: &u64| std::panic::catch_unwind(|| run_random_faults(seed)).is_err();
+    assert_eq!((0..seed_count).filter(is_failed).collect::<Vec<_>>(), [], "these seeds failed");
+}
+
+#[test]
+fn equal_seeds_give_equal_histories() {
+    assert_eq!(run_random_faults(17).directory, run_random_faults(17).directory);
+}

@@ -1,0 +1,7 @@
+//! Tests of real controllers among model peers, on a seeded network.
+
+mod consensus;
+mod harness;
+mod membership;
+mod model_peer;
+mod placement;

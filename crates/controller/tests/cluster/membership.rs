@@ -1,0 +1,100 @@
+//! Admission, failure detection and removal.
+
+use crate::harness::{Cluster, get_peer_id};
+use listcast_directory::PeerState;
+use listcast_directory::control::{Refusal, ToController};
+use std::time::Duration;
+
+#[test]
+fn a_repeated_or_delayed_admission_changes_nothing() {
+    let mut cluster = Cluster::start_settled(1, 5, 1);
+    let restart_node = |cluster: &mut Cluster| {
+        cluster.kill_node(4);
+        cluster.start_node(4);
+        cluster.wait_until_settled();
+        (cluster.get_process(4).sender, cluster.get_process(4).admission.clone())
+    };
+    let requests = [restart_node(&mut cluster), restart_node(&mut cluster)];
+    let version = cluster.directory.version();
+    for (sender, admission) in requests {
+        cluster.send_request_as(4, sender, ToController::Admit(admission));
+    }
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.directory.version(), version);
+}
+
+#[test]
+fn bad_admissions_are_refused_with_their_cause() {
+    let mut cluster = Cluster::start_settled(2, 4, 1);
+    cluster.send_request(0, ToController::Revoke { peer_id: get_peer_id(3) });
+    cluster.wait_until(|cluster| cluster.get_state(3).is_none());
+    cluster.kill_node(3);
+    cluster.start_node(3);
+    cluster.add_nodes(2);
+    cluster.get_process(4).admission.expected_cluster_id = Some([9; 16]);
+    cluster.get_process(5).admission.site = "x".repeat(256);
+    cluster.run_for(Duration::from_secs(1));
+    let refusals = [3, 4, 5].map(|node| cluster.get_process(node).refusal);
+    assert_eq!(refusals, [Refusal::Revoked, Refusal::WrongCluster, Refusal::NameTooLong].map(Some));
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn one_reporter_cannot_evict_healthy_peers() {
+    let mut cluster = Cluster::start_settled(3, 10, 1);
+    let version = cluster.directory.version();
+    for _ in 0..20 {
+        let endpoints = (0..10).filter_map(|node| cluster.get_endpoint(node)).collect();
+        cluster.send_request(9, ToController::Suspect { endpoints });
+        cluster.run_for(Duration::from_millis(300));
+    }
+    assert_eq!(cluster.directory.version(), version);
+}
+
+#[test]
+fn a_paused_peer_returns_with_the_same_incarnation() {
+    let mut cluster = Cluster::start_settled(4, 10, 1);
+    let leader = cluster.find_leader().unwrap();
+    cluster.nodes[leader].pause_deadline = cluster.now + Duration::from_secs(20);
+    cluster.wait_until(|cluster| cluster.get_state(leader) == Some(PeerState::Down));
+    cluster.wait_until(|cluster| {
+        assert!(cluster.directory.live_peer_count() >= 9);
+        cluster.directory.is_live(cluster.get_endpoint(leader).unwrap())
+    });
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn a_lost_site_is_healed() {
+    let mut cluster = Cluster::start_settled(5, 90, 3);
+    (0..90).step_by(3).for_each(|node| cluster.kill_node(node));
+    println!("healed in {:?}", cluster.wait_until_settled());
+    assert_eq!(cluster.query_status().unwrap().live_peers_by_site.into_values().collect::<Vec<_>>(), [30, 30]);
+}
+
+#[test]
+fn an_exited_peer_is_removed_and_its_index_reused() {
+    let mut cluster = Cluster::start_settled(6, 4, 1);
+    let index = cluster.get_endpoint(3).unwrap().index;
+    cluster.send_request(3, ToController::Exit);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.get_state(3), Some(PeerState::Down));
+    cluster.kill_node(3);
+    cluster.run_for(Duration::from_secs(610));
+    assert_eq!(cluster.get_state(3), None);
+    cluster.add_nodes(1);
+    cluster.wait_until_settled();
+    assert_eq!(cluster.get_endpoint(4).unwrap().index, index);
+}
+
+#[test]
+fn a_down_peer_stays_while_a_configuration_names_it() {
+    let mut cluster = Cluster::start_settled(7, 4, 1);
+    (0..4).for_each(|node| cluster.get_process(node).is_shard_role_stuck = true);
+    cluster.kill_node(3);
+    cluster.run_for(Duration::from_secs(1300));
+    assert_eq!(cluster.get_state(3), Some(PeerState::Down));
+    let status = cluster.query_status().unwrap();
+    assert_eq!(status.unavailable_shard_count, 8);
+    assert!(status.unavailable_shards.iter().all(|shard| shard.awaited_peers == [get_peer_id(3)]));
+}

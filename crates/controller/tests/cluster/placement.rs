@@ -1,0 +1,158 @@
+//! Targets, primaries, splits and balance.
+
+use crate::harness::Cluster;
+use listcast_directory::control::ToController;
+use listcast_directory::{Assignment, ClusterSettings, ShardReport};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+fn get_first_shard(cluster: &Cluster) -> (Assignment, usize) {
+    let assignment = cluster.iter_assignments().next().unwrap().clone();
+    let primary = cluster.find_nodes(|process| process.endpoint == Some(assignment.primary))[0];
+    (assignment, primary)
+}
+
+fn count_replicas(cluster: &Cluster, node: usize) -> usize {
+    let endpoint = cluster.get_endpoint(node).unwrap();
+    cluster.iter_assignments().filter(|assignment| assignment.target.contains(&endpoint)).count()
+}
+
+#[test]
+fn a_single_host_reports_what_it_lacks() {
+    let mut cluster = Cluster::new(1, 1, ClusterSettings::default());
+    cluster.add_nodes(1);
+    cluster.run_for(Duration::from_secs(5));
+    let status = cluster.query_status().unwrap();
+    assert_eq!(status.unavailable_shard_count, 8);
+    assert_eq!(status.unavailable_shards[0].reason, "needs 2 storage hosts, has 1");
+    cluster.add_nodes(1);
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn shards_split_and_spread_as_the_fleet_grows() {
+    for (node_count, host_count, site_count) in [(64, 64, 1), (256, 256, 1), (120, 6, 1), (192, 192, 3)] {
+        let mut cluster = Cluster::new(2, site_count, ClusterSettings::default());
+        (0..3).for_each(|host| cluster.add_node(host));
+        cluster.wait_until_settled();
+        (3..node_count).for_each(|node| cluster.add_node(node % host_count));
+        let duration = cluster.wait_until_settled();
+        assert_eq!(cluster.directory.shard_count(), node_count / 2);
+        let max_replica_count = (0..node_count).map(|node| count_replicas(&cluster, node)).max().unwrap();
+        let count_primaries = |node| {
+            cluster.iter_assignments().filter(|record| Some(record.primary) == cluster.get_endpoint(node)).count()
+        };
+        let max_primary_count = (0..node_count).map(count_primaries).max().unwrap();
+        println!(
+            "{node_count} nodes: {duration:?}, at most {max_replica_count} replicas, {max_primary_count} primaries"
+        );
+        assert!(max_replica_count <= 4 && max_primary_count <= 2);
+        for assignment in cluster.iter_assignments() {
+            let records = assignment.target.iter().filter_map(|target| cluster.directory.get_peer(target.index));
+            assert_eq!(records.map(|record| record.host).collect::<BTreeSet<_>>().len(), 5);
+        }
+        let version = cluster.directory.version();
+        cluster.run_for(Duration::from_secs(10));
+        assert_eq!(cluster.directory.version(), version, "rebalancing did not end");
+    }
+}
+
+#[test]
+fn three_sites_get_two_replicas_at_home_and_two_in_the_nearest() {
+    let mut cluster = Cluster::start_settled(3, 60, 3);
+    cluster.run_for(Duration::from_secs(10));
+    for assignment in cluster.iter_assignments() {
+        let get_site =
+            |endpoint| cluster.nodes[cluster.find_nodes(|process| process.endpoint == Some(endpoint))[0]].site;
+        let counts = [0, 1, 2].map(|site| assignment.target.iter().filter(|&&target| get_site(target) == site).count());
+        assert_eq!(counts, if get_site(assignment.primary) == 2 { [2, 1, 2] } else { [2, 2, 1] });
+    }
+}
+
+#[test]
+fn an_activation_is_a_compare_and_swap() {
+    let mut cluster = Cluster::start_settled(4, 5, 1);
+    let (assignment, primary) = get_first_shard(&cluster);
+    let Assignment { shard, epoch, activation_count, .. } = assignment;
+    let other = (primary + 1) % 5;
+    for (node, epoch, activation_count) in [
+        (other, epoch, activation_count),
+        (primary, epoch - 1, activation_count),
+        (primary, epoch, activation_count - 1),
+    ] {
+        let configuration = assignment.active.clone().unwrap();
+        let report = ShardReport::Activate { shard, epoch, activation_count, configuration };
+        cluster.send_request(node, ToController::Shards(vec![report]));
+    }
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.assignments[&shard], assignment);
+    assert_eq!(cluster.get_process(other).assignments[&shard], assignment);
+}
+
+#[test]
+fn a_primary_that_does_not_activate_is_rotated_unless_it_is_blocked() {
+    let mut cluster = Cluster::start_settled(5, 5, 1);
+    let (Assignment { shard, epoch, target, .. }, primary) = get_first_shard(&cluster);
+    let successor = cluster.find_nodes(|process| process.endpoint == Some(target[1]))[0];
+    cluster.get_process(successor).is_shard_role_stuck = true;
+    cluster.send_request(
+        primary,
+        ToController::Shards(vec![ShardReport::Resign { shard, epoch, successor: Some(target[1]) }]),
+    );
+    for _ in 0..10 {
+        cluster.run_for(Duration::from_secs(1));
+        let report = ShardReport::Blocked { shard, epoch: epoch + 1, missing_replicas: vec![target[2]] };
+        cluster.send_request(successor, ToController::Shards(vec![report]));
+    }
+    assert_eq!(cluster.assignments[&shard].primary, target[1]);
+    let awaited_peer = cluster.directory.get_peer(target[2].index).unwrap().peer_id;
+    assert_eq!(cluster.query_status().unwrap().unavailable_shards[0].awaited_peers, [awaited_peer]);
+    cluster.wait_until(|cluster| cluster.assignments[&shard].primary != target[1]);
+}
+
+#[test]
+fn a_stalled_or_full_replica_is_replaced_only_if_there_is_a_substitute() {
+    for node_count in [5, 7] {
+        let mut cluster = Cluster::start_settled(6, node_count, 1);
+        let (Assignment { shard, epoch, target, .. }, primary) = get_first_shard(&cluster);
+        cluster.send_request(
+            primary,
+            ToController::Shards(vec![ShardReport::Stalled { shard, epoch, replica: target[4] }]),
+        );
+        let full_node = cluster.find_nodes(|process| process.endpoint == Some(target[3]))[0];
+        cluster.get_process(full_node).is_storage_full = true;
+        cluster.send_request(full_node, ToController::Alive { is_draining: false, is_storage_full: true });
+        cluster.run_for(Duration::from_secs(2));
+        let new_target = &cluster.assignments[&shard].target;
+        assert_eq!(new_target.len(), 5);
+        assert_eq!([3, 4].map(|position| new_target.contains(&target[position])), [node_count == 5; 2]);
+    }
+}
+
+#[test]
+fn an_oversized_shard_is_replaced_by_its_halves() {
+    let mut cluster = Cluster::start_settled(7, 5, 1);
+    let (parent, primary) = get_first_shard(&cluster);
+    let report = ShardReport::Oversized { shard: parent.shard, epoch: parent.epoch };
+    cluster.send_request(primary, ToController::Shards(vec![report.clone(), report]));
+    cluster.wait_until_settled();
+    assert_eq!(cluster.directory.shard_count(), 9);
+    for child in parent.shard.get_children().unwrap() {
+        assert!(
+            cluster.assignments[&child].epoch > parent.epoch && cluster.assignments[&child].revision > parent.revision
+        );
+    }
+}
+
+/// Run with `cargo test --release -p listcast-controller -- --ignored --nocapture`.
+#[test]
+#[ignore = "takes a minute"]
+fn a_fleet_of_150_000_peers_starts_cold() {
+    let mut cluster = Cluster::start_settled(8, 3, 3);
+    (3..150_000).for_each(|node| cluster.add_node(node % 999));
+    println!("admitted after {:?}", cluster.wait_until(|cluster| cluster.directory.live_peer_count() == 150_000));
+    println!("settled after another {:?}", cluster.wait_until_settled());
+    let leader = cluster.find_leader().unwrap();
+    println!("{:?}", cluster.get_process(leader).controller.statistics());
+    assert_eq!(cluster.directory.shard_count(), 65_536);
+}
