@@ -228,7 +228,7 @@ impl Inbox {
         }
         self.run_fetches(context, outbox);
         let (horizon, lane) = if is_draining { (Time(u64::MAX), Lane::Data) } else { (context.now, Lane::Unreliable) };
-        while let Some(groups) = self.reports.pop_due(horizon) {
+        while let Some(groups) = self.reports.batches.pop_due(horizon) {
             let reports = groups.into_iter().filter_map(|group| self.create_report(context, group)).collect();
             send_reports(context, outbox, lane, reports);
         }
@@ -284,7 +284,7 @@ impl Inbox {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         let fetch_timeout = self.subscription.as_ref().and_then(|subscription| subscription.fetches.poll_timeout());
-        fetch_timeout.into_iter().chain(self.reports.poll_timeout()).min()
+        fetch_timeout.into_iter().chain(self.reports.batches.get_earliest()).min()
     }
 }
 

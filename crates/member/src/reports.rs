@@ -4,7 +4,7 @@ use crate::outbox::Outbox;
 use listcast_directory::Context;
 use listcast_group::GroupName;
 use listcast_group::protocol::{CursorReport, SizeClass, ToShard, get_report_period};
-use listcast_wire::{Endpoint, Lane, Time};
+use listcast_wire::{Endpoint, Lane, TimerBatches};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ const REPORT_BYTES: usize = 24;
 
 #[derive(Default)]
 pub(crate) struct ReportSchedule {
-    batches: BTreeMap<Time, Vec<GroupName>>,
+    pub batches: TimerBatches<GroupName>,
 }
 
 impl ReportSchedule {
@@ -25,19 +25,7 @@ impl ReportSchedule {
         let retention = context.directory.settings().retention;
         let period = get_report_period(context.directory.live_peer_count(), retention);
         let earliest = context.now + size_class.get_report_spread(retention).mul_f32(rng.random());
-        let latest = earliest + period;
-        match self.batches.range_mut(earliest..=latest).next() {
-            Some((_, batch)) => batch.push(group),
-            None => self.batches.entry(latest).or_default().push(group),
-        }
-    }
-
-    pub fn pop_due(&mut self, now: Time) -> Option<Vec<GroupName>> {
-        self.batches.first_entry().filter(|batch| *batch.key() <= now).map(|batch| batch.remove())
-    }
-
-    pub fn poll_timeout(&self) -> Option<Time> {
-        self.batches.keys().next().copied()
+        self.batches.insert(group, earliest, period);
     }
 }
 

@@ -11,4 +11,4 @@ pub use codec::{DecodeError, decode, encode, encode_into};
 pub use destination_set::DestinationSet;
 pub use identifiers::{DirectoryVersion, Endpoint, Incarnation, Lane, ParsePeerIdError, PeerId, PeerIndex};
 pub use time::Time;
-pub use timers::Timers;
+pub use timers::{TimerBatches, Timers};

@@ -1,9 +1,10 @@
-//! A set of keyed deadlines.
+//! Sets of keyed deadlines.
 
 use crate::Time;
 use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
+use std::time::Duration;
 
 /// At most one deadline per key. A cancelled deadline is removed at once, so it causes no wake-up.
 #[derive(Debug)]
@@ -47,5 +48,37 @@ impl<K: Clone + Ord + Hash> Timers<K> {
     /// Returns the earliest deadline.
     pub fn get_earliest(&self) -> Option<Time> {
         self.order.first().map(|(deadline, _)| *deadline)
+    }
+}
+
+/// Deadlines with slack, merged into batches so that many keys share one wake-up. They cannot be cancelled.
+#[derive(Debug)]
+pub struct TimerBatches<K> {
+    batches: BTreeMap<Time, Vec<K>>,
+}
+
+impl<K> Default for TimerBatches<K> {
+    fn default() -> Self {
+        Self { batches: BTreeMap::new() }
+    }
+}
+
+impl<K> TimerBatches<K> {
+    /// Adds `key` to a batch that is due at most `slack` after `earliest`.
+    pub fn insert(&mut self, key: K, earliest: Time, slack: Duration) {
+        match self.batches.range_mut(earliest..=earliest + slack).next() {
+            Some((_, batch)) => batch.push(key),
+            None => self.batches.entry(earliest + slack).or_default().push(key),
+        }
+    }
+
+    /// Removes and returns a batch that is due at or before `now`.
+    pub fn pop_due(&mut self, now: Time) -> Option<Vec<K>> {
+        self.batches.first_entry().filter(|batch| *batch.key() <= now).map(|batch| batch.remove())
+    }
+
+    /// Returns the earliest deadline.
+    pub fn get_earliest(&self) -> Option<Time> {
+        self.batches.keys().next().copied()
     }
 }

@@ -1,0 +1,294 @@
+//! The shard role's inputs and outputs: routes messages to replicas, and decides when to sync and checkpoint.
+
+use crate::disk::{Disk, LogRecord};
+use crate::message::{Body, ReplicaMessage};
+use crate::outbox::{Environment, ShardOutput};
+use crate::replica::{Replica, Role, get_routing_group, redirect_message};
+use crate::replica_table::{ReplicaKey, ReplicaTable, get_replica_key};
+use crate::state::persistence::load_copies;
+use crate::state::rows::decode_row;
+use bytes::Bytes;
+use listcast_directory::{Context, DirectoryUpdate, ShardDirective, ShardId};
+use listcast_group::protocol::{CursorReport, ToShard};
+use listcast_storage::{Storage, StorageError, StorageHealth};
+use listcast_wire::{Endpoint, PeerId, Time, Timers, decode};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A checkpoint starts when the write-ahead log, the messages in memory or the staged rows reach these sizes.
+const CHECKPOINT_LOG_BYTES: u64 = 8 << 20;
+const CHECKPOINT_UNSTORED_BYTES: usize = 4 << 20;
+const CHECKPOINT_STAGED_BYTES: u64 = 1 << 20;
+/// On a full disk, deletions free space only at a checkpoint, so those come this often.
+const FULL_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// The entries of each shard that a restart keeps for followers.
+const REPLAYED_TAIL_COUNT: u64 = 512;
+
+/// Counters since the host started, and its current sizes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatistics {
+    /// Log entries appended as a primary.
+    pub entry_count: u64,
+    /// Messages saved as a primary.
+    pub send_count: u64,
+    /// Fetches served.
+    pub fetch_count: u64,
+    /// Notifications of members that were behind.
+    pub notification_count: u64,
+    /// Messages that the primary multicast itself.
+    pub repair_multicast_count: u64,
+    /// Configurations activated as a primary.
+    pub activation_count: u64,
+    /// Whole copies that this host started to send.
+    pub sent_copy_count: u64,
+    /// Whole copies that this host installed.
+    pub installed_copy_count: u64,
+    /// Checkpoints started.
+    pub checkpoint_count: u64,
+    /// Shards served as a primary now.
+    pub primaries: u64,
+    /// Copies held now.
+    pub replicas: u64,
+    /// Groups in those copies.
+    pub groups: u64,
+    /// Messages in those copies.
+    pub retained_messages: u64,
+}
+
+/// The shard replicas of one peer. Call [`ShardHost::flush`] after each batch of inputs, at
+/// [`ShardHost::poll_timeout`] and on storage progress; then drain [`ShardHost::poll_output`].
+pub struct ShardHost {
+    table: ReplicaTable,
+    environment: Environment,
+    /// The replicas that have had an input since the last flush.
+    touched: Vec<ReplicaKey>,
+    /// The replicas that wait for the disk, and its durable and checkpoint counts when they last looked.
+    waiting: Vec<ReplicaKey>,
+    disk_progress: (u64, u64),
+    timers: Timers<ReplicaKey>,
+    last_checkpoint_time: Time,
+    /// When a full disk is due for a checkpoint.
+    checkpoint_deadline: Option<Time>,
+    is_drained: bool,
+}
+
+impl ShardHost {
+    /// Loads the copies of the last checkpoint and replays the log. No copy has a role until a primary contacts it.
+    pub fn open(mut storage: Box<dyn Storage>) -> Result<Self, StorageError> {
+        let (mut log_bytes, mut record_ends) = (Vec::new(), Vec::new());
+        storage.replay_log(&mut |_, record| {
+            log_bytes.extend_from_slice(record);
+            record_ends.push(log_bytes.len());
+        })?;
+        let mut table = ReplicaTable::default();
+        for copy in load_copies(&mut *storage)? {
+            table.insert_replica(Replica::new(copy.shard, Some(copy)));
+        }
+        let mut disk = Disk::new(storage);
+        let mut start = 0;
+        for end in record_ends {
+            replay_record(&mut table, &mut disk, &log_bytes[std::mem::replace(&mut start, end)..end])?;
+        }
+        // The replayed records may have survived in the page cache alone.
+        for copy in table.replicas.values_mut().filter_map(|replica| replica.copy.as_mut()) {
+            copy.persist_by_checkpoint(&mut disk);
+        }
+        Ok(Self {
+            table,
+            environment: Environment {
+                disk,
+                outputs: VecDeque::new(),
+                statistics: ShardStatistics::default(),
+                is_draining: false,
+            },
+            touched: Vec::new(),
+            waiting: Vec::new(),
+            disk_progress: (0, 0),
+            timers: Timers::default(),
+            last_checkpoint_time: Time::default(),
+            checkpoint_deadline: None,
+            is_drained: false,
+        })
+    }
+
+    /// Handles a message from the member `from`, whose peer ID the transport has authenticated.
+    pub fn handle_member_message(&mut self, context: &Context, from: Endpoint, from_id: PeerId, mut message: ToShard) {
+        while let Some(group) = get_routing_group(&message) {
+            let Some(replica) = self.table.find_by_hash(group.get_hash()) else {
+                return redirect_message(context, &mut self.environment, from, &message, None);
+            };
+            // A report may cover several shards of this host.
+            let is_elsewhere = |report: &mut CursorReport| !replica.shard.contains_hash(report.group.get_hash());
+            let rest = match &mut message {
+                ToShard::Report(reports) => reports.extract_if(.., is_elsewhere).collect(),
+                _ => Vec::new(),
+            };
+            self.touched.push(get_replica_key(replica.shard));
+            replica.handle_member_message(context, &mut self.environment, (from, from_id), message);
+            message = ToShard::Report(rest);
+        }
+    }
+
+    /// Handles a message from another replica.
+    pub fn handle_replica_message(&mut self, context: &Context, from: Endpoint, message: ReplicaMessage) {
+        let ReplicaMessage { shard, epoch, body } = message;
+        self.split_ancestor(context, shard);
+        let replica = match body {
+            Body::ToBackup { .. } => self.table.get_or_create(shard),
+            Body::ToPrimary { .. } => {
+                self.table.find_by_hash(get_replica_key(shard)).filter(|found| found.shard == shard)
+            }
+        };
+        if let Some(replica) = replica {
+            self.touched.push(get_replica_key(shard));
+            replica.handle_message(context, &mut self.environment, from, epoch, body);
+        }
+    }
+
+    /// Handles assignments. The directory must have reached their versions.
+    pub fn handle_directive(&mut self, context: &Context, directive: ShardDirective) {
+        for assignment in directive.assignments {
+            self.split_ancestor(context, assignment.shard);
+            if let Some(replica) = self.table.get_or_create(assignment.shard) {
+                self.touched.push(get_replica_key(assignment.shard));
+                replica.handle_assignment(context, &mut self.environment, assignment);
+            }
+        }
+    }
+
+    /// Reacts to peers that came or went, and to shards that were split.
+    pub fn handle_directory_update(&mut self, context: &Context, update: &DirectoryUpdate) {
+        let mut next_hash = Some(0);
+        while let Some((&key, _)) = next_hash.and_then(|hash| self.table.replicas.range(hash..).next()) {
+            self.split_ancestor(context, context.directory.find_shard(key));
+            if let Some(replica) = self.table.replicas.get_mut(&key) {
+                replica.handle_directory_update(context, &mut self.environment, update);
+                self.touched.push(key);
+            }
+            next_hash = key.checked_add(1);
+        }
+    }
+
+    /// Splits the replica that `shard` was split from. Its epoch is over, because the halves have later ones.
+    fn split_ancestor(&mut self, context: &Context, shard: ShardId) {
+        if let Some(ancestor) = self.table.find_ancestor(shard) {
+            let hash_range = ancestor.shard.get_hash_range();
+            ancestor.end_role(context, &mut self.environment);
+            self.table.split_down_to(shard);
+            self.touched.extend(self.table.replicas.range(hash_range).map(|(key, _)| *key));
+        }
+    }
+
+    /// Runs due timers, replicates what the inputs since the last flush have appended, and starts the disk.
+    pub fn flush(&mut self, context: &Context) {
+        while let Some(key) = self.timers.pop_due(context.now) {
+            self.touched.push(key);
+        }
+        loop {
+            self.start_disk_writes(context.now);
+            let disk = &self.environment.disk;
+            let disk_progress = (disk.storage.get_durable_count(), disk.get_completed_checkpoint_count());
+            if std::mem::replace(&mut self.disk_progress, disk_progress) != disk_progress {
+                self.touched.append(&mut self.waiting);
+            }
+            if self.touched.is_empty() {
+                break;
+            }
+            self.flush_touched_replicas(context);
+        }
+        if self.environment.is_draining {
+            let can_hand_over = |role: &Role| matches!(role, Role::Primary(primary) if primary.can_hand_over(context));
+            self.is_drained = !self.table.replicas.values().any(|replica| can_hand_over(&replica.role));
+        }
+    }
+
+    fn flush_touched_replicas(&mut self, context: &Context) {
+        self.touched.sort_unstable();
+        self.touched.dedup();
+        self.waiting.retain(|key| self.touched.binary_search(key).is_err());
+        for key in self.touched.drain(..) {
+            let Some(replica) = self.table.replicas.get_mut(&key) else { continue };
+            if replica.flush(context, &mut self.environment) {
+                self.waiting.push(key);
+            }
+            match replica.poll_timeout() {
+                Some(deadline) => self.timers.set(key, deadline),
+                None => self.timers.cancel(&key),
+            }
+        }
+    }
+
+    fn start_disk_writes(&mut self, now: Time) {
+        let disk = &mut self.environment.disk;
+        if std::mem::take(&mut disk.needs_sync) {
+            disk.storage.start_sync();
+        }
+        let (log_bytes, staged_bytes) = (disk.storage.get_log_bytes(), disk.storage.get_staged_bytes());
+        let can_free_space = staged_bytes > 0 && disk.storage.get_health() == StorageHealth::Full;
+        self.checkpoint_deadline = can_free_space.then(|| self.last_checkpoint_time + FULL_CHECKPOINT_INTERVAL);
+        let is_due = disk.needs_checkpoint
+            || log_bytes >= CHECKPOINT_LOG_BYTES
+            || staged_bytes >= CHECKPOINT_STAGED_BYTES
+            || disk.unstored_bytes >= CHECKPOINT_UNSTORED_BYTES
+            || self.checkpoint_deadline.take_if(|deadline| *deadline <= now).is_some();
+        if is_due && !disk.storage.is_checkpoint_running() {
+            self.table.replicas.values_mut().for_each(|replica| replica.stage_checkpoint(disk));
+            disk.start_checkpoint();
+            (self.last_checkpoint_time, self.checkpoint_deadline) = (now, None);
+            self.environment.statistics.checkpoint_count += 1;
+            self.touched.append(&mut self.waiting);
+        }
+    }
+
+    /// Returns the next message to send.
+    pub fn poll_output(&mut self) -> Option<ShardOutput> {
+        self.environment.outputs.pop_front()
+    }
+
+    /// Returns when [`ShardHost::flush`] must run next.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.timers.get_earliest().into_iter().chain(self.checkpoint_deadline).min()
+    }
+
+    /// Starts handing every primary role to another replica.
+    pub fn begin_drain(&mut self) {
+        self.environment.is_draining = true;
+        self.touched.extend(self.table.replicas.keys());
+    }
+
+    /// Returns whether no primary role is left that another replica could take.
+    pub fn is_drained(&self) -> bool {
+        self.is_drained
+    }
+
+    /// Returns whether the storage can take more data.
+    pub fn get_storage_health(&self) -> StorageHealth {
+        self.environment.disk.storage.get_health()
+    }
+
+    /// Returns the counters. The sizes take a pass over all groups.
+    pub fn statistics(&self) -> ShardStatistics {
+        let mut statistics = self.environment.statistics;
+        for replica in self.table.replicas.values() {
+            let Some(copy) = &replica.copy else { continue };
+            statistics.primaries += u64::from(matches!(&replica.role, Role::Primary(primary) if primary.is_serving()));
+            statistics.replicas += 1;
+            statistics.groups += copy.groups.len() as u64;
+            statistics.retained_messages += copy.groups.values().map(|group| group.get_retained_count()).sum::<u64>();
+        }
+        statistics
+    }
+}
+
+fn replay_record(table: &mut ReplicaTable, disk: &mut Disk, bytes: &[u8]) -> Result<(), StorageError> {
+    let record: LogRecord = decode(bytes).map_err(|error| StorageError(error.to_string()))?;
+    table.split_down_to(record.shard);
+    let copy = table.find_by_hash(get_replica_key(record.shard)).and_then(|replica| replica.copy.as_mut());
+    // A record of another copy belongs to one that was installed, but whose checkpoint did not complete.
+    if let Some(copy) = copy.filter(|copy| copy.id == record.copy_id && copy.shard == record.shard) {
+        copy.apply_entry(disk, decode_row(record.entry)?, Bytes::copy_from_slice(record.entry));
+        copy.log.trim_through(copy.log.get_last_index().saturating_sub(REPLAYED_TAIL_COUNT));
+    }
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! Advances the shard's clock while anything can expire, and expires the messages of stalled members.
+
+use super::Leader;
+use crate::state::entry::{ClockMillis, Entry, get_tick_interval};
+use crate::state::group::Group;
+use crate::state::rows::read_messages;
+use listcast_group::{GroupName, Sequence};
+use listcast_storage::StorageError;
+use listcast_wire::Time;
+
+/// Expiry comes this many ticks after the retention period: two by which a clock stamp can be early, and two in
+/// which the progress of a member that has just come back is reported.
+const SLACK_TICK_COUNT: u64 = 4;
+
+#[derive(Default)]
+pub(super) struct TickTimer {
+    /// `None` while the shard holds nothing that can expire.
+    pub deadline: Option<Time>,
+    /// The log index of the last tick.
+    log_index: u64,
+}
+
+impl Leader<'_> {
+    pub(super) fn arm_tick(&mut self) {
+        let interval = get_tick_interval(self.context.directory.settings().retention);
+        self.primary.tick.deadline.get_or_insert(self.context.now + interval);
+    }
+
+    pub(super) fn run_tick(&mut self) -> Result<(), StorageError> {
+        let now = self.context.now;
+        let Some(deadline) = self.primary.tick.deadline.take_if(|deadline| *deadline <= now) else { return Ok(()) };
+        let retention = self.context.directory.settings().retention;
+        let interval = get_tick_interval(retention);
+        // The clock stands still while the shard cannot commit, because no member can make progress then.
+        if self.primary.commit_index < self.primary.tick.log_index {
+            self.arm_tick();
+            return Ok(());
+        }
+        let retention_millis = retention.as_millis() as u64;
+        let clock = self.copy.shared.clock + (interval + (now - deadline).min(interval)).as_millis() as u64;
+        let idle_callers = self.copy.shared.history.iter_idle_callers(clock.saturating_sub(retention_millis));
+        let forgotten_callers = idle_callers.filter(|peer| self.context.directory.find_index(peer).is_none()).collect();
+        self.append_entry(Entry::Tick { clock, retention_millis, forgotten_callers });
+        self.primary.tick.log_index = self.copy.log.get_last_index();
+        self.expire_messages(clock.saturating_sub(retention_millis + SLACK_TICK_COUNT * interval.as_millis() as u64))?;
+        self.report_backlog_size();
+        let shared = &self.copy.shared;
+        let can_expire = |group: &Group| !group.retained.is_empty() || group.has_tombstone();
+        if shared.key_generation < shared.key_expiry_generation || self.copy.groups.values().any(can_expire) {
+            self.arm_tick();
+        }
+        Ok(())
+    }
+
+    /// Expires the messages from before `stalled_before`, for the members that have made no progress since then.
+    fn expire_messages(&mut self, stalled_before: ClockMillis) -> Result<(), StorageError> {
+        let retaining = self.copy.groups.iter().filter(|(_, group)| !group.retained.is_empty());
+        for name in retaining.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+            self.copy.trim_group(&mut self.environment.disk, &name);
+            let group = &self.copy.groups[&name];
+            let stalled = group.recipients.iter().filter(|recipient| recipient.progress_clock < stalled_before);
+            let first_ranges =
+                stalled.filter_map(|recipient| recipient.iter_owed_ranges(0, group.last_sequence).next());
+            if let Some((first, _)) = first_ranges.min()
+                && let Some(through) = self.find_last_message_before((&name, group), first, stalled_before)?
+            {
+                self.append_entry(Entry::Expire { group: name, through, stalled_before });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the last retained message, from `first_sequence` on, that was saved before `clock`.
+    fn find_last_message_before(
+        &self,
+        (name, group): (&GroupName, &Group),
+        first_sequence: Sequence,
+        clock: ClockMillis,
+    ) -> Result<Option<Sequence>, StorageError> {
+        let is_old = |sequence: Sequence| {
+            let storage = &*self.environment.disk.storage;
+            let messages = read_messages(storage, self.copy.id, (name, group), (sequence, sequence), 1)?;
+            Ok::<_, StorageError>(messages.iter().all(|stored| stored.clock < clock))
+        };
+        let mut found = None;
+        for &(first, last) in group.retained.iter().filter(|(_, last)| *last >= first_sequence) {
+            let (mut low, mut high) = (first.max(first_sequence), last);
+            if !is_old(low)? {
+                break;
+            }
+            while low < high {
+                let middle = (low + high).div_ceil(2);
+                (low, high) = if is_old(middle)? { (middle, high) } else { (low, middle - 1) };
+            }
+            found = Some(low);
+        }
+        Ok(found)
+    }
+}

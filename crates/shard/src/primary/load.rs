@@ -1,0 +1,56 @@
+//! Asks the controllers to split a shard that has grown too large or too busy.
+
+use super::Leader;
+use listcast_directory::ShardReport;
+use listcast_group::GroupName;
+use listcast_wire::Time;
+use std::time::Duration;
+
+const WINDOW: Duration = Duration::from_secs(2);
+/// A shard's state is encoded in one piece when it is copied.
+const MAX_GROUP_COUNT: usize = 8192;
+/// A backlog of this many messages of the usual size is copied within tens of seconds.
+const MAX_BACKLOG_COUNT: u64 = 500_000;
+/// A shard splits when each half would get this many calls per window.
+const BUSY_HALF_CALL_COUNT: u32 = 3000;
+/// Beyond this many shards per peer, a split for load finds no idle peer to move to.
+const MAX_BUSY_SHARDS_PER_PEER: usize = 1;
+
+#[derive(Default)]
+pub(super) struct LoadMeter {
+    window_end: Time,
+    call_counts: [u32; 2],
+}
+
+impl Leader<'_> {
+    pub(super) fn measure_load(&mut self, name: &GroupName) {
+        let half_index = self.get_half_index(name);
+        let (meter, directory) = (&mut self.primary.load, self.context.directory);
+        meter.call_counts[half_index] += 1;
+        if self.context.now >= meter.window_end {
+            let is_busy = meter.call_counts.iter().all(|&count| count >= BUSY_HALF_CALL_COUNT)
+                && directory.shard_count() < MAX_BUSY_SHARDS_PER_PEER * directory.live_peer_count();
+            *meter = LoadMeter { window_end: self.context.now + WINDOW, call_counts: [0; 2] };
+            if is_busy || self.copy.groups.len() > MAX_GROUP_COUNT {
+                self.report_oversized();
+            }
+        }
+    }
+
+    /// Asks for a split if the backlog is large and does not belong to one group, which no split could divide.
+    pub(super) fn report_backlog_size(&mut self) {
+        let counts = self.copy.groups.values().map(|group| group.get_retained_count());
+        let (total, largest) = counts.fold((0, 0), |(total, largest), count| (total + count, count.max(largest)));
+        if total - largest > MAX_BACKLOG_COUNT || self.copy.groups.len() > MAX_GROUP_COUNT {
+            self.report_oversized();
+        }
+    }
+
+    fn get_half_index(&self, name: &GroupName) -> usize {
+        (name.get_hash() << self.copy.shard.depth() >> 63) as usize
+    }
+
+    fn report_oversized(&mut self) {
+        self.environment.send_report(ShardReport::Oversized { shard: self.copy.shard, epoch: self.primary.epoch() });
+    }
+}

@@ -1,0 +1,234 @@
+//! The completeness rule: a primary keeps notifying each live member whose cursor is behind, with backoff.
+//!
+//! Directory events only trigger it sooner. All of this state is soft, and a new primary rebuilds it from the cursors.
+
+use super::Leader;
+use super::fetch::create_status;
+use crate::outbox::ShardOutput;
+use crate::state::rows::read_messages;
+use listcast_directory::DirectoryUpdate;
+use listcast_group::protocol::{Broadcast, GroupStatus, SizeClass, ToMember, get_report_period};
+use listcast_group::{GroupName, Sequence};
+use listcast_storage::StorageError;
+use listcast_wire::{DestinationSet, Endpoint, Lane, PeerId, PeerIndex, Time, TimerBatches};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The delay of a new primary's first notifications, in which the senders' retries arrive.
+const TAKEOVER_DELAY: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(30);
+const MAX_STATUSES_PER_FRAME: usize = 256;
+/// This many fetches of one sequence in a large group are answered by a multicast.
+const FETCHES_PER_MULTICAST: u32 = 12;
+const MIN_MULTICAST_MEMBER_COUNT: usize = 64;
+
+/// A group that had a member behind when it was last checked.
+#[derive(Default)]
+struct Watch {
+    /// The head at that time. A member that is still behind it at the next check is notified.
+    sequence: Sequence,
+    /// The checks since the head last moved.
+    attempt_count: u32,
+    /// The peer that does the fan-out of the newest message. The loss of an earlier one shows as a hole.
+    last_sender: Option<PeerIndex>,
+    /// A recently fetched sequence and the number of its fetches.
+    fetches: (Sequence, u32),
+}
+
+#[derive(Default)]
+pub(super) struct Watches {
+    groups: FxHashMap<GroupName, Watch>,
+    checks: TimerBatches<GroupName>,
+}
+
+impl Watches {
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.checks.get_earliest()
+    }
+}
+
+impl Leader<'_> {
+    /// Returns the live peers that are owed `sequence`, unless there are none.
+    pub(super) fn get_destinations(&self, name: &GroupName, sequence: Sequence) -> Option<DestinationSet> {
+        let recipients = self.copy.groups.get(name)?.recipients.iter().filter(|recipient| recipient.is_owed(sequence));
+        let destinations: DestinationSet =
+            recipients.filter_map(|recipient| self.context.directory.find_live_endpoint(&recipient.peer)).collect();
+        (!destinations.indexes().is_empty()).then_some(destinations)
+    }
+
+    /// Sends a saved message to the live peers that have not acknowledged it.
+    pub(super) fn multicast_message(&mut self, name: &GroupName, sequence: Sequence) -> Result<(), StorageError> {
+        let (Some(destinations), Some(group)) = (self.get_destinations(name, sequence), self.copy.groups.get(name))
+        else {
+            return Ok(());
+        };
+        let size_class = SizeClass::from_member_count(group.member_count);
+        let storage = &*self.environment.disk.storage;
+        if let Some(stored) = read_messages(storage, self.copy.id, (name, group), (sequence, sequence), 1)?.pop() {
+            let message = Broadcast::Message { group: name.clone(), size_class, message: stored.message };
+            self.environment.statistics.repair_multicast_count += 1;
+            self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, message }, None);
+        }
+        Ok(())
+    }
+
+    pub(super) fn count_fetch(&mut self, name: &GroupName, sequence: Sequence) -> Result<(), StorageError> {
+        let is_large = self.copy.groups.get(name).is_some_and(|group| group.member_count >= MIN_MULTICAST_MEMBER_COUNT);
+        let Some(Watch { fetches, .. }) = self.primary.watches.groups.get_mut(name).filter(|_| is_large) else {
+            return Ok(());
+        };
+        *fetches = (sequence, if fetches.0 == sequence { fetches.1 + 1 } else { 1 });
+        if fetches.1 == FETCHES_PER_MULTICAST { self.multicast_message(name, sequence) } else { Ok(()) }
+    }
+
+    /// Sends `peer`, or else every recipient, its status after a change of membership.
+    pub(super) fn push_statuses(&mut self, name: &GroupName, peer: Option<PeerId>) {
+        let Some(group) = self.copy.groups.get(name) else { return };
+        let peers: Vec<PeerId> =
+            peer.map_or_else(|| group.recipients.iter().map(|next| next.peer).collect(), |peer| vec![peer]);
+        let has_leave = !group.exists || peer.is_some_and(|peer| !group.is_member(peer));
+        for peer in peers {
+            self.push_status(name, peer);
+        }
+        if has_leave {
+            self.watch_group(name, None);
+        }
+    }
+
+    fn push_status(&mut self, name: &GroupName, peer: PeerId) {
+        if let (Some(to), Some(status)) =
+            (self.context.directory.find_live_endpoint(&peer), self.get_status(name, peer))
+        {
+            self.hold_output(
+                ShardOutput::ToMember { to, lane: Lane::Data, message: ToMember::Statuses(vec![status]) },
+                None,
+            );
+        }
+    }
+
+    /// Checks `name` once its members have had time to report. `sender` does the fan-out of a new message.
+    pub(super) fn watch_group(&mut self, name: &GroupName, sender: Option<PeerIndex>) {
+        match self.primary.watches.groups.get_mut(name) {
+            Some(watch) => watch.last_sender = sender.or(watch.last_sender),
+            None => self.schedule_check(name.clone(), Watch { last_sender: sender, ..Watch::default() }),
+        }
+    }
+
+    fn schedule_check(&mut self, name: GroupName, watch: Watch) {
+        let Some(group) = self.copy.groups.get(&name) else { return };
+        let retention = self.context.directory.settings().retention;
+        let period = get_report_period(self.context.directory.live_peer_count(), retention);
+        let delay = 2 * period + SizeClass::from_member_count(group.member_count).get_report_spread(retention);
+        let backoff = (period * ((1 << watch.attempt_count.min(8)) - 1)).min(MAX_BACKOFF).min(retention / 16);
+        self.primary.watches.checks.insert(name.clone(), self.context.now + delay + backoff, period);
+        self.primary.watches.groups.insert(name, Watch { sequence: group.last_sequence, ..watch });
+    }
+
+    /// Checks every group soon, because notifications of an earlier primary or directory events may have been missed.
+    pub(super) fn watch_all_groups(&mut self) {
+        let watches = &mut self.primary.watches;
+        *watches = Watches::default();
+        for (name, group) in &self.copy.groups {
+            if group.recipients.iter().any(|recipient| recipient.is_behind(group.last_sequence)) {
+                watches.checks.insert(name.clone(), self.context.now, TAKEOVER_DELAY);
+                watches.groups.insert(name.clone(), Watch { sequence: group.last_sequence, ..Watch::default() });
+            }
+        }
+    }
+
+    pub(super) fn run_watches(&mut self) {
+        while let Some(names) = self.primary.watches.checks.pop_due(self.context.now) {
+            names.into_iter().for_each(|name| self.check_group(name));
+        }
+    }
+
+    fn check_group(&mut self, name: GroupName) {
+        let (Some(watch), Some(group)) = (self.primary.watches.groups.remove(&name), self.copy.groups.get(&name))
+        else {
+            return;
+        };
+        let (mut members, mut former_members) = (Vec::new(), Vec::new());
+        for recipient in group.recipients.iter().filter(|recipient| recipient.is_behind(watch.sequence)) {
+            match self.context.directory.find_live_endpoint(&recipient.peer) {
+                Some(endpoint) if recipient.intervals[0].is_open() => members.push(endpoint),
+                Some(_) => former_members.push(recipient.peer),
+                None => {}
+            }
+        }
+        let (sequence, size_class) = (group.last_sequence, SizeClass::from_member_count(group.member_count));
+        if members.is_empty() && former_members.is_empty() && sequence == watch.sequence {
+            return;
+        }
+        if !self.is_backlogged() {
+            self.environment.statistics.notification_count += (members.len() + former_members.len()) as u64;
+            if !members.is_empty() {
+                let (destinations, message) =
+                    (members.into_iter().collect(), Broadcast::Head { group: name.clone(), size_class, sequence });
+                self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, message }, None);
+            }
+            if !former_members.is_empty() {
+                self.append_barrier();
+            }
+            former_members.into_iter().for_each(|peer| self.push_status(&name, peer));
+        }
+        let attempt_count = if sequence == watch.sequence { watch.attempt_count + 1 } else { 0 };
+        self.schedule_check(name, Watch { attempt_count, fetches: (0, 0), ..watch });
+    }
+
+    pub(super) fn notify_after_update(&mut self, update: &DirectoryUpdate) -> Result<(), StorageError> {
+        if update.is_reset {
+            self.watch_all_groups();
+        }
+        self.greet_arrivals(&update.arrived);
+        if update.departed.is_empty() {
+            return Ok(());
+        }
+        let mut departed = update.departed.clone();
+        departed.sort_unstable();
+        let mut orphaned_groups = Vec::new();
+        for (name, watch) in &mut self.primary.watches.groups {
+            if watch.last_sender.take_if(|sender| departed.binary_search(sender).is_ok()).is_some() {
+                orphaned_groups.extend(self.copy.groups.get(name).map(|group| (name.clone(), group.last_sequence)));
+            }
+        }
+        orphaned_groups.into_iter().try_for_each(|(name, sequence)| self.multicast_message(&name, sequence))
+    }
+
+    /// Sends each arrived peer its status in all its groups, so that a group's next message needs no round trip.
+    fn greet_arrivals(&mut self, indexes: &[PeerIndex]) {
+        let directory = self.context.directory;
+        let find_arrival =
+            |&index: &PeerIndex| Some((directory.get_peer(index)?.peer_id, directory.get_live_endpoint(index)?));
+        let arrivals: FxHashMap<PeerId, Endpoint> = indexes.iter().filter_map(find_arrival).collect();
+        if arrivals.is_empty() {
+            return;
+        }
+        let mut statuses: BTreeMap<Endpoint, Vec<GroupStatus>> = BTreeMap::new();
+        let mut behind_groups = Vec::new();
+        for (name, group) in &self.copy.groups {
+            let is_large = group.recipients.len() > 8 * arrivals.len();
+            let searched = arrivals.keys().take_while(|_| is_large).filter_map(|&peer| group.find_recipient(peer));
+            let scanned = group.recipients.iter().take_while(|_| !is_large);
+            for recipient in searched.chain(scanned) {
+                let Some(&endpoint) = arrivals.get(&recipient.peer).filter(|_| !recipient.intervals.is_empty()) else {
+                    continue;
+                };
+                let status = create_status(name, self.copy.log.get_last_index(), group.last_sequence, Some(recipient));
+                statuses.entry(endpoint).or_default().push(status);
+                behind_groups.extend(recipient.is_behind(group.last_sequence).then(|| name.clone()));
+            }
+        }
+        behind_groups.iter().for_each(|name| self.watch_group(name, None));
+        if statuses.is_empty() || self.is_backlogged() {
+            return;
+        }
+        self.append_barrier();
+        for (to, statuses) in statuses {
+            for chunk in statuses.chunks(MAX_STATUSES_PER_FRAME) {
+                let message = ToMember::Statuses(chunk.to_vec());
+                self.hold_output(ShardOutput::ToMember { to, lane: Lane::Data, message }, None);
+            }
+        }
+    }
+}

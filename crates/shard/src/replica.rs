@@ -1,0 +1,242 @@
+//! One shard on one host: its copy, the epoch that it has promised, and its role in that epoch.
+
+use crate::backup::Backup;
+use crate::disk::Disk;
+use crate::message::{Body, ToBackup, ToPrimary};
+use crate::outbox::Environment;
+use crate::primary::Primary;
+use crate::state::copy::ShardCopy;
+use listcast_directory::{Assignment, Context, DirectoryUpdate, Epoch, ShardId};
+use listcast_group::GroupName;
+use listcast_group::protocol::ToShard;
+use listcast_wire::{Endpoint, Lane, PeerId, Time};
+use std::time::Duration;
+
+/// The interval at which a copy that no primary has contacted asks whether it is still needed.
+const INQUIRY_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) enum Role {
+    Idle,
+    Backup(Box<Backup>),
+    Primary(Box<Primary>),
+}
+
+pub(crate) struct Replica {
+    pub shard: ShardId,
+    pub copy: Option<ShardCopy>,
+    pub role: Role,
+    /// Messages of earlier epochs are rejected. The promise need not be durable, because no configuration of an
+    /// earlier epoch can name a later incarnation.
+    promised_epoch: Epoch,
+    /// The process that was appointed in `promised_epoch`, if it is known.
+    appointee: Option<Endpoint>,
+    inquiry_deadline: Option<Time>,
+}
+
+impl Replica {
+    pub fn new(shard: ShardId, copy: Option<ShardCopy>) -> Self {
+        Self { shard, copy, role: Role::Idle, promised_epoch: 0, appointee: None, inquiry_deadline: None }
+    }
+
+    /// A log implies a promise to the epoch of its last entry, also after a restart.
+    fn get_promised_epoch(&self) -> Epoch {
+        self.promised_epoch.max(self.copy.as_ref().map_or(0, |copy| copy.log.get_last_position().epoch))
+    }
+
+    /// Promises `epoch`, and ends the role of the earlier one.
+    fn enter_epoch(
+        &mut self,
+        context: &Context,
+        environment: &mut Environment,
+        epoch: Epoch,
+        appointee: Option<Endpoint>,
+    ) {
+        (self.promised_epoch, self.appointee) = (epoch, appointee);
+        self.end_role(context, environment);
+    }
+
+    pub fn end_role(&mut self, context: &Context, environment: &mut Environment) {
+        match std::mem::replace(&mut self.role, Role::Idle) {
+            Role::Idle => {}
+            Role::Backup(mut backup) => backup.abort_transfer(&mut environment.disk),
+            Role::Primary(primary) => primary.step_down(context, environment, self.appointee),
+        }
+        self.schedule_inquiry(context.now);
+    }
+
+    /// Turns this idle replica into that of the first child, and returns that of the second.
+    pub fn split_off(&mut self, children: [ShardId; 2]) -> Self {
+        self.shard = children[0];
+        let copy = self.copy.as_mut().map(|copy| copy.split_off(children));
+        Self { shard: children[1], copy, role: Role::Idle, ..*self }
+    }
+
+    pub fn schedule_inquiry(&mut self, now: Time) {
+        self.inquiry_deadline.get_or_insert(now + INQUIRY_INTERVAL);
+    }
+
+    pub fn handle_assignment(&mut self, context: &Context, environment: &mut Environment, assignment: Assignment) {
+        if assignment.epoch > self.get_promised_epoch() {
+            self.enter_epoch(context, environment, assignment.epoch, Some(assignment.primary));
+        } else if assignment.epoch < self.get_promised_epoch() {
+            return;
+        } else if let Role::Primary(primary) = &mut self.role {
+            return primary.handle_assignment(context, environment, &mut self.copy, assignment);
+        } else if self.appointee.is_some() {
+            return self.schedule_inquiry(context.now);
+        }
+        self.appointee = Some(assignment.primary);
+        if assignment.primary == context.local {
+            tracing::debug!(?assignment, "appointed");
+            self.role = Role::Primary(Box::new(Primary::new(context, assignment)));
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &Context,
+        environment: &mut Environment,
+        from: Endpoint,
+        epoch: Epoch,
+        body: Body,
+    ) {
+        let promised_epoch = self.get_promised_epoch();
+        match body {
+            Body::ToBackup { round, .. } if epoch < promised_epoch => {
+                let body = Body::ToPrimary { round, message: ToPrimary::Position(None) };
+                environment.send_to_replica(from, Lane::Control, self.shard, promised_epoch, body);
+            }
+            Body::ToBackup { round, message } => {
+                if epoch > promised_epoch || matches!(self.role, Role::Idle) {
+                    self.enter_epoch(context, environment, epoch, Some(from));
+                    self.role = Role::Backup(Box::new(Backup::new(from, self.shard, epoch)));
+                }
+                if let Role::Backup(backup) = &mut self.role
+                    && backup.primary == from
+                    && backup.enter_round(&mut environment.disk, round)
+                {
+                    self.inquiry_deadline = None;
+                    match message {
+                        ToBackup::Release => {
+                            self.copy.take().into_iter().for_each(|copy| copy.delete(&mut environment.disk))
+                        }
+                        message => backup.handle_message(context, environment, &mut self.copy, message),
+                    }
+                }
+            }
+            Body::ToPrimary { round, message } => match &mut self.role {
+                Role::Primary(_) if epoch > promised_epoch => self.enter_epoch(context, environment, epoch, None),
+                Role::Primary(primary) if message == ToPrimary::Inquire => {
+                    primary.release_if_unneeded(environment, from)
+                }
+                Role::Primary(primary) if epoch == promised_epoch => {
+                    primary.handle_replica_message(context, from, round, message)
+                }
+                _ => {}
+            },
+        }
+    }
+
+    pub fn handle_member_message(
+        &mut self,
+        context: &Context,
+        environment: &mut Environment,
+        from: (Endpoint, PeerId),
+        message: ToShard,
+    ) {
+        match &mut self.role {
+            Role::Primary(primary) if primary.is_serving() => {
+                primary.handle_member_message(context, environment, &mut self.copy, from, message);
+            }
+            _ => redirect_message(context, environment, from.0, &message, self.appointee),
+        }
+    }
+
+    pub fn handle_directory_update(
+        &mut self,
+        context: &Context,
+        environment: &mut Environment,
+        update: &DirectoryUpdate,
+    ) {
+        match &mut self.role {
+            Role::Primary(primary) => primary.handle_directory_update(context, environment, &mut self.copy, update),
+            // This peer may have been dropped while it was down, or by a primary that has not contacted it.
+            _ if update.is_reset
+                || update.arrived.contains(&context.local.index)
+                || update.shards.contains(&self.shard) =>
+            {
+                let is_following = matches!(&self.role, Role::Backup(backup)
+                    if context.directory.get_primary(self.shard) == Some(backup.primary));
+                if !is_following || !update.shards.contains(&self.shard) {
+                    self.schedule_inquiry(context.now);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Does all work that is due. Returns whether more waits for the disk.
+    pub fn flush(&mut self, context: &Context, environment: &mut Environment) -> bool {
+        if self.inquiry_deadline.take_if(|deadline| *deadline <= context.now).is_some() {
+            self.send_inquiry(context, environment);
+        }
+        match &mut self.role {
+            Role::Idle => false,
+            Role::Backup(backup) => backup.flush(environment, &mut self.copy),
+            Role::Primary(primary) => primary.flush(context, environment, &mut self.copy),
+        }
+    }
+
+    fn send_inquiry(&mut self, context: &Context, environment: &mut Environment) {
+        if matches!(self.role, Role::Primary(_)) || self.iter_copies().next().is_none() {
+            return;
+        }
+        let primary = context.directory.get_primary(self.shard);
+        if let Some(primary) = primary {
+            let body = Body::ToPrimary { round: 0, message: ToPrimary::Inquire };
+            environment.send_to_replica(primary, Lane::Data, self.shard, 0, body);
+        }
+        // A primary answers only to release the copy, so its own backup asks once.
+        if !matches!(&self.role, Role::Backup(backup) if primary == Some(backup.primary)) {
+            self.schedule_inquiry(context.now);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let primary_timeout = if let Role::Primary(primary) = &self.role { primary.poll_timeout() } else { None };
+        primary_timeout.into_iter().chain(self.inquiry_deadline).min()
+    }
+
+    /// Returns the copy, and the one that is being received.
+    fn iter_copies(&mut self) -> impl Iterator<Item = &mut ShardCopy> {
+        let incoming = if let Role::Backup(backup) = &mut self.role { backup.incoming.as_mut() } else { None };
+        self.copy.iter_mut().chain(incoming.and_then(|transfer| transfer.copy.as_mut()))
+    }
+
+    pub fn stage_checkpoint(&mut self, disk: &mut Disk) {
+        self.iter_copies().for_each(|copy| copy.stage_groups(disk));
+        self.copy.iter_mut().for_each(|copy| copy.stage_header(disk));
+    }
+}
+
+/// Returns the group that routes `message`.
+pub(crate) fn get_routing_group(message: &ToShard) -> Option<&GroupName> {
+    match message {
+        ToShard::Call(call) => Some(&call.group),
+        ToShard::Fetch { group, .. } | ToShard::GetDestinations { group, .. } => Some(group),
+        ToShard::Report(reports) => reports.first().map(|report| &report.group),
+    }
+}
+
+/// Answers a member's message that this host cannot serve.
+pub(crate) fn redirect_message(
+    context: &Context,
+    environment: &mut Environment,
+    to: Endpoint,
+    message: &ToShard,
+    primary: Option<Endpoint>,
+) {
+    if let Some(group) = get_routing_group(message).filter(|_| !matches!(message, ToShard::Report(_))) {
+        environment.send_redirect(context, to, group.clone(), primary);
+    }
+}

@@ -1,0 +1,52 @@
+//! The replicas of one host, which cover disjoint ranges of the hash space.
+
+use crate::replica::Replica;
+use listcast_directory::ShardId;
+use std::collections::BTreeMap;
+
+/// A replica's key: the first hash of its shard. The first child of a split keeps it.
+pub(crate) type ReplicaKey = u64;
+
+#[derive(Default)]
+pub(crate) struct ReplicaTable {
+    pub replicas: BTreeMap<ReplicaKey, Box<Replica>>,
+}
+
+pub(crate) fn get_replica_key(shard: ShardId) -> ReplicaKey {
+    *shard.get_hash_range().start()
+}
+
+impl ReplicaTable {
+    pub fn insert_replica(&mut self, replica: Replica) {
+        self.replicas.insert(get_replica_key(replica.shard), Box::new(replica));
+    }
+
+    pub fn find_by_hash(&mut self, hash: u64) -> Option<&mut Replica> {
+        let (_, replica) = self.replicas.range_mut(..=hash).next_back()?;
+        replica.shard.contains_hash(hash).then_some(replica)
+    }
+
+    /// Returns the replica of a shard that `shard` was split from.
+    pub fn find_ancestor(&mut self, shard: ShardId) -> Option<&mut Replica> {
+        self.find_by_hash(get_replica_key(shard)).filter(|replica| replica.shard.depth() < shard.depth())
+    }
+
+    /// Splits the idle replica of an ancestor of `shard`, if there is one, down to `shard`.
+    pub fn split_down_to(&mut self, shard: ShardId) {
+        while let Some(ancestor) = self.find_ancestor(shard)
+            && let Some(children) = ancestor.shard.get_children()
+        {
+            let sibling = ancestor.split_off(children);
+            self.insert_replica(sibling);
+        }
+    }
+
+    /// Returns the replica of `shard`, which is created empty if it is absent. Returns `None` if `shard` is known to
+    /// have been split. An ancestor must have been split first.
+    pub fn get_or_create(&mut self, shard: ShardId) -> Option<&mut Replica> {
+        if self.replicas.range(shard.get_hash_range()).next().is_none() {
+            self.insert_replica(Replica::new(shard, None));
+        }
+        self.find_by_hash(get_replica_key(shard)).filter(|replica| replica.shard == shard)
+    }
+}

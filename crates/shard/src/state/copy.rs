@@ -1,0 +1,288 @@
+//! One replica's copy of a shard, and the application of log entries to it.
+
+use super::call_history::CallHistory;
+use super::entry::{CallEntry, ClockMillis, Entry};
+use super::group::{Group, StoredMessage};
+use super::log::LogTail;
+use super::rows::{self, CopyId, Table};
+use crate::disk::{Disk, LogRecord};
+use bytes::Bytes;
+use listcast_directory::ShardId;
+use listcast_group::protocol::{CursorReport, Message};
+use listcast_group::{GroupName, Operation, Sequence};
+use listcast_storage::StorageError;
+use listcast_wire::{PeerId, encode};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// The replicated state that does not belong to one group.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SharedState {
+    pub clock: ClockMillis,
+    /// The number of whole retention periods on the clock.
+    pub key_generation: u64,
+    /// The generation at whose start the newest idempotency key is deleted.
+    pub key_expiry_generation: u64,
+    pub history: CallHistory,
+}
+
+pub(crate) struct ShardCopy {
+    pub shard: ShardId,
+    pub id: CopyId,
+    pub log: LogTail,
+    pub shared: SharedState,
+    pub groups: FxHashMap<GroupName, Group>,
+    /// The groups with [`Group::is_dirty`]. May also hold groups that were removed.
+    pub dirty_groups: Vec<GroupName>,
+    /// Whether the header row is out of date.
+    pub is_dirty: bool,
+    /// Whether a read has failed. A damaged copy counts as absent until a whole copy replaces it.
+    pub is_damaged: bool,
+    pub durability: Durability,
+}
+
+/// Tracks how much of a copy's log survives a crash.
+#[derive(Clone, Default)]
+pub(crate) struct Durability {
+    durable_index: u64,
+    /// For each entry after `durable_index`: the durable record count that covers it, and its index.
+    unsynced: VecDeque<(u64, u64)>,
+    /// Nothing is durable before this many checkpoints are complete.
+    checkpoint_count: u64,
+}
+
+impl ShardCopy {
+    pub fn new(shard: ShardId, id: CopyId, log: LogTail, shared: SharedState) -> Self {
+        Self {
+            shard,
+            id,
+            log,
+            shared,
+            groups: FxHashMap::default(),
+            dirty_groups: Vec::new(),
+            is_dirty: false,
+            is_damaged: false,
+            durability: Durability::default(),
+        }
+    }
+
+    /// Makes the whole present state durable through a checkpoint, for a copy whose entries are not all in the
+    /// write-ahead log of this run.
+    pub fn persist_by_checkpoint(&mut self, disk: &mut Disk) {
+        self.is_dirty = true;
+        let (durable_index, checkpoint_count) = (self.log.get_last_index(), disk.request_checkpoint());
+        self.durability = Durability { durable_index, unsynced: VecDeque::new(), checkpoint_count };
+    }
+
+    pub fn poll_durable_index(&mut self, disk: &Disk) -> u64 {
+        let Durability { durable_index, unsynced, checkpoint_count } = &mut self.durability;
+        if disk.get_completed_checkpoint_count() < *checkpoint_count {
+            return 0;
+        }
+        let durable_count = disk.storage.get_durable_count();
+        while let Some((_, index)) = unsynced.pop_front_if(|(record_count, _)| *record_count <= durable_count) {
+            *durable_index = index;
+        }
+        *durable_index
+    }
+
+    /// Applies `entry`, whose encoding is `bytes`, and adds it to the write-ahead log.
+    pub fn append_entry(&mut self, disk: &mut Disk, entry: Entry, bytes: Bytes) {
+        let record_count = disk.append_record(&LogRecord { copy_id: self.id, shard: self.shard, entry: &bytes });
+        self.apply_entry(disk, entry, bytes);
+        self.durability.unsynced.push_back((record_count, self.log.get_last_index()));
+    }
+
+    /// Applies `entry`. An entry from before a split may name groups of the other half, which are skipped.
+    pub fn apply_entry(&mut self, disk: &mut Disk, entry: Entry, bytes: Bytes) {
+        let epoch = if let Entry::StartEpoch(epoch) = entry { epoch } else { self.log.get_last_position().epoch };
+        self.log.push_entry(epoch, bytes);
+        self.is_dirty = true;
+        match entry {
+            Entry::StartEpoch(_) | Entry::Barrier => {}
+            Entry::Call(call) => self.apply_call(disk, call),
+            Entry::Cursors { peer, reports } => reports.iter().for_each(|report| self.apply_report(disk, peer, report)),
+            Entry::Tick { clock, retention_millis, forgotten_callers } => {
+                forgotten_callers.iter().for_each(|peer| self.shared.history.forget_caller(peer));
+                self.apply_tick(disk, clock, retention_millis);
+            }
+            Entry::Expire { group: name, through, stalled_before } => {
+                if let Some(group) = self.modify_group(&name) {
+                    group.expire_messages(through, stalled_before);
+                    self.trim_group(disk, &name);
+                }
+            }
+        }
+    }
+
+    fn apply_call(&mut self, disk: &mut Disk, call: CallEntry) {
+        let (hash, clock, log_index) = (call.group.get_hash(), self.shared.clock, self.log.get_last_index());
+        self.shared.history.record_call(&call, hash, clock);
+        let CallEntry { caller, group: name, verdict: Ok(sequence), effect: Some(operation), .. } = call else {
+            return;
+        };
+        if !self.shard.contains_hash(hash) {
+            return;
+        }
+        match &operation {
+            Operation::Create { .. } => _ = self.groups.entry(name.clone()).or_default(),
+            Operation::Send { idempotency_key: Some(key), .. } => {
+                let table = Table::from_generation(self.shared.key_generation);
+                let key = table.get_key(self.id, &name, &rows::get_idempotency_suffix(caller, key));
+                disk.storage.put_row(&key, encode(&sequence));
+                self.shared.key_expiry_generation = self.shared.key_generation + 2;
+            }
+            Operation::Ack { .. } => {
+                let report =
+                    CursorReport { group: name, cursor: sequence, confirmed_leave_index: 0, is_progressing: false };
+                return self.apply_report(disk, caller, &report);
+            }
+            _ => {}
+        }
+        let Some(group) = self.modify_group(&name) else { return };
+        match operation {
+            Operation::Create { mut members, is_open } => {
+                (group.exists, group.is_open, group.admins) = (true, is_open, [caller].into());
+                group.last_sequence = sequence.saturating_sub(1);
+                members.sort_unstable();
+                group.recipients.reserve_exact(members.len());
+                members.into_iter().for_each(|peer| group.add_member(peer, log_index, clock));
+            }
+            Operation::Delete => {
+                (group.exists, group.admins) = (false, Default::default());
+                (0..group.recipients.len()).for_each(|index| group.remove_member(index, log_index));
+            }
+            Operation::Join { peer } => group.add_member(peer.unwrap_or(caller), log_index, clock),
+            Operation::Leave { peer } => {
+                if let Ok(index) = group.search_recipients(peer.unwrap_or(caller)) {
+                    group.remove_member(index, log_index);
+                }
+            }
+            Operation::SetAdmin { peer, is_admin } => {
+                group.admins.retain(|admin| *admin != peer);
+                group.admins.extend(is_admin.then_some(peer));
+            }
+            Operation::Send { payload, .. } => {
+                let message = Message { sequence, sender: caller, payload };
+                disk.unstored_bytes += group.add_message(StoredMessage { clock, message });
+            }
+            Operation::Ack { .. } | Operation::Describe | Operation::ListMembers { .. } => {}
+        }
+    }
+
+    fn apply_report(&mut self, disk: &mut Disk, peer: PeerId, report: &CursorReport) {
+        let (copy_id, clock) = (self.id, self.shared.clock);
+        if let Some(group) = self.modify_group(&report.group)
+            && group.apply_report(peer, report, clock)
+        {
+            trim_group(disk, copy_id, &report.group, group);
+        }
+    }
+
+    fn apply_tick(&mut self, disk: &mut Disk, clock: ClockMillis, retention_millis: u64) {
+        self.shared.clock = clock;
+        // A generation outlasts the retention period by the two ticks by which the clock of a key can be early.
+        if clock / (retention_millis + retention_millis / 4).max(1) > self.shared.key_generation {
+            self.shared.key_generation += 1;
+            if self.shared.key_generation <= self.shared.key_expiry_generation {
+                let oldest_table = Table::from_generation(self.shared.key_generation + 1);
+                let (first_key, last_key) = oldest_table.get_key_range(self.id, self.shard);
+                disk.storage.delete_rows(&first_key, &last_key);
+            }
+        }
+        let names: Vec<GroupName> =
+            self.groups.iter().filter(|(_, group)| group.has_tombstone()).map(|(name, _)| name.clone()).collect();
+        for name in names {
+            self.remove_tombstones(disk, &name, clock.saturating_sub(retention_millis));
+        }
+    }
+
+    /// Forgets the peers that settled before `settled_before`, and moves a deleted group without any to its own table.
+    fn remove_tombstones(&mut self, disk: &mut Disk, name: &GroupName, settled_before: ClockMillis) {
+        let copy_id = self.id;
+        let Some(group) = self.groups.get_mut(name) else { return };
+        let (recipient_count, exists) = (group.recipients.len(), group.exists);
+        group.recipients.retain(|next| !next.intervals.is_empty() || (exists && next.progress_clock >= settled_before));
+        if !exists && group.recipients.is_empty() {
+            trim_group(disk, copy_id, name, group);
+            let key = Table::TOMBSTONES.get_key(copy_id, name, &group.last_sequence.to_be_bytes());
+            disk.storage.put_row(&key, encode(&group.last_sequence));
+            let key = Table::GROUPS.get_key(copy_id, name, &[]);
+            disk.storage.delete_rows(&key, &key);
+            self.groups.remove(name);
+        } else if group.recipients.len() < recipient_count {
+            self.modify_group(name);
+        }
+    }
+
+    /// Returns the group, and marks its row as out of date.
+    pub fn modify_group(&mut self, name: &GroupName) -> Option<&mut Group> {
+        let group = self.groups.get_mut(name)?;
+        if !std::mem::replace(&mut group.is_dirty, true) {
+            self.dirty_groups.push(name.clone());
+        }
+        Some(group)
+    }
+
+    /// Makes the group's retained messages exactly those that are owed.
+    pub fn trim_group(&mut self, disk: &mut Disk, name: &GroupName) {
+        // A group that is not dirty was trimmed by the last checkpoint.
+        if let Some(group) = self.groups.get_mut(name).filter(|group| group.is_dirty) {
+            trim_group(disk, self.id, name, group);
+        }
+    }
+
+    /// Returns the last sequence that the name has had, or `None` if it has never been used.
+    pub fn read_last_sequence(&self, disk: &Disk, name: &GroupName) -> Result<Option<Sequence>, StorageError> {
+        if let Some(group) = self.groups.get(name) {
+            return Ok(Some(group.last_sequence));
+        }
+        let get_key = |suffix: &[u8]| Table::TOMBSTONES.get_key(self.id, name, suffix);
+        rows::read_sequence(&*disk.storage, &get_key(&[]), &get_key(&[0xff; 8]))
+    }
+
+    /// Returns the sequence of the send that used `key`.
+    pub fn read_idempotency_key(
+        &self,
+        disk: &Disk,
+        name: &GroupName,
+        sender: PeerId,
+        key: &str,
+    ) -> Result<Option<Sequence>, StorageError> {
+        let suffix = rows::get_idempotency_suffix(sender, key);
+        for generation in [self.shared.key_generation, self.shared.key_generation + 2] {
+            let key = Table::from_generation(generation).get_key(self.id, name, &suffix);
+            if let Some(sequence) = rows::read_sequence(&*disk.storage, &key, &key)? {
+                return Ok(Some(sequence));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Turns this copy into that of the child `low`, and returns that of the child `high`.
+    pub fn split_off(&mut self, [low, high]: [ShardId; 2]) -> Self {
+        let mut other = Self::new(high, self.id, self.log.clone(), self.shared.clone());
+        let is_high = |name: &GroupName| high.contains_hash(name.get_hash());
+        other.groups = self.groups.extract_if(|name, _| is_high(name)).collect();
+        other.dirty_groups = self.dirty_groups.extract_if(.., |name| is_high(name)).collect();
+        (other.is_dirty, other.is_damaged, other.durability) = (true, self.is_damaged, self.durability.clone());
+        (self.shard, self.is_dirty) = (low, true);
+        self.groups.shrink_to_fit();
+        other
+    }
+
+    pub fn mark_damaged(&mut self, error: &StorageError) {
+        tracing::error!(shard = ?self.shard, %error, "the copy is damaged and waits to be replaced");
+        self.is_damaged = true;
+    }
+}
+
+pub(super) fn trim_group(disk: &mut Disk, copy_id: CopyId, name: &GroupName, group: &mut Group) {
+    let (freed_bytes, obsolete) = group.trim_messages();
+    disk.unstored_bytes -= freed_bytes;
+    for (first, last) in obsolete {
+        let get_key = |sequence: Sequence| rows::get_message_key(copy_id, name, sequence);
+        disk.storage.delete_rows(&get_key(first), &get_key(last));
+    }
+}

@@ -1,0 +1,59 @@
+//! Log entries. The primary validates; every replica applies an entry without reading its disk or the directory.
+
+use listcast_directory::Epoch;
+use listcast_group::protocol::CursorReport;
+use listcast_group::{ErrorCode, GroupName, Operation, Sequence, SessionTag};
+use listcast_wire::{Incarnation, PeerId};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The shard's clock: the time for which it has been able to commit. Only [`Entry::Tick`] advances it, so neither a
+/// step of a wall clock nor an outage makes anything expire.
+pub(crate) type ClockMillis = u64;
+
+/// Returns the interval between ticks of a shard that holds something that can expire.
+pub(crate) fn get_tick_interval(retention: Duration) -> Duration {
+    (retention / 16).clamp(Duration::from_millis(10), Duration::from_secs(60))
+}
+
+/// The sequence in a call's response (0 if it has none), or the reason for its refusal.
+pub(crate) type Verdict = Result<Sequence, ErrorCode>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    /// The first entry of an epoch.
+    StartEpoch(Epoch),
+    /// Changes nothing. Its commit shows that the primary was not deposed when it appended it.
+    Barrier,
+    Call(CallEntry),
+    Cursors {
+        peer: PeerId,
+        reports: Vec<CursorReport>,
+    },
+    /// Advances the clock, and forgets what is older than the retention period.
+    Tick {
+        clock: ClockMillis,
+        retention_millis: u64,
+        /// Callers that have left the directory.
+        forgotten_callers: Vec<PeerId>,
+    },
+    /// The messages up to `through` expire for the members whose last progress was before `stalled_before`.
+    Expire {
+        group: GroupName,
+        through: Sequence,
+        stalled_before: ClockMillis,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CallEntry {
+    pub caller: PeerId,
+    pub incarnation: Incarnation,
+    pub counter: u64,
+    pub floor: u64,
+    pub session: Option<SessionTag>,
+    pub group: GroupName,
+    pub verdict: Verdict,
+    /// The operation, unless it was refused, is a read or a retry, or changes nothing.
+    pub effect: Option<Operation>,
+}

@@ -1,0 +1,236 @@
+//! One group: its membership, what each peer is owed, and the messages that are not yet in rows.
+
+use super::entry::ClockMillis;
+use listcast_group::Sequence;
+use listcast_group::protocol::{CursorReport, Interval, Intervals, Message};
+use listcast_wire::PeerId;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+
+/// Disjoint inclusive ranges of sequences, in ascending order.
+pub(crate) type SequenceRanges = SmallVec<[(Sequence, Sequence); 1]>;
+
+/// Trimming scans the recipients, so it runs once per this many recipients for each cursor change.
+const RECIPIENTS_PER_TRIM: usize = 32;
+
+/// A peer that is a member, is still owed something, or left within the retention period.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Recipient {
+    pub peer: PeerId,
+    pub cursor: Sequence,
+    pub expired_through: Sequence,
+    pub progress_clock: ClockMillis,
+    /// Empty once the peer has left and confirmed everything. `cursor` is then its last sequence.
+    pub intervals: Intervals,
+}
+
+impl Recipient {
+    pub fn get_open_interval(&self) -> Option<&Interval> {
+        self.intervals.last().filter(|interval| interval.is_open())
+    }
+
+    /// Returns the ranges after `after` and up to `through` that the peer is owed, has not acknowledged and can get.
+    pub fn iter_owed_ranges(&self, after: Sequence, through: Sequence) -> impl Iterator<Item = (Sequence, Sequence)> {
+        let after = after.max(self.cursor).max(self.expired_through);
+        self.intervals.iter().filter_map(move |interval| interval.get_overlap(after, through))
+    }
+
+    pub fn is_owed(&self, sequence: Sequence) -> bool {
+        self.iter_owed_ranges(sequence.saturating_sub(1), sequence).next().is_some()
+    }
+
+    /// Returns whether the peer has yet to confirm a leave, or a message or gap up to `through`.
+    pub fn is_behind(&self, through: Sequence) -> bool {
+        self.intervals
+            .iter()
+            .any(|interval| !interval.is_open() || interval.get_overlap(self.cursor, through).is_some())
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StoredMessage {
+    pub clock: ClockMillis,
+    pub message: Message,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Group {
+    /// False after deletion, while something is still owed.
+    pub exists: bool,
+    pub is_open: bool,
+    pub admins: SmallVec<[PeerId; 1]>,
+    pub last_sequence: Sequence,
+    pub member_count: usize,
+    /// In peer order.
+    pub recipients: Vec<Recipient>,
+    /// The messages that this copy holds: all that are owed, and after [`Group::trim_messages`] no others.
+    pub retained: SequenceRanges,
+    /// The retained messages that have no row yet. They are newer than those that have one.
+    #[serde(skip)]
+    pub unstored: VecDeque<StoredMessage>,
+    #[serde(skip)]
+    untrimmed_change_count: usize,
+    /// Whether the group's row is out of date.
+    #[serde(skip)]
+    pub is_dirty: bool,
+}
+
+impl Group {
+    pub fn find_recipient(&self, peer: PeerId) -> Option<&Recipient> {
+        self.search_recipients(peer).ok().map(|index| &self.recipients[index])
+    }
+
+    pub fn search_recipients(&self, peer: PeerId) -> Result<usize, usize> {
+        self.recipients.binary_search_by_key(&u128::from_be_bytes(peer.0), |next| u128::from_be_bytes(next.peer.0))
+    }
+
+    pub fn is_member(&self, peer: PeerId) -> bool {
+        self.find_recipient(peer).is_some_and(|recipient| recipient.get_open_interval().is_some())
+    }
+
+    pub fn is_admin(&self, peer: PeerId) -> bool {
+        self.admins.contains(&peer)
+    }
+
+    pub fn add_member(&mut self, peer: PeerId, log_index: u64, clock: ClockMillis) {
+        let index = self.search_recipients(peer).unwrap_or_else(|index| {
+            let recipient =
+                Recipient { peer, cursor: 0, expired_through: 0, progress_clock: 0, intervals: SmallVec::new() };
+            self.recipients.insert(index, recipient);
+            index
+        });
+        let recipient = &mut self.recipients[index];
+        if recipient.intervals.is_empty() {
+            (recipient.cursor, recipient.progress_clock) = (self.last_sequence, clock);
+        }
+        if recipient.get_open_interval().is_none() {
+            recipient.intervals.push(Interval::open(self.last_sequence + 1, log_index));
+            self.member_count += 1;
+        }
+    }
+
+    /// Closes the interval of the recipient at `index`, if it is open.
+    pub fn remove_member(&mut self, index: usize, log_index: u64) {
+        if let Some(interval) = self.recipients[index].intervals.last_mut().filter(|interval| interval.is_open()) {
+            interval.close(self.last_sequence, log_index);
+            self.member_count -= 1;
+        }
+    }
+
+    /// Appends the next message, and returns the memory that it takes.
+    pub fn add_message(&mut self, stored: StoredMessage) -> usize {
+        self.last_sequence = stored.message.sequence;
+        if self.member_count == 0 {
+            return 0;
+        }
+        add_range(&mut self.retained, (self.last_sequence, self.last_sequence));
+        let size = stored.message.get_size();
+        self.unstored.push_back(stored);
+        size
+    }
+
+    /// Applies `report`, and returns whether the group is due to be trimmed.
+    pub fn apply_report(&mut self, peer: PeerId, report: &CursorReport, clock: ClockMillis) -> bool {
+        let Ok(index) = self.search_recipients(peer) else { return false };
+        let recipient = &mut self.recipients[index];
+        let Some(last_interval) = recipient.intervals.last() else { return false };
+        let cursor = report.cursor.min(self.last_sequence).min(last_interval.get_last_sequence()).max(recipient.cursor);
+        recipient.intervals.retain(|interval| !interval.is_settled(cursor, report.confirmed_leave_index));
+        if cursor > recipient.cursor || report.is_progressing || recipient.intervals.is_empty() {
+            recipient.progress_clock = clock;
+        }
+        recipient.cursor = cursor;
+        self.untrimmed_change_count += 1;
+        self.untrimmed_change_count * RECIPIENTS_PER_TRIM >= self.recipients.len()
+    }
+
+    pub fn expire_messages(&mut self, through: Sequence, stalled_before: ClockMillis) {
+        for recipient in self.recipients.iter_mut().filter(|recipient| recipient.progress_clock < stalled_before) {
+            recipient.expired_through = recipient.expired_through.max(through);
+        }
+    }
+
+    /// Drops the messages that nobody is owed. Returns the memory freed and the ranges whose rows are obsolete.
+    pub fn trim_messages(&mut self) -> (usize, SequenceRanges) {
+        self.untrimmed_change_count = 0;
+        let owed = self.get_owed_ranges();
+        let first_unstored = self.unstored.front().map_or(Sequence::MAX, |stored| stored.message.sequence);
+        let (mut freed_bytes, mut obsolete) = (0, SequenceRanges::new());
+        for (first, last) in subtract_ranges(&self.retained, &owed) {
+            if first < first_unstored {
+                obsolete.push((first, last.min(first_unstored - 1)));
+            }
+            let indexes = self.search_unstored(first)..self.search_unstored(last + 1);
+            freed_bytes += self.unstored.drain(indexes).map(|stored| stored.message.get_size()).sum::<usize>();
+        }
+        if self.unstored.is_empty() {
+            self.unstored = VecDeque::new();
+        }
+        self.retained = owed;
+        (freed_bytes, obsolete)
+    }
+
+    /// Returns the index in `unstored` of the first message with a sequence of at least `sequence`.
+    pub fn search_unstored(&self, sequence: Sequence) -> usize {
+        self.unstored.partition_point(|stored| stored.message.sequence < sequence)
+    }
+
+    fn get_owed_ranges(&self) -> SequenceRanges {
+        // Most ranges end at the head, and only the longest of those matters.
+        let (mut suffix_start, mut ranges) = (Sequence::MAX, Vec::new());
+        for (first, last) in self.recipients.iter().flat_map(|next| next.iter_owed_ranges(0, self.last_sequence)) {
+            if last == self.last_sequence {
+                suffix_start = suffix_start.min(first);
+            } else {
+                ranges.push((first, last));
+            }
+        }
+        ranges.sort_unstable();
+        let suffix = (suffix_start <= self.last_sequence).then_some((suffix_start, self.last_sequence));
+        let mut merged = SequenceRanges::new();
+        for range in ranges.into_iter().filter(|(first, _)| *first < suffix_start).chain(suffix) {
+            add_range(&mut merged, range);
+        }
+        merged
+    }
+
+    pub fn is_retained(&self, sequence: Sequence) -> bool {
+        self.retained.iter().any(|&(first, last)| (first..=last).contains(&sequence))
+    }
+
+    pub fn get_retained_count(&self) -> u64 {
+        self.retained.iter().map(|(first, last)| last - first + 1).sum()
+    }
+
+    /// Returns whether a tick will eventually remove a recipient or the group itself.
+    pub fn has_tombstone(&self) -> bool {
+        (!self.exists && self.recipients.is_empty())
+            || (self.recipients.len() > self.member_count
+                && self.recipients.iter().any(|next| next.intervals.is_empty()))
+    }
+}
+
+/// Adds a range that starts at or after the start of the last one.
+fn add_range(ranges: &mut SequenceRanges, (first, last): (Sequence, Sequence)) {
+    match ranges.last_mut() {
+        Some((_, previous_last)) if first <= *previous_last + 1 => *previous_last = last.max(*previous_last),
+        _ => ranges.push((first, last)),
+    }
+}
+
+fn subtract_ranges(ranges: &SequenceRanges, removed: &SequenceRanges) -> SequenceRanges {
+    let mut difference = SequenceRanges::new();
+    for &(mut first, last) in ranges {
+        for &(removed_first, removed_last) in removed.iter().filter(|(removed_first, _)| *removed_first <= last) {
+            if first < removed_first {
+                difference.push((first, removed_first - 1));
+            }
+            first = first.max(removed_last + 1);
+        }
+        if first <= last {
+            difference.push((first, last));
+        }
+    }
+    difference
+}

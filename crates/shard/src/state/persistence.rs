@@ -1,0 +1,151 @@
+//! Writes a copy's state to rows at a checkpoint, loads it at start, and encodes it for a transfer.
+
+use super::copy::{ShardCopy, SharedState, trim_group};
+use super::group::Group;
+use super::log::LogTail;
+use super::rows::{self, CopyId, Table, decode_row};
+use crate::disk::Disk;
+use bytes::Bytes;
+use listcast_directory::{LogPosition, ShardId};
+use listcast_group::GroupName;
+use listcast_storage::{Storage, StorageError};
+use listcast_wire::{DecodeError, decode, encode};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+
+const SCAN_BYTES: usize = 256 << 10;
+
+/// The value of a row of [`Table::HEADERS`]. The variant is the format version of all rows and records of the copy.
+#[derive(Serialize, Deserialize)]
+enum Header<'a> {
+    V1 { shard: ShardId, copy_id: CopyId, position: LogPosition, group_count: usize, shared: Cow<'a, SharedState> },
+}
+
+/// The in-memory state of a copy, without its messages.
+#[derive(Serialize, Deserialize)]
+struct TransferredState<'a> {
+    position: LogPosition,
+    shared: Cow<'a, SharedState>,
+    groups: Cow<'a, FxHashMap<GroupName, Group>>,
+}
+
+impl ShardCopy {
+    /// Stages the changed groups and the messages that are still owed.
+    pub fn stage_groups(&mut self, disk: &mut Disk) {
+        for name in std::mem::take(&mut self.dirty_groups) {
+            let Some(group) = self.groups.get_mut(&name) else { continue };
+            trim_group(disk, self.id, &name, group);
+            for stored in std::mem::take(&mut group.unstored) {
+                disk.unstored_bytes -= stored.message.get_size();
+                disk.storage.put_row(&rows::get_message_key(self.id, &name, stored.message.sequence), encode(&stored));
+            }
+            disk.storage.put_row(&Table::GROUPS.get_key(self.id, &name, &[]), encode(group));
+            group.is_dirty = false;
+        }
+    }
+
+    /// Stages the header, without which the other rows are discarded at the next start.
+    pub fn stage_header(&mut self, disk: &mut Disk) {
+        if std::mem::take(&mut self.is_dirty) {
+            let header = Header::V1 {
+                shard: self.shard,
+                copy_id: self.id,
+                position: self.log.get_last_position(),
+                group_count: self.groups.len(),
+                shared: Cow::Borrowed(&self.shared),
+            };
+            disk.storage.put_row(&Table::HEADERS.get_key_range(self.id, self.shard).0, encode(&header));
+        }
+    }
+
+    /// Stages the deletion of every row of this copy.
+    pub fn delete(self, disk: &mut Disk) {
+        let unstored = self.groups.values().flat_map(|group| &group.unstored);
+        disk.unstored_bytes -= unstored.map(|stored| stored.message.get_size()).sum::<usize>();
+        for (first_key, last_key) in Table::iter_all().map(|table| table.get_key_range(self.id, self.shard)) {
+            disk.storage.delete_rows(&first_key, &last_key);
+        }
+        disk.request_checkpoint();
+    }
+
+    /// Encodes the state for [`ShardCopy::decode_state`], with exactly the owed messages marked as retained.
+    pub fn encode_state(&mut self, disk: &mut Disk) -> Bytes {
+        for (name, group) in self.groups.iter_mut().filter(|(_, group)| group.is_dirty) {
+            trim_group(disk, self.id, name, group);
+        }
+        let (shared, groups) = (Cow::Borrowed(&self.shared), Cow::Borrowed(&self.groups));
+        encode(&TransferredState { position: self.log.get_last_position(), shared, groups })
+    }
+
+    /// Creates a copy whose retained messages have yet to be stored.
+    pub fn decode_state(shard: ShardId, id: CopyId, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let state: TransferredState = decode(bytes)?;
+        let mut copy = Self::new(shard, id, LogTail::new(state.position), state.shared.into_owned());
+        copy.groups = state.groups.into_owned();
+        copy.groups.values_mut().for_each(|group| group.is_dirty = true);
+        copy.dirty_groups = copy.groups.keys().cloned().collect();
+        Ok(copy)
+    }
+}
+
+/// Loads the copies of the last checkpoint, and stages the deletion of the rows that belong to none of them.
+pub(crate) fn load_copies(storage: &mut dyn Storage) -> Result<Vec<ShardCopy>, StorageError> {
+    let mut copies = Vec::new();
+    let all_headers = (Table::HEADERS.get_first_key(0, 0), Table::HEADERS.get_last_key(CopyId::MAX, u64::MAX));
+    visit_rows(storage, all_headers, |_, value| {
+        copies.push(load_copy(storage, decode_row(value)?));
+        Ok(())
+    })?;
+    for table in Table::iter_all() {
+        let mut first_key = table.get_first_key(0, 0);
+        for copy in &copies {
+            // Only a header has the first key of a range, and no header lies outside the ranges.
+            let (last_key, next_first_key) = table.get_key_range(copy.id, copy.shard);
+            if table != Table::HEADERS {
+                delete_existing_rows(storage, &first_key, &last_key)?;
+            }
+            first_key = next_first_key;
+        }
+        delete_existing_rows(storage, &first_key, &table.get_last_key(CopyId::MAX, u64::MAX))?;
+    }
+    Ok(copies)
+}
+
+fn load_copy(storage: &dyn Storage, header: Header) -> ShardCopy {
+    let Header::V1 { shard, copy_id, position, group_count, shared } = header;
+    let mut copy = ShardCopy::new(shard, copy_id, LogTail::new(position), shared.into_owned());
+    let result = visit_rows(storage, Table::GROUPS.get_key_range(copy_id, shard), |key, value| {
+        let (_, name, _) = rows::parse_key(key).ok_or_else(|| StorageError("a group's key is malformed".into()))?;
+        copy.groups.insert(name, decode_row(value)?);
+        Ok(())
+    });
+    match result {
+        Err(error) => copy.mark_damaged(&error),
+        Ok(()) if copy.groups.len() != group_count => {
+            copy.mark_damaged(&StorageError(format!("expected {group_count} groups, found {}", copy.groups.len())));
+        }
+        Ok(()) => {}
+    }
+    copy
+}
+
+fn visit_rows(
+    storage: &dyn Storage,
+    (mut first_key, last_key): (Vec<u8>, Vec<u8>),
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
+    loop {
+        let rows = storage.scan_rows(&first_key, &last_key, SCAN_BYTES)?;
+        let Some((key, _)) = rows.last() else { return Ok(()) };
+        first_key = rows::get_next_key(key);
+        rows.iter().try_for_each(|(key, value)| visit(key, value))?;
+    }
+}
+
+fn delete_existing_rows(storage: &mut dyn Storage, first_key: &[u8], last_key: &[u8]) -> Result<(), StorageError> {
+    if first_key < last_key && !storage.scan_rows(first_key, last_key, 1)?.is_empty() {
+        storage.delete_rows(first_key, last_key);
+    }
+    Ok(())
+}

@@ -1,0 +1,181 @@
+//! Sends and receives a whole copy of a shard while its log goes on.
+//!
+//! The in-memory state goes first. From then on the receiver applies appends, while the rows arrive in the background.
+
+use crate::disk::Disk;
+use crate::message::TransferPart;
+use crate::state::copy::ShardCopy;
+use crate::state::rows::{self, Table};
+use bytes::Bytes;
+use listcast_directory::{Context, ShardId};
+use listcast_group::{GroupName, Sequence};
+use listcast_storage::{Row, StorageError};
+use listcast_wire::encode;
+
+const PART_BYTES: usize = 64 << 10;
+/// The number of parts that may be unacknowledged.
+const WINDOW_PART_COUNT: u64 = 8;
+
+pub(crate) struct OutgoingTransfer {
+    /// The part of the encoded state that is still to send.
+    state: Bytes,
+    state_part_count: u64,
+    /// The message ranges that are still to send.
+    ranges: Vec<(GroupName, Sequence, Sequence)>,
+    /// The key ranges that are still to send.
+    key_ranges: Vec<(Vec<u8>, Vec<u8>)>,
+    is_end_sent: bool,
+    sent_count: u64,
+    acked_count: u64,
+}
+
+impl OutgoingTransfer {
+    pub fn new(copy: &mut ShardCopy, disk: &mut Disk) -> Self {
+        let state = copy.encode_state(disk);
+        let ranges = copy
+            .groups
+            .iter()
+            .flat_map(|(name, group)| group.retained.iter().map(move |&(first, last)| (name.clone(), first, last)));
+        Self {
+            state_part_count: state.len().div_ceil(PART_BYTES) as u64,
+            state,
+            ranges: ranges.collect(),
+            key_ranges: Table::DISK_ONLY.map(|table| table.get_key_range(copy.id, copy.shard)).into(),
+            is_end_sent: false,
+            sent_count: 0,
+            acked_count: 0,
+        }
+    }
+
+    /// Returns whether the acknowledgment is news.
+    pub fn handle_ack(&mut self, part_count: u64) -> bool {
+        let is_progress = (self.acked_count + 1..=self.sent_count).contains(&part_count);
+        if is_progress {
+            self.acked_count = part_count;
+        }
+        is_progress
+    }
+
+    /// Returns whether the receiver can apply appends.
+    pub fn is_state_received(&self) -> bool {
+        self.acked_count >= self.state_part_count
+    }
+
+    /// Returns the next part and its number, if the window has room.
+    pub fn poll_part(
+        &mut self,
+        copy: &mut ShardCopy,
+        disk: &mut Disk,
+    ) -> Result<Option<(u64, TransferPart)>, StorageError> {
+        if self.is_end_sent || self.sent_count >= self.acked_count + WINDOW_PART_COUNT {
+            return Ok(None);
+        }
+        let part = if self.state.is_empty() {
+            let rows = self.read_rows(copy, disk)?;
+            self.is_end_sent = rows.is_empty();
+            if self.is_end_sent {
+                TransferPart::End { index: copy.log.get_last_index() }
+            } else {
+                TransferPart::Rows(rows)
+            }
+        } else {
+            let bytes = self.state.split_to(self.state.len().min(PART_BYTES));
+            TransferPart::State { bytes, is_last: self.state.is_empty() }
+        };
+        self.sent_count += 1;
+        Ok(Some((self.sent_count - 1, part)))
+    }
+
+    fn read_rows(&mut self, copy: &mut ShardCopy, disk: &mut Disk) -> Result<Vec<Row>, StorageError> {
+        let (mut rows, mut total_bytes) = (Vec::new(), 0);
+        while total_bytes < PART_BYTES && !(self.ranges.is_empty() && self.key_ranges.is_empty()) {
+            let max_bytes = PART_BYTES - total_bytes;
+            let batch = match self.ranges.pop() {
+                Some(range) => self.read_message_rows(copy, disk, range, max_bytes)?,
+                None => self.read_other_rows(disk, max_bytes)?,
+            };
+            total_bytes += batch.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
+            rows.extend(batch);
+        }
+        Ok(rows)
+    }
+
+    /// Reads the start of what is still owed in a range, and queues the rest of the range.
+    fn read_message_rows(
+        &mut self,
+        copy: &mut ShardCopy,
+        disk: &mut Disk,
+        (name, first, last): (GroupName, Sequence, Sequence),
+        max_bytes: usize,
+    ) -> Result<Vec<Row>, StorageError> {
+        copy.trim_group(disk, &name);
+        let Some(group) = copy.groups.get(&name) else { return Ok(Vec::new()) };
+        let mut overlaps = group.retained.iter().map(|range| (range.0.max(first), range.1.min(last)));
+        let Some(range) = overlaps.find(|(first, last)| first <= last) else { return Ok(Vec::new()) };
+        let messages = rows::read_messages(&*disk.storage, copy.id, (&name, group), range, max_bytes)?;
+        self.ranges.push((name.clone(), range.0 + messages.len() as u64, last));
+        let get_key = |sequence: Sequence| rows::get_message_key(copy.id, &name, sequence).into();
+        Ok(messages.iter().map(|stored| (get_key(stored.message.sequence), encode(stored))).collect())
+    }
+
+    fn read_other_rows(&mut self, disk: &Disk, max_bytes: usize) -> Result<Vec<Row>, StorageError> {
+        let Some((first_key, last_key)) = self.key_ranges.pop() else { return Ok(Vec::new()) };
+        let rows = disk.storage.scan_rows(&first_key, &last_key, max_bytes)?;
+        self.key_ranges.extend(rows.last().map(|(key, _)| (rows::get_next_key(key), last_key)));
+        Ok(rows)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct IncomingTransfer {
+    pub part_count: u64,
+    /// The part count that the primary was last told.
+    pub acked_count: u64,
+    state: Vec<u8>,
+    /// Present once the state has arrived. It has no header row, so a crash discards it.
+    pub copy: Option<ShardCopy>,
+    end_index: Option<u64>,
+}
+
+impl IncomingTransfer {
+    /// Returns `None` if the part is malformed or out of place.
+    pub fn handle_part(
+        &mut self,
+        context: &Context,
+        disk: &mut Disk,
+        shard: ShardId,
+        part: TransferPart,
+    ) -> Option<()> {
+        match (part, &self.copy) {
+            (TransferPart::State { bytes, is_last }, None) => {
+                self.state.extend_from_slice(&bytes);
+                if is_last {
+                    let copy_id = disk.create_copy_id(context.local.incarnation);
+                    self.copy = Some(ShardCopy::decode_state(shard, copy_id, &std::mem::take(&mut self.state)).ok()?);
+                }
+            }
+            (TransferPart::Rows(rows), Some(copy)) => {
+                for (key, value) in rows {
+                    let (table, name, suffix) = rows::parse_key(&key)?;
+                    let is_obsolete = table == Table::MESSAGES && {
+                        let sequence = Sequence::from_be_bytes(suffix.try_into().ok()?);
+                        !copy.groups.get(&name).is_some_and(|group| group.is_retained(sequence))
+                    };
+                    if !is_obsolete {
+                        disk.storage.put_row(&table.get_key(copy.id, &name, suffix), value);
+                    }
+                }
+            }
+            (TransferPart::End { index }, Some(_)) => self.end_index = Some(index),
+            _ => return None,
+        }
+        self.part_count += 1;
+        Some(())
+    }
+
+    /// Returns the copy once it is whole.
+    pub fn take_whole_copy(&mut self) -> Option<ShardCopy> {
+        let end_index = self.end_index?;
+        self.copy.take_if(|copy| copy.log.get_last_index() >= end_index)
+    }
+}
