@@ -1,9 +1,24 @@
-//! One peer as a sans-I/O state machine: the composition of all roles.
+//! One peer as a sans-I/O state machine: it connects the roles to each other and to the transport. The node and the
+//! simulator both drive a [`Peer`].
+//!
+//! Invariants:
+//! - This crate makes no protocol decision. It encodes, routes and orders the roles' inputs and outputs.
+//! - Every role hears of a directory change before its next input.
+//! - The forwarder, the member and the shards run only once the process is admitted, and only take frames from admitted
+//!   neighbors.
+//! - A message to the local process is neither encoded nor encrypted.
+//! - Every submitted token is completed exactly once.
 
+mod message;
+mod network;
 mod options;
 mod peer;
 mod status;
 
+pub use listcast_cluster::FatalError;
+pub use listcast_directory::control::ClusterStatus;
+pub use listcast_forward::{Trace, TraceHop};
+pub use listcast_transport::Transmit;
 pub use options::PeerOptions;
-pub use peer::*;
+pub use peer::{Peer, create_cluster};
 pub use status::{PeerRoles, PeerStatus};

@@ -1,0 +1,76 @@
+//! The orderly exit: hand over the roles, finish the calls in flight, then tell the controllers.
+
+use super::Peer;
+use listcast_directory::{Context, PeerState};
+use listcast_wire::Time;
+use std::time::Duration;
+
+/// After this time the exit is announced whatever the roles still hold, and they fail over as after a crash.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long a former primary stays for its successors' activation. Until then it redirects senders and counts in their
+/// recovery quorums.
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum DrainPhase {
+    Serving,
+    HandingOver { deadline: Time },
+    Exiting,
+}
+
+impl DrainPhase {
+    pub fn poll_timeout(self) -> Option<Time> {
+        match self {
+            Self::HandingOver { deadline } => Some(deadline),
+            Self::Serving | Self::Exiting => None,
+        }
+    }
+}
+
+impl Peer {
+    /// Refuses new requests and starts handing over the roles. [`Self::is_drained`] becomes true within 7 s.
+    pub fn begin_drain(&mut self, now: Time) {
+        if self.drain_phase == DrainPhase::Serving {
+            self.drain_phase = DrainPhase::HandingOver { deadline: now + HANDOVER_TIMEOUT };
+            self.cluster.begin_drain();
+            self.controller.begin_drain(now);
+            self.shards.begin_drain();
+            self.member.begin_drain();
+        }
+    }
+
+    /// Returns whether the drain is over, so that the process should exit.
+    pub fn is_drained(&self) -> bool {
+        self.drain_phase == DrainPhase::Exiting && (self.cluster.has_exited() || !self.cluster.is_ready())
+    }
+
+    pub(super) fn advance_drain(&mut self, now: Time) {
+        let Some(deadline) = self.drain_phase.poll_timeout() else { return };
+        if let Some(context) = self.cluster.get_context(now).filter(|_| now < deadline) {
+            if !self.member.is_drained() {
+                return;
+            }
+            if has_successor(&context) {
+                if !self.shards.is_drained() || !self.controller.is_drained() {
+                    return;
+                }
+                if is_listed_as_primary(&context) {
+                    self.drain_phase = DrainPhase::HandingOver { deadline: deadline.min(now + ACTIVATION_TIMEOUT) };
+                    return;
+                }
+            }
+        }
+        self.drain_phase = DrainPhase::Exiting;
+        self.cluster.announce_exit(now);
+    }
+}
+
+/// Returns whether any other peer could take over a role. None can when the whole cluster is shut down.
+fn has_successor(context: &Context) -> bool {
+    let mut other_peers = context.directory.iter_peers().filter(|&(index, _)| index != context.local.index);
+    other_peers.any(|(_, record)| record.is_storage && record.state == PeerState::Up)
+}
+
+fn is_listed_as_primary(context: &Context) -> bool {
+    context.directory.iter_shards().any(|(_, primary)| primary == Some(context.local.index))
+}

@@ -1,0 +1,160 @@
+//! Operators' calls: status, revocation and traces.
+
+use super::Peer;
+use super::application::get_serving_context;
+use super::drain::DrainPhase;
+use crate::{ClusterStatus, PeerRoles, PeerStatus};
+use listcast_cluster::QueryError;
+use listcast_directory::{Context, Directory};
+use listcast_forward::{Forwarder, Trace, TraceId};
+use listcast_group::{ErrorCode, GroupName, OperationError};
+use listcast_wire::{DestinationSet, PeerId, Time};
+use serde::Serialize;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+/// The padding of a traced frame: the median payload of the reference workload.
+const TRACE_BODY_BYTES: u16 = 200;
+
+/// The callers' tokens of the forwarder's traces. The forwarder limits how many run at once.
+#[derive(Default)]
+pub(super) struct Traces {
+    running: Vec<(TraceId, u64)>,
+    results: VecDeque<(u64, Result<Trace, OperationError>)>,
+}
+
+impl Traces {
+    pub fn handle_destinations(
+        &mut self,
+        context: &Context,
+        forwarder: &mut Forwarder,
+        token: u64,
+        destinations: Result<DestinationSet, OperationError>,
+    ) {
+        let trace_id = destinations.and_then(|destinations| {
+            let result = forwarder.start_trace(context, &destinations, TRACE_BODY_BYTES);
+            result.map_err(|error| OperationError::refused(ErrorCode::Overloaded, error.to_string()))
+        });
+        match trace_id {
+            Ok(trace_id) => self.running.push((trace_id, token)),
+            Err(error) => self.results.push_back((token, Err(error))),
+        }
+    }
+
+    pub fn handle_completion(&mut self, trace: Trace) {
+        if let Some(index) = self.running.iter().position(|&(trace_id, _)| trace_id == trace.trace_id) {
+            self.results.push_back((self.running.swap_remove(index).1, Ok(trace)));
+        }
+    }
+}
+
+impl Peer {
+    /// Returns the peer's state and counters.
+    pub fn get_status(&self) -> PeerStatus {
+        let (directory, request) = (self.cluster.get_directory(), self.cluster.admission_request());
+        PeerStatus {
+            peer_id: self.peer_id(),
+            is_ready: self.is_ready(),
+            not_ready_reason: self.cluster.get_not_ready_reason(),
+            cluster_id: self.get_cluster_id().map(hex::encode),
+            endpoint: self.cluster.local_endpoint(),
+            address: request.address,
+            site: request.site.clone(),
+            host: request.host.clone(),
+            live_peer_count: directory.map_or(0, Directory::live_peer_count),
+            directory_version: directory.map_or(0, Directory::version),
+            roles: self.get_roles(),
+            counters: self.collect_counters(),
+        }
+    }
+
+    /// Returns what the peer does besides forwarding and membership.
+    pub fn get_roles(&self) -> PeerRoles {
+        PeerRoles {
+            is_storage: self.cluster.admission_request().is_storage,
+            is_controller: self.controller.is_controller(),
+            is_controller_leader: self.controller.is_leader(),
+            is_draining: self.drain_phase != DrainPhase::Serving,
+        }
+    }
+
+    /// Returns the directory, once the peer is admitted.
+    pub fn get_directory(&self) -> Option<&Directory> {
+        self.cluster.get_directory()
+    }
+
+    /// Returns the ID of the cluster that has admitted this process.
+    pub fn get_cluster_id(&self) -> Option<[u8; 16]> {
+        self.get_directory().map(Directory::cluster_id)
+    }
+
+    /// Returns the addresses to use as seeds after a restart.
+    pub fn get_remembered_addresses(&self) -> Vec<SocketAddr> {
+        self.cluster.get_remembered_addresses()
+    }
+
+    /// Asks the controllers for their view. The result comes from [`Self::poll_cluster_status`] within 2 s.
+    pub fn query_cluster_status(&mut self, now: Time, token: u64) {
+        self.cluster.query_status(now, token);
+    }
+
+    /// Returns the result of a [`Self::query_cluster_status`] call, with its token.
+    pub fn poll_cluster_status(&mut self) -> Option<(u64, Result<ClusterStatus, OperationError>)> {
+        let (token, result) = self.cluster.poll_status()?;
+        Some((token, result.map_err(|error| OperationError::refused(get_error_code(error), error.to_string()))))
+    }
+
+    /// Bans an identity from the cluster. The result comes from [`Self::poll_revocation`] within 2 s.
+    pub fn revoke_peer(&mut self, now: Time, token: u64, peer_id: PeerId) {
+        self.cluster.revoke_peer(now, token, peer_id);
+    }
+
+    /// Returns the result of a [`Self::revoke_peer`] call, with its token.
+    pub fn poll_revocation(&mut self) -> Option<(u64, Result<(), OperationError>)> {
+        let (token, result) = self.cluster.poll_revocation()?;
+        let convert_error = |error: QueryError| match error {
+            QueryError::TooManyPending => OperationError::refused(get_error_code(error), error.to_string()),
+            QueryError::TimedOut => OperationError::unknown(get_error_code(error), error.to_string()),
+        };
+        Some((token, result.map_err(convert_error)))
+    }
+
+    /// Sends a probe along the paths that a send to `group` would take from this peer. Nothing is delivered to the
+    /// members. The result comes from [`Self::poll_trace`] within 5 s.
+    pub fn start_trace(&mut self, now: Time, token: u64, group: GroupName) {
+        match get_serving_context(&self.cluster, self.drain_phase, now) {
+            Ok(context) => self.member.request_destinations(&context, token, group),
+            Err(error) => self.traces.results.push_back((token, Err(error))),
+        }
+    }
+
+    /// Returns the result of a [`Self::start_trace`] call, with its token.
+    pub fn poll_trace(&mut self) -> Option<(u64, Result<Trace, OperationError>)> {
+        self.traces.results.pop_front()
+    }
+
+    fn collect_counters(&self) -> BTreeMap<String, u64> {
+        let mut counters = BTreeMap::from([("peer_malformed_frame_count".into(), self.malformed_frame_count)]);
+        add_counters(&mut counters, "transport", self.network.transport.statistics());
+        add_counters(&mut counters, "forward", self.forwarder.statistics());
+        add_counters(&mut counters, "cluster", self.cluster.statistics());
+        add_counters(&mut counters, "controller", self.controller.statistics());
+        add_counters(&mut counters, "shard", self.shards.statistics());
+        add_counters(&mut counters, "member", self.member.statistics());
+        counters
+    }
+}
+
+fn get_error_code(error: QueryError) -> ErrorCode {
+    match error {
+        QueryError::TooManyPending => ErrorCode::Overloaded,
+        QueryError::TimedOut => ErrorCode::Unavailable,
+    }
+}
+
+/// Adds each integer field of `statistics` as `<role>_<field>`.
+fn add_counters(counters: &mut BTreeMap<String, u64>, role: &str, statistics: impl Serialize) {
+    if let Ok(serde_json::Value::Object(fields)) = serde_json::to_value(statistics) {
+        counters.extend(fields.iter().filter_map(|(name, value)| Some((format!("{role}_{name}"), value.as_u64()?))));
+    }
+}

@@ -1,0 +1,178 @@
+//! The peer's construction and its interface to the driver's socket and timer.
+
+mod application;
+mod drain;
+mod inspection;
+mod receive;
+mod route;
+
+use crate::PeerOptions;
+use crate::message::FORWARD_CHANNEL_TAG;
+use crate::network::Network;
+use drain::DrainPhase;
+use inspection::Traces;
+use listcast_cluster::{Cluster, ClusterOptions, FatalError};
+use listcast_controller::{Controller, ControllerOptions};
+use listcast_directory::control::AdmissionRequest;
+use listcast_directory::{ClusterSettings, Directory, DirectoryCache};
+use listcast_forward::Forwarder;
+use listcast_group::OperationError;
+use listcast_member::Member;
+use listcast_shard::ShardHost;
+use listcast_storage::{Storage, StorageError};
+use listcast_transport::{ClusterSecret, Identity, Transmit, Transport};
+use listcast_wire::{PeerId, Time};
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Writes the state of a new cluster, whose only controller is the peer of `identity_seed`. The driver must make it
+/// durable before that peer starts.
+pub fn create_cluster(
+    controller_storage: &mut dyn Storage,
+    identity_seed: [u8; 32],
+    cluster_id: [u8; 16],
+    settings: ClusterSettings,
+) {
+    let founder = Identity::from_seed(identity_seed).peer_id();
+    listcast_controller::create_cluster(controller_storage, founder, cluster_id, settings);
+}
+
+/// One run of one peer's process.
+///
+/// Call [`Self::flush`] after each batch of inputs, at [`Self::poll_timeout`], on storage progress, and after taking
+/// events. Then drain the `poll_*` methods.
+pub struct Peer {
+    network: Network,
+    cluster: Cluster,
+    forwarder: Forwarder,
+    member: Member,
+    shards: ShardHost,
+    controller: Controller,
+    unflushed: UnflushedRoles,
+    /// Set if the last flush stopped at its round limit.
+    resume_time: Option<Time>,
+    was_controller_leader: bool,
+    drain_phase: DrainPhase,
+    /// Requests that never reached the member.
+    rejections: VecDeque<(u64, OperationError)>,
+    traces: Traces,
+    malformed_frame_count: u64,
+}
+
+/// The roles that have had an input since they were last flushed.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct UnflushedRoles {
+    member: bool,
+    shards: bool,
+    controller: bool,
+}
+
+impl Peer {
+    /// Recovers the shard replicas and the controller from their storages. The first flush asks for admission.
+    pub fn new(
+        now: Time,
+        options: PeerOptions,
+        shard_storage: Box<dyn Storage>,
+        controller_storage: Box<dyn Storage>,
+    ) -> Result<Self, StorageError> {
+        let PeerOptions { advertised_address: address, site, host, is_storage, seeds, expected_cluster_id, .. } =
+            options;
+        let identity = Identity::from_seed(options.identity_seed);
+        let transport = Transport::new(identity, ClusterSecret::from_bytes(&options.secret), options.random_seed);
+        let (peer_id, exchange_key) = (transport.peer_id(), transport.exchange_key());
+        // The roles' generators are not secure, so they are seeded from the public key and not from the secret seed.
+        let [cluster_seed, controller_seed, forwarder_seed, member_seed] =
+            std::array::from_fn(|index| xxh3_64(&exchange_key[index * 8..][..8]));
+        let controller_options = ControllerOptions {
+            peer_id,
+            exchange_key,
+            address,
+            seeds: seeds.clone(),
+            expected_cluster_id,
+            random_seed: controller_seed,
+        };
+        let admission =
+            AdmissionRequest { address, site, host, is_storage, expected_cluster_id, replaced_incarnation: None };
+        Ok(Self {
+            network: Network::new(transport, address),
+            cluster: Cluster::new(now, ClusterOptions { peer_id, admission, seeds, random_seed: cluster_seed }),
+            forwarder: Forwarder::new(FORWARD_CHANNEL_TAG, forwarder_seed),
+            member: Member::new(member_seed),
+            shards: ShardHost::open(shard_storage)?,
+            controller: Controller::open(now, controller_options, controller_storage),
+            unflushed: UnflushedRoles::default(),
+            resume_time: None,
+            was_controller_leader: false,
+            drain_phase: DrainPhase::Serving,
+            rejections: VecDeque::new(),
+            traces: Traces::default(),
+            malformed_frame_count: 0,
+        })
+    }
+
+    /// The peer's permanent name.
+    pub fn peer_id(&self) -> PeerId {
+        self.network.transport.peer_id()
+    }
+
+    /// Returns whether the peer is admitted, has the directory and is not marked down.
+    pub fn is_ready(&self) -> bool {
+        self.cluster.is_ready()
+    }
+
+    /// Returns why the process must exit, if it must.
+    pub fn get_fatal_error(&self) -> Option<&FatalError> {
+        self.cluster.get_fatal_error()
+    }
+
+    /// Returns whether the directory has removed this process, after a long pause or partition. The driver then drops
+    /// the peer, reopens both storages and creates a new peer with a new `random_seed`, as after a restart.
+    pub fn needs_restart(&self) -> bool {
+        self.cluster.needs_restart()
+    }
+
+    /// Replaces the addresses at which the peer looks for its cluster.
+    pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
+        self.controller.set_seeds(seeds.clone());
+        self.cluster.set_seeds(seeds);
+    }
+
+    /// Shares directory versions and recent deltas with the other peers of this process that use `cache`.
+    pub fn set_directory_cache(&mut self, cache: DirectoryCache) {
+        self.cluster.set_directory_cache(cache);
+    }
+
+    /// Adopts the directory of another peer of this process if it is newer, which saves a snapshot download.
+    pub fn offer_directory(&mut self, now: Time, directory: &Directory) {
+        self.cluster.offer_directory(now, directory);
+        self.publish_directory_update(now);
+    }
+
+    /// Processes one datagram, which is decrypted in place.
+    pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
+        self.network.transport.handle_datagram(now, self.cluster.get_directory(), from, datagram);
+        self.dispatch_inputs(now);
+    }
+
+    /// Replaces the content of `buffer` with the next datagrams for one address.
+    pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.network.transport.poll_transmit(now, self.cluster.get_directory(), buffer)
+    }
+
+    /// Returns when [`Self::flush`] must run next. Call it after [`Self::poll_transmit`], which starts timers.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let is_admitted = self.cluster.local_endpoint().is_some();
+        let deadlines = [
+            self.resume_time,
+            self.network.transport.poll_timeout(),
+            self.cluster.poll_timeout(),
+            self.controller.poll_timeout(),
+            self.forwarder.poll_timeout(),
+            self.member.poll_timeout().filter(|_| is_admitted),
+            self.shards.poll_timeout().filter(|_| is_admitted),
+            self.drain_phase.poll_timeout(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,109 @@
+//! Passes frames, transport events and directory changes to the roles.
+
+use super::Peer;
+use crate::message::{FORWARD_CHANNEL_TAG, Message};
+use bytes::Bytes;
+use listcast_transport::{Source, TransportEvent};
+use listcast_wire::{DecodeError, Time};
+
+impl Peer {
+    /// Dispatches the pending transport events and looped-back messages, and returns whether there were any.
+    pub(super) fn dispatch_inputs(&mut self, now: Time) -> bool {
+        let mut has_input = false;
+        while let Some(message) = self.network.poll_loopback() {
+            self.dispatch_message(now, self.network.get_local_source(self.cluster.local_endpoint()), message);
+            has_input = true;
+        }
+        while let Some(event) = self.network.transport.poll_event() {
+            self.dispatch_event(now, event);
+            has_input = true;
+        }
+        has_input
+    }
+
+    /// Tells every role about the directory changes since the last call.
+    pub(super) fn publish_directory_update(&mut self, now: Time) {
+        let Some(update) = self.cluster.take_directory_update() else { return };
+        let Some(context) = self.cluster.get_context(now) else { return };
+        self.network.transport.set_local_endpoint(context.local);
+        self.network.transport.handle_directory_update(now, context.directory, &update);
+        self.forwarder.handle_directory_update(&context);
+        self.shards.handle_directory_update(&context, &update);
+        self.member.handle_directory_update(&context, &update);
+        (self.unflushed.member, self.unflushed.shards) = (true, true);
+    }
+
+    pub(super) fn drop_malformed_frame(&mut self, error: &DecodeError) {
+        self.malformed_frame_count += 1;
+        tracing::debug!(%error, "dropped a frame");
+    }
+
+    fn dispatch_event(&mut self, now: Time, event: TransportEvent) {
+        match event {
+            TransportEvent::Frame { source, frame } => self.dispatch_frame(now, source, frame),
+            TransportEvent::Unresponsive { endpoint } => {
+                self.cluster.suspect_peer(now, endpoint);
+                if let Some(context) = self.cluster.get_context(now) {
+                    let frames = self.network.transport.iter_unacknowledged_frames(endpoint).cloned();
+                    self.forwarder.handle_unresponsive(&context, endpoint, frames);
+                }
+            }
+            TransportEvent::Undelivered { endpoint, frames } => {
+                if let Some(context) = self.cluster.get_context(now) {
+                    self.forwarder.handle_undelivered(&context, endpoint, frames);
+                }
+            }
+            TransportEvent::DirectoryBehind { address, version } => {
+                self.cluster.request_version_from_address(now, address, version);
+            }
+        }
+    }
+
+    fn dispatch_frame(&mut self, now: Time, source: Source, frame: Bytes) {
+        if frame.first() != Some(&FORWARD_CHANNEL_TAG) {
+            match listcast_wire::decode(&frame) {
+                Ok(message) => self.dispatch_message(now, source, message),
+                Err(error) => self.drop_malformed_frame(&error),
+            }
+        } else if let (Source::Admitted { endpoint, .. }, Some(context)) = (source, self.cluster.get_context(now)) {
+            self.forwarder.handle_frame(&context, endpoint, frame);
+        }
+    }
+
+    fn dispatch_message(&mut self, now: Time, source: Source, message: Message) {
+        match (message, source, self.cluster.get_context(now)) {
+            (Message::ToShard(message), Source::Admitted { endpoint, peer_id }, Some(context)) => {
+                self.shards.handle_member_message(&context, endpoint, peer_id, message);
+                self.unflushed.shards = true;
+            }
+            (Message::Replica(message), Source::Admitted { endpoint, .. }, Some(context)) => {
+                self.shards.handle_replica_message(&context, endpoint, message);
+                self.unflushed.shards = true;
+            }
+            (Message::ToMember(message), Source::Admitted { endpoint, .. }, Some(context)) => {
+                self.member.handle_shard_message(&context, endpoint, message);
+                self.unflushed.member = true;
+            }
+            (message, ..) => self.dispatch_control_message(now, source, message),
+        }
+    }
+
+    /// Dispatches the messages that need no admission on either side, and drops the others.
+    fn dispatch_control_message(&mut self, now: Time, source: Source, message: Message) {
+        let Some(sender) = self.network.resolve_sender(self.cluster.get_context(now), source) else { return };
+        match message {
+            Message::Cluster(message) => self.cluster.handle_peer_message(now, sender, message),
+            Message::FromController(message) => self.cluster.handle_controller_message(now, sender, message),
+            Message::ToController(message) => {
+                self.controller.handle_request(now, self.cluster.get_directory(), sender, message);
+                self.unflushed.controller = true;
+            }
+            Message::Consensus(message) => {
+                self.controller.handle_consensus_message(now, self.cluster.get_directory(), sender, message);
+                self.unflushed.controller = true;
+            }
+            Message::ToShard(_) | Message::ToMember(_) | Message::Replica(_) => {}
+        }
+        self.publish_directory_update(now);
+    }
+}

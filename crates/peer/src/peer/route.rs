@@ -1,0 +1,176 @@
+//! Flushes the roles and routes their outputs.
+
+use super::{Peer, UnflushedRoles};
+use crate::message::Message;
+use listcast_cluster::ClusterOutput;
+use listcast_controller::ControllerOutput;
+use listcast_directory::control::Recipient;
+use listcast_forward::ForwardOutput;
+use listcast_member::MemberOutput;
+use listcast_shard::ShardOutput;
+use listcast_storage::StorageHealth;
+use listcast_transport::Destination;
+use listcast_wire::{Lane, Time};
+use std::mem::take;
+
+/// Local roles that keep answering each other yield to the driver after this many rounds.
+const MAX_FLUSH_ROUNDS: usize = 32;
+
+impl Peer {
+    /// Runs the due timers and the work that inputs and storage progress have made possible.
+    pub fn flush(&mut self, now: Time) {
+        self.network.transport.handle_timeout(now, self.cluster.get_directory());
+        self.forwarder.handle_timeout(now);
+        self.unflushed = UnflushedRoles { member: true, shards: true, controller: true };
+        self.resume_time = (0..MAX_FLUSH_ROUNDS).all(|_| self.run_round(now)).then_some(now);
+    }
+
+    /// Runs each role that has work, and returns whether that produced local inputs for another round.
+    fn run_round(&mut self, now: Time) -> bool {
+        if take(&mut self.unflushed.controller) {
+            self.flush_controller(now);
+        }
+        if take(&mut self.unflushed.member) {
+            self.flush_member(now);
+        }
+        // The member's calls to local shards join the same group commit as the calls from the network.
+        self.dispatch_inputs(now);
+        if take(&mut self.unflushed.shards) {
+            self.flush_shards(now);
+        }
+        self.advance_drain(now);
+        self.flush_cluster(now);
+        let has_directory_work = self.route_forwarder_outputs(now);
+        self.dispatch_inputs(now) || has_directory_work || self.unflushed != UnflushedRoles::default()
+    }
+
+    fn flush_controller(&mut self, now: Time) {
+        self.controller.flush(now);
+        while let Some(output) = self.controller.poll_output() {
+            let directory = self.cluster.get_directory();
+            match output {
+                ControllerOutput::ToPeer { to, message } => {
+                    self.network.send_to_recipient(now, directory, to, Lane::Control, Message::FromController(message));
+                }
+                ControllerOutput::ToController { address, lane, message } => {
+                    let to = Recipient { address, endpoint: None };
+                    self.network.send_to_recipient(now, directory, to, lane, Message::Consensus(message));
+                }
+                ControllerOutput::Delta { delta, is_leader } => {
+                    self.cluster.handle_committed_delta(now, delta, is_leader);
+                    self.publish_directory_update(now);
+                }
+            }
+        }
+        if let Some(directory) = self.controller.get_directory() {
+            self.cluster.offer_directory(now, directory);
+            self.publish_directory_update(now);
+        }
+        let is_leader = self.controller.is_leader();
+        if !std::mem::replace(&mut self.was_controller_leader, is_leader) && is_leader {
+            self.cluster.handle_local_election(now);
+        }
+    }
+
+    fn flush_member(&mut self, now: Time) {
+        let Some(context) = self.cluster.get_context(now) else { return };
+        self.member.flush(&context);
+        while let Some(output) = self.member.poll_output() {
+            match output {
+                MemberOutput::ToShard { to, lane, message } => {
+                    self.network.send_to_endpoint(&context, to, lane, Message::ToShard(message));
+                }
+                MemberOutput::Multicast { destinations, lane, message } => {
+                    self.forwarder.send_multicast(&context, &destinations, lane, self.network.encode_value(&message));
+                }
+            }
+        }
+        while let Some((token, destinations)) = self.member.poll_destinations() {
+            self.traces.handle_destinations(&context, &mut self.forwarder, token, destinations);
+        }
+        if let Some((endpoint, version)) = self.member.poll_needed_directory() {
+            self.cluster.request_version_from_endpoint(now, Some(endpoint), version);
+        }
+    }
+
+    fn flush_shards(&mut self, now: Time) {
+        let Some(context) = self.cluster.get_context(now) else { return };
+        self.shards.flush(&context);
+        let mut reports = Vec::new();
+        while let Some(output) = self.shards.poll_output() {
+            match output {
+                ShardOutput::ToMember { to, lane, message } => {
+                    self.network.send_to_endpoint(&context, to, lane, Message::ToMember(message));
+                }
+                ShardOutput::ToReplica { to, lane, message } => {
+                    self.network.send_to_endpoint(&context, to, lane, Message::Replica(message));
+                }
+                ShardOutput::Multicast { destinations, lane, message } => {
+                    self.forwarder.send_multicast(&context, &destinations, lane, self.network.encode_value(&message));
+                }
+                ShardOutput::ToController(report) => reports.push(report),
+            }
+        }
+        reports.into_iter().for_each(|report| self.cluster.submit_shard_report(now, report));
+        self.cluster.set_storage_full(self.shards.get_storage_health() == StorageHealth::Full);
+    }
+
+    fn flush_cluster(&mut self, now: Time) {
+        self.cluster.flush(now);
+        while let Some(output) = self.cluster.poll_output() {
+            let directory = self.cluster.get_directory();
+            match (output, self.cluster.get_context(now)) {
+                (ClusterOutput::ToPeer { to, message }, _) => {
+                    self.network.send_to_recipient(now, directory, to, message.get_lane(), Message::Cluster(message));
+                }
+                (ClusterOutput::ToController { to, message }, _) => {
+                    self.network.send_to_recipient(now, directory, to, Lane::Control, Message::ToController(message));
+                }
+                (ClusterOutput::Spread(deltas), Some(context)) => {
+                    self.forwarder.send_to_all(&context, Lane::Control, self.network.encode_value(&deltas));
+                }
+                (ClusterOutput::ToShards(directive), Some(context)) => {
+                    self.shards.handle_directive(&context, directive);
+                    self.unflushed.shards = true;
+                }
+                (ClusterOutput::Spread(_) | ClusterOutput::ToShards(_), None) => {}
+            }
+        }
+    }
+
+    /// Returns whether the cluster role has had an input.
+    fn route_forwarder_outputs(&mut self, now: Time) -> bool {
+        let mut has_directory_work = false;
+        while let Some((output, context)) = self.forwarder.poll_output().zip(self.cluster.get_context(now)) {
+            match output {
+                ForwardOutput::Send { to, lane, frame } => {
+                    let (directory, destination) = (Some(context.directory), Destination::Admitted(to));
+                    if self.network.transport.send_frame(now, directory, destination, lane, frame.clone()).is_err() {
+                        self.forwarder.handle_undelivered(&context, to, [frame]);
+                    }
+                }
+                ForwardOutput::Deliver { body } => match listcast_wire::decode(&body) {
+                    Ok(broadcast) => {
+                        self.member.handle_broadcast(&context, broadcast);
+                        self.unflushed.member = true;
+                    }
+                    Err(error) => self.drop_malformed_frame(&error),
+                },
+                ForwardOutput::DeliverClusterWide { body, .. } => match listcast_wire::decode(&body) {
+                    Ok(deltas) => {
+                        self.cluster.handle_spread_deltas(now, deltas);
+                        self.publish_directory_update(now);
+                        has_directory_work = true;
+                    }
+                    Err(error) => self.drop_malformed_frame(&error),
+                },
+                ForwardOutput::NeedDirectory { from, version } => {
+                    self.cluster.request_version_from_endpoint(now, from, version);
+                    has_directory_work = true;
+                }
+                ForwardOutput::TraceCompleted(trace) => self.traces.handle_completion(*trace),
+            }
+        }
+        has_directory_work
+    }
+}

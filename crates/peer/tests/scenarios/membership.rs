@@ -1,0 +1,130 @@
+//! Admission, failure detection and the end of a process.
+
+use crate::network::{Network, get_address};
+use listcast_group::{ErrorCode, Operation, Outcome};
+use listcast_peer::{FatalError, Peer};
+use std::time::Duration;
+
+fn wait_for_fatal_error(network: &mut Network, index: usize) -> FatalError {
+    network.wait_until("the peer fails", 15, |network| network.get_peer(index).get_fatal_error().is_some());
+    network.get_peer(index).get_fatal_error().unwrap().clone()
+}
+
+fn add_relay(network: &mut Network) -> usize {
+    let index = network.add_node(|options| options.is_storage = false);
+    network.wait_until("the relay joins", 5, |network| network.is_converged());
+    index
+}
+
+#[test]
+fn peer_joins_through_any_seed_among_dead_ones_and_its_own_address() {
+    let mut network = Network::start_cluster(3, 1);
+    let relay = add_relay(&mut network);
+    network.add_node(|options| {
+        options.seeds = vec![get_address(90), options.advertised_address, get_address(91), get_address(relay)]
+    });
+    network.wait_until("the peer joins", 5, |network| network.is_converged());
+}
+
+#[test]
+fn peer_with_wrong_secret_refuses_requests_and_names_the_cause() {
+    let mut network = Network::start_cluster(2, 2);
+    let index = network.add_node(|options| options.secret = b"the secret of another cluster".to_vec());
+    network.run_for(Duration::from_secs(5));
+    let error = network.run_operation(index, Operation::Describe).unwrap_err();
+    assert_eq!((error.code, error.outcome), (ErrorCode::Unavailable, Outcome::Refused));
+    assert!(error.message.contains("another cluster secret"), "{error}");
+    assert_eq!(network.query_status(index).unwrap_err().code, ErrorCode::Unavailable);
+}
+
+#[test]
+fn data_directory_of_another_cluster_is_fatal() {
+    let mut network = Network::start_cluster(2, 3);
+    let index = network.add_node(|options| options.expected_cluster_id = Some([9; 16]));
+    assert_eq!(wait_for_fatal_error(&mut network, index), FatalError::WrongCluster);
+}
+
+#[test]
+fn newer_process_takes_over_the_identity() {
+    let mut network = Network::start_cluster(3, 4);
+    let old_index = add_relay(&mut network);
+    let identity_seed = network.nodes[old_index].options.identity_seed;
+    let new_index = network.add_node(|options| options.identity_seed = identity_seed);
+    assert_eq!(wait_for_fatal_error(&mut network, old_index), FatalError::Superseded);
+    assert!(network.get_peer(new_index).is_ready());
+}
+
+#[test]
+fn revoked_peer_fails_and_is_not_admitted_again() {
+    let mut network = Network::start_cluster(3, 5);
+    let index = add_relay(&mut network);
+    let peer_id = network.get_peer(index).peer_id();
+    network.call_peer(1, |peer, now| peer.revoke_peer(now, 8, peer_id));
+    assert_eq!(network.wait_for_result(1, Peer::poll_revocation), (8, Ok(())));
+    assert_eq!(wait_for_fatal_error(&mut network, index), FatalError::Revoked);
+    network.kill_node(index);
+    network.start_node(index);
+    assert_eq!(wait_for_fatal_error(&mut network, index), FatalError::Revoked);
+}
+
+#[test]
+fn idle_dead_peer_is_marked_down() {
+    for seed in 0..4 {
+        let mut network = Network::start_cluster(3, seed);
+        let indexes: Vec<_> = (0..6).map(|_| add_relay(&mut network)).collect();
+        network.run_for(Duration::from_secs(3));
+        network.kill_node(indexes[seed as usize]);
+        let delay = network.wait_until("the peer is marked down", 3, |network| network.is_converged());
+        println!("marked down after {delay:?}");
+    }
+}
+
+#[test]
+fn paused_or_isolated_peer_returns_with_its_incarnation_and_evicts_nobody() {
+    for is_pause in [true, false] {
+        let mut network = Network::start_cluster(5, 6);
+        let index = add_relay(&mut network);
+        let endpoint = network.get_peer(index).get_status().endpoint;
+        (network.nodes[index].is_paused, network.nodes[index].is_isolated) = (is_pause, !is_pause);
+        network.run_for(Duration::from_secs(20));
+        assert!(network.is_converged());
+        let version = network.get_peer(0).get_directory().unwrap().version();
+        (network.nodes[index].is_paused, network.nodes[index].is_isolated) = (false, false);
+        network.wait_until("the peer is marked up", 10, |network| network.is_converged());
+        network.run_for(Duration::from_secs(5));
+        assert_eq!(network.get_peer(index).get_status().endpoint, endpoint);
+        assert_eq!(network.get_peer(0).get_directory().unwrap().version(), version + 1);
+    }
+}
+
+#[test]
+fn removed_peer_asks_for_a_restart_and_is_admitted_again() {
+    let mut network = Network::start_cluster(3, 7);
+    let index = add_relay(&mut network);
+    network.nodes[index].is_paused = true;
+    network.wait_until("the peer is removed", 7200, |network| {
+        network.get_peer(0).get_directory().unwrap().peer_count() == 3
+    });
+    network.nodes[index].is_paused = false;
+    network.wait_until("the peer notices", 15, |network| network.get_peer(index).needs_restart());
+    network.kill_node(index);
+    network.start_node(index);
+    network.wait_until("the peer joins", 5, |network| network.is_converged());
+}
+
+#[test]
+fn idle_relay_sends_only_pings() {
+    let mut network = Network::start_cluster(3, 8);
+    let index = add_relay(&mut network);
+    for _ in 0..20 {
+        add_relay(&mut network);
+    }
+    network.run_for(Duration::from_secs(30));
+    let before = network.get_peer(index).get_status().counters;
+    network.run_for(Duration::from_secs(100));
+    let after = network.get_peer(index).get_status().counters;
+    let get_increase = |name: &str| after[name] - before[name];
+    assert_eq!(get_increase("cluster_controller_requests") + get_increase("cluster_catch_up_requests"), 0);
+    assert!(get_increase("transport_datagrams_sent") <= 600, "{before:?} {after:?}");
+    println!("datagrams in 100 s: {}", get_increase("transport_datagrams_sent"));
+}
