@@ -52,6 +52,8 @@ enum Command {
     Listen(listen::ListenArguments),
     /// Show the state of a node and of its cluster
     Status(status::StatusArguments),
+    /// Measure latency, throughput and cost under the reference workload, and check every delivery
+    Bench(listcast_bench::BenchArguments),
     /// Print a completion script
     Completions {
         /// The shell that reads the script
@@ -85,6 +87,7 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Send(arguments) => run_on_current_thread(send::run_send(arguments, output)),
         Command::Listen(arguments) => run_on_current_thread(listen::run_listen(arguments, output)),
         Command::Status(arguments) => run_on_current_thread(status::run_status(arguments, output)),
+        Command::Bench(arguments) => run_on_current_thread(listcast_bench::run_bench(arguments)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "listcast", &mut script);

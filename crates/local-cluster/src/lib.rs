@@ -13,3 +13,4 @@ mod status;
 pub use cluster::{LocalCluster, NodeInfo};
 pub use options::LocalClusterOptions;
 pub use process::{ChildProcess, ProcessGroup, Signal};
+pub use status::check_cluster_settled;

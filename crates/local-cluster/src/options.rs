@@ -96,7 +96,7 @@ impl LocalClusterOptions {
         self.sites.get(self.get_host_index(index).checked_rem(self.sites.len())?).map(String::as_str)
     }
 
-    pub(crate) fn get_host_index(&self, index: usize) -> usize {
+    fn get_host_index(&self, index: usize) -> usize {
         index / self.nodes_per_host.max(1)
     }
 }

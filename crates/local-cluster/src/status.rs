@@ -4,14 +4,24 @@ use crate::LocalCluster;
 use anyhow::{Context, Result, bail, ensure};
 use listcast_wire::PeerId;
 use serde_json::Value;
-use std::{collections::BTreeSet, fs, time::Duration};
+use std::{fs, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of log lines in the error for a node that has ended.
 const LOG_TAIL_LINE_COUNT: usize = 10;
+
+/// Checks in the object of `GET /v1/cluster` that `peer_count` peers are live, and that no shard is unavailable,
+/// under-replicated or moving.
+pub fn check_cluster_settled(status: &Value, peer_count: usize) -> Result<()> {
+    ensure!(status["live_peer_count"] == peer_count, "expected {peer_count} live peers in {status}");
+    for name in ["unavailable_shard_count", "under_replicated_shard_count", "moving_shard_count"] {
+        ensure!(status[name] == 0, "{name} is not 0 in {status}");
+    }
+    Ok(())
+}
 
 impl LocalCluster {
     /// Returns the body of a successful `GET` of `path` from a node's API.
@@ -42,26 +52,18 @@ impl LocalCluster {
         self.wait_until(&description, &[index], || self.get_text(index, "/healthz")).await.map(drop)
     }
 
-    /// Waits until exactly the running nodes are live, every shard is available, and, if enough hosts run, every shard
-    /// has all of its replicas.
+    /// Waits until exactly the running nodes are live, and no shard is unavailable, under-replicated or moving.
     pub async fn wait_until_settled(&self) -> Result<()> {
-        let running = self.list_running_nodes();
-        let hosts: BTreeSet<_> = running.iter().map(|&index| self.options.get_host_index(index)).collect();
-        self.wait_until_settled_at(running.len(), hosts.len()).await
+        self.wait_until_settled_at(self.list_running_nodes().len()).await
     }
 
-    /// Like [`Self::wait_until_settled`], for a cluster of `peer_count` live peers on `host_count` hosts that includes
-    /// other machines.
-    pub async fn wait_until_settled_at(&self, peer_count: usize, host_count: usize) -> Result<()> {
+    /// Like [`Self::wait_until_settled`], for a cluster of `peer_count` live peers that includes other machines.
+    pub async fn wait_until_settled_at(&self, peer_count: usize) -> Result<()> {
         let running = self.list_running_nodes();
         let &first_index = running.first().context("no node is running")?;
-        let has_enough_hosts = host_count >= self.options.replica_count.unwrap_or(5).into();
         self.wait_until("the cluster to settle", &running, || async {
             let status = self.get_json(first_index, "/v1/cluster").await?;
-            let is_replicated = status["under_replicated_shard_count"] == 0 || !has_enough_hosts;
-            ensure!(status["live_peer_count"] == peer_count, "expected {peer_count} live peers in {status}");
-            ensure!(status["unavailable_shard_count"] == 0 && is_replicated, "shards are not ready in {status}");
-            Ok(())
+            check_cluster_settled(&status, peer_count)
         })
         .await?;
         for &index in &running {
@@ -102,7 +104,7 @@ impl LocalCluster {
             if start.elapsed() > timeout {
                 return Err(error.context(format!("waited {timeout:?} for {description}")));
             }
-            sleep((start.elapsed() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+            sleep((start.elapsed() / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
         }
     }
 }

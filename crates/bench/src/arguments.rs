@@ -1,0 +1,266 @@
+//! The command line.
+
+use crate::phase::{Phase, parse_seconds, parse_share};
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use humantime::parse_duration;
+use listcast_local_cluster::LocalClusterOptions;
+use listcast_workload::Workload;
+use std::{net::IpAddr, path::PathBuf, time::Duration};
+
+/// The arguments of `listcast bench`.
+#[derive(Debug, Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct BenchArguments {
+    #[command(subcommand)]
+    pub(crate) command: Option<BenchCommand>,
+    #[command(flatten)]
+    pub(crate) local: Box<LocalArguments>,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum BenchCommand {
+    /// Benchmark a cluster that spans several machines
+    #[command(subcommand)]
+    Fleet(FleetCommand),
+}
+
+#[derive(Debug, Subcommand)]
+pub enum FleetCommand {
+    /// Run one machine's share of the nodes and of the load, and write its result file
+    Run(Box<FleetRunArguments>),
+    /// Merge the machines' result files into one report
+    Report(FleetReportArguments),
+}
+
+/// The arguments that `bench` and `bench fleet run` share.
+#[derive(Debug, Args)]
+pub struct CommonArguments {
+    /// Number of nodes on this machine
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..=65_536))]
+    pub nodes: u32,
+    /// Number of groups of log-normal size
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..=100_000_000))]
+    pub groups: u32,
+    /// Sizes of additional large groups
+    #[arg(long, value_delimiter = ',', value_name = "SIZES")]
+    pub large_groups: Vec<u32>,
+    /// Seed of the rosters, the traffic and the churn
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Replicas per shard [default: as for `init`]
+    #[arg(long)]
+    pub replicas: Option<u8>,
+    /// Replicas that must fsync a write [default: as for `init`]
+    #[arg(long)]
+    pub write_quorum: Option<u8>,
+    /// Shards at creation [default: as for `init`]
+    #[arg(long)]
+    pub shards: Option<u32>,
+    /// A delivery that takes longer is late, and a phase passes only if its p99 is lower
+    #[arg(long, default_value = "50ms", value_parser = parse_duration)]
+    pub latency_limit: Duration,
+    /// Time from a node's departure to its restart or replacement, which is at the end of the load at the latest
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    pub downtime: Duration,
+    /// Share of the departures under churn that use SIGKILL instead of SIGTERM
+    #[arg(long, default_value = "50%", value_parser = parse_share)]
+    pub kill_share: f64,
+    /// Share of the departures under churn after which a new peer replaces the old one
+    #[arg(long, default_value = "25%", value_parser = parse_share)]
+    pub permanent_share: f64,
+    /// Group creations in flight on this machine
+    #[arg(long, default_value_t = 2048)]
+    pub create_concurrency: usize,
+    /// Timeout of each step before the load
+    #[arg(long, default_value = "5m", value_parser = parse_duration)]
+    pub setup_timeout: Duration,
+    /// Time after the load within which every message must be delivered
+    #[arg(long, default_value = "60s", value_parser = parse_duration)]
+    pub drain_timeout: Duration,
+    /// Directory for the nodes' data and logs, which must be empty or absent [default: a temporary directory]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// The `listcast` executable of the nodes [default: this one]
+    #[arg(long)]
+    pub executable: Option<PathBuf>,
+    /// One more argument for every node, such as --node-argument=--disk-quota=1GiB
+    #[arg(long, allow_hyphen_values = true)]
+    pub node_argument: Vec<String>,
+    /// CPUs of the nodes, in the syntax of `taskset -c`
+    #[arg(long, value_name = "LIST")]
+    pub node_cpus: Option<String>,
+    /// CPUs of the driver, in the syntax of `taskset -c`
+    #[arg(long, value_name = "LIST")]
+    pub driver_cpus: Option<String>,
+    /// Threads that run the applications [default: one per driver CPU if those are listed, else one per 4 CPUs]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub driver_threads: Option<u16>,
+}
+
+impl CommonArguments {
+    pub fn create_workload(&self, machine_count: u32) -> Result<Workload> {
+        let peer_count = self.nodes.checked_mul(machine_count).context("there are too many nodes")?;
+        Ok(Workload::new(self.seed, peer_count, self.groups, self.large_groups.clone())?)
+    }
+
+    pub fn create_cluster_options(&self) -> Result<LocalClusterOptions> {
+        if let Some(directory) = &self.dir {
+            let is_empty = directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
+            anyhow::ensure!(is_empty, "--dir {} is not empty: a benchmark needs a new cluster", directory.display());
+        }
+        let executable = self.executable.clone().map_or_else(std::env::current_exe, Ok)?;
+        Ok(LocalClusterOptions {
+            directory: self.dir.clone(),
+            replica_count: self.replicas,
+            write_quorum: self.write_quorum,
+            shard_count: self.shards,
+            node_arguments: self.node_argument.clone(),
+            cpu_list: self.node_cpus.clone(),
+            timeout: self.setup_timeout,
+            ..LocalClusterOptions::new(executable, self.nodes as usize)
+        })
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct OutputArguments {
+    /// Print the report as JSON
+    #[arg(long)]
+    pub json: bool,
+    /// Add one row per second to the table
+    #[arg(long)]
+    pub timeline: bool,
+    /// Also write the report, as Markdown and JSON with SVG plots, to this directory
+    #[arg(long)]
+    pub report_dir: Option<PathBuf>,
+}
+
+#[derive(Debug, Args)]
+pub struct LocalArguments {
+    /// Sends per second. A list runs one phase per rate on the same cluster
+    #[arg(long, default_value = "1000", value_delimiter = ',')]
+    pub rate: Vec<f64>,
+    /// Search, starting at --rate, for the highest rate that passes for --duration
+    #[arg(long, conflicts_with_all = ["kill", "terminate", "restart_share", "join_burst"])]
+    pub search: bool,
+    /// Duration of each measured phase
+    #[arg(long, default_value = "10s", value_parser = parse_seconds)]
+    pub duration: u32,
+    /// Duration of the load before the first measured phase
+    #[arg(long, default_value = "2s", value_parser = parse_seconds)]
+    pub warm_up: u32,
+    /// Sends per second to the large groups together, 4 KB each
+    #[arg(long, default_value_t = 10.0)]
+    pub large_group_rate: f64,
+    /// Highest rate of one group
+    #[arg(long)]
+    pub max_group_rate: Option<f64>,
+    /// Share of the sends that goes to one group, in addition to its Zipf share
+    #[arg(long, default_value = "0", value_parser = parse_share)]
+    pub hot_group_share: f64,
+    /// Indexes of nodes that get SIGKILL midway
+    #[arg(long, value_delimiter = ',', value_name = "INDEXES")]
+    pub kill: Vec<u32>,
+    /// Indexes of nodes that get SIGTERM midway
+    #[arg(long, value_delimiter = ',', value_name = "INDEXES")]
+    pub terminate: Vec<u32>,
+    /// Share of the nodes that gets SIGKILL midway
+    #[arg(long, default_value = "0", value_parser = parse_share)]
+    pub restart_share: f64,
+    /// Share of the nodes that departs per minute, such as 2%
+    #[arg(long, default_value = "0", value_parser = parse_share)]
+    pub churn: f64,
+    /// Add a phase of 10 s in which this many groups change membership
+    #[arg(long, value_name = "COUNT")]
+    pub join_burst: Option<u32>,
+    /// Run these phases instead, without pauses. See `bench fleet run --help` for the syntax
+    #[arg(long, conflicts_with_all = [
+        "rate", "search", "duration", "warm_up", "large_group_rate", "max_group_rate", "hot_group_share", "kill",
+        "terminate", "restart_share", "churn", "join_burst",
+    ])]
+    pub phase: Vec<Phase>,
+    /// Nodes that share a --host name
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub nodes_per_host: u32,
+    /// Number of --site names. They steer forwarding and placement, and add no delay
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub sites: u16,
+    /// Run the peers in the driver's process, through the library
+    #[arg(long, conflicts_with_all = ["executable", "node_argument", "node_cpus"])]
+    pub embedded: bool,
+    /// Measure three servers of this NATS executable instead, with --nodes clients. Needs the cargo feature `nats`
+    #[arg(long, value_name = "PATH", conflicts_with = "embedded")]
+    pub nats_server: Option<PathBuf>,
+    /// Let NATS acknowledge without fsync
+    #[arg(long, requires = "nats_server")]
+    pub nats_no_fsync: bool,
+    #[command(flatten)]
+    pub common: CommonArguments,
+    #[command(flatten)]
+    pub output: OutputArguments,
+}
+
+#[derive(Debug, Args)]
+pub struct FleetRunArguments {
+    /// HOST:PORT of every machine's driver, in the same order everywhere. Its nodes use the next 2 * --nodes ports
+    #[arg(long, required = true, value_delimiter = ',', value_name = "ADDRESSES")]
+    pub machines: Vec<String>,
+    /// This machine's index in --machines. Machine 0 creates the cluster and is the reference clock
+    #[arg(long)]
+    pub machine_index: u32,
+    /// File with the cluster secret, the same on every machine
+    #[arg(long)]
+    pub secret_file: PathBuf,
+    /// File that receives this machine's result
+    #[arg(long)]
+    pub output: PathBuf,
+    /// One phase as KEY=VALUE,... with the keys name, duration, rate, max-group-rate, hot-group-share,
+    /// large-group-rate, churn, joins, grow, kill, terminate and restart-share. Values are for the whole fleet
+    #[arg(long, required = true)]
+    pub phase: Vec<Phase>,
+    /// Unix time in seconds before which the first phase does not start [default: when every machine is ready]
+    #[arg(long)]
+    pub start_time: Option<u64>,
+    /// HOST:PORT of a seed node [default: the first node of each of the first three machines]
+    #[arg(long)]
+    pub seed_address: Vec<String>,
+    /// The --site name of this machine's nodes
+    #[arg(long)]
+    pub site: Option<String>,
+    /// Address to listen on [default: the address of this machine's entry in --machines]
+    #[arg(long)]
+    pub listen_ip: Option<IpAddr>,
+    /// Time after which a machine that does not answer after the load counts as lost
+    #[arg(long, default_value = "60s", value_parser = parse_duration)]
+    pub exchange_timeout: Duration,
+    #[command(flatten)]
+    pub common: CommonArguments,
+}
+
+#[derive(Debug, Args)]
+pub struct FleetReportArguments {
+    /// The result files of one run
+    #[arg(required = true)]
+    pub files: Vec<PathBuf>,
+    #[command(flatten)]
+    pub output: OutputArguments,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_arguments(line: &str) -> Result<(), clap::Error> {
+        BenchArguments::augment_args(clap::Command::new("bench")).try_get_matches_from(line.split(' ')).map(drop)
+    }
+
+    #[test]
+    fn options_that_would_be_ignored_are_refused() {
+        parse_arguments("bench --rate 10,20 --kill 1,2").unwrap();
+        parse_arguments("bench --phase duration=1s --phase duration=2s,rate=5").unwrap();
+        parse_arguments("bench fleet report a b --json").unwrap();
+        assert!(parse_arguments("bench --phase duration=1s --rate 5").is_err());
+        assert!(parse_arguments("bench --search --kill 1").is_err());
+    }
+}

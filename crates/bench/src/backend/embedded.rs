@@ -1,0 +1,129 @@
+//! Peers in the driver's process, each on the thread of its application.
+
+use super::{Backend, Connection, EVENT_BATCH_LIMIT, EventSource};
+use anyhow::{Context, Result};
+use futures_util::{FutureExt, future::BoxFuture};
+use listcast_group::{Event, GroupName, Operation, OperationError, Request, Response, Sequence, SubscribeOptions};
+use listcast_local_cluster::{LocalClusterOptions, check_cluster_settled};
+use listcast_node::{ClusterSettings, InitOptions, Node, NodeOptions, Subscription, init_cluster};
+use listcast_wire::PeerId;
+use parking_lot::Mutex;
+use serde_json::Value;
+use std::{path::PathBuf, sync::Arc, time::Duration};
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep, timeout};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct EmbeddedBackend {
+    options: LocalClusterOptions,
+    /// The first is the seed of the others.
+    nodes: Mutex<Vec<Node>>,
+    directory: PathBuf,
+    _temporary_directory: TempDir,
+}
+
+impl EmbeddedBackend {
+    /// Creates the cluster. Each node starts when its application connects, node 0 first.
+    pub fn create(options: LocalClusterOptions) -> Result<Self> {
+        let temporary_directory = TempDir::with_prefix("listcast-")?;
+        let directory = options.directory.clone().unwrap_or_else(|| temporary_directory.path().to_owned());
+        let defaults = ClusterSettings::default();
+        let replica_count = options.replica_count.unwrap_or(defaults.replica_count);
+        let settings = ClusterSettings {
+            replica_count,
+            write_quorum: options.write_quorum.unwrap_or(defaults.write_quorum.min(replica_count)),
+            initial_shard_count: options.shard_count.unwrap_or(defaults.initial_shard_count),
+            ..defaults
+        };
+        init_cluster(InitOptions {
+            data_directory: directory.join("node-0"),
+            secret_file: directory.join("secret"),
+            settings,
+        })?;
+        Ok(Self { options, nodes: Mutex::default(), directory, _temporary_directory: temporary_directory })
+    }
+
+    async fn check_settled(&self, nodes: &[Node]) -> Result<()> {
+        let status = nodes.first().context("no node is running")?.get_cluster_status().await?;
+        check_cluster_settled(&serde_json::to_value(status)?, nodes.len())?;
+        for node in nodes {
+            let live_peer_count = node.get_status().await?.live_peer_count;
+            anyhow::ensure!(
+                live_peer_count == nodes.len(),
+                "peer {} sees {live_peer_count} live peers",
+                node.peer_id()
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Backend for EmbeddedBackend {
+    fn connect_application(&self, index: usize) -> BoxFuture<'_, Result<Arc<dyn Connection>>> {
+        Box::pin(async move {
+            let (data_directory, secret_file) =
+                (self.directory.join(format!("node-{index}")), self.directory.join("secret"));
+            let options = NodeOptions {
+                seeds: self.nodes.lock().first().map(|seed| seed.local_address().to_string()).into_iter().collect(),
+                host: Some(self.options.format_host(index)),
+                site: self.options.get_site(index).map(String::from),
+                ..NodeOptions::new(data_directory, secret_file, (self.options.listen_ip, 0).into())
+            };
+            let node = Node::start(options).await?;
+            self.nodes.lock().push(node.clone());
+            Ok(Arc::new(node) as _)
+        })
+    }
+
+    fn get_process_id(&self, _index: usize) -> Option<u32> {
+        None
+    }
+
+    fn wait_until_settled(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async {
+            let (nodes, deadline) = (self.nodes.lock().clone(), Instant::now() + self.options.timeout);
+            for node in &nodes {
+                timeout(self.options.timeout, node.wait_until_ready()).await.context("a peer was not admitted")??;
+            }
+            loop {
+                match self.check_settled(&nodes).await {
+                    Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                    result => return result.context("the cluster did not settle"),
+                }
+            }
+        })
+    }
+}
+
+impl Connection for Node {
+    fn peer_id(&self) -> PeerId {
+        Node::peer_id(self)
+    }
+
+    fn submit_operation(
+        &self,
+        group: GroupName,
+        operation: Operation,
+    ) -> BoxFuture<'static, Result<Response, OperationError>> {
+        self.submit(Request::new(group, operation)).boxed()
+    }
+
+    fn start_subscription(&self) -> BoxFuture<'_, Result<Box<dyn EventSource>>> {
+        Box::pin(async { Ok(Box::new(self.subscribe(SubscribeOptions::default()).await?) as _) })
+    }
+
+    fn ack_message(&self, group: &GroupName, sequence: Sequence) {
+        self.ack(group, sequence);
+    }
+
+    fn get_status(&self) -> BoxFuture<'_, Result<Value>> {
+        Box::pin(async { Ok(serde_json::to_value(Node::get_status(self).await?)?) })
+    }
+}
+
+impl EventSource for Subscription {
+    fn receive_events<'a>(&'a mut self, events: &'a mut Vec<Event>) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async { Ok(self.recv_many(events, EVENT_BATCH_LIMIT).await.map(drop)?) })
+    }
+}

@@ -1,0 +1,264 @@
+//! The application of one peer: it calls what is scheduled, and checks, measures and acks what it receives.
+
+use super::{Shared, worker::Recorder};
+use crate::{
+    backend::{Connection, EventSource},
+    check::{CallOutcome, Delivery, Ledger, Violation},
+    measure::SizeClass,
+};
+use anyhow::Result;
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use listcast_group::{Event, GroupName, Operation, OperationError, Outcome, Response};
+use listcast_workload::{PlannedSend, format_group_name};
+use parking_lot::Mutex;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+};
+use tokio::sync::{Notify, mpsc};
+
+/// When this many calls wait for the application's thread, the scheduler waits too. Their latency includes the wait.
+const CALL_QUEUE_CAPACITY: usize = 1 << 16;
+const OFFLINE: u64 = u64::MAX;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Action {
+    Send(PlannedSend),
+    Join(u32),
+    Leave(u32),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Call {
+    pub action: Action,
+    pub phase: u8,
+    pub scheduled_us: u64,
+}
+
+/// A call with its result. `counter` is that of a send.
+struct FinishedCall {
+    call: Call,
+    counter: u32,
+    result: Result<Response, OperationError>,
+}
+
+pub struct Application {
+    pub peer: u32,
+    pub connection: Arc<dyn Connection>,
+    pub ledger: Mutex<Ledger>,
+    shared: Arc<Shared>,
+    recorder: Arc<Mutex<Recorder>>,
+    calls: mpsc::Sender<Call>,
+    /// Taken by [`Self::run`].
+    call_receiver: Mutex<Option<mpsc::Receiver<Call>>>,
+    unfinished_call_count: AtomicUsize,
+    /// The time at which the node last became ready, or [`OFFLINE`].
+    online_since_us: AtomicU64,
+    has_been_offline: AtomicBool,
+    departure_signal: Notify,
+}
+
+impl Application {
+    /// Creates an application that is online unless it `is_replacement` of a departed peer.
+    pub fn new(
+        peer: u32,
+        is_replacement: bool,
+        connection: Arc<dyn Connection>,
+        shared: Arc<Shared>,
+        recorder: Arc<Mutex<Recorder>>,
+    ) -> Self {
+        let (calls, call_receiver) = mpsc::channel(CALL_QUEUE_CAPACITY);
+        Self {
+            peer,
+            ledger: Mutex::new(Ledger::new(peer, connection.peer_id(), is_replacement)),
+            connection,
+            shared,
+            recorder,
+            calls,
+            call_receiver: Mutex::new(Some(call_receiver)),
+            unfinished_call_count: AtomicUsize::new(0),
+            online_since_us: AtomicU64::new(if is_replacement { OFFLINE } else { 0 }),
+            has_been_offline: AtomicBool::new(is_replacement),
+            departure_signal: Notify::new(),
+        }
+    }
+
+    pub fn is_online(&self) -> bool {
+        self.online_since_us.load(Relaxed) != OFFLINE
+    }
+
+    pub fn set_online(&self) {
+        self.online_since_us.store(self.shared.clock.get_time_us(), Relaxed);
+    }
+
+    pub fn set_offline(&self) {
+        self.online_since_us.store(OFFLINE, Relaxed);
+        self.has_been_offline.store(true, Relaxed);
+    }
+
+    /// Ends the subscription, because the peer has departed permanently.
+    pub fn record_departure(&self) {
+        self.ledger.lock().record_departure();
+        self.departure_signal.notify_one();
+    }
+
+    pub fn has_unfinished_calls(&self) -> bool {
+        self.unfinished_call_count.load(Relaxed) > 0
+    }
+
+    pub async fn queue_call(&self, call: Call) {
+        self.unfinished_call_count.fetch_add(1, Relaxed);
+        // The receiver is dropped only with the worker's runtime, after the run.
+        let _ = self.calls.send(call).await;
+    }
+
+    pub fn queue_call_blocking(&self, call: Call) {
+        self.unfinished_call_count.fetch_add(1, Relaxed);
+        let _ = self.calls.blocking_send(call);
+    }
+
+    /// Runs until the worker stops.
+    pub async fn run(self: Arc<Self>, events: Box<dyn EventSource>) {
+        let Some(calls) = self.call_receiver.lock().take() else { return };
+        tokio::spawn(self.clone().run_calls(calls));
+        tokio::select! {
+            biased;
+            () = self.departure_signal.notified() => {}
+            Err(error) = self.receive_events(events) => {
+                let description = format_args!("the subscription of peer {} ended: {error:#}", self.peer);
+                self.ledger.lock().verdict.record_violation(Violation::NodeFailure, description);
+            }
+        }
+    }
+
+    async fn run_calls(self: Arc<Self>, mut calls: mpsc::Receiver<Call>) {
+        let mut unfinished_calls = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(finished_call) = unfinished_calls.next() => self.finish_call(finished_call),
+                Some(call) = calls.recv() => unfinished_calls.push(self.start_call(call)),
+                else => return,
+            }
+        }
+    }
+
+    fn start_call(&self, call: Call) -> impl Future<Output = FinishedCall> + use<> {
+        let mut ledger = self.ledger.lock();
+        let (group, counter, operation) = match call.action {
+            Action::Send(send) => {
+                let (counter, payload) = ledger.begin_send(&send, call.phase, call.scheduled_us);
+                let lag_us = self.shared.clock.get_time_us().saturating_sub(call.scheduled_us);
+                self.recorder.lock().measurements.get_phase(call.phase).schedule_lag.record_duration(lag_us);
+                (send.group, counter, Operation::Send { payload: payload.into(), idempotency_key: None })
+            }
+            Action::Join(group) => {
+                ledger.record_join(group, CallOutcome::Unknown);
+                (group, 0, Operation::Join { peer: None })
+            }
+            Action::Leave(group) => {
+                ledger.record_leave(group, CallOutcome::Unknown);
+                (group, 0, Operation::Leave { peer: None })
+            }
+        };
+        let result = self.connection.submit_operation(create_group_name(group), operation);
+        result.map(move |result| FinishedCall { call, counter, result })
+    }
+
+    fn finish_call(&self, FinishedCall { call, counter, result }: FinishedCall) {
+        let outcome = match result {
+            Ok(
+                Response::Sent { sequence }
+                | Response::Joined { first_sequence: sequence }
+                | Response::Left { last_sequence: sequence },
+            ) => CallOutcome::Acknowledged(sequence),
+            Err(OperationError { outcome: Outcome::Refused, .. }) => CallOutcome::Refused,
+            Ok(_) | Err(_) => CallOutcome::Unknown,
+        };
+        match call.action {
+            Action::Send(_) => self.ledger.lock().finish_send(counter, outcome),
+            Action::Join(group) => self.ledger.lock().record_join(group, outcome),
+            Action::Leave(group) => self.ledger.lock().record_leave(group, outcome),
+        }
+        self.measure_call(call, result.err());
+        self.unfinished_call_count.fetch_sub(1, Relaxed);
+    }
+
+    fn measure_call(&self, call: Call, error: Option<OperationError>) {
+        let now_us = self.shared.clock.get_time_us();
+        let latency_us = now_us.saturating_sub(call.scheduled_us);
+        let measurements = &mut self.recorder.lock().measurements;
+        let statistics = measurements.get_phase(call.phase);
+        match (call.action, error) {
+            (Action::Join(_) | Action::Leave(_), None) => {
+                return statistics.membership_latency.record_duration(latency_us);
+            }
+            (Action::Join(_) | Action::Leave(_), Some(_)) => return statistics.membership_latency.record_infinite(1),
+            (Action::Send(_), None) => {
+                statistics.acknowledgment_latency.record_duration(latency_us);
+                measurements.get_second(now_us).acknowledged_count += 1;
+            }
+            (Action::Send(send), Some(error)) => {
+                let class = SizeClass::classify_group(&self.shared.workload, send.group);
+                statistics.acknowledgment_latency.record_infinite(1);
+                statistics.get_delivery_latency(class).record_infinite(send.group_size.into());
+                statistics.last_member_latency.record_infinite((class == SizeClass::LARGE).into());
+                *statistics.failures.entry(format!("{:?} {:?}", error.outcome, error.code)).or_default() += 1;
+                measurements.get_second(call.scheduled_us).failed_count += 1;
+            }
+        }
+        if self.online_since_us.load(Relaxed) <= call.scheduled_us {
+            let second = measurements.get_second(call.scheduled_us);
+            second.max_stall_us = second.max_stall_us.max(latency_us);
+        }
+    }
+
+    async fn receive_events(&self, mut source: Box<dyn EventSource>) -> Result<()> {
+        let mut events = Vec::new();
+        loop {
+            source.receive_events(&mut events).await?;
+            self.process_events(&events);
+            events.clear();
+        }
+    }
+
+    fn process_events(&self, events: &[Event]) {
+        let now_us = self.shared.clock.get_time_us();
+        let (mut ledger, mut recorder) = (self.ledger.lock(), self.recorder.lock());
+        let mut delivery_count = 0;
+        for event in events {
+            if let Some(delivery) = ledger.check_event(&self.shared.workload, event) {
+                self.measure_delivery(&mut recorder, &delivery, now_us);
+                delivery_count += 1;
+            }
+            if let Event::Message { group, sequence, .. } | Event::Gap { group, last_sequence: sequence, .. } = event {
+                self.connection.ack_message(group, *sequence);
+            }
+        }
+        recorder.measurements.get_second(now_us).delivery_count += delivery_count;
+    }
+
+    fn measure_delivery(&self, recorder: &mut Recorder, delivery: &Delivery, now_us: u64) {
+        let (header, online_since_us) = (delivery.header, self.online_since_us.load(Relaxed));
+        let statistics = recorder.measurements.get_phase(header.phase);
+        if header.scheduled_us < online_since_us {
+            return statistics.catch_up_time.record_duration(now_us.saturating_sub(online_since_us));
+        }
+        let latency_us = now_us.saturating_sub(header.scheduled_us);
+        statistics.get_delivery_latency(delivery.class).record_duration(latency_us);
+        if !self.has_been_offline.load(Relaxed) {
+            statistics.undisturbed_latency.record_duration(latency_us);
+        }
+        let second = recorder.measurements.get_second(header.scheduled_us);
+        second.max_delivery_latency_us = second.max_delivery_latency_us.max(latency_us);
+        second.late_count += u64::from(latency_us > self.shared.latency_limit_us);
+        if delivery.class == SizeClass::LARGE {
+            let max_latency_us = recorder.completions.entry((delivery.group, delivery.sequence)).or_default();
+            *max_latency_us = latency_us.max(*max_latency_us);
+        }
+    }
+}
+
+pub fn create_group_name(group: u32) -> GroupName {
+    format_group_name(group).parse().expect("a group's number has 1 to 10 digits")
+}

@@ -1,0 +1,184 @@
+//! One machine's applications and load.
+
+mod application;
+mod churn;
+mod membership;
+mod pacer;
+mod run;
+mod setup;
+mod worker;
+
+use crate::{
+    arguments::CommonArguments,
+    backend::Backend,
+    check::{Evidence, Verdict, Violation},
+    clock::Clock,
+    measure::{Measurements, Second, UsageMeter},
+    phase::ScheduledPhase,
+};
+use anyhow::{Context, Result, ensure};
+use application::Application;
+use churn::ChurnOptions;
+use listcast_workload::{Senders, Workload};
+use membership::MembershipState;
+use parking_lot::{Mutex, RwLock};
+pub use run::validate_phases;
+use std::{ops::Range, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+use worker::Worker;
+
+/// The time without a delivery after which the load counts as drained, until an audit says otherwise.
+const QUIET_PERIOD: Duration = Duration::from_millis(200);
+
+/// One machine's position in the fleet. The local benchmark is machine 0 of 1.
+#[derive(Clone, Copy, Debug)]
+pub struct Machine {
+    pub index: u32,
+    pub count: u32,
+    pub node_count: u32,
+}
+
+impl Machine {
+    /// Returns the numbers of the peers that the machine runs.
+    pub fn get_peers(&self) -> Range<u32> {
+        self.index * self.node_count..(self.index + 1) * self.node_count
+    }
+}
+
+/// What every application reads.
+pub struct Shared {
+    pub clock: Arc<Clock>,
+    pub workload: Workload,
+    latency_limit_us: u64,
+}
+
+/// The current application of each local node.
+type Applications = Arc<[RwLock<Arc<Application>>]>;
+
+pub struct Driver {
+    pub shared: Arc<Shared>,
+    machine: Machine,
+    workers: Vec<Worker>,
+    applications: Applications,
+    departed_applications: Mutex<Vec<Arc<Application>>>,
+    pub backend: Arc<dyn Backend>,
+    senders: Arc<Senders>,
+    churn_options: ChurnOptions,
+    membership: Mutex<MembershipState>,
+    usage_meter: Mutex<UsageMeter>,
+    /// What is not measured by an application.
+    measurements: Mutex<Measurements>,
+    /// The nodes that did not restart.
+    node_failures: Mutex<Verdict>,
+    /// The phases that have run.
+    phases: Mutex<Vec<ScheduledPhase>>,
+}
+
+impl Driver {
+    /// Connects an application to each node of `backend`.
+    pub async fn connect(
+        backend: Arc<dyn Backend>,
+        machine: Machine,
+        clock: Arc<Clock>,
+        arguments: &CommonArguments,
+        thread_count: usize,
+    ) -> Result<Self> {
+        let workload = arguments.create_workload(machine.count)?;
+        let mut driver = Self {
+            senders: Arc::new(Senders::new(&workload, machine.get_peers())),
+            membership: Mutex::new(MembershipState::new(workload.seed(), machine)),
+            shared: Arc::new(Shared { clock, workload, latency_limit_us: arguments.latency_limit.as_micros() as u64 }),
+            machine,
+            workers: (0..thread_count.min(machine.node_count as usize)).map(Worker::start).collect::<Result<_>>()?,
+            applications: Arc::new([]),
+            departed_applications: Mutex::default(),
+            backend,
+            churn_options: ChurnOptions::from_arguments(arguments),
+            usage_meter: Mutex::default(),
+            measurements: Mutex::default(),
+            node_failures: Mutex::default(),
+            phases: Mutex::default(),
+        };
+        let mut applications = Vec::new();
+        for index in 0..machine.node_count as usize {
+            applications.push(RwLock::new(driver.connect_application(index, false).await?));
+        }
+        driver.applications = applications.into();
+        Ok(driver)
+    }
+
+    /// Waits until every call has its result and deliveries have stopped, or until `deadline`.
+    pub async fn wait_until_quiet(&self, deadline: Instant) {
+        let mut last_count = None;
+        while Instant::now() < deadline {
+            let applications = self.list_all_applications();
+            let count: u64 =
+                applications.iter().map(|application| application.ledger.lock().verdict.delivery_count).sum();
+            let is_busy = applications.iter().any(|application| application.has_unfinished_calls());
+            if last_count.replace(count) == Some(count) && !is_busy {
+                return;
+            }
+            sleep(QUIET_PERIOD).await;
+        }
+    }
+
+    /// Returns the records of the whole run so far, and the findings that need no audit.
+    pub fn collect_evidence(&self) -> (Evidence, Verdict) {
+        let (mut evidence, mut verdict) = (Evidence::default(), self.node_failures.lock().clone());
+        if let Some(cluster) = self.backend.get_cluster() {
+            for error in (0..cluster.node_count()).filter_map(|index| cluster.check_process(index).err()) {
+                verdict
+                    .record_violation(Violation::NodeFailure, format_args!("machine {}: {error}", self.machine.index));
+            }
+        }
+        for application in self.list_all_applications() {
+            application.ledger.lock().export_evidence(&self.shared.workload, &mut evidence, &mut verdict);
+        }
+        self.workers.iter().for_each(|worker| evidence.completions.extend(worker.recorder.lock().iter_completions()));
+        (evidence, verdict)
+    }
+
+    /// Returns the measurements of the whole run so far.
+    pub fn collect_measurements(&self) -> Measurements {
+        let mut total = self.measurements.lock().clone();
+        self.workers.iter().for_each(|worker| total.merge(&worker.recorder.lock().measurements));
+        total
+    }
+
+    pub fn list_phases(&self) -> Vec<ScheduledPhase> {
+        self.phases.lock().clone()
+    }
+
+    fn collect_second(&self, time_us: u64) -> Second {
+        let mut total = Second::default();
+        self.workers.iter().for_each(|worker| total.merge(worker.recorder.lock().measurements.get_second(time_us)));
+        total
+    }
+
+    fn get_application(&self, index: usize) -> Arc<Application> {
+        self.applications[index].read().clone()
+    }
+
+    fn list_all_applications(&self) -> Vec<Arc<Application>> {
+        let mut applications = self.departed_applications.lock().clone();
+        applications.extend(self.applications.iter().map(|application| application.read().clone()));
+        applications
+    }
+
+    fn get_worker(&self, index: usize) -> &Worker {
+        &self.workers[index % self.workers.len()]
+    }
+}
+
+/// Restricts this process to `--driver-cpus`, and returns the number of worker threads.
+pub fn apply_driver_cpus(arguments: &CommonArguments) -> Result<usize> {
+    if let Some(cpu_list) = &arguments.driver_cpus {
+        let mut command = std::process::Command::new("taskset");
+        let output = command.args(["-a", "-p", "-c", cpu_list, &std::process::id().to_string()]).output();
+        let output = output.context("--driver-cpus needs `taskset`")?;
+        ensure!(output.status.success(), "--driver-cpus: {}", String::from_utf8_lossy(&output.stderr).trim());
+    }
+    let cpu_count = std::thread::available_parallelism()?.get();
+    let default_count = if arguments.driver_cpus.is_some() { cpu_count } else { cpu_count.div_ceil(4) };
+    Ok(arguments.driver_threads.map_or(default_count, usize::from))
+}

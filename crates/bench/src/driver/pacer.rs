@@ -1,0 +1,69 @@
+//! Hands each send to its application at its scheduled time.
+
+use super::{
+    Applications, Driver,
+    application::{Action, Call},
+};
+use crate::{clock::Clock, phase::ScheduledPhase};
+use anyhow::Result;
+use listcast_workload::Traffic;
+use std::{sync::Arc, thread};
+use tokio::sync::oneshot;
+
+/// An offline peer calls nothing, so another send is drawn. After this many draws the send is skipped.
+const MAX_DRAW_COUNT: usize = 64;
+
+struct Pacer {
+    clock: Arc<Clock>,
+    applications: Applications,
+    first_peer: u32,
+    /// Shifts this machine's sends by a fraction of their interval, so that machines do not send in step.
+    offset: f64,
+    completion: oneshot::Sender<()>,
+}
+
+impl Driver {
+    /// Sends at fixed intervals. It uses a thread, because tokio's timers have a resolution of 1 ms.
+    pub(super) async fn pace_sends(&self, phases: Vec<(ScheduledPhase, Traffic)>) -> Result<()> {
+        let (completion, completed) = oneshot::channel();
+        let pacer = Pacer {
+            clock: self.shared.clock.clone(),
+            applications: self.applications.clone(),
+            first_peer: self.machine.get_peers().start,
+            offset: f64::from(self.machine.index) / f64::from(self.machine.count),
+            completion,
+        };
+        thread::Builder::new().name("bench-pacer".into()).spawn(move || {
+            phases.into_iter().for_each(|(phase, traffic)| pacer.run_phase(&phase, traffic));
+            let _ = pacer.completion.send(());
+        })?;
+        Ok(completed.await?)
+    }
+}
+
+impl Pacer {
+    fn run_phase(&self, phase: &ScheduledPhase, mut traffic: Traffic) {
+        let send_count = traffic.get_rate() * f64::from(phase.phase.seconds);
+        for index in 0..(send_count - self.offset - 1e-6).ceil() as u64 {
+            if self.completion.is_closed() {
+                return;
+            }
+            let scheduled_us = phase.get_time_us((index as f64 + self.offset) / send_count);
+            let delay = self.clock.get_duration_until(scheduled_us);
+            if !delay.is_zero() {
+                thread::sleep(delay);
+            }
+            for send in traffic.by_ref().take(MAX_DRAW_COUNT) {
+                let application = self.applications[(send.sender - self.first_peer) as usize].read();
+                if application.is_online() {
+                    application.queue_call_blocking(Call {
+                        action: Action::Send(send),
+                        phase: phase.index,
+                        scheduled_us,
+                    });
+                    break;
+                }
+            }
+        }
+    }
+}

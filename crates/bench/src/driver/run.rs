@@ -1,0 +1,121 @@
+//! Runs a list of phases: sends, membership changes, churn, usage samples and progress.
+
+use super::Driver;
+use crate::{
+    clock::MICROSECONDS_PER_SECOND,
+    measure::Usage,
+    phase::{Phase, ScheduledPhase},
+};
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
+use listcast_workload::{Traffic, Workload};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// A node that takes longer to report its counters adds them to the next phase.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Phases with their traffic, which takes time to compute.
+pub struct PreparedPhases(Vec<(u8, Phase, Traffic)>);
+
+/// Checks that `phases` can run with `workload`.
+pub fn validate_phases(phases: &[Phase], workload: &Workload) -> Result<()> {
+    ensure!(phases.len() <= 256, "a run has at most 256 phases, got {}", phases.len());
+    for phase in phases {
+        let (name, peer_count) = (&phase.name, workload.peer_count());
+        phase.load.validate(workload).with_context(|| format!("phase {name:?}"))?;
+        ensure!(phase.seconds > 0, "phase {name:?} needs a duration of at least 1s");
+        ensure!(
+            phase.growth_count == 0 || !workload.large_groups().is_empty(),
+            "phase {name:?}: grow needs --large-groups"
+        );
+        for peer in phase.killed_peers.iter().chain(&phase.terminated_peers) {
+            ensure!(*peer < peer_count, "phase {name:?}: a node index must be below {peer_count}, got {peer}");
+        }
+    }
+    Ok(())
+}
+
+impl Driver {
+    pub fn prepare_phases(&self, phases: Vec<Phase>) -> Result<PreparedPhases> {
+        let prepared = (self.phases.lock().len()..).zip(phases).map(|(index, phase)| {
+            let index = u8::try_from(index).context("a run has at most 256 phases")?;
+            let stream = u64::from(self.machine.index) << 8 | u64::from(index);
+            let traffic = Traffic::new(self.senders.clone(), &phase.load, stream)?;
+            Ok((index, phase, traffic))
+        });
+        Ok(PreparedPhases(prepared.collect::<Result<_>>()?))
+    }
+
+    /// Runs the phases without pauses, from the Unix time `start_second`. Returns when every node is back.
+    pub async fn run_phases(&self, prepared: PreparedPhases, mut start_second: u64) -> Result<()> {
+        let mut traffic_by_phase = Vec::new();
+        for (index, phase, traffic) in prepared.0 {
+            let scheduled = ScheduledPhase { index, start_second, phase };
+            start_second = scheduled.get_seconds().end;
+            traffic_by_phase.push((scheduled, traffic));
+        }
+        let phases: Vec<_> = traffic_by_phase.iter().map(|(phase, _)| phase.clone()).collect();
+        self.phases.lock().extend_from_slice(&phases);
+        let (result, ..) = tokio::join!(
+            self.pace_sends(traffic_by_phase),
+            join_all(phases.iter().map(|phase| self.run_join_burst(phase))),
+            join_all(phases.iter().map(|phase| self.run_group_growth(phase))),
+            self.run_churn(&phases),
+            self.measure_usage(&phases),
+            self.print_progress(&phases),
+        );
+        result
+    }
+
+    async fn measure_usage(&self, phases: &[ScheduledPhase]) {
+        let Some(first_phase) = phases.first() else { return };
+        self.shared.clock.sleep_until(first_phase.get_time_us(0.0)).await;
+        self.sample_usage().await;
+        for phase in phases {
+            self.shared.clock.sleep_until(phase.get_time_us(1.0)).await;
+            let usage = self.sample_usage().await;
+            self.measurements.lock().get_phase(phase.index).usage = usage;
+        }
+    }
+
+    /// Returns the usage since the last call.
+    async fn sample_usage(&self) -> Usage {
+        let samples = (0..self.applications.len()).map(|index| async move {
+            let is_controller = self.get_application(index).is_online() && self.sample_counters(index).await;
+            if let Some(process_id) = self.backend.get_process_id(index) {
+                self.usage_meter.lock().sample_node(process_id, is_controller);
+            }
+        });
+        join_all(samples).await;
+        self.usage_meter.lock().finish_interval()
+    }
+
+    /// Records the counters of the node at `index`, and returns whether it is a controller.
+    pub(super) async fn sample_counters(&self, index: usize) -> bool {
+        let application = self.get_application(index);
+        let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, application.connection.get_status()).await else { return false };
+        if let Ok(counters) = serde_json::from_value(status["counters"].clone()) {
+            self.usage_meter.lock().record_counters(index, counters);
+        }
+        status["roles"]["is_controller"] == true
+    }
+
+    async fn print_progress(&self, phases: &[ScheduledPhase]) {
+        for scheduled in phases {
+            for (number, second) in (1..).zip(scheduled.get_seconds()) {
+                self.shared.clock.sleep_until((second + 1) * MICROSECONDS_PER_SECOND).await;
+                let counts = self.collect_second(second * MICROSECONDS_PER_SECOND);
+                eprintln!(
+                    "{} {number:>3}/{} s: {:>7} sends, {:>8} deliveries, {} failed, slowest {:.1} ms",
+                    scheduled.phase.name.escape_debug(),
+                    scheduled.phase.seconds,
+                    counts.acknowledged_count,
+                    counts.delivery_count,
+                    counts.failed_count,
+                    counts.max_delivery_latency_us as f64 / 1e3,
+                );
+            }
+        }
+    }
+}

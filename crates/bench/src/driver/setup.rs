@@ -1,0 +1,95 @@
+//! Connects the applications, creates the groups and subscribes.
+
+use super::{
+    Driver,
+    application::{Application, create_group_name},
+};
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use listcast_group::{ErrorCode, Operation};
+use listcast_wire::PeerId;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+const CREATE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Driver {
+    pub(super) async fn connect_application(&self, index: usize, is_replacement: bool) -> Result<Arc<Application>> {
+        let (worker, backend) = (self.get_worker(index), self.backend.clone());
+        let connection = worker.runtime.spawn(async move { backend.connect_application(index).await }).await?;
+        let connection = connection.with_context(|| format!("cannot connect to node {index}"))?;
+        let peer = self.machine.get_peers().start + index as u32;
+        Ok(Arc::new(Application::new(peer, is_replacement, connection, self.shared.clone(), worker.recorder.clone())))
+    }
+
+    /// Returns the IDs of the local peers.
+    pub fn list_peer_ids(&self) -> Vec<PeerId> {
+        self.applications.iter().map(|application| application.read().connection.peer_id()).collect()
+    }
+
+    /// Creates the groups whose first member is local, and returns their number. `peer_ids` has `None` for the peers of
+    /// a missing machine, which are left out.
+    pub async fn create_groups(
+        &self,
+        peer_ids: Arc<[Option<PeerId>]>,
+        concurrency: usize,
+        timeout: Duration,
+    ) -> Result<u64> {
+        let (peers, deadline) = (self.machine.get_peers(), Instant::now() + timeout);
+        let mut groups_by_creator = vec![Vec::new(); peers.len()];
+        for group in self.senders.iter_groups() {
+            let creator =
+                self.shared.workload.get_roster(group).iter_members().find(|&peer| peer_ids[peer as usize].is_some());
+            if let Some(creator) = creator.filter(|creator| peers.contains(creator)) {
+                groups_by_creator[(creator - peers.start) as usize].push(group);
+            }
+        }
+        let group_count = groups_by_creator.iter().map(|groups| groups.len() as u64).sum();
+        let concurrency = (concurrency / peers.len()).max(1);
+        let tasks = groups_by_creator.into_iter().enumerate().map(|(index, groups)| {
+            let (application, shared, peer_ids) = (self.get_application(index), self.shared.clone(), peer_ids.clone());
+            let creations = stream::iter(groups).map(move |group| {
+                let members =
+                    shared.workload.get_roster(group).iter_members().filter_map(|peer| peer_ids[peer as usize]);
+                create_group(application.clone(), group, members.collect(), deadline)
+            });
+            let task =
+                self.get_worker(index).runtime.spawn(creations.buffer_unordered(concurrency).try_collect::<()>());
+            async { task.await? }
+        });
+        try_join_all(tasks).await?;
+        Ok(group_count)
+    }
+
+    /// Subscribes every application and starts its tasks.
+    pub async fn start_applications(&self) -> Result<()> {
+        try_join_all((0..self.applications.len()).map(|index| self.start_application(index))).await.map(drop)
+    }
+
+    pub(super) async fn start_application(&self, index: usize) -> Result<()> {
+        let application = self.get_application(index);
+        let task = self.get_worker(index).runtime.spawn(async move {
+            let events = application.connection.start_subscription().await?;
+            tokio::spawn(application.run(events));
+            anyhow::Ok(())
+        });
+        task.await?.with_context(|| format!("cannot subscribe on node {index}"))
+    }
+}
+
+async fn create_group(creator: Arc<Application>, group: u32, members: Vec<PeerId>, deadline: Instant) -> Result<()> {
+    loop {
+        let operation = Operation::Create { members: members.clone(), is_open: true };
+        let Err(error) = creator.connection.submit_operation(create_group_name(group), operation).await else {
+            return Ok(());
+        };
+        match error.code {
+            // An earlier attempt with an unknown outcome took effect.
+            ErrorCode::GroupExists => return Ok(()),
+            ErrorCode::Overloaded | ErrorCode::Unavailable | ErrorCode::Superseded if Instant::now() < deadline => {
+                sleep(CREATE_RETRY_INTERVAL).await;
+            }
+            _ => return Err(error).with_context(|| format!("peer {} cannot create group {group}", creator.peer)),
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! The threads that run the applications.
+
+use crate::{check::Completion, measure::Measurements};
+use anyhow::Result;
+use listcast_group::Sequence;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use std::{sync::Arc, thread};
+use tokio::{runtime, sync::oneshot};
+
+/// What the applications of one thread have measured. Other threads lock it only to read totals.
+#[derive(Debug, Default)]
+pub struct Recorder {
+    pub measurements: Measurements,
+    /// The highest latency of each message of a large group, by group and sequence.
+    pub completions: FxHashMap<(u32, Sequence), u64>,
+}
+
+impl Recorder {
+    pub fn iter_completions(&self) -> impl Iterator<Item = Completion> {
+        self.completions.iter().map(|(&(group, sequence), &latency_us)| Completion { group, sequence, latency_us })
+    }
+}
+
+/// A thread with a single-threaded runtime, so that a delivery never crosses threads. It ends when this is dropped.
+pub struct Worker {
+    pub runtime: runtime::Handle,
+    pub recorder: Arc<Mutex<Recorder>>,
+    _stop_signal: oneshot::Sender<()>,
+}
+
+impl Worker {
+    pub fn start(index: usize) -> Result<Self> {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let (stop_signal, stopped) = oneshot::channel();
+        let worker = Self { runtime: runtime.handle().clone(), recorder: Arc::default(), _stop_signal: stop_signal };
+        thread::Builder::new().name(format!("bench-worker-{index}")).spawn(move || runtime.block_on(stopped))?;
+        Ok(worker)
+    }
+}

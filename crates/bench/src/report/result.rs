@@ -1,0 +1,152 @@
+//! One machine's result and its file format.
+
+use crate::{
+    arguments::CommonArguments,
+    check::{Audit, Verdict},
+    driver::Driver,
+    measure::Measurements,
+    phase::ScheduledPhase,
+};
+use anyhow::{Context, Result};
+use flate2::{Compression, read::GzDecoder, write::GzEncoder};
+use listcast_workload::Workload;
+use serde::{Deserialize, Serialize};
+use std::io::{Read, Write};
+
+/// The start of a result file, with the version of its format. Postcard in gzip follows.
+const FILE_MAGIC: &[u8] = b"listcast bench result 1\n";
+const MAX_DECOMPRESSED_BYTES: u64 = 64 << 20;
+
+/// What all machines of a run agree on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunDescription {
+    pub system: String,
+    pub machine_count: u32,
+    pub workload: Workload,
+    pub replicas: Option<u8>,
+    pub write_quorum: Option<u8>,
+    pub latency_limit_ms: f64,
+}
+
+impl RunDescription {
+    pub fn new(system: &str, machine_count: u32, arguments: &CommonArguments) -> Result<Self> {
+        Ok(Self {
+            system: system.into(),
+            machine_count,
+            workload: arguments.create_workload(machine_count)?,
+            replicas: arguments.replicas,
+            write_quorum: arguments.write_quorum,
+            latency_limit_ms: arguments.latency_limit.as_secs_f64() * 1e3,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Setup {
+    /// From the start of the first node until the cluster had settled.
+    pub start_seconds: f64,
+    /// From the first group creation until every application had subscribed.
+    pub create_seconds: f64,
+    pub created_group_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MachineResult {
+    pub description: RunDescription,
+    pub machine_index: u32,
+    pub setup: Setup,
+    pub phases: Vec<ScheduledPhase>,
+    pub measurements: Measurements,
+    /// The findings of this machine's applications, and of its audit of a share of all groups.
+    pub verdict: Verdict,
+    /// The largest possible distance of this machine's clock from the reference clock during the run.
+    pub clock_error_us: u64,
+}
+
+impl MachineResult {
+    /// Creates the result of machine 0.
+    pub fn collect(description: RunDescription, setup: Setup, driver: &Driver, audit: Audit) -> Self {
+        let mut measurements = driver.collect_measurements();
+        measurements.merge(&audit.measurements);
+        let (phases, verdict) = (driver.list_phases(), audit.verdict);
+        Self { description, machine_index: 0, setup, phases, measurements, verdict, clock_error_us: 0 }
+    }
+
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        let mut encoder = GzEncoder::new(FILE_MAGIC.to_vec(), Compression::best());
+        encoder.write_all(&listcast_wire::encode(self))?;
+        Ok(encoder.finish()?)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let compressed = bytes.strip_prefix(FILE_MAGIC).context("not a result file of this version of listcast")?;
+        let mut encoded = Vec::new();
+        GzDecoder::new(compressed).take(MAX_DECOMPRESSED_BYTES).read_to_end(&mut encoded)?;
+        Ok(listcast_wire::decode(&encoded)?)
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+    use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+    /// Creates the result of a machine that delivers 5,000 messages/s, with latencies of 0.3 to 1,000 ms.
+    pub fn create_result(machine_index: u32, phase_count: u8, phase_seconds: u64) -> MachineResult {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(machine_index.into());
+        let (mut measurements, mut phases) = (Measurements::default(), Vec::new());
+        for index in 0..phase_count {
+            let phase = format!("name=<b>{index},duration={phase_seconds}s,rate=1000").parse().unwrap();
+            let phase = ScheduledPhase { index, start_second: 1_800_000_000 + u64::from(index) * phase_seconds, phase };
+            for second in phase.get_seconds() {
+                let counts = measurements.timeline.entry(second).or_default();
+                (counts.acknowledged_count, counts.delivery_count) =
+                    (random.random_range(450..550), random.random_range(4500..5500));
+                (counts.max_stall_us, counts.max_delivery_latency_us) =
+                    (random.random_range(0..99_000), random.random_range(0..99_000));
+            }
+            let statistics = measurements.get_phase(index);
+            let others = [
+                &mut statistics.undisturbed_latency,
+                &mut statistics.acknowledgment_latency,
+                &mut statistics.schedule_lag,
+            ];
+            for histogram in statistics.delivery_latency.iter_mut().chain(others) {
+                (0..phase_seconds * 1000)
+                    .for_each(|_| histogram.record_duration((300.0 / (random.random::<f64>() + 3e-4)) as u64));
+            }
+            phases.push(phase);
+        }
+        let description = RunDescription {
+            system: "listcast".into(),
+            machine_count: 2,
+            workload: Workload::new(1, 300, 6000, Vec::new()).unwrap(),
+            replicas: None,
+            write_quorum: None,
+            latency_limit_ms: 50.0,
+        };
+        let verdict = Verdict { delivery_count: 10, audited_count: 10, ..Verdict::default() };
+        MachineResult {
+            description,
+            machine_index,
+            setup: Setup::default(),
+            phases,
+            measurements,
+            verdict,
+            clock_error_us: 100,
+        }
+    }
+
+    #[test]
+    fn result_of_20_minutes_in_10_phases_fits_60_kilobytes() {
+        let bytes = create_result(0, 10, 120).encode().unwrap();
+        assert!(bytes.len() < 60_000, "{} bytes", bytes.len());
+        assert_eq!(MachineResult::decode(&bytes).unwrap().encode().unwrap(), bytes);
+    }
+
+    #[test]
+    fn damaged_file_is_refused() {
+        let bytes = create_result(0, 1, 1).encode().unwrap();
+        assert!((0..bytes.len()).all(|length| MachineResult::decode(&bytes[..length]).is_err()));
+    }
+}

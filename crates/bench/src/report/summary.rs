@@ -1,0 +1,286 @@
+//! The figures of a run. Their names are the keys of the JSON report.
+
+use super::{MachineResult, RunDescription, Setup};
+use crate::{
+    check::Verdict,
+    measure::{Histogram, Measurements, PhaseStatistics, Second, SizeClass, Usage},
+    phase::{Phase, ScheduledPhase},
+};
+use anyhow::{Context, Result, ensure};
+use serde::{Serialize, Serializer};
+use std::collections::{BTreeMap, BTreeSet};
+
+const DATAGRAM_COUNTER: &str = "transport_datagrams_sent";
+const BYTE_COUNTER: &str = "transport_bytes_sent";
+const FSYNC_COUNTER: &str = "storage_sync_count";
+const BYTES_PER_MIB: f64 = 1_048_576.0;
+
+/// JSON has no infinite number, so an infinite latency is the string `"inf"`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Milliseconds(pub f64);
+
+impl Serialize for Milliseconds {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.0.is_finite() { serializer.serialize_f64(self.0) } else { serializer.serialize_str("inf") }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Latency {
+    pub count: u64,
+    pub infinite_count: u64,
+    pub p50_ms: Milliseconds,
+    pub p99_ms: Milliseconds,
+    pub p999_ms: Milliseconds,
+    pub max_ms: Milliseconds,
+}
+
+impl Latency {
+    fn summarize(histogram: &Histogram) -> Option<Self> {
+        let get_quantile = |quantile| histogram.get_quantile_ms(quantile).map(Milliseconds);
+        Some(Self {
+            count: histogram.get_count(),
+            infinite_count: histogram.infinite_count(),
+            p50_ms: get_quantile(0.5)?,
+            p99_ms: get_quantile(0.99)?,
+            p999_ms: get_quantile(0.999)?,
+            max_ms: get_quantile(1.0)?,
+        })
+    }
+}
+
+/// A quantity divided by the acknowledged sends and by the deliveries of a phase.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Cost {
+    pub per_send: f64,
+    pub per_delivery: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Resources {
+    pub node_cores: f64,
+    pub driver_cores: f64,
+    pub busiest_node_cores: f64,
+    pub busiest_controller_cores: f64,
+    /// Of the nodes and the driver together.
+    pub deliveries_per_cpu_second: Option<f64>,
+    pub deliveries_per_node_cpu_second: Option<f64>,
+    pub node_cpu_us: Option<Cost>,
+    pub driver_cpu_us: Option<Cost>,
+    pub datagrams: Option<Cost>,
+    pub bytes: Option<Cost>,
+    pub fsyncs: Option<Cost>,
+    pub node_context_switches: Option<Cost>,
+    pub driver_context_switches: Option<Cost>,
+    pub node_memory_mib: f64,
+    pub largest_node_memory_mib: f64,
+    pub driver_memory_mib: f64,
+    /// The growth of each counter in the nodes' status.
+    pub counters: BTreeMap<String, u64>,
+}
+
+impl Resources {
+    fn summarize(usage: &Usage, counts: &Second, seconds: f64) -> Self {
+        let (send_count, delivery_count) = (counts.acknowledged_count as f64, counts.delivery_count as f64);
+        let get_cost = |total: u64| {
+            let cost = Cost { per_send: total as f64 / send_count, per_delivery: total as f64 / delivery_count };
+            (total > 0 && send_count > 0.0 && delivery_count > 0.0).then_some(cost)
+        };
+        let get_counter_cost = |name| get_cost(*usage.counters.get(name)?);
+        let get_efficiency = |cpu_us: u64| (cpu_us > 0).then(|| delivery_count * 1e6 / cpu_us as f64);
+        let get_cores = |cpu_us: u64| cpu_us as f64 / 1e6 / seconds;
+        Self {
+            node_cores: get_cores(usage.node_cpu_us),
+            driver_cores: get_cores(usage.driver_cpu_us),
+            busiest_node_cores: get_cores(usage.busiest_node_cpu_us),
+            busiest_controller_cores: get_cores(usage.busiest_controller_cpu_us),
+            deliveries_per_cpu_second: get_efficiency(usage.node_cpu_us + usage.driver_cpu_us),
+            deliveries_per_node_cpu_second: get_efficiency(usage.node_cpu_us),
+            node_cpu_us: get_cost(usage.node_cpu_us),
+            driver_cpu_us: get_cost(usage.driver_cpu_us),
+            datagrams: get_counter_cost(DATAGRAM_COUNTER),
+            bytes: get_counter_cost(BYTE_COUNTER),
+            fsyncs: get_counter_cost(FSYNC_COUNTER),
+            node_context_switches: get_cost(usage.node_context_switch_count),
+            driver_context_switches: get_cost(usage.driver_context_switch_count),
+            node_memory_mib: usage.node_memory_bytes as f64 / BYTES_PER_MIB,
+            largest_node_memory_mib: usage.largest_node_memory_bytes as f64 / BYTES_PER_MIB,
+            driver_memory_mib: usage.driver_memory_bytes as f64 / BYTES_PER_MIB,
+            counters: usage.counters.clone(),
+        }
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct PhaseSummary {
+    #[serde(flatten)]
+    pub phase: Phase,
+    /// Seconds since the start of the first phase.
+    pub start_second: u64,
+    /// Whether p99 is below the latency limit, also in the last quarter of the phase, where a backlog would show.
+    pub has_passed: bool,
+    pub sends_per_second: f64,
+    pub deliveries_per_second: f64,
+    pub acknowledged_share: Option<f64>,
+    pub delivery: Option<Latency>,
+    pub delivery_by_group_size: Vec<(&'static str, Option<Latency>)>,
+    pub delivery_to_undisturbed_members: Option<Latency>,
+    pub delivery_to_last_member: Option<Latency>,
+    pub acknowledgment: Option<Latency>,
+    pub membership_change: Option<Latency>,
+    pub catch_up: Option<Latency>,
+    pub schedule_lag: Option<Latency>,
+    /// The longest time to the result of a send whose sender stayed online.
+    pub longest_stall_ms: f64,
+    pub longest_stall_second: u64,
+    pub failures: BTreeMap<String, u64>,
+    pub departures: BTreeMap<String, u64>,
+    pub resources: Resources,
+}
+
+impl PhaseSummary {
+    fn summarize(scheduled: &ScheduledPhase, measurements: &Measurements, first_second: u64, limit_ms: f64) -> Self {
+        let default_statistics = PhaseStatistics::default();
+        let statistics = measurements.phases.get(usize::from(scheduled.index)).unwrap_or(&default_statistics);
+        let (range, seconds) = (scheduled.get_seconds(), f64::from(scheduled.phase.seconds));
+        let sum_seconds = |start: u64| {
+            let mut total = Second::default();
+            measurements.timeline.range(start..range.end).for_each(|(_, second)| total.merge(second));
+            total
+        };
+        let (total, tail) =
+            (sum_seconds(range.start), sum_seconds(range.end - u64::from(scheduled.phase.seconds.div_ceil(4))));
+        let worst_second = measurements.timeline.range(range.clone()).max_by_key(|(_, second)| second.max_stall_us);
+        let delivery = Latency::summarize(&statistics.merge_delivery_latencies());
+        let acknowledgment = Latency::summarize(&statistics.acknowledgment_latency);
+        let by_size = statistics.delivery_latency.iter().map(Latency::summarize);
+        Self {
+            phase: scheduled.phase.clone(),
+            start_second: range.start.saturating_sub(first_second),
+            has_passed: delivery.is_none_or(|latency| latency.p99_ms.0 < limit_ms)
+                && tail.late_count * 100 <= tail.delivery_count,
+            sends_per_second: total.acknowledged_count as f64 / seconds,
+            deliveries_per_second: total.delivery_count as f64 / seconds,
+            acknowledged_share: acknowledgment
+                .map(|latency| 1.0 - latency.infinite_count as f64 / latency.count as f64),
+            delivery,
+            delivery_by_group_size: SizeClass::NAMES.into_iter().zip(by_size).collect(),
+            delivery_to_undisturbed_members: Latency::summarize(&statistics.undisturbed_latency),
+            delivery_to_last_member: Latency::summarize(&statistics.last_member_latency),
+            acknowledgment,
+            membership_change: Latency::summarize(&statistics.membership_latency),
+            catch_up: Latency::summarize(&statistics.catch_up_time),
+            schedule_lag: Latency::summarize(&statistics.schedule_lag),
+            longest_stall_ms: total.max_stall_us as f64 / 1e3,
+            longest_stall_second: worst_second.map_or(0, |(second, _)| second.saturating_sub(first_second)),
+            failures: statistics.failures.clone(),
+            departures: statistics.departures.clone(),
+            resources: Resources::summarize(&statistics.usage, &total, seconds),
+        }
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct TimelineRow {
+    /// Seconds since the start of the first phase.
+    pub second: u64,
+    #[serde(flatten)]
+    pub counts: Second,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    #[serde(flatten)]
+    pub description: RunDescription,
+    /// Whether every recorded delivery was audited, and none was wrong or missing.
+    pub is_correct: bool,
+    pub verdict: Verdict,
+    /// Machines without a result. Their sends and deliveries are in no figure.
+    pub missing_machines: Vec<u32>,
+    /// The largest possible error of a latency between two machines.
+    pub clock_error_ms: f64,
+    /// The Unix time of the start of the first phase.
+    pub start_time: u64,
+    #[serde(flatten)]
+    pub setup: Setup,
+    pub groups_created_per_second: f64,
+    pub phases: Vec<PhaseSummary>,
+    /// The index of the phase that a search ended with, if it passed.
+    pub search_result: Option<usize>,
+    pub timeline: Vec<TimelineRow>,
+}
+
+impl Report {
+    /// Merges the results of the machines of one run.
+    pub fn merge_results(results: &[MachineResult]) -> Result<Self> {
+        let first = results.first().context("there is no result")?;
+        let (mut measurements, mut verdict, mut setup) =
+            (Measurements::default(), Verdict::default(), Setup::default());
+        let mut machine_indexes = BTreeSet::new();
+        for result in results {
+            let (index, is_same_run) = (result.machine_index, is_same_run(first, result));
+            ensure!(is_same_run, "the results of machines {} and {index} are from different runs", first.machine_index);
+            ensure!(machine_indexes.insert(index), "there are two results of machine {index}");
+            measurements.merge(&result.measurements);
+            verdict.merge(&result.verdict);
+            setup.start_seconds = setup.start_seconds.max(result.setup.start_seconds);
+            setup.create_seconds = setup.create_seconds.max(result.setup.create_seconds);
+            setup.created_group_count += result.setup.created_group_count;
+        }
+        let mut clock_errors_us: Vec<_> = results.iter().map(|result| result.clock_error_us).collect();
+        clock_errors_us.sort_unstable();
+        let (description, start_time) =
+            (first.description.clone(), first.phases.first().map_or(0, |phase| phase.start_second));
+        let summarize = |phase| PhaseSummary::summarize(phase, &measurements, start_time, description.latency_limit_ms);
+        let rows = measurements.timeline.range(start_time..);
+        Ok(Self {
+            is_correct: verdict.is_correct() && verdict.audited_count == verdict.delivery_count,
+            verdict,
+            missing_machines: (0..description.machine_count).filter(|index| !machine_indexes.contains(index)).collect(),
+            clock_error_ms: clock_errors_us.iter().rev().take(2).map(|&error_us| error_us as f64 / 1e3).sum(),
+            start_time,
+            setup,
+            groups_created_per_second: setup.created_group_count as f64 / setup.create_seconds,
+            phases: first.phases.iter().map(summarize).collect(),
+            search_result: None,
+            timeline: rows.map(|(second, &counts)| TimelineRow { second: second - start_time, counts }).collect(),
+            description,
+        })
+    }
+}
+
+fn is_same_run(left: &MachineResult, right: &MachineResult) -> bool {
+    left.description == right.description && left.phases == right.phases
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::result::tests::create_result, *};
+
+    #[test]
+    fn results_of_one_run_add_up() {
+        let report = Report::merge_results(&[create_result(0, 2, 4), create_result(1, 2, 4)]).unwrap();
+        assert!(report.is_correct && report.missing_machines.is_empty());
+        assert!((9000.0..11_000.0).contains(&report.phases[1].deliveries_per_second));
+        assert_eq!((report.phases[1].delivery.unwrap().count, report.timeline.len()), (40_000, 8));
+        assert_eq!(report.clock_error_ms, 0.2);
+    }
+
+    #[test]
+    fn missing_foreign_and_unaudited_results_are_detected() {
+        let mut result = create_result(1, 1, 1);
+        assert!(Report::merge_results(&[result.clone(), result.clone()]).is_err());
+        assert!(Report::merge_results(&[result.clone(), create_result(0, 2, 1)]).is_err());
+        result.verdict.audited_count -= 1;
+        let report = Report::merge_results(&[result]).unwrap();
+        assert_eq!((report.is_correct, report.missing_machines), (false, vec![0]));
+    }
+
+    #[test]
+    fn backlog_in_the_last_quarter_fails_a_phase() {
+        let mut result = create_result(0, 1, 8);
+        assert!(Report::merge_results(&[result.clone()]).unwrap().phases[0].has_passed);
+        result.measurements.timeline.last_entry().unwrap().get_mut().late_count = 500;
+        assert!(!Report::merge_results(&[result]).unwrap().phases[0].has_passed);
+    }
+}

@@ -1,0 +1,167 @@
+//! The report as text.
+
+use super::{
+    PhaseSummary, Report,
+    summary::{Latency, Resources},
+};
+use std::collections::BTreeMap;
+
+pub fn format_report(report: &Report, has_timeline: bool) -> String {
+    let mut lines = format_header(report);
+    for phase in &report.phases {
+        lines.push(String::new());
+        lines.extend(format_phase(phase));
+    }
+    if has_timeline {
+        lines.push(String::new());
+        lines.extend(format_timeline(report));
+    }
+    lines.push(String::new());
+    if let Some(best) = report.search_result.and_then(|index| report.phases.get(index)) {
+        lines.push(format!(
+            "highest rate with p99 under {} ms: {:.0} sends/s, {:.0} deliveries/s",
+            report.description.latency_limit_ms, best.sends_per_second, best.deliveries_per_second
+        ));
+    }
+    lines.push(format_verdict(report));
+    let examples = report.verdict.examples.iter().flat_map(|example| example.lines());
+    lines.extend(examples.map(|line| format!("  {}", line.replace(char::is_control, " "))));
+    lines.join("\n")
+}
+
+pub fn format_verdict(report: &Report) -> String {
+    let verdict = &report.verdict;
+    if report.is_correct {
+        return format!("check passed: all {} deliveries are right, and none is missing", verdict.delivery_count);
+    }
+    format!(
+        "check FAILED: {} of {} deliveries audited, {} undelivered, violations {:?}",
+        verdict.audited_count, verdict.delivery_count, verdict.undelivered_count, verdict.violations
+    )
+}
+
+fn format_header(report: &Report) -> Vec<String> {
+    let (description, workload) = (&report.description, &report.description.workload);
+    let mut title = format!(
+        "{}: {} peers, {} groups, seed {}",
+        description.system.escape_debug(),
+        workload.peer_count(),
+        workload.group_count(),
+        workload.seed()
+    );
+    title.extend(description.replicas.map(|count| format!(", {count} replicas")));
+    title.extend(description.write_quorum.map(|count| format!(", write quorum {count}")));
+    let setup = format!(
+        "started in {:.1} s; groups created in {:.2} s ({:.0}/s)",
+        report.setup.start_seconds, report.setup.create_seconds, report.groups_created_per_second
+    );
+    let fleet = format!(
+        "{} machines, without a result: {:?}; clock error of a latency at most {:.2} ms",
+        description.machine_count, report.missing_machines, report.clock_error_ms
+    );
+    [title, setup].into_iter().chain((description.machine_count > 1).then_some(fleet)).collect()
+}
+
+fn format_phase(summary: &PhaseSummary) -> Vec<String> {
+    let phase = &summary.phase;
+    let mut lines = vec![
+        format!(
+            "{}: {:.0} sends/s offered for {} s, {} the latency limit",
+            phase.name.escape_debug(),
+            phase.load.rate + phase.load.large_group_rate,
+            phase.seconds,
+            if summary.has_passed { "within" } else { "over" }
+        ),
+        format!(
+            "  {:.0} sends/s, {:.0} deliveries/s, {:.3}% acknowledged, longest stall {:.1} ms in second {}",
+            summary.sends_per_second,
+            summary.deliveries_per_second,
+            summary.acknowledged_share.unwrap_or(1.0) * 100.0,
+            summary.longest_stall_ms,
+            summary.longest_stall_second
+        ),
+    ];
+    lines.extend(format_counts("failed sends", &summary.failures));
+    lines.extend(format_counts("departures", &summary.departures));
+    lines.extend(format_latencies(summary));
+    lines.extend(format_resources(&summary.resources));
+    lines
+}
+
+fn format_counts(label: &str, counts: &BTreeMap<String, u64>) -> Option<String> {
+    let parts: Vec<_> = counts.iter().map(|(name, count)| format!("{count} {}", name.escape_debug())).collect();
+    (!parts.is_empty()).then(|| format!("  {label}: {}", parts.join("; ")))
+}
+
+fn format_latencies(summary: &PhaseSummary) -> Vec<String> {
+    let mut rows = vec![("delivery".to_owned(), summary.delivery)];
+    rows.extend(
+        summary.delivery_by_group_size.iter().map(|&(name, latency)| (format!("  group size {name}"), latency)),
+    );
+    let other_rows = [
+        ("  last member, large groups", summary.delivery_to_last_member),
+        ("  undisturbed members", summary.delivery_to_undisturbed_members.filter(|_| summary.phase.has_faults())),
+        ("acknowledgment", summary.acknowledgment),
+        ("join or leave", summary.membership_change),
+        ("catch-up after a return", summary.catch_up),
+        ("driver's schedule lag", summary.schedule_lag),
+    ];
+    rows.extend(other_rows.map(|(name, latency)| (name.to_owned(), latency)));
+    let header =
+        format!("  {:<28}{:>12}{:>10}{:>10}{:>10}{:>10}", "latency, ms", "count", "p50", "p99", "p99.9", "max");
+    let rows = rows.into_iter().filter_map(|(name, latency)| {
+        let Latency { count, p50_ms, p99_ms, p999_ms, max_ms, .. } = latency?;
+        Some(format!(
+            "  {name:<28}{count:>12}{:>10.2}{:>10.2}{:>10.2}{:>10.2}",
+            p50_ms.0, p99_ms.0, p999_ms.0, max_ms.0
+        ))
+    });
+    std::iter::once(header).chain(rows).collect()
+}
+
+fn format_resources(resources: &Resources) -> Vec<String> {
+    let costs = [
+        ("node CPU, us", resources.node_cpu_us),
+        ("driver CPU, us", resources.driver_cpu_us),
+        ("datagrams", resources.datagrams),
+        ("datagram bytes", resources.bytes),
+        ("fsyncs", resources.fsyncs),
+        ("node context switches", resources.node_context_switches),
+        ("driver context switches", resources.driver_context_switches),
+    ];
+    let mut lines = vec![format!("  {:<28}{:>12}{:>20}", "cost", "per send", "per delivery")];
+    lines.extend(costs.into_iter().filter_map(|(name, cost)| {
+        cost.map(|cost| format!("  {name:<28}{:>12.2}{:>20.2}", cost.per_send, cost.per_delivery))
+    }));
+    lines.push(format!(
+        "  CPU cores: nodes {:.2} (busiest {:.3}, busiest controller {:.3}), driver {:.2}",
+        resources.node_cores, resources.busiest_node_cores, resources.busiest_controller_cores, resources.driver_cores
+    ));
+    if let Some(total) = resources.deliveries_per_cpu_second {
+        let nodes_only =
+            resources.deliveries_per_node_cpu_second.map(|count| format!(", {count:.0} without the driver"));
+        lines.push(format!("  deliveries per CPU-second: {total:.0}{}", nodes_only.unwrap_or_default()));
+    }
+    lines.push(format!(
+        "  memory, MiB: nodes {:.0} (largest {:.1}), driver {:.0}",
+        resources.node_memory_mib, resources.largest_node_memory_mib, resources.driver_memory_mib
+    ));
+    lines
+}
+
+fn format_timeline(report: &Report) -> impl Iterator<Item = String> {
+    let header = "second     sends  deliveries    failed      late  slowest delivery, ms  stall, ms".to_owned();
+    std::iter::once(header).chain(report.timeline.iter().map(|row| {
+        let counts = row.counts;
+        format!(
+            "{:>6}{:>10}{:>12}{:>10}{:>10}{:>22.1}{:>11.1}",
+            row.second,
+            counts.acknowledged_count,
+            counts.delivery_count,
+            counts.failed_count,
+            counts.late_count,
+            counts.max_delivery_latency_us as f64 / 1e3,
+            counts.max_stall_us as f64 / 1e3
+        )
+    }))
+}
