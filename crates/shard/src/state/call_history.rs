@@ -106,6 +106,7 @@ fn was_complete(window: Option<&Window>, tag: SessionTag) -> bool {
 }
 
 /// What the primary must do with a call.
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Admission {
     /// Its sender has abandoned it.
     Ignore,
@@ -163,5 +164,62 @@ impl CallHistory {
 
     pub fn forget_caller(&mut self, peer: &PeerId) {
         self.callers.remove(peer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_group::Operation;
+
+    const PEER: PeerId = PeerId([7; 16]);
+
+    fn create_call(counter: u64, previous: Option<u64>, session: Option<(u64, u64, bool)>) -> Call {
+        let session = session.map(|(number, counter, is_retry)| SessionTag {
+            id: SessionId { incarnation: 1, number },
+            counter,
+            floor: 1,
+            is_retry,
+        });
+        Call { counter, previous, floor: 1, session, group: "room".parse().unwrap(), operation: Operation::Delete }
+    }
+
+    fn record_call(history: &mut CallHistory, incarnation: Incarnation, call: Call, verdict: Verdict) {
+        let Call { counter, floor, session, group, .. } = call;
+        let entry = CallEntry { caller: PEER, incarnation, counter, floor, session, group, verdict, effect: None };
+        history.record_call(&entry, entry.group.get_hash(), 0);
+    }
+
+    #[test]
+    fn calls_take_effect_once_and_in_order() {
+        let mut history = CallHistory::default();
+        assert_eq!(history.admit_call(PEER, 1, &create_call(2, Some(1), None)), Admission::OutOfOrder);
+        record_call(&mut history, 1, create_call(2, None, None), Ok(5));
+        assert_eq!(history.admit_call(PEER, 1, &create_call(2, None, None)), Admission::Duplicate(Ok(5)));
+        assert_eq!(history.admit_call(PEER, 1, &create_call(1, None, None)), Admission::Ignore);
+        assert_eq!(history.admit_call(PEER, 1, &create_call(3, Some(2), None)), Admission::Execute);
+        record_call(&mut history, 2, create_call(1, None, None), Ok(6));
+        assert_eq!(history.admit_call(PEER, 1, &create_call(3, None, None)), Admission::Ignore);
+    }
+
+    #[test]
+    fn session_retry_is_recognized_through_a_restart() {
+        let mut history = CallHistory::default();
+        record_call(&mut history, 1, create_call(9, None, Some((1, 2, false))), Ok(5));
+        let admit_retry = |counter| history.admit_call(PEER, 2, &create_call(1, None, Some((1, counter, true))));
+        assert_eq!(admit_retry(1), Admission::Retry(Err(ErrorCode::Superseded)));
+        assert_eq!(admit_retry(2), Admission::Retry(Ok(5)));
+        assert_eq!(admit_retry(3), Admission::Execute);
+    }
+
+    #[test]
+    fn retry_of_a_forgotten_session_is_not_executed() {
+        let mut history = CallHistory::default();
+        for number in 1..=MAX_SESSION_COUNT as u64 + 1 {
+            record_call(&mut history, 1, create_call(number, None, Some((number, 1, false))), Ok(number));
+        }
+        let retry = create_call(1, None, Some((1, 1, true)));
+        assert_eq!(history.admit_call(PEER, 2, &retry), Admission::Retry(Err(ErrorCode::SessionExpired)));
+        assert_eq!(history.admit_call(PEER, 2, &create_call(1, None, Some((1, 2, false)))), Admission::Execute);
     }
 }

@@ -234,3 +234,66 @@ fn subtract_ranges(ranges: &SequenceRanges, removed: &SequenceRanges) -> Sequenc
     }
     difference
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use std::collections::BTreeSet;
+
+    fn create_report(cursor: Sequence, confirmed_leave_index: u64) -> CursorReport {
+        CursorReport { group: "room".parse().unwrap(), cursor, confirmed_leave_index, is_progressing: false }
+    }
+
+    fn add_next_message(group: &mut Group) {
+        let message = Message { sequence: group.last_sequence + 1, sender: PeerId::default(), payload: "x".into() };
+        group.add_message(StoredMessage { clock: 0, message });
+    }
+
+    #[test]
+    fn interval_outlives_leave_until_messages_and_leave_are_confirmed() {
+        let (mut group, peer) = (Group::default(), PeerId([1; 16]));
+        group.add_member(peer, 1, 0);
+        add_next_message(&mut group);
+        group.remove_member(0, 3);
+        group.apply_report(peer, &create_report(0, 3), 0);
+        assert!(group.recipients[0].is_owed(1));
+        group.apply_report(peer, &create_report(1, 0), 0);
+        assert!(group.recipients[0].is_behind(1));
+        group.apply_report(peer, &create_report(1, 3), 0);
+        assert!(group.recipients[0].intervals.is_empty());
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn retains_exactly_the_owed_messages(steps in prop::collection::vec((0..5u8, 0..4u8, 0..40u64), 0..120)) {
+            let mut group = Group::default();
+            let (mut members, mut owed) = (BTreeSet::new(), BTreeSet::new());
+            for (log_index, (action, number, cursor)) in (1..).zip(steps) {
+                let peer = PeerId([number; 16]);
+                match action {
+                    0 => {
+                        group.add_member(peer, log_index, 0);
+                        members.insert(peer);
+                    }
+                    1 if members.remove(&peer) => group.remove_member(group.search_recipients(peer).unwrap(), log_index),
+                    2 => {
+                        group.apply_report(peer, &create_report(cursor, log_index), 0);
+                        owed.retain(|&(sequence, owner)| owner != peer || sequence > cursor);
+                    }
+                    _ => {
+                        add_next_message(&mut group);
+                        owed.extend(members.iter().map(|&member| (group.last_sequence, member)));
+                    }
+                }
+                group.trim_messages();
+                let expected: BTreeSet<Sequence> = owed.iter().map(|(sequence, _)| *sequence).collect();
+                let retained = group.retained.iter().flat_map(|&(first, last)| first..=last);
+                prop_assert!(retained.eq(expected.iter().copied()));
+                prop_assert!(group.unstored.iter().map(|stored| stored.message.sequence).eq(expected));
+            }
+        }
+    }
+}
