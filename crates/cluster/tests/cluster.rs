@@ -45,6 +45,7 @@ fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
     let Sender { peer_id, address, endpoint, .. } = create_sender(index);
     let (site, host) = ("main".into(), "host".into());
     let admission = AdmissionRequest {
+        nonce: 1,
         address,
         site,
         host,
@@ -54,6 +55,7 @@ fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
     };
     let mut cluster = Cluster::new(Time(0), ClusterOptions { peer_id, admission, seeds: Vec::new(), random_seed: 1 });
     let admitted = FromController::Admitted {
+        nonce: 1,
         cluster_id: CLUSTER_ID,
         endpoint: endpoint.unwrap(),
         directory_version: 1,

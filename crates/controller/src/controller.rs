@@ -314,9 +314,9 @@ impl Controller {
         self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
     }
 
-    /// Returns whether the process can exit: it has no vote, cannot be replaced, or has waited long enough.
+    /// Returns whether the process can exit: it has left the group, cannot be replaced, or has waited long enough.
     pub fn is_drained(&self) -> bool {
-        let Some(replica) = self.replica.as_ref().filter(|replica| replica.is_voter()) else { return true };
+        let Some(replica) = &self.replica else { return true };
         let is_replaceable = replica.get_state().is_some_and(|state| can_replace_voter(state, &self.options.peer_id));
         let has_timed_out = self.drain_deadline.is_some_and(|deadline| self.last_flush_time >= deadline);
         !is_replaceable || !replica.is_current() || has_timed_out

@@ -71,6 +71,8 @@ impl From<Sender> for Recipient {
 /// another process is a compare-and-swap on its incarnation, so the delayed request of an older process fails.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdmissionRequest {
+    /// A random number of this process, returned in [`FromController::Admitted`].
+    pub nonce: u64,
     /// The address that other peers should use.
     pub address: SocketAddr,
     /// The site name, of at most [`MAX_NAME_BYTES`].
@@ -141,6 +143,8 @@ pub enum FromController {
     },
     /// The process is in the directory from version `endpoint.incarnation` on.
     Admitted {
+        /// The value from the request. Any other value shows an answer to an earlier process at the same address.
+        nonce: u64,
         /// The ID of the cluster.
         cluster_id: [u8; 16],
         /// The endpoint of the admitted process.
@@ -151,7 +155,8 @@ pub enum FromController {
         snapshot_sources: Vec<SocketAddr>,
     },
     /// Another process of this identity is in the directory. A process that was never admitted repeats its request at
-    /// once with this `replaced_incarnation`. One that was admitted has been superseded.
+    /// once with this `replaced_incarnation`. One that was admitted ignores this, and learns from the directory whether
+    /// it has been superseded.
     AdmissionConflict {
         /// The incarnation of the other process.
         current_incarnation: Incarnation,
@@ -202,7 +207,8 @@ pub enum Refusal {
     WrongCluster,
     /// The identity has been revoked.
     Revoked,
-    /// The directory holds another process of this identity.
+    /// The directory holds another process of this identity. The answer may be stale or meant for an earlier process at
+    /// the same address, so the peer checks the directory.
     Superseded,
     /// The directory does not hold this identity, as after a long time down. The peer asks for admission again.
     NotAdmitted,

@@ -64,8 +64,8 @@ impl Cluster {
                 self.admission.handle_redirect(from.peer_id != self.peer_id || !controllers.is_empty());
                 self.leader.handle_redirect(now, leader, controllers);
             }
-            FromController::Admitted { cluster_id, endpoint, snapshot_sources, .. } => {
-                if self.admission.handle_admitted(cluster_id, endpoint) {
+            FromController::Admitted { nonce, cluster_id, endpoint, snapshot_sources, .. } => {
+                if nonce == self.admission.request().nonce && self.admission.handle_admitted(cluster_id, endpoint) {
                     self.follower.set_cluster_id(cluster_id);
                     self.catch_up.require_version(now, endpoint.incarnation, snapshot_sources);
                     self.process_directory_change(now);

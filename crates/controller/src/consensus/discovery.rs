@@ -117,9 +117,14 @@ impl Replica {
         is_waiting && self.is_sole_voter()
     }
 
-    /// Returns whether this is the leader and the removal of `raft_id` is committed.
+    /// Returns whether this is the leader and a majority has stored that the removal of `raft_id` is committed.
     pub fn has_removed(&self, raft_id: RaftId) -> bool {
         let was_member = self.get_state().is_some_and(|state| raft_id <= state.tables.last_raft_id);
-        self.is_leader() && was_member && self.get_members().iter().all(|member| member.raft_id != raft_id)
+        let is_known_to_majority =
+            self.pending_removal.is_none() && self.node.store().get_applied_term() == self.get_term();
+        self.is_leader()
+            && was_member
+            && is_known_to_majority
+            && self.get_members().iter().all(|member| member.raft_id != raft_id)
     }
 }

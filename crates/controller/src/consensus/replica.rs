@@ -73,6 +73,9 @@ pub(crate) struct Replica {
     pub(super) pending_writes: VecDeque<PendingWrite>,
     /// The record count at which the current term and vote are durable.
     pub(super) term_record_count: u64,
+    /// The member that the last applied entry removed, and its address. It erases its log when it is told, so that waits
+    /// for one more commit: until then, the others could restart without knowing the removal and need its vote.
+    pub(super) pending_removal: Option<(RaftId, Option<SocketAddr>)>,
 }
 
 impl Replica {
@@ -97,6 +100,7 @@ impl Replica {
             transfers: SnapshotTransfers::default(),
             pending_writes: VecDeque::new(),
             term_record_count: 0,
+            pending_removal: None,
             options,
         };
         replica.reset_election_timer(now);

@@ -41,6 +41,11 @@ impl Replica {
         }?)
     }
 
+    /// Returns whether a removed member cannot be told until another entry, even an empty one, has committed.
+    pub fn needs_entry(&self) -> bool {
+        self.pending_removal.is_some()
+    }
+
     /// Returns the time for which the oldest write has been waiting for the disk.
     pub fn get_disk_delay(&self, now: Time) -> Duration {
         self.pending_writes.front().map_or(Duration::ZERO, |write| now - write.start_time)
@@ -139,6 +144,9 @@ impl Replica {
         let batch = self.node.mut_store().apply_next_entry()?;
         let is_leader = self.is_leader();
         outputs.extend(batch.deltas.into_iter().map(|delta| ControllerOutput::Delta { delta, is_leader }));
+        if let Some((raft_id, Some(address))) = self.pending_removal.take().filter(|_| is_leader) {
+            self.send_body(address, Body::Removed { raft_id }, outputs);
+        }
         let Some(change) = batch.member_change else { return Ok(()) };
         tracing::info!(?change, "the controller group changed");
         self.node.apply_conf_change(&create_conf_change(change))?;
@@ -148,9 +156,7 @@ impl Replica {
                 self.election.deadline = now;
             }
             MemberChange::Remove(raft_id) => {
-                if let Some(contact) = self.contacts.remove(&raft_id).filter(|_| is_leader) {
-                    self.send_body(contact.address, Body::Removed { raft_id }, outputs);
-                }
+                self.pending_removal = Some((raft_id, self.contacts.remove(&raft_id).map(|contact| contact.address)));
                 self.election.authorized_runs.remove(&raft_id);
             }
             _ => {}

@@ -119,6 +119,7 @@ impl Roster {
     ) -> Result<FromController, Refusal> {
         let Sender { peer_id, exchange_key, .. } = *sender;
         validate_admission(&draft.directory, &peer_id, &request)?;
+        let nonce = request.nonce;
         let snapshot_sources = choose_snapshot_sources(&draft.directory, random, &peer_id, &request);
         let endpoint = match find_peer(&draft.directory, &peer_id) {
             Some((index, record)) if record.exchange_key == exchange_key => {
@@ -143,6 +144,7 @@ impl Roster {
         };
         let directory_version = draft.directory.version() + u64::from(!draft.changes.is_empty());
         Ok(FromController::Admitted {
+            nonce,
             cluster_id: draft.directory.cluster_id(),
             endpoint,
             directory_version,

@@ -182,7 +182,7 @@ impl Leader {
         self.answer_status_queries(replica, outputs);
         let batch = self.plan_batch(replica, state)?;
         self.survey.send_probes(now, &self.draft.directory, &self.shards.loads, outputs);
-        if batch != Batch::default() {
+        if batch != Batch::default() || replica.needs_entry() {
             return Ok(Some(batch));
         }
         self.draft.release_messages(outputs);

@@ -143,6 +143,7 @@ impl Cluster {
             controller: Controller::open(self.now, options, Box::new(storage)),
             sender,
             admission: AdmissionRequest {
+                nonce: self.event_count,
                 address,
                 site,
                 host,

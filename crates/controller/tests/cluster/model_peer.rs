@@ -29,12 +29,14 @@ impl Process {
     /// Returns the immediate answer, if there is one.
     pub fn handle_message(&mut self, message: FromController, min_replica_count: usize) -> Option<ToController> {
         match message {
-            FromController::Admitted { endpoint, .. } => self.endpoint = Some(endpoint),
+            FromController::Admitted { nonce, endpoint, .. } if nonce == self.admission.nonce => {
+                self.endpoint = Some(endpoint)
+            }
             FromController::AdmissionConflict { current_incarnation } if self.endpoint.is_none() => {
                 self.admission.replaced_incarnation = Some(current_incarnation);
                 return Some(ToController::Admit(self.admission.clone()));
             }
-            FromController::Refused(refusal) => self.refusal = Some(refusal),
+            FromController::Refused(refusal) if refusal != Refusal::Superseded => self.refusal = Some(refusal),
             FromController::Ping if self.endpoint.is_some() => return Some(self.create_alive_message()),
             FromController::Shards(directive) => {
                 let mut reports = Vec::new();

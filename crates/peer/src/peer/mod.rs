@@ -92,8 +92,15 @@ impl Peer {
             expected_cluster_id,
             random_seed: controller_seed,
         };
-        let admission =
-            AdmissionRequest { address, site, host, is_storage, expected_cluster_id, replaced_incarnation: None };
+        let admission = AdmissionRequest {
+            nonce: xxh3_64(&exchange_key),
+            address,
+            site,
+            host,
+            is_storage,
+            expected_cluster_id,
+            replaced_incarnation: None,
+        };
         Ok(Self {
             network: Network::new(transport, address),
             cluster: Cluster::new(now, ClusterOptions { peer_id, admission, seeds, random_seed: cluster_seed }),

@@ -1,0 +1,49 @@
+# Controllers that restart on an old or empty disk
+
+## Problem
+
+Raft assumes that a disk keeps what it confirmed. A voter restored from a backup can vote twice in a term, acknowledge a
+deposed leader, or help elect a candidate that lacks a committed entry. It cannot tell that its disk is old.
+
+## Options
+
+1. Trust the disk. One rollback can fork the directory.
+2. Always rejoin as a learner. Safe, but a cluster that restarts as a whole has no leader to enroll anybody.
+3. **Rejoin as a learner if there is a leader; otherwise elect with a larger quorum.**
+
+## The rules
+
+- A process is *current* once it has applied an entry of its leader's term. An election needs a majority of current
+  voters, or one vote more than a majority (at most all). Granted votes are withheld from raft-rs until then.
+- An empty disk is the extreme rollback. It votes without state, and an election counts one such vote at most. That is
+  what lets a cluster of 2 or 3 survive a lost disk.
+- A process that is not current follows only a leader that knew its run ID before the campaign began, or that enrolled
+  it. Any other leader gets a notice, removes the member, and may enroll the peer under a new Raft ID.
+- A removed member records its ID, so that its erased log is never taken for a lost disk.
+- The group never shrinks below 2 voters, unless the cluster has one replica. On 1 or 2 hosts, voters share hosts.
+- A sole voter first asks its seeds, for up to 1.5 s. If one knows a later state, or has joined a cluster that this log
+  has never led, the voter treats its disk as empty. If no seed answers in that time, a founder restored to its initial
+  state does start a second cluster.
+
+## Wrong guesses
+
+- *Two overlapping voters suffice, so 3 of 4 will do.* True within one configuration. A candidate may be one membership
+  change behind, and then the overlap is one voter. Found on paper.
+- *A member may erase its log once its removal is committed.* The commit index is not synced. In 2 of 3,000 seeds the
+  other two voters restarted without it, needed all three votes, and waited forever. The member is now told only after
+  one more entry has committed, since that entry carries the commit index to a majority's disks.
+- *An answer reaches the process that asked.* In 10 of 3,000 seeds a late refusal reached the next process at the same
+  address. A late `Admitted` would have given it a dead endpoint, so that answer now returns the request's nonce.
+
+## Limits
+
+- After a restart of the whole cluster, a group of 2, 3 or 4 needs every voter's process. A group of 7 needs 5.
+- A vote cast just before a crash still counts for its candidate until that election times out. A rollback, a restart
+  and a second election all inside that time are not covered.
+- A sole voter's disk is the only copy. If it is lost, the cluster has no controller and refuses; it does not start anew.
+
+## Evidence
+
+`LISTCAST_CONTROLLER_SEEDS=5000 cargo test --release -p listcast-controller random_faults` runs kills, pauses,
+partitions, up to 20% loss and one old or empty disk at a time on 2 to 11 peers. It checks that no delta or assignment
+forks and that the cluster settles afterwards.
