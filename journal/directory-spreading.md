@@ -19,7 +19,7 @@ None but the last was built. The costs are extrapolated from the wake-up cost.
 ## Decision
 
 - The leader multicasts its committed deltas at most once per 2.5 ms × √peers, from 10 ms to 1 s. The first delta after a
-  quiet interval does not wait. The first draft was linear in the fleet size, which gives 10 ms at 1,000 peers: while they
+  quiet interval does not wait. The first plan was linear in the fleet size, which gives 10 ms at 1,000 peers: while they
   start, that is 100,000 deliveries/s. The square root gives 78 ms there and the same 1 s at 150,000.
 - A peer that needs a version now does not wait for the batch. A held datagram, multicast frame, shard directive or
   redirect names a version and a peer that has it, and the deltas are fetched from that peer.
@@ -32,7 +32,7 @@ None but the last was built. The costs are extrapolated from the wake-up cost.
 
 ## What ends a process
 
-The first design exited on the leader's `Superseded` and restarted on its `NotAdmitted`. A deposed leader with old state
+The first plan was to exit on the leader's `Superseded` and to restart on its `NotAdmitted`. A deposed leader with old state
 gives both answers for a healthy new process. Now only the committed directory proves a takeover. A restart takes the
 identity over, so it needs the removal in the directory and also the leader's word that no newer process has followed.
 

@@ -39,6 +39,16 @@ Simulated, with `cargo test -p listcast-peer membership -- --nocapture` (0.4 ms 
 | datagrams sent by an idle relay among 24 peers | 4.0/s, none to the controllers |
 | directory changes caused by a peer's return from a 20 s pause or partition | 1 (its own) |
 
+Measured once, on 16 idle node processes over 20 s (development build, a machine with a load average near 100 on 32
+cores): nine used 0.64 to 0.72 ms of CPU per second, three times the estimate above. The other seven, as many as there are
+controllers, used 2.3 to 2.8 ms/s and one of them 8.1, which is over the budget. A release build has not been measured.
+
+## Leaving without being suspected
+
+A draining peer announces its exit, so nobody waits for a timeout. At first it did so as soon as its shards had resigned,
+7 ms after the signal, and a test found a shard unavailable at that instant: the successor was still recovering. Now it
+stays until the directory names other primaries, or for 1 s more. The drain of an idle peer takes 15 ms (simulated).
+
 ## Known limits
 
 - A run of dead peers whose far watchers are dead too is found one index per round from its start.
