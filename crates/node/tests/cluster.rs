@@ -1,0 +1,126 @@
+//! Embedded nodes on one runtime thread deliver messages through stops, restarts and lost disks.
+
+mod common;
+
+use common::{TestCluster, expect_messages, receive_message, run_with_timeout, send_messages};
+use listcast_node::{ErrorCode, Node, Operation, Outcome, Request, Response, SubscribeOptions};
+use std::fs;
+
+#[tokio::test]
+async fn every_member_receives_pipelined_sends_in_order() {
+    let cluster = TestCluster::start(5).await;
+    let group = cluster.create_group("room").await;
+    let mut subscriptions = Vec::new();
+    for node in &cluster.nodes {
+        subscriptions.push(node.subscribe(SubscribeOptions::default()).await.unwrap());
+    }
+    // Nobody reads yet, and the messages exceed the subscriptions' buffers.
+    send_messages(&cluster.nodes[1], &group, 1..=1000).await;
+    let (requests, mut results) = cluster.nodes[2].open_pipeline();
+    for sequence in 1001..=2000u64 {
+        let operation = Operation::Send { payload: sequence.to_string().into(), idempotency_key: None };
+        requests.submit(sequence, Request::new(group.clone(), operation)).unwrap();
+    }
+    drop(requests);
+    let mut received = Vec::new();
+    while results.recv_many(&mut received, 64).await > 0 {}
+    received.sort_by_key(|(tag, _)| *tag);
+    assert_eq!(received, Vec::from_iter((1001..=2000).map(|sequence| (sequence, Ok(Response::Sent { sequence })))));
+    for subscription in &mut subscriptions {
+        expect_messages(subscription, &group, 1..=2000).await;
+    }
+    assert!(cluster.nodes[0].get_status().await.unwrap().counters["storage_sync_count"] > 0);
+    cluster.abort_nodes().await;
+}
+
+#[tokio::test]
+async fn subscription_is_exclusive_until_taken_over_or_dropped() {
+    let mut cluster = TestCluster::create(1, 1);
+    cluster.add_node().await;
+    let (node, group) = (&cluster.nodes[0], cluster.create_group("room").await);
+    let mut first = node.subscribe(SubscribeOptions::default()).await.unwrap();
+    send_messages(node, &group, 1..=5).await;
+    expect_messages(&mut first, &group, 1..=2).await;
+    assert_eq!(node.subscribe(SubscribeOptions::default()).await.err().unwrap().code, ErrorCode::SubscriberExists);
+
+    let mut second =
+        node.subscribe(SubscribeOptions { cursors: vec![(group.clone(), 2)], takeover: true }).await.unwrap();
+    assert_eq!(receive_message(&mut first).await.unwrap_err().code, ErrorCode::TakenOver);
+    drop(first);
+    expect_messages(&mut second, &group, 3..=4).await;
+    node.ack(&group, 4);
+    drop(second);
+
+    let mut third = node.subscribe(SubscribeOptions::default()).await.unwrap();
+    expect_messages(&mut third, &group, 5..=5).await;
+    node.shutdown().await.unwrap();
+    assert_eq!(receive_message(&mut third).await.unwrap_err().code, ErrorCode::Unavailable);
+    assert_eq!(node.send(&group, "late").await.unwrap_err().outcome, Outcome::Refused);
+}
+
+#[tokio::test]
+async fn sends_continue_while_each_node_stops_and_returns() {
+    let mut cluster = TestCluster::start(4).await;
+    let group = cluster.create_group("room").await;
+    for (index, sequences) in [1..=10, 11..=20, 21..=30, 31..=40].into_iter().enumerate() {
+        let node = &cluster.nodes[index];
+        if index % 2 == 0 { node.shutdown().await } else { node.abort().await }.unwrap();
+        send_messages(&cluster.nodes[(index + 1) % 4], &group, sequences).await;
+        cluster.restart_node(index).await;
+        cluster.wait_until_replicated().await;
+    }
+    for node in &cluster.nodes {
+        expect_messages(&mut node.subscribe(SubscribeOptions::default()).await.unwrap(), &group, 1..=40).await;
+    }
+    cluster.abort_nodes().await;
+}
+
+#[tokio::test]
+async fn node_with_only_its_identity_or_a_damaged_log_catches_up() {
+    let mut cluster = TestCluster::start(4).await;
+    let group = cluster.create_group("room").await;
+    send_messages(&cluster.nodes[0], &group, 1..=20).await;
+    cluster.nodes[1].ack_durably(&group, 10).await.unwrap();
+
+    cluster.nodes[1].abort().await.unwrap();
+    let directory = cluster.get_data_directory(1);
+    let identity = fs::read(directory.join("identity.key")).unwrap();
+    fs::remove_dir_all(&directory).and_then(|()| fs::create_dir(&directory)).unwrap();
+    fs::write(directory.join("identity.key"), identity).unwrap();
+    cluster.restart_node(1).await;
+    cluster.wait_until_replicated().await;
+
+    cluster.nodes[2].abort().await.unwrap();
+    fs::write(cluster.get_data_directory(2).join("shards/log-1"), "damaged").unwrap();
+    cluster.restart_node(2).await;
+    assert!(cluster.get_data_directory(2).join("shards.damaged").exists());
+
+    send_messages(&cluster.nodes[1], &group, 21..=30).await;
+    for (index, sequences) in [(1, 11..=30), (2, 1..=30)] {
+        let mut subscription = cluster.nodes[index].subscribe(SubscribeOptions::default()).await.unwrap();
+        expect_messages(&mut subscription, &group, sequences).await;
+    }
+    cluster.abort_nodes().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whole_cluster_restarts_from_its_disks() {
+    let mut cluster = TestCluster::start(3).await;
+    let group = cluster.create_group("room").await;
+    send_messages(&cluster.nodes[0], &group, 1..=100).await;
+    cluster.abort_nodes().await;
+    for index in 0..3 {
+        let mut options = cluster.create_node_options(index);
+        options.listen = cluster.nodes[index].local_address();
+        options.seeds.clear();
+        cluster.nodes[index] = Node::start(options).await.unwrap();
+    }
+    for node in &cluster.nodes {
+        run_with_timeout(node.wait_until_ready()).await.unwrap();
+    }
+    send_messages(&cluster.nodes[2], &group, 101..=110).await;
+    for node in &cluster.nodes {
+        expect_messages(&mut node.subscribe(SubscribeOptions::default()).await.unwrap(), &group, 1..=110).await;
+    }
+    cluster.abort_nodes().await;
+}

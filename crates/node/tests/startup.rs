@@ -1,0 +1,61 @@
+//! Wrong options and data directories give errors that name the cause.
+
+mod common;
+
+use common::{TestCluster, run_with_timeout};
+use listcast_node::{ErrorCode, Node, NodeError, NodeOptions, Outcome, init_cluster};
+
+#[tokio::test]
+async fn used_directory_and_port_are_refused() {
+    let mut cluster = TestCluster::create(1, 1);
+    assert!(matches!(init_cluster(cluster.create_init_options(0)), Err(NodeError::AlreadyInitialized(_))));
+    assert!(matches!(Node::start(cluster.create_node_options(1)).await, Err(NodeError::NoSeeds(_))));
+    cluster.add_node().await;
+    assert!(matches!(Node::start(cluster.create_node_options(0)).await, Err(NodeError::DirectoryInUse(_))));
+    let options = NodeOptions { listen: cluster.nodes[0].local_address(), ..cluster.create_node_options(1) };
+    assert!(matches!(Node::start(options).await, Err(NodeError::Bind { .. })));
+    cluster.abort_nodes().await;
+}
+
+#[test]
+fn invalid_settings_create_nothing() {
+    let cluster = TestCluster::create(1, 1);
+    for (replica_count, write_quorum) in [(0, 0), (3, 1), (3, 4)] {
+        let mut options = cluster.create_init_options(1);
+        (options.settings.replica_count, options.settings.write_quorum) = (replica_count, write_quorum);
+        assert!(matches!(init_cluster(options), Err(NodeError::InvalidOption { .. })));
+        assert!(!cluster.get_data_directory(1).exists());
+    }
+}
+
+#[tokio::test]
+async fn node_with_another_secret_is_not_admitted_and_refuses_requests() {
+    let (mut cluster, other) = (TestCluster::create(1, 1), TestCluster::create(1, 1));
+    cluster.add_node().await;
+    let secret_file = other.create_init_options(0).secret_file;
+    let node = Node::start(NodeOptions { secret_file, ..cluster.create_node_options(1) }).await.unwrap();
+    let error = node.send(&"room".parse().unwrap(), "hello").await.unwrap_err();
+    assert_eq!((error.code, error.outcome), (ErrorCode::Unavailable, Outcome::Refused));
+    assert!(node.get_status().await.unwrap().not_ready_reason.is_some());
+    node.shutdown().await.unwrap();
+    assert!(matches!(node.wait_until_ready().await, Err(NodeError::Stopped)));
+    cluster.abort_nodes().await;
+}
+
+#[tokio::test]
+async fn directory_of_another_cluster_stops_the_node() {
+    let (mut first, mut second) = (TestCluster::create(1, 1), TestCluster::create(1, 1));
+    std::fs::copy(first.create_init_options(0).secret_file, second.create_init_options(0).secret_file).unwrap();
+    first.add_node().await;
+    second.add_node().await;
+    let node = Node::start(NodeOptions { is_storage: false, ..first.create_node_options(1) }).await.unwrap();
+    run_with_timeout(node.wait_until_ready()).await.unwrap();
+    node.shutdown().await.unwrap();
+    first.abort_nodes().await;
+
+    let options = NodeOptions { data_directory: first.get_data_directory(1), ..second.create_node_options(1) };
+    let node = Node::start(options).await.unwrap();
+    let error = run_with_timeout(node.wait_until_stopped()).await.unwrap_err();
+    assert!(matches!(error, NodeError::Fatal(_)) && error.to_string().contains("cluster"), "{error}");
+    second.abort_nodes().await;
+}
