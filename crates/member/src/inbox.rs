@@ -6,7 +6,7 @@ use crate::position::Position;
 use crate::reports::{ReportSchedule, send_reports};
 use listcast_directory::Context;
 use listcast_group::protocol::{Broadcast, CursorReport, GroupStatus, Message, SizeClass, ToShard};
-use listcast_group::{Event, GroupName, Sequence};
+use listcast_group::{DEFAULT_TIMEOUT, Event, GroupName, Sequence};
 use listcast_wire::{Lane, Time};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -65,7 +65,9 @@ impl Inbox {
     }
 
     pub fn subscribe(&mut self, context: &Context, cursors: Vec<(GroupName, Sequence)>) {
-        self.positions.retain(|_, position| position.is_synchronized() || position.head > 0);
+        self.positions.retain(|_, position| {
+            position.is_synchronized() || position.head > 0 || position.acked > 0 || position.unverified_ack.is_some()
+        });
         self.positions.values_mut().for_each(|position| position.rewind(None));
         for (group, cursor) in cursors {
             self.positions.entry(group).or_default().rewind(Some(cursor));
@@ -90,9 +92,11 @@ impl Inbox {
 
     /// Records an ack for a later report. Returns false if only the shard can tell whether `sequence` exists.
     pub fn record_ack(&mut self, context: &Context, group: &GroupName, sequence: Sequence) -> bool {
-        let Some(position) = self.positions.get_mut(group).filter(|position| sequence <= position.head) else {
+        let Some(position) = self.positions.get_mut(group) else { return false };
+        if sequence > position.head {
+            position.unverified_ack = Some(Box::new((sequence, context.now + DEFAULT_TIMEOUT)));
             return false;
-        };
+        }
         if let Some(subscription) = &mut self.subscription {
             subscription.last_ack_time = Some(context.now);
         }
@@ -114,6 +118,13 @@ impl Inbox {
         position.acked = position.acked.max(sequence);
     }
 
+    /// Forgets an ack of a sequence that the shard does not know.
+    pub fn discard_unverified_ack(&mut self, group: &GroupName) {
+        if let Some(position) = self.positions.get_mut(group) {
+            position.unverified_ack = None;
+        }
+    }
+
     pub fn handle_broadcast(&mut self, context: &Context, broadcast: Broadcast) {
         let (group, size_class, sequence, mut message) = match broadcast {
             Broadcast::Message { group, size_class, message } => (group, size_class, message.sequence, Some(message)),
@@ -121,7 +132,7 @@ impl Inbox {
         };
         let needs_report = message.is_none();
         let position = self.positions.entry(group.clone()).or_default();
-        position.head = position.head.max(sequence);
+        position.raise_head(context.now, sequence);
         position.size_class = size_class;
         if let Some(subscription) = &mut self.subscription {
             let has_room = subscription.release_events(&group, position, &mut message);
@@ -153,7 +164,7 @@ impl Inbox {
                 .intervals
                 .iter()
                 .any(|interval| (1..=position.confirmed_leave_index).contains(&interval.leave_index));
-        position.apply_status(status);
+        position.apply_status(context.now, status);
         if position.is_settled() && !was_settled {
             self.settled_groups.push_back((context.now + SETTLED_LIFETIME, group.clone()));
         }

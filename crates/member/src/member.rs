@@ -112,9 +112,12 @@ impl Member {
         match message {
             ToMember::Reply { counter, result, destinations } => {
                 let acked = if let Ok(Response::Acked { sequence }) = result { Some(sequence) } else { None };
+                let is_invalid = matches!(result, Err(ErrorCode::InvalidRequest));
                 let group = self.calls.handle_reply(context, &mut self.outbox, counter, result, destinations);
-                if let (Some(group), Some(sequence)) = (group, acked) {
-                    self.inbox.record_replicated_ack(context, group, sequence);
+                match (group, acked) {
+                    (Some(group), Some(sequence)) => self.inbox.record_replicated_ack(context, group, sequence),
+                    (Some(group), None) if is_invalid => self.inbox.discard_unverified_ack(&group),
+                    _ => {}
                 }
             }
             ToMember::Redirect { group, primary, directory_version } => {

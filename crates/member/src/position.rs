@@ -2,6 +2,7 @@
 
 use listcast_group::protocol::{GroupStatus, Intervals, Message, SizeClass};
 use listcast_group::{Event, GapReason, GroupName, Sequence};
+use listcast_wire::Time;
 
 #[derive(Default)]
 pub(crate) struct Position {
@@ -9,6 +10,8 @@ pub(crate) struct Position {
     pub delivered: Sequence,
     /// The application's last ack, here or as replicated by the shard.
     pub acked: Sequence,
+    /// An ack above `head` that the shard has been asked to verify, and the deadline of that call.
+    pub unverified_ack: Option<Box<(Sequence, Time)>>,
     /// The highest sequence that is known to exist.
     pub head: Sequence,
     /// The log index of the join or leave that the current subscription announced last.
@@ -42,6 +45,17 @@ impl Position {
         self.delivered < self.head || (!self.is_synchronized() && self.head > 0)
     }
 
+    /// Raises `head` to `sequence`, and accepts an unverified ack of a message that has thereby turned out to exist.
+    pub fn raise_head(&mut self, now: Time, sequence: Sequence) {
+        let was_informed = self.head > 0 || self.is_synchronized();
+        self.head = self.head.max(sequence);
+        // An ack that outlived its call must not cover the messages that are sent later.
+        self.unverified_ack.take_if(|ack| was_informed && ack.1 < now);
+        if let Some(ack) = self.unverified_ack.take_if(|ack| ack.0 <= self.head) {
+            self.acked = self.acked.max(ack.0);
+        }
+    }
+
     /// Starts a subscription after `cursor`, or else after the last ack.
     pub fn rewind(&mut self, cursor: Option<Sequence>) {
         self.intervals.retain(|interval| !interval.is_settled(self.acked, self.confirmed_leave_index));
@@ -55,13 +69,13 @@ impl Position {
         self.confirmed_leave_index = self.confirmed_leave_index.max(skipped_index);
     }
 
-    pub fn apply_status(&mut self, status: GroupStatus) {
+    pub fn apply_status(&mut self, now: Time, status: GroupStatus) {
         if status.log_index < self.status_index {
             return;
         }
         let was_synchronized = self.is_synchronized();
         self.acked = self.acked.max(status.cursor);
-        self.head = self.head.max(status.last_sequence);
+        self.raise_head(now, status.last_sequence);
         self.status_index = status.log_index;
         self.status_sequence = status.last_sequence;
         self.expired_through = status.expired_through;
