@@ -48,7 +48,7 @@ pub enum PlantedBug {
     ShrinkRecoveryQuorum,
     /// A primary serves although it has seen a better log.
     IgnoreBetterLog,
-    /// A primary follows a member across a restart, and counts the acks of the new process.
+    /// An ack counts although another incarnation is named.
     AcceptAnyIncarnation,
     /// A primary commits before the controllers have activated it.
     ServeBeforeActivation,
@@ -60,8 +60,8 @@ pub enum PlantedBug {
     UseNewQuorumOnly,
     /// A configuration is proposed although its write quorum lacks a committed entry.
     ProposeLaggingQuorum,
-    /// A deposed primary replicates to processes that no assignment of its epoch named.
-    ReplicateToUnassignedProcess,
+    /// A restarted peer accepts an epoch that is older than its log.
+    ForgetEpochOfLog,
 }
 
 /// The protocol within [`Bounds`].

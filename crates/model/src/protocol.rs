@@ -26,8 +26,6 @@ pub enum Action {
     AppendWrite(usize),
     /// The primary brings a peer's log up to its own, by appends or a snapshot, and gets the ack. Its own is an fsync.
     Replicate(usize, usize),
-    /// The primary receives an assignment with the current processes as targets.
-    LearnTargets(usize),
     /// The primary proposes the peers in a bit set as its configuration.
     Propose(usize, u8),
     /// The controllers accept the primary's proposal.
@@ -80,13 +78,7 @@ impl Model for ShardModel {
                 Some(Phase::Activating | Phase::Serving) => {
                     actions.extend((0..peer_count).map(|other| Action::Replicate(index, other)));
                     actions.extend((1..1 << peer_count).map(|member_set| Action::Propose(index, member_set)));
-                    let steps = [
-                        Action::AppendWrite,
-                        Action::LearnTargets,
-                        Action::Activate,
-                        Action::LearnActivation,
-                        Action::Commit,
-                    ];
+                    let steps = [Action::AppendWrite, Action::Activate, Action::LearnActivation, Action::Commit];
                     actions.extend(steps.map(|create_action| create_action(index)));
                 }
             }
@@ -113,10 +105,6 @@ impl Model for ShardModel {
             Action::AppendNoOp(peer) => self.finish_recovery(&mut state.peers[peer])?,
             Action::AppendWrite(peer) => self.append_write(state, peer)?,
             Action::Replicate(peer, other) => self.replicate_log(state, peer, other)?,
-            Action::LearnTargets(peer) => {
-                let primary = state.peers[peer].primary.as_mut().filter(|primary| primary.epoch == previous.epoch)?;
-                primary.targets = previous.peers.map(|peer| peer.incarnation);
-            }
             Action::Propose(peer, member_set) => self.propose_configuration(state, peer, member_set)?,
             Action::Activate(peer) => {
                 let primary = state.peers[peer].primary?;
@@ -163,7 +151,6 @@ fn create_primary(state: &State) -> Primary {
         phase: Phase::Recovering { intact_set: 0, unrestarted_set: 0 },
         configuration: state.active,
         proposal: None,
-        targets: state.peers.map(|peer| peer.incarnation),
         acks: [None; MAX_PEER_COUNT],
         commit_index: 0,
     }
@@ -186,7 +173,7 @@ impl ShardModel {
         let log = faulty_log.unwrap_or(peer.log.get_prefix(peer.durable_length));
         *peer = Peer {
             incarnation: peer.incarnation + 1,
-            promise: 0,
+            promise: if self.has_bug(PlantedBug::ForgetEpochOfLog) { 0 } else { log.get_position().0 },
             log,
             durable_length: log.length,
             primary: None,
@@ -249,11 +236,6 @@ impl ShardModel {
             (state.peers[index].log, state.peers[index].primary?, self.can_roll_back(state));
         let backup = &mut state.peers[other];
         let incarnation = backup.incarnation;
-        let ignores_targets = self.has_bug(PlantedBug::ReplicateToUnassignedProcess)
-            || (self.has_bug(PlantedBug::AcceptAnyIncarnation) && log.get_position() >= backup.log.get_position());
-        if incarnation != primary.targets[other] && !ignores_targets {
-            return None;
-        }
         fence_peer(backup, primary.epoch)?;
         let needs_snapshot = !backup.log.is_prefix_of(log);
         if needs_snapshot && can_roll_back {

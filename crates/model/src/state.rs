@@ -77,8 +77,6 @@ pub(crate) struct Primary {
     /// The active configuration, as far as this primary knows.
     pub configuration: Configuration,
     pub proposal: Option<Configuration>,
-    /// The processes that the assignments of this epoch have named as targets.
-    pub targets: [Incarnation; MAX_PEER_COUNT],
     /// The last ack of each peer: its incarnation and durable index.
     pub acks: [Option<(Incarnation, u8)>; MAX_PEER_COUNT],
     pub commit_index: u8,
@@ -87,7 +85,7 @@ pub(crate) struct Primary {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Peer {
     pub incarnation: Incarnation,
-    /// The highest epoch that this process has heard of. A restart forgets it.
+    /// The highest epoch that this process has heard of. A restart keeps only the epoch of the log's last entry.
     pub promise: Epoch,
     pub log: Log,
     pub durable_length: u8,

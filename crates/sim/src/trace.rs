@@ -31,5 +31,5 @@ impl FormatTime for ContextFormat {
 /// Prints the events that match `filter`, in the syntax of `RUST_LOG`, to standard output. Later calls have no effect.
 pub fn install_subscriber(filter: &str) {
     let builder = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter)).with_timer(ContextFormat);
-    let _ = builder.with_ansi(false).try_init();
+    let _ = builder.with_ansi(false).log_internal_errors(false).try_init();
 }
