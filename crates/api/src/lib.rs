@@ -12,5 +12,6 @@ mod metrics;
 mod server;
 mod state;
 mod stream;
+mod trace;
 
 pub use server::ApiServer;

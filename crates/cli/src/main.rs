@@ -11,8 +11,8 @@ mod member_list;
 mod output;
 mod signal;
 
-use clap::{CommandFactory, Parser, Subcommand, builder::FalseyValueParser};
-use commands::{cluster, demo, group, init, listen, node, send, status};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, builder::FalseyValueParser};
+use commands::{cluster, demo, group, init, listen, node, send, status, trace};
 use output::Output;
 use std::{io, process::ExitCode};
 use tracing_subscriber::{filter::Targets, prelude::*};
@@ -52,6 +52,8 @@ enum Command {
     Listen(listen::ListenArguments),
     /// Show the state of a node and of its cluster
     Status(status::StatusArguments),
+    /// Print the tree that a send to a group takes from this node
+    Trace(trace::TraceArguments),
     /// Measure latency, throughput and cost under the reference workload, and check every delivery
     Bench(listcast_bench::BenchArguments),
     /// Print a completion script
@@ -62,13 +64,28 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
+    let arguments = Arguments::from_arg_matches(&build_parser().get_matches()).unwrap_or_else(|error| error.exit());
     let output = Output { is_json: arguments.json };
     start_logging(arguments.log, arguments.json);
     match run_command(arguments.command, output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => output.report_error(&error),
     }
+}
+
+fn build_parser() -> clap::Command {
+    Arguments::command().mut_subcommand("bench", add_bench_variables)
+}
+
+/// Gives each option of the benchmark an environment variable. They have their own prefix, because options such as
+/// `--seed` mean something else to a node.
+fn add_bench_variables(command: clap::Command) -> clap::Command {
+    let add_variable = |option: clap::Arg| match option.get_long().map(|name| name.to_uppercase().replace('-', "_")) {
+        Some(name) if name == "JSON" => option.env("LISTCAST_JSON").value_parser(FalseyValueParser::new()),
+        Some(name) => option.env(format!("LISTCAST_BENCH_{name}")),
+        None => option,
+    };
+    command.mut_args(add_variable).mut_subcommands(add_bench_variables)
 }
 
 fn start_logging(filter: Targets, is_json: bool) {
@@ -87,10 +104,11 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Send(arguments) => run_on_current_thread(send::run_send(arguments, output)),
         Command::Listen(arguments) => run_on_current_thread(listen::run_listen(arguments, output)),
         Command::Status(arguments) => run_on_current_thread(status::run_status(arguments, output)),
+        Command::Trace(arguments) => run_on_current_thread(trace::run_trace(arguments, output)),
         Command::Bench(arguments) => run_on_current_thread(listcast_bench::run_bench(arguments)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
-            clap_complete::generate(shell, &mut Arguments::command(), "listcast", &mut script);
+            clap_complete::generate(shell, &mut build_parser(), "listcast", &mut script);
             Ok(io::Write::write_all(&mut io::stdout(), &script)?)
         }
     }
@@ -111,6 +129,6 @@ mod tests {
 
     #[test]
     fn arguments_are_consistent() {
-        Arguments::command().debug_assert();
+        build_parser().debug_assert();
     }
 }

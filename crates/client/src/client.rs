@@ -8,7 +8,7 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_util::FutureExt;
-use listcast_frames::{Command, Reply, validate_timeout};
+use listcast_frames::{Command, Reply, json::TraceBody, validate_timeout};
 use listcast_group::{
     ErrorCode, GroupInfo, GroupName, MemberPage, Operation, OperationError, Request, Response, Sequence,
     SubscribeOptions,
@@ -184,6 +184,11 @@ impl Client {
     /// Reads the object of `GET /v1/cluster`.
     pub async fn get_cluster_status(&self) -> Result<serde_json::Value, OperationError> {
         self.get_document(Command::Cluster).await
+    }
+
+    /// Sends a probe along the paths of a send to `group`, and returns its tree. No application receives the probe.
+    pub async fn trace_group(&self, group: &GroupName) -> Result<TraceBody, OperationError> {
+        serde_json::from_value(self.get_document(Command::Trace(group.clone())).await?).map_err(create_mismatch_error)
     }
 
     /// Ends the subscription, refuses new operations of all clones, waits for the unresolved ones, writes the remaining

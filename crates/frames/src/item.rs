@@ -40,6 +40,8 @@ pub enum Command {
     Status,
     /// Reads the cluster's status.
     Cluster,
+    /// Traces the forwarding tree of a group.
+    Trace(GroupName),
 }
 
 /// The answer to a successful [`Command`].
@@ -51,7 +53,7 @@ pub enum Reply {
     Done,
     /// Answers [`Command::Session`].
     Session(SessionId),
-    /// Answers [`Command::Status`] and [`Command::Cluster`] with a JSON object, so that fields can be added.
+    /// Answers [`Command::Status`], [`Command::Cluster`] and [`Command::Trace`] with an extensible JSON object.
     Document(String),
 }
 

@@ -4,11 +4,11 @@ use crate::inbox::Command;
 use crate::responder::{Reply, Responder, create_interrupted_error};
 use crate::subscription::Subscriber;
 use listcast_group::{ErrorCode, OperationError, SubscribeOptions};
-use listcast_peer::{ClusterStatus, Peer, PeerStatus};
+use listcast_peer::{ClusterStatus, Peer, PeerStatus, Trace};
 use listcast_wire::Time;
 use rustc_hash::FxHashMap;
 
-/// The largest number of unanswered queries and revocations. Further ones are refused as `overloaded`.
+/// The largest number of unanswered queries, revocations and traces. Further ones are refused as `overloaded`.
 const MAX_CONTROLLER_CALLS: usize = 1024;
 
 /// The callers that wait for one peer instance. The peer bounds the number of its requests.
@@ -18,6 +18,7 @@ pub(crate) struct Callers {
     requests: FxHashMap<u64, Responder>,
     status_queries: FxHashMap<u64, Reply<ClusterStatus>>,
     revocations: FxHashMap<u64, Reply<()>>,
+    traces: FxHashMap<u64, Reply<Trace>>,
     subscriber: Option<Subscriber>,
 }
 
@@ -32,7 +33,8 @@ impl Callers {
     ) {
         self.next_token += 1;
         let token = self.next_token;
-        let is_overloaded = self.status_queries.len() + self.revocations.len() >= MAX_CONTROLLER_CALLS;
+        let is_overloaded =
+            self.status_queries.len() + self.revocations.len() + self.traces.len() >= MAX_CONTROLLER_CALLS;
         let refuse =
             || OperationError::refused(ErrorCode::Overloaded, "too many calls are waiting for the controllers");
         match command {
@@ -59,6 +61,11 @@ impl Callers {
             Command::RevokePeer(peer_id, reply) => {
                 self.revocations.insert(token, reply);
                 peer.revoke_peer(now, token, peer_id);
+            }
+            Command::Trace(_, reply) if is_overloaded => drop(reply.send(Err(refuse()))),
+            Command::Trace(group, reply) => {
+                self.traces.insert(token, reply);
+                peer.start_trace(now, token, group);
             }
         }
     }
@@ -98,6 +105,9 @@ impl Callers {
         }
         while let Some((token, result)) = peer.poll_cluster_status() {
             drop(self.status_queries.remove(&token).map(|reply| reply.send(result)));
+        }
+        while let Some((token, result)) = peer.poll_trace() {
+            drop(self.traces.remove(&token).map(|reply| reply.send(result)));
         }
         while let Some((token, result)) = peer.poll_revocation() {
             drop(self.revocations.remove(&token).map(|reply| reply.send(result)));

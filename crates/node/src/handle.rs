@@ -6,7 +6,7 @@ use crate::supervisor::Supervisor;
 use crate::{NodeError, NodeOptions, OperationFuture};
 use listcast_directory::Directory;
 use listcast_group::{GroupName, OperationError, Request, Response, Sequence, SessionId};
-use listcast_peer::{ClusterStatus, PeerStatus};
+use listcast_peer::{ClusterStatus, PeerStatus, Trace};
 use listcast_wire::PeerId;
 use std::fmt;
 use std::net::SocketAddr;
@@ -148,6 +148,12 @@ impl Node {
     /// Returns the local peer directory, or `unavailable` before admission.
     pub async fn get_directory(&self) -> Result<Directory, OperationError> {
         self.call(Command::GetDirectory).await
+    }
+
+    /// Sends a probe along the paths that a send to `group` would take from this peer, and returns the tree within 5 s.
+    /// No application receives the probe.
+    pub async fn trace_group(&self, group: GroupName) -> Result<Trace, OperationError> {
+        self.call(|reply| Command::Trace(group, reply)).await
     }
 
     /// Bans the identity `peer_id` from the cluster.

@@ -4,7 +4,7 @@ use crate::responder::{Reply, Responder, create_stopped_error, reject_request};
 use crate::subscription::Subscriber;
 use listcast_directory::Directory;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence, SessionId, SubscribeOptions};
-use listcast_peer::{ClusterStatus, PeerStatus};
+use listcast_peer::{ClusterStatus, PeerStatus, Trace};
 use listcast_wire::PeerId;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -26,6 +26,7 @@ pub(crate) enum Command {
     GetClusterStatus(Reply<ClusterStatus>),
     GetDirectory(Reply<Directory>),
     RevokePeer(PeerId, Reply<()>),
+    Trace(GroupName, Reply<Trace>),
 }
 
 impl Command {
@@ -45,6 +46,7 @@ impl Command {
             Self::Ack(..) => {}
             Self::Subscribe(_, _, reply) | Self::RevokePeer(_, reply) => drop(reply.send(Err(error))),
             Self::CreateSession(reply) => drop(reply.send(Err(error))),
+            Self::Trace(_, reply) => drop(reply.send(Err(error))),
             Self::GetStatus(reply) => drop(reply.send(Err(error))),
             Self::GetClusterStatus(reply) => drop(reply.send(Err(error))),
             Self::GetDirectory(reply) => drop(reply.send(Err(error))),

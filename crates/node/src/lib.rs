@@ -57,7 +57,7 @@ pub use listcast_group::{
     ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError, Outcome,
     Request, Response, Sequence, SessionId, SubscribeOptions,
 };
-pub use listcast_peer::{ClusterStatus, FatalError, PeerRoles, PeerStatus};
+pub use listcast_peer::{ClusterStatus, FatalError, PeerRoles, PeerStatus, Trace, TraceHop};
 pub use listcast_wire::PeerId;
 pub use operations::OperationFuture;
 pub use options::{DEFAULT_SITE, InitOptions, NodeOptions};

@@ -4,7 +4,7 @@ use super::{
     ApiError, SharedState,
     extract::{GroupPath, GroupTarget, TimeoutQuery, parse_query, read_body},
 };
-use crate::{metrics::RequestTimer, state::ApiState};
+use crate::{metrics::RequestTimer, state::ApiState, trace::run_trace};
 use axum::{
     Json,
     body::Body,
@@ -13,7 +13,7 @@ use axum::{
 use listcast_frames::{
     json::{
         DEFAULT_PAGE_MEMBERS, EmptyBody, ErrorBody, FirstSequenceBody, GroupBody, LastSequenceBody, MemberPageBody,
-        ResponseBody, SequenceBody,
+        ResponseBody, SequenceBody, TraceBody,
     },
     refuse_invalid,
 };
@@ -131,6 +131,13 @@ pub(super) async fn send_message(
         .transpose()
         .map_err(|_| refuse_invalid("the Idempotency-Key header must be UTF-8"))?;
     submit_operation(&state, target, Operation::Send { payload, idempotency_key }).await
+}
+
+/// Sends a probe along the paths of a send from this peer, and returns its tree. No application receives the probe.
+#[utoipa::path(get, path = "/v1/groups/{name}/trace", params(GroupPath),
+    responses((status = OK, body = TraceBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn trace_group(state: SharedState, target: GroupTarget) -> Result<Json<TraceBody>, ApiError> {
+    Ok(Json(run_trace(&state.node, target.group).await?))
 }
 
 fn parse_create_body(body: &[u8]) -> Result<CreateBody, OperationError> {

@@ -45,6 +45,7 @@ pub(crate) type SharedState = State<Arc<ApiState>>;
         groups::add_admin,
         groups::remove_admin,
         groups::send_message,
+        groups::trace_group,
         stream::open_stream,
     )
 )]
@@ -71,6 +72,7 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         .route("/v1/groups/{name}/members/{peer}", put(groups::add_member).delete(groups::remove_member))
         .route("/v1/groups/{name}/admins/{peer}", put(groups::add_admin).delete(groups::remove_admin))
         .route("/v1/groups/{name}/messages", post(groups::send_message))
+        .route("/v1/groups/{name}/trace", get(groups::trace_group))
         .route("/v1/stream", get(stream::open_stream))
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)

@@ -4,7 +4,7 @@ use super::{
     codec::Codec,
     socket::{FramedSocket, SocketProgress},
 };
-use crate::{metrics::RequestTimer, state::ApiState};
+use crate::{metrics::RequestTimer, state::ApiState, trace::run_trace};
 use axum::extract::ws::WebSocket;
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use listcast_frames::{Command, MalformedCommand, Reply, ServerItem, get_event_cost, validate_timeout};
@@ -212,6 +212,11 @@ impl<C: Codec> Connection<C> {
             Command::Cluster => {
                 let state = self.state.clone();
                 let query = async move { (id, state.node.get_cluster_status().await.map(create_document)) };
+                self.status_queries.push(query.boxed());
+            }
+            Command::Trace(group) => {
+                let state = self.state.clone();
+                let query = async move { (id, run_trace(&state.node, group).await.map(create_document)) };
                 self.status_queries.push(query.boxed());
             }
         }

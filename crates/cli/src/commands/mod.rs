@@ -8,3 +8,4 @@ pub mod listen;
 pub mod node;
 pub mod send;
 pub mod status;
+pub mod trace;

@@ -69,6 +69,18 @@ async fn exit_code_tells_refused_from_unknown() {
 }
 
 #[tokio::test]
+async fn trace_shows_each_remote_member_once() {
+    let cluster = start_cluster(3).await;
+    let members =
+        [cluster.get_peer_id(1).await.unwrap().to_string(), cluster.get_peer_id(2).await.unwrap().to_string()];
+    run_json(&cluster, &["group", "create", "room", "--member", &members.join(",")]).await;
+    let text = get_stdout(run_on_node(&cluster, &["trace", "room"]).await);
+    assert!(members.iter().all(|member| text.matches(member).count() == 1), "{text}");
+    assert_eq!(cluster.get_json(0, "/v1/groups/room/trace").await.unwrap()["missing"], json!([]));
+    assert_failure(&run_on_node(&cluster, &["trace", "absent"]).await, 3, "group_not_found");
+}
+
+#[tokio::test]
 async fn cluster_up_prints_usable_nodes() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = create_command(&["cluster", "up", "--nodes", "2", "--json", "--dir"]);

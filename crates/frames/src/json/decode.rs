@@ -31,6 +31,7 @@ enum OperationName {
     Session,
     Status,
     Cluster,
+    Trace,
 }
 
 /// The fields of all commands. A tagged enum would buffer each frame as a tree before it reads the fields.
@@ -111,6 +112,7 @@ impl Fields {
             OperationName::Session => return Ok(Command::Session),
             OperationName::Status => return Ok(Command::Status),
             OperationName::Cluster => return Ok(Command::Cluster),
+            OperationName::Trace => return Ok(Command::Trace(take_field(&mut self.group, "group")?)),
             OperationName::Ack => {
                 let sequence = take_field(&mut self.sequence, "sequence")?;
                 if self.id.is_none() {

@@ -3,6 +3,7 @@
 mod body;
 mod decode;
 mod encode;
+mod trace;
 
 pub use body::{
     EmptyBody, ErrorBody, FirstSequenceBody, GroupBody, LastSequenceBody, MemberBody, MemberPageBody, ResponseBody,
@@ -10,6 +11,7 @@ pub use body::{
 };
 pub use decode::{DEFAULT_PAGE_MEMBERS, decode_command, parse_peer, parse_timeout};
 pub use encode::{encode_event, encode_server_item};
+pub use trace::{TraceBody, TraceHopBody};
 
 /// The `id` of a command: any JSON value, which the answer repeats.
 pub type JsonId = Option<serde_json::Value>;

@@ -1,0 +1,40 @@
+//! The JSON object of a trace.
+
+use listcast_wire::PeerId;
+use serde::{Deserialize, Serialize};
+
+/// The tree that a probe took to the live members of a group.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct TraceBody {
+    /// The peer that sent the probe.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub origin: PeerId,
+    /// The receptions, in the order in which their reports arrived.
+    pub hops: Vec<TraceHopBody>,
+    /// The live members that did not report.
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub missing: Vec<PeerId>,
+}
+
+/// One reception of a probe.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct TraceHopBody {
+    /// The receiver.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub peer_id: PeerId,
+    /// The previous hop.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub parent: PeerId,
+    /// The receiver's site.
+    pub site: String,
+    /// The number of transmissions from the origin.
+    pub hop_count: u8,
+    /// The size of the received sub-list, which includes the receiver if it is a destination.
+    pub destination_count: u32,
+    /// False for a peer that only relayed.
+    pub is_destination: bool,
+    /// The time from the start of the trace until the report arrived, so it includes the return path.
+    pub report_delay_ms: f64,
+}
