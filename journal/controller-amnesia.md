@@ -31,7 +31,11 @@ deposed leader, or help elect a candidate that lacks a committed entry. It canno
   change behind, and then the overlap is one voter. Found on paper.
 - *A member may erase its log once its removal is committed.* The commit index is not synced. In 2 of 3,000 seeds the
   other two voters restarted without it, needed all three votes, and waited forever. The member is now told only after
-  one more entry has committed, since that entry carries the commit index to a majority's disks.
+  one more entry has committed, since that entry carries the commit index to a majority's disks. It must be proposed after
+  the removal is applied: a new leader's first entry can commit together with the removal (found on paper).
+- *A leader never removes itself.* It never proposes that, but it can inherit the entry (3 of 10,000 seeds). It steps down.
+- *The voters hold every committed entry.* A removal can commit on the removed member and on a disk that is then lost
+  (1 of 10,000 seeds). That member can neither campaign nor vote for a shorter log, so it passes its committed entries on.
 - *An answer reaches the process that asked.* In 10 of 3,000 seeds a late refusal reached the next process at the same
   address. A late `Admitted` would have given it a dead endpoint, so that answer now returns the request's nonce.
 

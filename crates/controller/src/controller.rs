@@ -168,7 +168,14 @@ impl Controller {
         }
         match (body, self.replica.as_deref_mut()) {
             (Body::Raft(message), _) => self.handle_raft_message(now, sender, cluster_id, *message),
-            (Body::Discovery { raft_id }, _) => self.answer_discovery(directory, local_cluster_id, sender, raft_id),
+            (Body::Discovery { raft_id, commit_index }, replica) => {
+                if let Some(replica) = replica {
+                    replica.observe_sender(&sender);
+                    replica.offer_committed_entries(sender.address, commit_index, &mut self.outputs);
+                }
+                self.answer_discovery(directory, local_cluster_id, sender, raft_id);
+            }
+            (Body::CommittedEntries(entries), Some(replica)) => replica.handle_committed_entries(now, entries),
             (Body::Announcement(announcement), Some(replica)) => {
                 let has_joined = cluster_id.is_some() && sender.peer_id != self.options.peer_id;
                 replica.observe_sender(&sender);
@@ -199,7 +206,6 @@ impl Controller {
         self.hints.retain(|&(peer_id, _)| peer_id != sender.peer_id);
         self.hints.truncate(MAX_HINT_COUNT - 1);
         self.hints.insert(0, (sender.peer_id, sender.address));
-        self.replica.iter_mut().for_each(|replica| replica.observe_sender(&sender));
         let announcement = Announcement {
             commit_index: self.replica.as_ref().map_or(0, |replica| replica.get_commit_index()),
             directory_version: directory.map_or(0, Directory::version),

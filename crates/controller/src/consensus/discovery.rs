@@ -1,13 +1,15 @@
 //! Finding the other controllers without a leader, and detecting that a sole voter's disk was rolled back.
 
 use super::log_store::decode_batch;
-use super::message::{Announcement, Body};
+use super::message::{Announcement, Body, LogEntry};
 use super::persistence::INITIAL_INDEX;
 use super::replica::Replica;
 use crate::output::OutputQueue;
 use crate::state::RaftId;
 use listcast_directory::control::Sender;
 use listcast_wire::{DirectoryVersion, Time};
+use raft::eraftpb::Entry;
+use raft::{GetEntriesContext, Storage};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -18,6 +20,8 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_ADDRESS_COUNT: usize = 64;
 /// The time for which a sole voter waits for silent seeds before it elects itself.
 const ROLLBACK_CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The limit on the size of the committed entries in one answer.
+const MAX_ENTRY_BYTES: u64 = 512 << 10;
 
 pub(super) struct Discovery {
     next_round_time: Time,
@@ -71,7 +75,8 @@ impl Replica {
             let contacted = &mut self.discovery.contacted;
             if address != self.options.address && contacted.len() < MAX_ADDRESS_COUNT && contacted.insert(address) {
                 self.discovery.unanswered.insert(address);
-                self.send_body(address, Body::Discovery { raft_id: self.options.raft_id }, outputs);
+                let body = Body::Discovery { raft_id: self.options.raft_id, commit_index: self.get_commit_index() };
+                self.send_body(address, body, outputs);
             }
         }
     }
@@ -90,6 +95,38 @@ impl Replica {
         }
         if self.get_discovery_deadline().is_some() {
             self.contact_addresses(&announcement.controllers, outputs);
+        }
+    }
+
+    /// After the loss of a disk, a removed member may hold the only copy of the last committed entries. It refuses its
+    /// vote to every shorter log and cannot campaign itself, so it passes those entries on.
+    pub fn offer_committed_entries(&self, address: SocketAddr, commit_index: u64, outputs: &mut OutputQueue) {
+        let store = self.node.store();
+        if !self.is_voter()
+            && commit_index < store.applied_index
+            && let Ok(entries) = store.entries(
+                commit_index + 1,
+                store.applied_index + 1,
+                MAX_ENTRY_BYTES,
+                GetEntriesContext::empty(false),
+            )
+        {
+            self.send_body(address, Body::CommittedEntries(entries.iter().map(LogEntry::from).collect()), outputs);
+        }
+    }
+
+    pub fn handle_committed_entries(&mut self, now: Time, entries: Vec<LogEntry>) {
+        let commit_index = self.get_commit_index();
+        let entries: Vec<_> = entries.into_iter().filter(|entry| entry.index > commit_index).map(Entry::from).collect();
+        let is_contiguous = entries.iter().zip(commit_index + 1..).all(|(entry, index)| entry.index == index);
+        let is_applicable = is_contiguous && self.get_state().is_some() && self.get_discovery_deadline().is_some();
+        let (Some(last), Ok(commit_term)) = (entries.last(), self.node.raft.raft_log.term(commit_index)) else {
+            return;
+        };
+        if is_applicable {
+            self.node.raft.become_follower(self.get_term().max(last.term), raft::INVALID_ID);
+            self.node.raft.raft_log.maybe_append(commit_index, commit_term, last.index, &entries);
+            self.observe_role(now);
         }
     }
 

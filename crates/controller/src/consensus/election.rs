@@ -94,6 +94,8 @@ impl Replica {
             self.election.authorized_runs = self.contacts.iter().map(|(&id, contact)| (id, contact.run_id)).collect();
         }
         if role.0 == StateRole::Leader {
+            // The first entry of this term carries every commit that this member has applied.
+            self.pending_removal = None;
             tracing::info!(term = role.1, "this controller is the leader");
             (self.is_current, self.election.backoff_exponent, self.election.deadline) = (true, 0, now);
         } else {

@@ -47,8 +47,11 @@ pub(crate) enum Body {
     /// A controller without a leader looks for the others. Any peer answers with `Announcement`.
     Discovery {
         raft_id: RaftId,
+        commit_index: u64,
     },
     Announcement(Announcement),
+    /// Committed entries from the asker's commit index on, from a member that cannot become the leader.
+    CommittedEntries(Vec<LogEntry>),
     /// The leader has committed the removal of `raft_id`.
     Removed {
         raft_id: RaftId,

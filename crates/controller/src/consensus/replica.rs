@@ -4,7 +4,7 @@ use super::discovery::Discovery;
 use super::election::Election;
 use super::log_store::LogStore;
 use super::message::{Body, LogCondition, RaftMessage};
-use super::replication::PendingWrite;
+use super::replication::{PendingRemoval, PendingWrite};
 use super::snapshot_transfer::SnapshotTransfers;
 use crate::output::OutputQueue;
 use crate::state::{RaftId, RaftMember, RunId, State, StateError, find_peer, get_run_id};
@@ -73,9 +73,7 @@ pub(crate) struct Replica {
     pub(super) pending_writes: VecDeque<PendingWrite>,
     /// The record count at which the current term and vote are durable.
     pub(super) term_record_count: u64,
-    /// The member that the last applied entry removed, and its address. It erases its log when it is told, so that waits
-    /// for one more commit: until then, the others could restart without knowing the removal and need its vote.
-    pub(super) pending_removal: Option<(RaftId, Option<SocketAddr>)>,
+    pub(super) pending_removal: Option<PendingRemoval>,
 }
 
 impl Replica {

@@ -5,7 +5,7 @@ use super::persistence::Disk;
 use super::replica::Replica;
 use crate::ControllerOutput;
 use crate::output::OutputQueue;
-use crate::state::{Batch, MemberChange, State, StateError};
+use crate::state::{Batch, MemberChange, RaftId, State, StateError};
 use listcast_wire::Time;
 use raft::eraftpb::{ConfChange, ConfChangeType, Message, MessageType};
 use std::net::SocketAddr;
@@ -20,6 +20,15 @@ pub(super) struct PendingWrite {
     record_count: u64,
     start_time: Time,
     messages: Vec<Message>,
+}
+
+/// A removed member erases its log when it is told. That waits for the commit of an entry that was proposed after the
+/// removal was applied: until then, the others could restart without knowing that it is committed, and need its vote.
+pub(super) struct PendingRemoval {
+    raft_id: RaftId,
+    address: Option<SocketAddr>,
+    /// The end of the log when the removal was applied.
+    last_index: u64,
 }
 
 fn create_conf_change(change: MemberChange) -> ConfChange {
@@ -144,7 +153,8 @@ impl Replica {
         let batch = self.node.mut_store().apply_next_entry()?;
         let is_leader = self.is_leader();
         outputs.extend(batch.deltas.into_iter().map(|delta| ControllerOutput::Delta { delta, is_leader }));
-        if let Some((raft_id, Some(address))) = self.pending_removal.take().filter(|_| is_leader) {
+        let removal = self.pending_removal.take_if(|removal| removal.last_index < self.node.store().applied_index);
+        if let Some(PendingRemoval { raft_id, address: Some(address), .. }) = removal.filter(|_| is_leader) {
             self.send_body(address, Body::Removed { raft_id }, outputs);
         }
         let Some(change) = batch.member_change else { return Ok(()) };
@@ -156,12 +166,18 @@ impl Replica {
                 self.election.deadline = now;
             }
             MemberChange::Remove(raft_id) => {
-                self.pending_removal = Some((raft_id, self.contacts.remove(&raft_id).map(|contact| contact.address)));
+                let address = self.contacts.remove(&raft_id).map(|contact| contact.address);
+                let last_index = self.node.raft.raft_log.last_index();
+                self.pending_removal = Some(PendingRemoval { raft_id, address, last_index });
                 self.election.authorized_runs.remove(&raft_id);
             }
             _ => {}
         }
-        if is_leader {
+        if is_leader && !self.is_voter() {
+            // An earlier leader proposed this member's removal.
+            self.node.raft.become_follower(self.get_term(), raft::INVALID_ID);
+            self.observe_role(now);
+        } else if is_leader {
             self.update_followers(now);
         }
         Ok(())
