@@ -225,7 +225,8 @@ impl ShardHost {
             disk.storage.start_sync();
         }
         let (log_bytes, staged_bytes) = (disk.storage.get_log_bytes(), disk.storage.get_staged_bytes());
-        let can_free_space = staged_bytes > 0 && disk.storage.get_health() == StorageHealth::Full;
+        let is_full = disk.storage.get_health() == StorageHealth::Full;
+        let can_free_space = is_full && staged_bytes > 0 && !disk.storage.is_checkpoint_running();
         self.checkpoint_deadline = can_free_space.then(|| self.last_checkpoint_time + FULL_CHECKPOINT_INTERVAL);
         let is_due = disk.needs_checkpoint
             || log_bytes >= CHECKPOINT_LOG_BYTES

@@ -152,7 +152,10 @@ impl Leader<'_> {
         let get_host = |endpoint: Endpoint| directory.get_peer(endpoint.index).map(|record| record.host);
         let mut members = vec![local];
         for endpoint in self.iter_ready_followers() {
-            if members.len() < max_count && members.iter().all(|&member| get_host(member) != get_host(endpoint)) {
+            // A single replica promises no second host, and must be able to move within its own.
+            let shares_host = directory.settings().replica_count > 1
+                && members.iter().any(|&member| get_host(member) == get_host(endpoint));
+            if members.len() < max_count && !members.contains(&endpoint) && !shares_host {
                 members.push(endpoint);
             }
         }
