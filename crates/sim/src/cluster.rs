@@ -115,8 +115,9 @@ impl Cluster {
         };
         // Monotonic clocks of different processes are unrelated, and may be days apart in either direction.
         let clock_offset = draw_duration(&mut self.random, Duration::from_secs(1), Duration::from_secs(30 * 24 * 3600));
-        let shard_storage = machine.volumes[SHARD_VOLUME].open_storage(machine.disk_condition);
-        let controller_storage = machine.volumes[CONTROLLER_VOLUME].open_storage(machine.disk_condition);
+        let size_shift = self.configuration.storage_size_shift;
+        let shard_storage = machine.volumes[SHARD_VOLUME].open_storage(machine.disk_condition, size_shift);
+        let controller_storage = machine.volumes[CONTROLLER_VOLUME].open_storage(machine.disk_condition, size_shift);
         trace::set_context(self.now, Some(peer));
         let state_machine = Peer::new(self.now + clock_offset, options, shard_storage, controller_storage)
             .or_else(|error| Promise::NoCrash.fail(format!("peer {peer} failed to start: {error}")))?;

@@ -103,6 +103,8 @@ pub struct RunConfiguration {
     pub uplink_bytes_per_second: u64,
     /// The typical duration of an fsync.
     pub sync_latency: Duration,
+    /// Storages report their sizes `2^storage_size_shift` times too large, so that short runs take checkpoints.
+    pub storage_size_shift: u32,
     /// The longest time between a peer's input and its flush, which sets how much it batches.
     pub max_scheduling_delay: Duration,
     /// The number of group names that the workload uses.
@@ -132,6 +134,7 @@ impl RunConfiguration {
             link_quality: LinkQuality::default(),
             uplink_bytes_per_second: 125_000_000,
             sync_latency: Duration::from_millis(1),
+            storage_size_shift: 0,
             max_scheduling_delay: Duration::from_micros(50),
             group_count: 4,
             workload_interval: Duration::from_millis(100),
@@ -195,6 +198,7 @@ impl RunConfiguration {
             fault_kinds,
             fault_count: random.random_range(2..=12),
             overlaps_destructive_faults: random.random_bool(0.25),
+            storage_size_shift: choose_value(random, &[0, 8, 11, 14]),
         }
     }
 }

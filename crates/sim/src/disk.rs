@@ -49,8 +49,9 @@ pub(crate) struct Volume {
 }
 
 impl Volume {
-    pub fn open_storage(&mut self, condition: DiskCondition) -> Box<MemoryStorage> {
+    pub fn open_storage(&mut self, condition: DiskCondition, size_shift: u32) -> Box<MemoryStorage> {
         let storage = MemoryStorage::open(std::mem::take(&mut self.image));
+        storage.get_disk().set_size_shift(size_shift);
         (self.handle, self.is_syncing, self.is_checkpointing) = (Some(storage.get_disk()), false, false);
         self.set_condition(condition);
         Box::new(storage)

@@ -104,6 +104,7 @@ struct DiskState {
     is_automatic: bool,
     is_full: bool,
     has_read_errors: bool,
+    size_shift: u32,
 }
 
 impl DiskState {
@@ -194,6 +195,11 @@ impl MemoryDisk {
         self.lock_state().is_full = is_full;
     }
 
+    /// Multiplies the reported log and staged sizes by `2^size_shift`, so that small tests reach size thresholds.
+    pub fn set_size_shift(&self, size_shift: u32) {
+        self.lock_state().size_shift = size_shift;
+    }
+
     /// Sets whether [`Storage::scan_rows`] and [`Storage::replay_log`] fail.
     pub fn set_read_errors(&self, has_read_errors: bool) {
         self.lock_state().has_read_errors = has_read_errors;
@@ -270,7 +276,8 @@ impl Storage for MemoryStorage {
     }
 
     fn get_log_bytes(&self) -> u64 {
-        self.disk.lock_state().log_bytes
+        let state = self.disk.lock_state();
+        state.log_bytes << state.size_shift
     }
 
     fn put_row(&mut self, key: &[u8], value: Bytes) {
@@ -289,7 +296,8 @@ impl Storage for MemoryStorage {
     }
 
     fn get_staged_bytes(&self) -> u64 {
-        self.disk.lock_state().staged_bytes
+        let state = self.disk.lock_state();
+        state.staged_bytes << state.size_shift
     }
 
     fn scan_rows(&self, first_key: &[u8], last_key: &[u8], max_bytes: usize) -> Result<Vec<Row>, StorageError> {
