@@ -70,3 +70,7 @@ No log sync waits for a checkpoint's thread, and a test blocks one to show it. T
 cores: p99 rises from 0.4 ms to 3 ms while checkpoints run back to back. Syncing the row store after every 256 KiB or
 1 MiB, to keep each flush short, did not help: p99 was 2 to 4 ms and 4 to 8 ms against 3 to 4 ms, and throughput fell by
 a quarter or more. Other load was heavy during that comparison, so it rules out only a large gain.
+
+On a real 64 MiB tmpfs that another file filled, a one-node cluster refused sends with `storage_full`, restarted after
+SIGKILL while the disk was full, and delivered all 3,000 earlier messages once space returned. Until then its shard was
+`unavailable`, because a new epoch needs a write. Real power loss has not been tested.

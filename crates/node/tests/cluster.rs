@@ -2,9 +2,10 @@
 
 mod common;
 
-use common::{TestCluster, expect_messages, receive_message, run_with_timeout, send_messages};
-use listcast_node::{ErrorCode, Node, Operation, Outcome, Request, Response, SubscribeOptions};
+use common::{TestCluster, expect_messages, receive_message, run_with_timeout, send_messages, wait_for_counter};
+use listcast_node::{ErrorCode, Event, Node, Operation, Outcome, Request, Response, SubscribeOptions};
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 #[tokio::test]
 async fn every_member_receives_pipelined_sends_in_order() {
@@ -100,6 +101,47 @@ async fn node_with_only_its_identity_or_a_damaged_log_catches_up() {
         let mut subscription = cluster.nodes[index].subscribe(SubscribeOptions::default()).await.unwrap();
         expect_messages(&mut subscription, &group, sequences).await;
     }
+    cluster.abort_nodes().await;
+}
+
+#[tokio::test]
+async fn primary_whose_rows_are_damaged_while_it_runs_restarts_and_serves_nothing_wrong() {
+    const MESSAGE_COUNT: u64 = 2000;
+    let cluster = TestCluster::start(3).await;
+    let group = cluster.create_group("room").await;
+    // The backlog is large enough to move to the row store.
+    let payload = vec![0xa5; 4000];
+    for _ in 0..MESSAGE_COUNT / 100 {
+        for send in Vec::from_iter((0..100).map(|_| cluster.nodes[0].send(&group, payload.clone()))) {
+            send.await.unwrap();
+        }
+    }
+    let directory = cluster.nodes[0].get_directory().await.unwrap();
+    let primary = directory.get_primary(directory.find_shard(group.get_hash())).unwrap();
+    let primary_id = directory.get_peer(primary.index).unwrap().peer_id;
+    let index = cluster.nodes.iter().position(|node| node.peer_id() == primary_id).unwrap();
+    wait_for_counter(&cluster.nodes[index], "storage_row_bytes", 2 << 20).await;
+
+    let path = cluster.get_data_directory(index).join("shards/rows.redb");
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    for (block_index, block) in fs::read(&path).unwrap().chunks(256).enumerate() {
+        if block == [0xa5; 256] {
+            file.write_all_at(&[0], block_index as u64 * 256).unwrap();
+        }
+    }
+    let mut subscription = cluster.nodes[(index + 1) % 3].subscribe(SubscribeOptions::default()).await.unwrap();
+    let mut next_sequence = 1;
+    while next_sequence <= MESSAGE_COUNT {
+        let event = run_with_timeout(subscription.recv()).await.unwrap();
+        if !matches!(event, Event::Joined { .. }) {
+            let sender = cluster.nodes[0].peer_id();
+            let (group, payload) = (group.clone(), payload.clone().into());
+            assert!(event == Event::Message { group, sequence: next_sequence, sender, payload }, "{next_sequence}");
+            next_sequence += 1;
+        }
+    }
+    wait_for_counter(&cluster.nodes[index], "node_restart_count", 1).await;
+    cluster.wait_until_replicated().await;
     cluster.abort_nodes().await;
 }
 

@@ -140,3 +140,12 @@ pub async fn expect_messages(
         assert_eq!(receive_message(subscription).await, Ok((group.clone(), sequence)));
     }
 }
+
+pub async fn wait_for_counter(node: &Node, name: &str, minimum: u64) {
+    run_with_timeout(async {
+        while !node.get_status().await.is_ok_and(|status| status.counters[name] >= minimum) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+}
