@@ -23,8 +23,10 @@ struct Pacer {
 }
 
 impl Driver {
-    /// Sends at fixed intervals. It uses a thread, because tokio's timers have a resolution of 1 ms.
-    pub(super) async fn pace_sends(&self, phases: Vec<(ScheduledPhase, Traffic)>) -> Result<()> {
+    /// Sends at fixed intervals. It uses a thread, because tokio's timers have a resolution of 1 ms. The thread
+    /// ends when the result is dropped, because its context switches cannot be read after that.
+    pub(super) async fn pace_sends(&self, phases: Vec<(ScheduledPhase, Traffic)>) -> Result<oneshot::Sender<()>> {
+        let (exit_signal, exit) = oneshot::channel();
         let (completion, completed) = oneshot::channel();
         let pacer = Pacer {
             clock: self.shared.clock.clone(),
@@ -36,8 +38,10 @@ impl Driver {
         thread::Builder::new().name("bench-pacer".into()).spawn(move || {
             phases.into_iter().for_each(|(phase, traffic)| pacer.run_phase(&phase, traffic));
             let _ = pacer.completion.send(());
+            exit.blocking_recv()
         })?;
-        Ok(completed.await?)
+        completed.await?;
+        Ok(exit_signal)
     }
 }
 

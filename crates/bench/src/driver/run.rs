@@ -65,7 +65,7 @@ impl Driver {
             self.measure_usage(&phases),
             self.print_progress(&phases),
         );
-        result
+        result.map(drop)
     }
 
     async fn measure_usage(&self, phases: &[ScheduledPhase]) {

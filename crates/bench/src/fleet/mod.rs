@@ -11,13 +11,17 @@ use crate::{
 };
 use anyhow::{Context, Result};
 pub use run::run_machine;
-use std::{fs, path::PathBuf};
+use std::fs;
 
 pub fn merge_results(arguments: &FleetReportArguments) -> Result<()> {
-    let read_result = |path: &PathBuf| {
-        let result = fs::read(path).map_err(Into::into).and_then(|bytes| MachineResult::decode(&bytes));
-        result.with_context(|| format!("cannot read {}", path.display()))
-    };
-    let results: Vec<_> = arguments.files.iter().map(read_result).collect::<Result<_>>()?;
+    let mut results = Vec::new();
+    for path in &arguments.files {
+        let describe_error = || format!("cannot read {}", path.display());
+        let bytes = fs::read(path).with_context(describe_error)?;
+        // `fleet run` creates its file at the start, so a machine that failed or was lost leaves an empty one.
+        if !bytes.is_empty() {
+            results.push(MachineResult::decode(&bytes).with_context(describe_error)?);
+        }
+    }
     publish_report(&Report::merge_results(&results)?, &arguments.output)
 }
