@@ -36,6 +36,7 @@ deposed leader, or help elect a candidate that lacks a committed entry. It canno
 - *A leader never removes itself.* It never proposes that, but it can inherit the entry (3 of 10,000 seeds). It steps down.
 - *The voters hold every committed entry.* A removal can commit on the removed member and on a disk that is then lost
   (1 of 10,000 seeds). That member can neither campaign nor vote for a shorter log, so it passes its committed entries on.
+  It does so after a restart too; ignoring its log then made it look like a second lost disk (1 of 12,000 seeds).
 - *An answer reaches the process that asked.* In 10 of 3,000 seeds a late refusal reached the next process at the same
   address. A late `Admitted` would have given it a dead endpoint, so that answer now returns the request's nonce.
 

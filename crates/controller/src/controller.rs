@@ -86,8 +86,9 @@ impl Controller {
         };
         let peer_id = controller.options.peer_id;
         let mut members = stored.store.get_members().iter();
-        let is_member = members.any(|member| (member.raft_id, member.peer_id) == (stored.raft_id, peer_id));
-        if let Some(state) = stored.store.state.as_ref().filter(|_| is_member) {
+        // A log that shows its owner's removal is still resumed, since the others may need its entries or its vote.
+        let is_foreign_log = members.any(|member| member.raft_id == stored.raft_id && member.peer_id != peer_id);
+        if let Some(state) = stored.store.state.as_ref().filter(|_| !is_foreign_log) {
             controller.start_replica(now, stored.raft_id, state.directory.cluster_id(), stored.store);
         }
         controller
