@@ -73,7 +73,9 @@ impl ShardTable {
     fn replace_primary(&mut self, draft: &Draft, mut assignment: Assignment, successor: Option<Endpoint>) {
         let candidates = self.rank_primary_candidates(&draft.directory, &assignment);
         let named_successor = successor.filter(|successor| candidates.contains(successor));
-        match named_successor.or_else(|| candidates.into_iter().find(|&candidate| candidate != assignment.primary)) {
+        let other_candidate = candidates.into_iter().find(|&candidate| candidate != assignment.primary);
+        // A resignation is final for its epoch. If the only successor has failed, the sender needs a new epoch to serve.
+        match named_successor.or(other_candidate).or(successor.map(|_| assignment.primary)) {
             Some(primary) => {
                 appoint_primary(&mut assignment, primary, successor.is_none());
                 self.store_assignment(draft.now, assignment, true);
