@@ -87,9 +87,9 @@ pub struct CommonArguments {
     /// One more argument for every node, such as --node-argument=--disk-quota=1GiB
     #[arg(long, allow_hyphen_values = true)]
     pub node_argument: Vec<String>,
-    /// CPUs of the nodes, in the syntax of `taskset -c`
-    #[arg(long, value_name = "LIST")]
-    pub node_cpus: Option<String>,
+    /// CPUs of the nodes, in the syntax of `taskset -c`. The nodes take lists such as 0-4/5-9 in turn
+    #[arg(long, value_delimiter = '/', value_name = "LISTS")]
+    pub node_cpus: Vec<String>,
     /// CPUs of the driver, in the syntax of `taskset -c`
     #[arg(long, value_name = "LIST")]
     pub driver_cpus: Option<String>,
@@ -116,7 +116,7 @@ impl CommonArguments {
             write_quorum: self.write_quorum,
             shard_count: self.shards,
             node_arguments: self.node_argument.clone(),
-            cpu_list: self.node_cpus.clone(),
+            cpu_lists: self.node_cpus.clone(),
             timeout: self.setup_timeout,
             ..LocalClusterOptions::new(executable, self.nodes as usize)
         })

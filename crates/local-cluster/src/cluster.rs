@@ -255,7 +255,7 @@ impl LocalCluster {
     }
 
     fn create_command(&self, subcommand: &str, index: usize) -> Command {
-        let mut command = self.process_group.create_command(&self.options.executable, self.options.cpu_list.as_deref());
+        let mut command = self.process_group.create_command(&self.options.executable, self.options.get_cpu_list(index));
         command.arg(subcommand);
         command.arg("--data-dir").arg(self.get_data_directory(index)).arg("--secret-file").arg(self.get_secret_file());
         // An inherited `LISTCAST_SEED` or `LISTCAST_ADVERTISE` belongs to another cluster.

@@ -32,8 +32,8 @@ pub struct LocalClusterOptions {
     pub sites: Vec<String>,
     /// More arguments for every `listcast node`.
     pub node_arguments: Vec<String>,
-    /// The CPUs that nodes run on, in the syntax of `taskset -c`.
-    pub cpu_list: Option<String>,
+    /// Lists of CPUs in the syntax of `taskset -c`, which the nodes take in turn. Without any, nodes use every CPU.
+    pub cpu_lists: Vec<String>,
     /// The address on which nodes listen for peers. The API always listens on loopback.
     pub listen_ip: IpAddr,
     /// The address under which peers reach the nodes, if it is not `listen_ip`.
@@ -65,7 +65,7 @@ impl LocalClusterOptions {
             host_prefix: "host-".into(),
             sites: Vec::new(),
             node_arguments: Vec::new(),
-            cpu_list: None,
+            cpu_lists: Vec::new(),
             listen_ip: Ipv4Addr::LOCALHOST.into(),
             advertised_ip: None,
             base_port: None,
@@ -94,6 +94,11 @@ impl LocalClusterOptions {
     /// Returns the `--site` name of the node at `index`.
     pub fn get_site(&self, index: usize) -> Option<&str> {
         self.sites.get(self.get_host_index(index).checked_rem(self.sites.len())?).map(String::as_str)
+    }
+
+    /// Returns the CPUs of the node at `index`.
+    pub fn get_cpu_list(&self, index: usize) -> Option<&str> {
+        self.cpu_lists.get(index.checked_rem(self.cpu_lists.len())?).map(String::as_str)
     }
 
     fn get_host_index(&self, index: usize) -> usize {

@@ -60,7 +60,7 @@ impl NatsBackend {
             }
             let configuration_file = directory.join(format!("server-{index}.conf"));
             fs::write(&configuration_file, format!("{configuration:#}"))?;
-            let mut command = process_group.create_command(&options.executable, options.cpu_list.as_deref());
+            let mut command = process_group.create_command(&options.executable, options.get_cpu_list(index));
             command.arg("--config").arg(configuration_file);
             servers.push(ChildProcess::spawn(command, &directory.join(format!("server-{index}.log")))?);
         }
