@@ -1,0 +1,31 @@
+//! A fixed set of seeds keeps every promise, and a seed determines its run.
+
+use listcast_sim::{RunReport, run_seed};
+
+const SEED_COUNT: u64 = 120;
+
+#[test]
+fn fixed_seeds_keep_every_promise() {
+    let reports: Vec<RunReport> = (0..SEED_COUNT).map(run_seed).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "replay with: cargo run --release -p listcast-sim -- replay {seed}");
+    }
+    let compute_total = |get_count: fn(&RunReport) -> usize| reports.iter().map(get_count).sum::<usize>();
+    let totals = [
+        compute_total(|report| report.delivery_count),
+        compute_total(|report| report.unknown_count),
+        compute_total(|report| report.gap_count),
+        compute_total(|report| report.split_count),
+    ];
+    assert!(!totals.contains(&0), "expected deliveries, unknown calls, gap notices and splits, got {totals:?}");
+}
+
+#[test]
+fn equal_seeds_give_equal_runs() {
+    for seed in 1000..1020 {
+        // Another thread has other hash keys and allocation addresses.
+        let report = std::thread::spawn(move || run_seed(seed)).join().unwrap();
+        assert_eq!(run_seed(seed), report, "seed {seed}");
+    }
+    assert_ne!(run_seed(1000).fingerprint, run_seed(1001).fingerprint);
+}
