@@ -81,6 +81,11 @@ impl Simulation {
         self.heal_faults()?;
         self.stop_workload();
         self.wait_until_healthy()?;
+        self.check_service()
+    }
+
+    /// Demands that a healthy cluster ends every call, serves new ones, and delivers everything that it owes.
+    pub(crate) fn check_service(&mut self) -> Result<(), Violation> {
         let are_calls_closed =
             |simulation: &Self| !simulation.applications.iter().any(|application| application.client.has_open_calls());
         if !self.wait_until(CONVERGENCE_TIMEOUT, are_calls_closed)? {

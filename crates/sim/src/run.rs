@@ -64,9 +64,14 @@ fn run_phases(simulation: &mut Simulation) -> Result<bool, Violation> {
         simulation.wait_until_healthy()?;
     }
     simulation.start_workload();
-    let result = Injector::inject_faults(simulation).and_then(|is_recoverable| match simulation.check_convergence() {
-        Err(violation) if !is_recoverable && violation.promise != Promise::NoCrash => Ok(false),
-        result => result.map(|()| true),
+    let result = Injector::inject_faults(simulation).and_then(|is_recoverable| {
+        simulation.heal_faults()?;
+        simulation.stop_workload();
+        match simulation.wait_until_healthy() {
+            Err(violation) if !is_recoverable && violation.promise == Promise::Progress => Ok(false),
+            // A cluster that calls itself healthy must have everything, whatever the faults were.
+            result => result.and_then(|()| simulation.check_service()).map(|()| true),
+        }
     });
     if result != Ok(true) {
         // A violation of safety is the better evidence, and the only one that counts in an unrecoverable run.
