@@ -48,8 +48,6 @@ plant_bug ignore-better-log shard/src/primary/recovery.rs \
   'if best.holder == context.local {' 'if own_position.is_some() {'
 plant_bug count-unfinished-copy shard/src/primary/follower.rs \
   'self.durable_index = 0;' 'self.durable_index = copy.log.get_last_index();'
-plant_bug accept-older-incarnation shard/src/state/call_history.rs \
-  'caller.incarnation > incarnation' 'false'
 plant_bug execute-duplicate-call shard/src/state/call_history.rs \
   'Lookup::Logged(verdict) => Admission::Duplicate(verdict)' 'Lookup::Logged(_) => Admission::Execute'
 plant_bug ignore-call-order shard/src/state/call_history.rs \

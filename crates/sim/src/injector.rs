@@ -19,6 +19,7 @@ use crate::{
 
 /// Growth stops here, which bounds the cost of a run.
 const MAX_PEER_COUNT: usize = 24;
+const RECENT_IMAGE_AGE: Duration = Duration::from_millis(300);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Injector<'a> {
@@ -230,6 +231,12 @@ impl<'a> Injector<'a> {
         } else {
             self.restore_health()?;
         }
+        if kind == FaultKind::RolledBackDisk {
+            // An image from within the current configuration is the one that a replica cannot recognize as old.
+            self.back_up_disks()?;
+            self.prepare_victim()?;
+            self.simulation.advance_time(RECENT_IMAGE_AGE)?;
+        }
         let peer = victim.unwrap_or(self.prepare_victim()?);
         match kind {
             FaultKind::Replacement => self.replace_peer(peer)?,
@@ -238,11 +245,11 @@ impl<'a> Injector<'a> {
             FaultKind::TruncatedDisk => self.damage_disk(peer, DiskDamage::Truncate)?,
             _ => self.damage_disk(peer, DiskDamage::Erase)?,
         }
-        if !overlaps && self.draw_bool(0.3) {
-            let other_kind = if self.draw_bool(0.5) { FaultKind::Partition } else { FaultKind::Pause };
-            self.inject_fault(other_kind)?;
-        }
-        let duration = self.draw_milliseconds(100, 3000);
+        let duration = match self.simulation.cluster.random.random_range(0..4) {
+            0 => self.inject_fault(FaultKind::Partition).map(|()| self.draw_milliseconds(100, 3000))?,
+            1 | 2 => self.pause_other_peers(peer).map(|()| self.draw_milliseconds(2000, 5000))?,
+            _ => self.draw_milliseconds(100, 3000),
+        };
         self.simulation.advance_time(duration)?;
         if kind == FaultKind::UnreadableDisk {
             self.simulation.apply_fault(Fault::Kill(peer))?;
@@ -252,7 +259,22 @@ impl<'a> Injector<'a> {
     }
 
     fn damage_disk(&mut self, peer: PeerNumber, damage: DiskDamage) -> Result<(), Violation> {
-        self.apply_temporarily(Fault::DamageDisk(peer, damage), Fault::Start(peer))
+        let downtime = self.draw_milliseconds(5, 3000);
+        self.simulation.schedule_fault(downtime, Fault::Start(peer));
+        self.simulation.apply_fault(Fault::DamageDisk(peer, damage))
+    }
+
+    /// Pauses a random minority, so that a recovery may hear only from the damaged replica.
+    fn pause_other_peers(&mut self, victim: PeerNumber) -> Result<(), Violation> {
+        let mut peers = self.simulation.cluster.list_current_peers();
+        peers.retain(|peer| *peer != victim);
+        peers.shuffle(&mut self.simulation.cluster.random);
+        for &peer in &peers[..peers.len().div_ceil(3)] {
+            let duration = self.draw_milliseconds(1500, 6000);
+            self.simulation.schedule_fault(duration, Fault::Resume(peer));
+            self.simulation.apply_fault(Fault::Pause(peer))?;
+        }
+        Ok(())
     }
 
     fn replace_peer(&mut self, peer: PeerNumber) -> Result<(), Violation> {
