@@ -1,0 +1,145 @@
+"""The unresolved calls of a client: their order, retries, deadlines and outcomes."""
+
+import asyncio
+import math
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Literal, TypeVar
+
+from ._connection import Connection
+from ._errors import OperationError, RefusedError, UnknownOutcomeError
+from ._frames import ErrorFrame
+from ._options import Limits
+
+MIN_TIMEOUT = 0.001
+MAX_TIMEOUT = 3600.0
+# The node's timeout ends this much before the client's, because the node knows more about the outcome.
+MAX_TIMEOUT_MARGIN = 0.1
+MAX_REQUEST_BYTES = 16 << 20
+# These refusals describe one attempt only. The others come from the shard, which checks for earlier attempts first.
+ATTEMPT_ERROR_CODES = frozenset(["unavailable", "overloaded", "session_expired"])
+SESSION_FORMAT = b',"session":{"id":%b,"counter":%d,"floor":%d,"retry":%b}'
+
+# `write` needs a session to be repeated, `idempotent` has an effect that may be repeated, `read` has no effect, and
+# `local` is a read that a node answers before it is admitted.
+CallKind = Literal["write", "idempotent", "read", "local"]
+Result = TypeVar("Result")
+
+
+@dataclass(slots=True)
+class Call:
+    kind: CallKind
+    # The JSON object without its opening brace, which all attempts share.
+    fields: bytes
+    decode_result: Callable[[bytes], Any]
+    future: asyncio.Future[Any]
+    deadline: float
+    timer: asyncio.TimerHandle
+    attempt_count: int = 0
+
+    @property
+    def has_effect(self) -> bool:
+        return self.kind in ("write", "idempotent")
+
+
+class CallTable:
+    """The calls by ID. IDs grow in call order, and are also the session's counters."""
+
+    def __init__(self, limits: Limits, handle_expiry: Callable[[], None]) -> None:
+        # Why calls are not answered, for the message of a timeout.
+        self.outage_cause: str | None = None
+        self._limits = limits
+        self._handle_expiry = handle_expiry
+        self._loop = asyncio.get_running_loop()
+        self._calls: OrderedDict[int, Call] = OrderedDict()
+        # The calls that have not been written to the current connection.
+        self._unsent_calls: OrderedDict[int, Call] = OrderedDict()
+        self._byte_count = 0
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._calls
+
+    def insert_call(
+        self, call_id: int, kind: CallKind, command: bytes, timeout: float, decode_result: Callable[[bytes], Result]
+    ) -> asyncio.Future[Result]:
+        fields = command[1:]
+        self._check_limits(len(fields), timeout)
+        future: asyncio.Future[Result] = self._loop.create_future()
+        deadline = self._loop.time() + timeout
+        timer = self._loop.call_at(deadline, self._expire_call, call_id)
+        self._calls[call_id] = self._unsent_calls[call_id] = Call(kind, fields, decode_result, future, deadline, timer)
+        self._byte_count += len(fields)
+        return future
+
+    def mark_all_unsent(self) -> None:
+        self._unsent_calls = self._calls.copy()
+
+    def write_calls(self, connection: Connection, session: bytes | None) -> None:
+        """Writes unsent calls in call order. Without `session`, stops at the first one that needs an admitted node."""
+        now = self._loop.time()
+        floor = next(iter(self._calls), 0)
+        while self._unsent_calls and connection.is_writable:
+            if session is None and next(iter(self._unsent_calls.values())).kind != "local":
+                return
+            call_id, call = self._unsent_calls.popitem(last=False)
+            remaining = call.deadline - now
+            if remaining <= 0:
+                continue
+            timeout_ms = math.ceil(1000 * (remaining - min(MAX_TIMEOUT_MARGIN, remaining / 10)))
+            is_retry = b"true" if call.attempt_count else b"false"
+            tag = SESSION_FORMAT % (session, call_id, floor, is_retry) if call.kind == "write" else b""
+            call.attempt_count += 1
+            connection.write_frame(b'{"id":%d,"timeout_ms":%d%b,%b' % (call_id, timeout_ms, tag, call.fields))
+
+    def resolve_call(self, call_id: int, text: bytes) -> None:
+        if (call := self._calls.get(call_id)) is None:
+            return
+        result = call.decode_result(text)
+        self._remove_call(call_id)
+        # The application may have cancelled the future.
+        if not call.future.done():
+            call.future.set_result(result)
+
+    def reject_call(self, call_id: int, frame: ErrorFrame) -> None:
+        if (call := self._calls.get(call_id)) is None:
+            return
+        has_earlier_effect = call.attempt_count > 1 and call.has_effect and frame.code in ATTEMPT_ERROR_CODES
+        error_type = RefusedError if frame.outcome == "refused" and not has_earlier_effect else UnknownOutcomeError
+        self._fail_call(call_id, error_type(frame.code, frame.message))
+
+    def describe_outage(self) -> str:
+        return self.outage_cause or "the node did not answer"
+
+    def _check_limits(self, byte_count: int, timeout: float) -> None:
+        if not MIN_TIMEOUT <= timeout <= MAX_TIMEOUT:
+            raise RefusedError("invalid_request", f"timeout must be {MIN_TIMEOUT} to {MAX_TIMEOUT} s, got {timeout}")
+        if byte_count > MAX_REQUEST_BYTES:
+            message = f"the request has {byte_count} bytes, and the limit is {MAX_REQUEST_BYTES}"
+            raise RefusedError("payload_too_large", message)
+        limits = self._limits
+        if (
+            len(self._calls) >= limits.max_pending_operations
+            or self._byte_count + byte_count > limits.max_pending_bytes
+        ):
+            message = f"the client has {len(self._calls)} unresolved operations of {self._byte_count} bytes"
+            raise RefusedError("overloaded", message)
+
+    def _expire_call(self, call_id: int) -> None:
+        call = self._calls[call_id]
+        error_type = UnknownOutcomeError if call.attempt_count > 0 and call.has_effect else RefusedError
+        self._fail_call(call_id, error_type("unavailable", f"the operation timed out: {self.describe_outage()}"))
+        self._handle_expiry()
+
+    def _fail_call(self, call_id: int, error: OperationError) -> None:
+        future = self._remove_call(call_id).future
+        if not future.done():
+            future.set_exception(error)
+
+    def _remove_call(self, call_id: int) -> Call:
+        call = self._calls.pop(call_id)
+        call.timer.cancel()
+        self._unsent_calls.pop(call_id, None)
+        self._byte_count -= len(call.fields)
+        return call

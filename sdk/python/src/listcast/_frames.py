@@ -1,0 +1,80 @@
+"""The JSON codec."""
+
+from typing import Any
+
+from msgspec import Struct, ValidationError, json
+
+from ._errors import RefusedError
+from ._types import Event, GroupInfo, MemberPage
+
+
+class ResultFrame(Struct, tag="result", gc=False):
+    """A result. The call that `id` names decodes the other fields."""
+
+    id: int | None = None
+
+
+class ErrorFrame(Struct, tag="error"):
+    code: str
+    outcome: str
+    message: str
+    id: int | None = None
+
+
+class FrameType(Struct):
+    type: str
+
+
+class ScalarResult(Struct, gc=False):
+    """The fields of all results that have one value."""
+
+    sequence: int = 0
+    first_sequence: int = 0
+    last_sequence: int = 0
+    session: str = ""
+
+
+FRAME_TYPES = frozenset(["result", "error", "message", "gap", "joined", "left"])
+FRAME_DECODER: json.Decoder[Event | ResultFrame | ErrorFrame] = json.Decoder(Event | ResultFrame | ErrorFrame)
+
+decode_scalar_result = json.Decoder(ScalarResult).decode
+decode_group_info = json.Decoder(GroupInfo).decode
+decode_member_page = json.Decoder(MemberPage).decode
+
+
+def encode_command(command: dict[str, object]) -> bytes:
+    """Encodes `command`, with `bytes` values as base64."""
+    try:
+        return json.encode(command)
+    except UnicodeEncodeError as error:
+        raise RefusedError("invalid_request", f"a string of the request is not valid Unicode: {error}") from error
+
+
+def decode_frame(text: bytes) -> Event | ResultFrame | ErrorFrame | None:
+    """Returns None for a frame type of a newer node. Raises `msgspec.DecodeError` for a malformed frame."""
+    try:
+        return FRAME_DECODER.decode(text)
+    except ValidationError:
+        if json.decode(text, type=FrameType).type in FRAME_TYPES:
+            raise
+        return None
+
+
+def decode_nothing(_text: bytes) -> None:
+    return None
+
+
+def decode_sequence(text: bytes) -> int:
+    return decode_scalar_result(text).sequence
+
+
+def decode_first_sequence(text: bytes) -> int:
+    return decode_scalar_result(text).first_sequence
+
+
+def decode_last_sequence(text: bytes) -> int:
+    return decode_scalar_result(text).last_sequence
+
+
+def decode_document(text: bytes) -> dict[str, Any]:
+    return {name: value for name, value in json.decode(text).items() if name not in ("type", "id")}

@@ -1,0 +1,66 @@
+"""Events and results. They are decoded directly from the node's frames."""
+
+from msgspec import Struct
+
+
+class Message(Struct, tag="message", frozen=True, gc=False):
+    """A message of a group. `sender` is a peer ID."""
+
+    group: str
+    sequence: int
+    sender: str
+    payload: bytes
+
+
+class Gap(Struct, tag="gap", frozen=True):
+    """Messages that this peer was owed and will not receive. Ack `last_sequence` to confirm the notice.
+
+    `reason` is `expired` (no progress for the retention period) or `acknowledged` (the cursor is below an earlier ack).
+    """
+
+    group: str
+    first_sequence: int
+    last_sequence: int
+    reason: str
+
+
+class Joined(Struct, tag="joined", frozen=True):
+    """This peer became a member, and receives the messages from `first_sequence`."""
+
+    group: str
+    first_sequence: int
+
+
+class Left(Struct, tag="left", frozen=True):
+    """This peer left or was removed, or the group was deleted. It receives the messages up to `last_sequence`."""
+
+    group: str
+    last_sequence: int
+
+
+Event = Message | Gap | Joined | Left
+
+
+class GroupInfo(Struct, frozen=True, rename={"is_open": "open"}):
+    """The summary of a group. A message is retained while a peer is still owed it."""
+
+    member_count: int
+    last_sequence: int
+    retained_message_count: int
+    is_open: bool
+    admins: list[str]
+
+
+class MemberInfo(Struct, frozen=True):
+    """A current member of a group. `cursor` is its highest ack, as far as its shard has heard."""
+
+    peer_id: str
+    first_sequence: int
+    cursor: int
+
+
+class MemberPage(Struct, frozen=True):
+    """One page of a group's members. `next_after` is the `after` of the next page, or None on the last page."""
+
+    members: list[MemberInfo]
+    next_after: str | None

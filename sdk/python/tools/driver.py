@@ -1,0 +1,93 @@
+"""Exposes the client to the conformance suite. The protocol is described in sdk/conformance/driver.py."""
+
+import asyncio
+import base64
+import inspect
+import sys
+
+import listcast
+from msgspec import json
+
+
+class Operations:
+    """One method for each `op`, with the command's fields as parameters."""
+
+    async def connect(self, timeout_ms, max_pending_operations, window_bytes, **target):
+        limits = listcast.Limits(
+            timeout=timeout_ms / 1000,
+            max_pending_operations=max_pending_operations,
+            subscription_window_bytes=window_bytes,
+        )
+        self.client = await listcast.connect(**target, limits=limits)
+        return self.client.peer_id
+
+    def create(self, group, members, open):
+        return self.client.create_group(group, members=members, is_open=open)
+
+    def delete(self, group):
+        return self.client.delete_group(group)
+
+    def join(self, group, peer=None):
+        return self.client.join(group, peer=peer)
+
+    def leave(self, group, peer=None):
+        return self.client.leave(group, peer=peer)
+
+    def set_admin(self, group, peer, admin):
+        return self.client.set_admin(group, peer, admin)
+
+    def show(self, group):
+        return self.client.describe_group(group)
+
+    def members(self, group, limit, after=None):
+        return self.client.list_members(group, after=after, limit=limit)
+
+    def send(self, group, payload, idempotency_key=None, timeout_ms=None):
+        timeout = None if timeout_ms is None else timeout_ms / 1000
+        return self.client.send(group, base64.b64decode(payload), idempotency_key=idempotency_key, timeout=timeout)
+
+    def ack(self, group, sequence):
+        self.client.ack(group, sequence)
+
+    def ack_durably(self, group, sequence):
+        return self.client.ack_durably(group, sequence)
+
+    def status(self):
+        return self.client.get_status()
+
+    async def subscribe(self, cursors=None, takeover=False):
+        self.subscription = await self.client.subscribe(cursors=cursors, takeover=takeover)
+
+    async def receive(self, count):
+        return [await self.subscription.receive() for _ in range(count)]
+
+    def unsubscribe(self):
+        self.subscription.close()
+
+    def close(self):
+        return self.client.close()
+
+
+async def run_command(operations, command):
+    answer = {"id": command.pop("id")}
+    try:
+        result = getattr(operations, command.pop("op"))(**command)
+        answer["result"] = await result if inspect.isawaitable(result) else result
+    except listcast.OperationError as error:
+        answer["error"] = {"code": error.code, "outcome": error.outcome, "message": error.message}
+    sys.stdout.buffer.write(json.encode(answer) + b"\n")
+    sys.stdout.buffer.flush()
+
+
+async def main():
+    reader = asyncio.StreamReader(limit=1 << 24)
+    await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), sys.stdin)
+    operations = Operations()
+    # Tasks start in creation order, so the calls keep the order of the commands.
+    async with asyncio.TaskGroup() as tasks:
+        async for line in reader:
+            tasks.create_task(run_command(operations, json.decode(line)))
+        sys.exit()
+
+
+asyncio.run(main())

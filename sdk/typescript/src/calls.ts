@@ -1,0 +1,153 @@
+import type { Connection } from "./connection.js";
+import { RefusedError, UnknownOutcomeError } from "./errors.js";
+import type { AnswerFrame, ResultFrame } from "./frames.js";
+import type { Limits } from "./options.js";
+
+const MAX_TIMEOUT_MS = 3_600_000;
+/** The node's timeout ends this much before the client's, because the node knows more about the outcome. */
+const MAX_TIMEOUT_MARGIN_MS = 100;
+const MAX_REQUEST_BYTES = 16 << 20;
+/** These refusals describe one attempt only. The others come from the shard, which checks for earlier attempts first. */
+const ATTEMPT_ERROR_CODES = new Set(["unavailable", "overloaded", "session_expired"]);
+
+/**
+ * `write` needs a session to be repeated, `idempotent` has an effect that may be repeated, `read` has no effect, and
+ * `local` is a read that a node answers before it is admitted.
+ */
+export type CallKind = "write" | "idempotent" | "read" | "local";
+
+interface Call {
+  readonly id: number;
+  readonly kind: CallKind;
+  /** The members of the JSON object that all attempts share. */
+  readonly fields: string;
+  readonly deadline: number;
+  readonly timer: NodeJS.Timeout;
+  readonly resolve: (frame: ResultFrame) => void;
+  readonly reject: (error: Error) => void;
+  attemptCount: number;
+}
+
+/** The unresolved calls: their order, retries, deadlines and outcomes. IDs are also the session's counters. */
+export class CallTable {
+  /** Why calls are not answered, for the message of a timeout. */
+  outageCause: string | undefined;
+  readonly #limits: Limits;
+  readonly #handleExpiry: () => void;
+  readonly #calls = new Map<number, Call>();
+  /** The calls that have not been written to the current connection, in call order. */
+  #unsentCalls = new Set<Call>();
+  #byteCount = 0;
+
+  constructor(limits: Limits, handleExpiry: () => void) {
+    this.#limits = limits;
+    this.#handleExpiry = handleExpiry;
+  }
+
+  get isEmpty(): boolean {
+    return this.#calls.size === 0;
+  }
+
+  insertCall<T>(
+    id: number,
+    kind: CallKind,
+    fields: string,
+    timeoutMs: number,
+    decodeResult: (frame: ResultFrame) => T,
+  ): Promise<T> {
+    return new Promise((resolve, reject) => {
+      this.#checkLimits(fields.length, timeoutMs);
+      const call: Call = {
+        id,
+        kind,
+        fields,
+        deadline: performance.now() + timeoutMs,
+        timer: setTimeout(() => this.#expireCall(call), timeoutMs),
+        resolve: (frame) => resolve(decodeResult(frame)),
+        reject,
+        attemptCount: 0,
+      };
+      this.#calls.set(id, call);
+      this.#unsentCalls.add(call);
+      this.#byteCount += fields.length;
+    });
+  }
+
+  markAllUnsent(): void {
+    this.#unsentCalls = new Set(this.#calls.values());
+  }
+
+  /** Writes unsent calls in call order. Without a `session`, it stops at the first call that needs an admitted node. */
+  writeCalls(connection: Connection, session: string | undefined): void {
+    if (this.#unsentCalls.size === 0) return;
+    const now = performance.now();
+    const floor = this.#calls.keys().next().value;
+    for (const call of this.#unsentCalls) {
+      if (!connection.isWritable || (session === undefined && call.kind !== "local")) return;
+      this.#unsentCalls.delete(call);
+      const remainingMs = call.deadline - now;
+      if (remainingMs <= 0) continue;
+      const timeoutMs = Math.ceil(remainingMs - Math.min(MAX_TIMEOUT_MARGIN_MS, remainingMs / 10));
+      const isRetry = call.attemptCount++ > 0;
+      const tag =
+        call.kind === "write"
+          ? `,"session":{"id":${session},"counter":${call.id},"floor":${floor},"retry":${isRetry}}`
+          : "";
+      connection.writeFrame(`{"id":${call.id},"timeout_ms":${timeoutMs}${tag},${call.fields}}`);
+    }
+  }
+
+  resolveCall(frame: AnswerFrame): void {
+    const call = this.#calls.get(frame.id);
+    if (call === undefined) return;
+    if (frame.type === "result") {
+      call.resolve(frame);
+    } else {
+      const hasEarlierEffect = call.attemptCount > 1 && hasEffect(call) && ATTEMPT_ERROR_CODES.has(frame.code);
+      const isRefused = frame.outcome === "refused" && !hasEarlierEffect;
+      call.reject(new (isRefused ? RefusedError : UnknownOutcomeError)(frame.code, frame.message));
+    }
+    this.#removeCall(call);
+  }
+
+  describeOutage(): string {
+    return this.outageCause ?? "the node did not answer";
+  }
+
+  #checkLimits(byteCount: number, timeoutMs: number): void {
+    if (!(timeoutMs >= 1 && timeoutMs <= MAX_TIMEOUT_MS)) {
+      throw new RefusedError("invalid_request", `timeoutMs must be 1 to ${MAX_TIMEOUT_MS}, got ${timeoutMs}`);
+    }
+    if (byteCount > MAX_REQUEST_BYTES) {
+      throw new RefusedError(
+        "payload_too_large",
+        `the request has ${byteCount} bytes, and the limit is ${MAX_REQUEST_BYTES}`,
+      );
+    }
+    const { maxPendingOperations, maxPendingBytes } = this.#limits;
+    if (this.#calls.size >= maxPendingOperations || this.#byteCount + byteCount > maxPendingBytes) {
+      throw new RefusedError(
+        "overloaded",
+        `the client has ${this.#calls.size} unresolved operations of ${this.#byteCount} bytes`,
+      );
+    }
+  }
+
+  #expireCall(call: Call): void {
+    this.#removeCall(call);
+    const ErrorType = call.attemptCount > 0 && hasEffect(call) ? UnknownOutcomeError : RefusedError;
+    call.reject(new ErrorType("unavailable", `the operation timed out: ${this.describeOutage()}`));
+    this.#handleExpiry();
+  }
+
+  #removeCall(call: Call): void {
+    clearTimeout(call.timer);
+    this.#calls.delete(call.id);
+    this.#unsentCalls.delete(call);
+    this.#byteCount -= call.fields.length;
+  }
+}
+
+function hasEffect(call: Call): boolean {
+  return call.kind === "write" || call.kind === "idempotent";
+}

@@ -1,0 +1,61 @@
+import type { Driver } from "./driver.js";
+import type { Inbox } from "./inbox.js";
+import type { GroupEvent } from "./types.js";
+
+/**
+ * The events of all of the peer's groups. It resumes after reconnects. A `for await` loop ends when the subscription
+ * or the client is closed, and leaving the loop closes the subscription.
+ */
+export class Subscription implements AsyncIterableIterator<GroupEvent> {
+  readonly #driver: Driver;
+  readonly #inbox: Inbox;
+
+  /** @internal */
+  constructor(driver: Driver, inbox: Inbox) {
+    this.#driver = driver;
+    this.#inbox = inbox;
+  }
+
+  /**
+   * Returns the next event. It fails with `taken_over` once another subscriber has replaced this one, and with
+   * `unavailable` once it is closed. A call that `signal` aborts consumes no event.
+   */
+  async receive({ signal }: { signal?: AbortSignal } = {}): Promise<GroupEvent> {
+    for (;;) {
+      signal?.throwIfAborted();
+      const event = this.#takeEvent();
+      if (event !== undefined) return event;
+      if (this.#inbox.error !== undefined) throw this.#inbox.error;
+      await this.#inbox.waitForChange(signal);
+    }
+  }
+
+  /** Unsubscribes. The next subscription resumes after the acks. */
+  close(): void {
+    this.#driver.endSubscription(this.#inbox);
+  }
+
+  async next(): Promise<IteratorResult<GroupEvent, undefined>> {
+    try {
+      return { done: false, value: this.#takeEvent() ?? (await this.receive()) };
+    } catch (error) {
+      if (this.#inbox.isClosed) return { done: true, value: undefined };
+      throw error;
+    }
+  }
+
+  async return(): Promise<IteratorResult<GroupEvent, undefined>> {
+    this.close();
+    return { done: true, value: undefined };
+  }
+
+  [Symbol.asyncIterator](): this {
+    return this;
+  }
+
+  #takeEvent(): GroupEvent | undefined {
+    const event = this.#inbox.takeEvent();
+    if (this.#inbox.isCreditDue) this.#driver.scheduleFlush();
+    return event;
+  }
+}

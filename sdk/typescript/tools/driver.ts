@@ -1,0 +1,71 @@
+/** Exposes the client to the conformance suite. The protocol is described in sdk/conformance/driver.py. */
+
+import { createInterface } from "node:readline";
+import { Client, OperationError, type Subscription } from "listcast";
+
+// biome-ignore lint/suspicious/noExplicitAny: the suite defines the fields of each command.
+type Command = Record<string, any>;
+
+let client: Client;
+let subscription: Subscription;
+
+const operations: Record<string, (command: Command) => unknown> = {
+  async connect({ data_directory, address, token, timeout_ms, max_pending_operations, window_bytes }) {
+    client = await Client.connect({
+      ...(data_directory ? { dataDirectory: data_directory } : { address, token }),
+      timeoutMs: timeout_ms,
+      maxPendingOperations: max_pending_operations,
+      subscriptionWindowBytes: window_bytes,
+    });
+    return client.peerId;
+  },
+  create: ({ group, members, open }) => client.createGroup(group, { members, open }),
+  delete: ({ group }) => client.deleteGroup(group),
+  join: ({ group, peer }) => client.join(group, { peer }),
+  leave: ({ group, peer }) => client.leave(group, { peer }),
+  set_admin: ({ group, peer, admin }) => client.setAdmin(group, peer, admin),
+  show: ({ group }) => client.describeGroup(group),
+  members: ({ group, after, limit }) => client.listMembers(group, { after, limit }),
+  send: ({ group, payload, idempotency_key, timeout_ms }) =>
+    client.send(group, Buffer.from(payload, "base64"), { idempotencyKey: idempotency_key, timeoutMs: timeout_ms }),
+  ack: ({ group, sequence }) => client.ack(group, sequence),
+  ack_durably: ({ group, sequence }) => client.ackDurably(group, sequence),
+  status: () => client.getStatus(),
+  async subscribe({ cursors, takeover }) {
+    subscription = await client.subscribe({ cursors, takeover });
+  },
+  async receive({ count }) {
+    const events = [];
+    while (events.length < count) {
+      const event = await subscription.receive();
+      events.push(
+        event.type === "message" ? { ...event, payload: Buffer.from(event.payload).toString("base64") } : event,
+      );
+    }
+    return events;
+  },
+  unsubscribe: () => subscription.close(),
+  close: () => client.close(),
+};
+
+function convertKeysToSnakeCase(_key: string, value: unknown): unknown {
+  if (value === null || typeof value !== "object" || Array.isArray(value)) return value;
+  const convertKey = (key: string) => key.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
+  return Object.fromEntries(Object.entries(value).map(([key, field]) => [convertKey(key), field]));
+}
+
+async function runCommand(command: Command): Promise<object> {
+  try {
+    return { result: (await operations[command.op]?.(command)) ?? null };
+  } catch (error) {
+    if (!(error instanceof OperationError)) throw error;
+    return { error: { code: error.code, outcome: error.outcome, message: error.message } };
+  }
+}
+
+createInterface({ input: process.stdin })
+  .on("line", async (line) => {
+    const command: Command = JSON.parse(line);
+    console.log(JSON.stringify({ id: command.id, ...(await runCommand(command)) }, convertKeysToSnakeCase));
+  })
+  .on("close", () => process.exit());
