@@ -1,0 +1,120 @@
+"""Runs each example as a user would, and checks its output."""
+
+import json
+import random
+import re
+import sqlite3
+import subprocess
+import sys
+import threading
+from collections import Counter
+from contextlib import closing, contextmanager
+
+import pytest
+
+from cluster import REPOSITORY, TIMEOUT, Cluster, get_executable, wait_until
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path, node_count=3) as cluster:
+        yield cluster
+
+
+@contextmanager
+def start_process(*command):
+    """Kills the process at the end of the block, or after the timeout, so that no read blocks forever."""
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8", bufsize=1
+    ) as process:
+        timer = threading.Timer(TIMEOUT, process.kill)
+        timer.start()
+        try:
+            yield process
+        finally:
+            timer.cancel()
+            process.kill()
+
+
+def read_lines(process, count):
+    return [process.stdout.readline().rstrip("\n") for _ in range(count)]
+
+
+def test_chat_delivers_the_messages_that_a_user_missed(cluster):
+    def start_chat(index, user_name):
+        script = REPOSITORY / "examples/chat/dist/chat.js"
+        return start_process("node", script, cluster.nodes[index].data_directory, "lobby", user_name)
+
+    with start_chat(0, "alice") as alice:
+        assert read_lines(alice, 1) == ["* joined lobby"]
+        with start_chat(1, "bob") as bob:
+            assert read_lines(bob, 1) == ["* joined lobby"]
+            alice.stdin.write("hello\n")
+            assert read_lines(bob, 1) == ["#1 alice: hello"]
+            bob.stdin.write("hi \x1b[2J\n")
+            assert read_lines(bob, 1) == ["#2 bob: hi \ufffd[2J"]
+            bob.stdin.close()
+            assert bob.wait() == 0
+        alice.stdin.write("still there?\nbye\n")
+        missed_lines = ["#3 alice: still there?", "#4 alice: bye"]
+        assert read_lines(alice, 4) == ["#1 alice: hello", "#2 bob: hi \ufffd[2J", *missed_lines]
+        with start_chat(1, "bob") as bob:
+            assert read_lines(bob, 2) == missed_lines
+            bob.stdin.write("/leave\n")
+            assert bob.wait() == 0
+    assert cluster.nodes[0].get_json("/v1/groups/lobby")["member_count"] == 1
+
+
+def test_game_session_ends_with_equal_boards():
+    output = subprocess.check_output([get_executable("listcast-game-session")], text=True, timeout=TIMEOUT)
+    expected_pattern = (
+        r"3 players claimed the first 12 cells\n"
+        r"cyd crashed, and 2 players claimed the other 12 cells\n"
+        r"cyd restarted, and the game ended after 60 claims\n"
+        r"ada sees ([abc]{12}[ab]{12})\nbob sees \1\ncyd sees \1\n"
+        r"all boards are equal\n"
+    )
+    assert re.fullmatch(expected_pattern, output), output
+
+
+def test_consumer_applies_each_deposit_once_through_sigkill(cluster, tmp_path):
+    generator, node, database_path = random.Random(1), cluster.nodes[1], tmp_path / "ledger.db"
+    script = REPOSITORY / "examples/sqlite-consumer/consumer.py"
+    deposits = []
+
+    def run_command(*arguments, **options):
+        command = [cluster.executable, *arguments, "--data-dir", cluster.nodes[0].data_directory]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, text=True, **options)
+
+    def send_deposits(count):
+        batch = [{"account": generator.choice("abc"), "amount": generator.randint(1, 1000)} for _ in range(count)]
+        run_command("send", "deposits", "--lines", input="".join(f"{json.dumps(deposit)}\n" for deposit in batch))
+        deposits.extend(batch)
+
+    def check_database():
+        """Checks that the balances are those of the deposits up to the cursor, and returns the cursor."""
+        with closing(sqlite3.connect(database_path)) as database:
+            [(cursor,)] = database.execute("SELECT sequence FROM cursors")
+            expected_balances = Counter()
+            for deposit in deposits[:cursor]:
+                expected_balances[deposit["account"]] += deposit["amount"]
+            assert dict(database.execute("SELECT * FROM balances")) == expected_balances
+        return cursor
+
+    run_command("group", "create", "deposits", "--member", node.peer_id)
+    cursor = 0
+    for round_index in range(10):
+        send_deposits(200)
+        with start_process(sys.executable, script, node.data_directory, "deposits", database_path) as consumer:
+            line_count = generator.randint(1, 150)
+            assert read_lines(consumer, line_count) == [f"applied {cursor + 1 + index}" for index in range(line_count)]
+        cursor = check_database()
+        if round_index == 4:
+            node.stop()
+            node.start()
+
+    send_deposits(1)
+    with start_process(sys.executable, script, node.data_directory, "deposits", database_path) as consumer:
+        assert read_lines(consumer, len(deposits) - cursor)[-1] == f"applied {len(deposits)}"
+        wait_until(lambda: node.get_json("/v1/groups/deposits")["retained_message_count"] == 0, "the last ack")
+    assert check_database() == len(deposits)

@@ -1,0 +1,113 @@
+"""Real `listcast node` processes on the loopback interface."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+# An upper bound for a loaded machine. Only a failing test waits this long.
+TIMEOUT = 60.0
+HTTP_CLIENT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def get_executable(name, profile="debug"):
+    return REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target") / profile / name
+
+
+def wait_until(condition, description):
+    deadline = time.monotonic() + TIMEOUT
+    while not condition():
+        assert time.monotonic() < deadline, f"timed out after {TIMEOUT} s waiting for {description}"
+        time.sleep(0.02)
+
+
+class Node:
+    def __init__(self, cluster, name, *arguments):
+        self.cluster = cluster
+        self.data_directory = cluster.directory / name
+        self.arguments = ["--data-dir", self.data_directory, "--secret-file", cluster.directory / "secret"]
+        self.node_arguments = ["--host", name, *arguments]
+        self.addresses = {"listen": "127.0.0.1:0"}
+        self.process = None
+
+    @property
+    def token(self):
+        return (self.data_directory / "api.token").read_text().strip()
+
+    def start(self):
+        """Starts the process and waits until it is ready. A restart keeps the peer port and changes the API port."""
+        (self.data_directory / "addresses.json").unlink(missing_ok=True)
+        seeds = [f"--seed={node.addresses['listen']}" for node in self.cluster.nodes if node.process]
+        command = [self.cluster.executable, "node", *self.arguments, *self.node_arguments, *seeds]
+        with self.data_directory.with_suffix(".log").open("ab") as log:
+            addresses = ["--listen", self.addresses["listen"], "--api", "127.0.0.1:0"]
+            self.process = subprocess.Popen([*command, *addresses], stdout=log, stderr=log)
+        wait_until(self._check_ready, f"{self.data_directory} to be ready")
+        self.peer_id = self.get_json("/v1/status")["peer_id"]
+
+    def stop(self, signal_number=signal.SIGKILL):
+        if self.process:
+            self.process.send_signal(signal_number)
+            self.process.wait(TIMEOUT)
+            self.process = None
+
+    def get_json(self, path):
+        headers = {"Authorization": f"Bearer {self.token}"}
+        request = urllib.request.Request(f"http://{self.addresses['api']}{path}", headers=headers)
+        with HTTP_CLIENT.open(request, timeout=TIMEOUT) as response:
+            return json.load(response)
+
+    def _check_ready(self):
+        assert self.process.poll() is None, self.data_directory.with_suffix(".log").read_text()
+        try:
+            self.addresses = json.loads((self.data_directory / "addresses.json").read_text())
+            return self.get_json("/v1/status")["is_ready"]
+        except (OSError, ValueError):
+            return False
+
+
+class Cluster:
+    """A context manager. `nodes` are the storage nodes, and `members` the nodes without storage."""
+
+    def __init__(self, directory, node_count=5, executable=None):
+        self.directory = directory
+        self.executable = executable or get_executable("listcast")
+        self.nodes = [Node(self, f"node-{index}") for index in range(node_count)]
+        self.members = []
+
+    def __enter__(self):
+        command = [self.executable, "init", *self.nodes[0].arguments, f"--replicas={len(self.nodes)}"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        try:
+            for node in self.nodes:
+                node.start()
+            self.wait_until_settled()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_exception_info):
+        for node in self.members + self.nodes:
+            node.stop()
+
+    def add_member(self):
+        """Starts a new peer, which has no groups and no subscriber."""
+        node = Node(self, f"member-{len(self.members)}", "--no-storage")
+        self.members.append(node)
+        node.start()
+        return node
+
+    def wait_until_settled(self):
+        def check_settled():
+            try:
+                status = self.nodes[0].get_json("/v1/cluster")
+            except OSError:
+                return False
+            return not any(status[f"{state}_shard_count"] for state in ("unavailable", "under_replicated", "moving"))
+
+        wait_until(check_settled, "every shard to have its replicas")

@@ -1,0 +1,77 @@
+"""Controls a client library through its driver process.
+
+A driver reads one JSON command per line, `{"id", "op", ...}`, and calls the client's method for it at once, without
+waiting for earlier commands. It prints `{"id", "result"}` or `{"id", "error": {"code", "outcome", "message"}}` when the
+call ends. Fields have the names of the JSON WebSocket, and a result with one field is that field's value. The first
+command is `connect`. `receive` takes exactly `count` events from the subscription.
+"""
+
+import base64
+import itertools
+import json
+import subprocess
+import sys
+import threading
+from concurrent.futures import Future
+
+from cluster import REPOSITORY, TIMEOUT, get_executable
+
+DRIVER_COMMANDS = {
+    "rust": [get_executable("client-driver")],
+    "typescript": ["node", REPOSITORY / "sdk/typescript/build/tools/driver.js"],
+    "python": [sys.executable, REPOSITORY / "sdk/python/tools/driver.py"],
+}
+
+
+def encode_payload(payload):
+    return base64.b64encode(payload.encode() if isinstance(payload, str) else payload).decode()
+
+
+def get_result(future):
+    answer = future.result(2 * TIMEOUT)
+    assert "error" not in answer, f"expected a result, got {answer['error']}"
+    return answer["result"]
+
+
+def get_error(future):
+    """Returns the outcome and the code of a failed call."""
+    answer = future.result(2 * TIMEOUT)
+    assert "error" in answer, f"expected an error, got {answer}"
+    return answer["error"]["outcome"], answer["error"]["code"]
+
+
+class Driver:
+    def __init__(self, command):
+        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self._ids = itertools.count()
+        self._futures = {}
+        self._reader = threading.Thread(target=self._read_answers, daemon=True)
+        self._reader.start()
+
+    def start_call(self, op, **fields):
+        command_id = next(self._ids)
+        future = self._futures[command_id] = Future()
+        print(json.dumps({"id": command_id, "op": op, **fields}), file=self._process.stdin, flush=True)
+        return future
+
+    def call(self, op, **fields):
+        return get_result(self.start_call(op, **fields))
+
+    def start_send(self, group, payload, **fields):
+        return self.start_call("send", group=group, payload=encode_payload(payload), **fields)
+
+    def start_connect(self, **fields):
+        limits = {"timeout_ms": int(TIMEOUT * 1000), "max_pending_operations": 1 << 18, "window_bytes": 1 << 20}
+        return self.start_call("connect", **limits | fields)
+
+    def kill(self):
+        self._process.kill()
+        self._process.wait()
+        self._reader.join()
+
+    def _read_answers(self):
+        for line in self._process.stdout:
+            answer = json.loads(line)
+            self._futures.pop(answer["id"]).set_result(answer)
+        for future in list(self._futures.values()):
+            future.set_exception(RuntimeError("the driver process has ended"))

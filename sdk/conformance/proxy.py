@@ -1,0 +1,66 @@
+"""A TCP proxy between a client and its node, which injects faults at exact points of a scenario."""
+
+import socket
+import threading
+from contextlib import suppress
+
+
+class Proxy:
+    def __init__(self, node):
+        self.node = node
+        # The bytes that the node has sent.
+        self.response_byte_count = 0
+        # While false, the node executes requests, and the client receives nothing.
+        self.is_forwarding_responses = True
+        self.is_accepting = True
+        self.rejected_connection_count = 0
+        self._sockets = []
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+
+    def disconnect(self):
+        """Ends the current connections. Later ones forward responses."""
+        sockets, self._sockets = self._sockets, []
+        for connection in sockets:
+            shut_down_socket(connection)
+        self.is_forwarding_responses = True
+
+    def close(self):
+        shut_down_socket(self._listener)
+        self._listener.close()
+        self.disconnect()
+
+    def _accept_connections(self):
+        with suppress(OSError):
+            while True:
+                client, _ = self._listener.accept()
+                if self.is_accepting:
+                    threading.Thread(target=self._serve_connection, args=[client], daemon=True).start()
+                else:
+                    self.rejected_connection_count += 1
+                    client.close()
+
+    def _serve_connection(self, client):
+        host, port = self.node.addresses["api"].split(":")
+        with suppress(OSError), client, socket.create_connection((host, int(port))) as server:
+            self._sockets += [client, server]
+            responses = threading.Thread(target=self._copy_bytes, args=[server, client, True], daemon=True)
+            responses.start()
+            self._copy_bytes(client, server, False)
+            responses.join()
+
+    def _copy_bytes(self, source, destination, is_response):
+        with suppress(OSError):
+            destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 << 16):
+                if is_response:
+                    self.response_byte_count += len(data)
+                if not is_response or self.is_forwarding_responses:
+                    destination.sendall(data)
+        shut_down_socket(destination)
+
+
+def shut_down_socket(connection):
+    with suppress(OSError):
+        connection.shutdown(socket.SHUT_RDWR)

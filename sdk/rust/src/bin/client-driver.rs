@@ -1,0 +1,149 @@
+//! Exposes the client to the conformance suite. The protocol is described in sdk/conformance/driver.py.
+
+use anyhow::{Context, bail};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
+use listcast_client::{Client, ClientOptions, GroupName, OperationError, PeerId, SubscribeOptions, Subscription};
+use listcast_frames::json::{ErrorBody, ResponseBody, encode_event};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader, stdin},
+    sync::Mutex,
+};
+
+type Answer = BoxFuture<'static, Result<Value, OperationError>>;
+type SharedSubscription = Arc<Mutex<Option<Subscription>>>;
+
+/// The fields of all commands.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Command {
+    id: u64,
+    op: String,
+    data_directory: Option<String>,
+    address: String,
+    token: String,
+    timeout_ms: Option<u64>,
+    max_pending_operations: usize,
+    window_bytes: u64,
+    group: Option<GroupName>,
+    members: Vec<PeerId>,
+    open: bool,
+    peer: Option<PeerId>,
+    admin: bool,
+    after: Option<PeerId>,
+    limit: u32,
+    payload: String,
+    idempotency_key: Option<String>,
+    sequence: u64,
+    cursors: BTreeMap<GroupName, u64>,
+    takeover: bool,
+    count: usize,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> anyhow::Result<()> {
+    let mut lines = BufReader::new(stdin()).lines();
+    let mut client = None;
+    let subscription = SharedSubscription::default();
+    while let Some(line) = lines.next_line().await? {
+        let command: Command = serde_json::from_str(&line)?;
+        let id = command.id;
+        let answer = match &client {
+            None => {
+                let result = connect_client(command).await;
+                client = result.as_ref().ok().cloned();
+                box_answer(ready(result.map(|client| client.peer_id())))
+            }
+            Some(client) if command.group.is_some() => start_group_command(client, command)?,
+            Some(client) => start_client_command(client.clone(), subscription.clone(), command)?,
+        };
+        tokio::spawn(answer.map(move |result| match result {
+            Ok(result) => println!("{}", json!({ "id": id, "result": result })),
+            Err(error) => println!("{}", json!({ "id": id, "error": ErrorBody::from(error) })),
+        }));
+    }
+    Ok(())
+}
+
+async fn connect_client(command: Command) -> Result<Client, OperationError> {
+    let mut options = match command.data_directory {
+        Some(data_directory) => ClientOptions::from_data_directory(data_directory),
+        None => ClientOptions::new(command.address, command.token),
+    };
+    options.timeout = command.timeout_ms.map_or(options.timeout, Duration::from_millis);
+    options.max_pending_operations = command.max_pending_operations;
+    options.subscription_window_bytes = command.window_bytes;
+    Ok(Client::connect(options).await?)
+}
+
+fn start_group_command(client: &Client, command: Command) -> anyhow::Result<Answer> {
+    use listcast_client::{Operation, Response};
+    let group = command.group.context("the field \"group\" is missing")?;
+    let payload = STANDARD.decode(command.payload)?;
+    Ok(match (command.op.as_str(), command.idempotency_key, command.timeout_ms) {
+        ("send", None, None) => box_answer(client.send(&group, payload)),
+        ("send", Some(key), None) => box_answer(client.send_with_key(&group, payload, &key)),
+        ("send", idempotency_key, Some(timeout_ms)) => {
+            let operation = Operation::Send { payload: payload.into(), idempotency_key };
+            let response = client.submit_with_timeout(group, operation, Duration::from_millis(timeout_ms));
+            box_answer(response.map_ok(|response| json!(ResponseBody::from(response))["sequence"].take()))
+        }
+        ("create", ..) => box_answer(client.create_group(&group, command.members, command.open)),
+        ("delete", ..) => box_answer(client.delete_group(&group)),
+        ("join", ..) => box_answer(client.join(&group, command.peer)),
+        ("leave", ..) => box_answer(client.leave(&group, command.peer)),
+        ("set_admin", ..) => {
+            let peer = command.peer.context("the field \"peer\" is missing")?;
+            box_answer(client.submit(group, Operation::SetAdmin { peer, is_admin: command.admin }).map_ok(drop))
+        }
+        ("show", ..) => {
+            box_answer(client.describe_group(&group).map_ok(|info| ResponseBody::from(Response::Group(info.into()))))
+        }
+        ("members", ..) => {
+            let page = client.list_members(&group, command.after, command.limit);
+            box_answer(page.map_ok(|page| ResponseBody::from(Response::Members(page.into()))))
+        }
+        ("ack", ..) => {
+            client.ack(&group, command.sequence);
+            box_answer(ready(Ok(())))
+        }
+        ("ack_durably", ..) => box_answer(client.ack_durably(&group, command.sequence)),
+        (op, ..) => bail!("unknown op {op:?}"),
+    })
+}
+
+fn start_client_command(client: Client, subscription: SharedSubscription, command: Command) -> anyhow::Result<Answer> {
+    Ok(match command.op.as_str() {
+        "status" => box_answer(async move { client.get_status().await }),
+        "subscribe" => box_answer(async move {
+            let cursors = command.cursors.into_iter().collect();
+            let started = client.subscribe(SubscribeOptions { cursors, takeover: command.takeover }).await?;
+            *subscription.lock().await = Some(started);
+            Ok(())
+        }),
+        "receive" => box_answer(receive_events(subscription, command.count)),
+        "unsubscribe" => box_answer(async move {
+            *subscription.lock().await = None;
+            Ok(())
+        }),
+        "close" => box_answer(async move { client.close().map(Ok).await }),
+        op => bail!("unknown op {op:?}"),
+    })
+}
+
+async fn receive_events(subscription: SharedSubscription, count: usize) -> Result<Vec<Value>, OperationError> {
+    let mut guard = subscription.lock().await;
+    let subscription = guard.as_mut().expect("receive follows subscribe");
+    let mut events = Vec::new();
+    while events.len() < count {
+        events.push(serde_json::from_str(&encode_event(&subscription.recv().await?)).expect("an event is JSON"));
+    }
+    Ok(events)
+}
+
+fn box_answer<T: Serialize>(future: impl Future<Output = Result<T, OperationError>> + Send + 'static) -> Answer {
+    future.map_ok(|result| json!(result)).boxed()
+}
