@@ -1,0 +1,174 @@
+//! The random load of one client, and the probes that follow it.
+//!
+//! All clients share the same group names, with Zipf-distributed traffic. They need no coordination: a client creates a
+//! group that it finds missing, and learns the other peers from the messages that it receives.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use compact_str::format_compact;
+use futures_util::future::join_all;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{Client, MAXIMUM_PAYLOAD_LENGTH};
+use crate::history::{Entry, Name, Operation, Outcome};
+
+/// Actions beyond this number are skipped.
+const CONCURRENT_ACTION_LIMIT: usize = 512;
+const RETRY_LIMIT: usize = 20;
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const PROBE_GROUP_COUNT: usize = 4;
+
+pub async fn run_workload(client: Arc<Client>, mut random: StdRng) {
+    let mut actions = JoinSet::new();
+    let mut next_time = Instant::now();
+    while !client.has_workload_ended() {
+        let delay = -(1.0 - random.random::<f64>()).ln() / client.options.actions_per_second;
+        next_time = next_time.max(Instant::now() - Duration::from_millis(100)) + Duration::from_secs_f64(delay);
+        sleep_until(next_time).await;
+        while actions.try_join_next().is_some() {}
+        if actions.len() < CONCURRENT_ACTION_LIMIT {
+            actions.spawn(Action::new(client.clone(), random.random()).run());
+        }
+    }
+    probe_recovery(&client).await;
+    actions.join_all().await;
+}
+
+/// The names need percent-encoding in URLs.
+fn get_group_name(index: usize) -> Name {
+    format_compact!("é/{index}")
+}
+
+/// One step of the workload on one group, with its retries.
+struct Action {
+    client: Arc<Client>,
+    random: StdRng,
+    group_index: usize,
+    group: Name,
+}
+
+impl Action {
+    fn new(client: Arc<Client>, seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let group_index = ((client.options.group_count + 1) as f64).powf(random.random()) as usize - 1;
+        Self { client, random, group_index, group: get_group_name(group_index) }
+    }
+
+    async fn run(mut self) {
+        let own_peer = self.client.peer.clone();
+        let (join, leave) = (Operation::Join { peer: own_peer.clone() }, Operation::Leave { peer: own_peer });
+        // A third of the groups keep their members, a third change them, and a third are also deleted.
+        let (has_leaves, has_deletions) = (!self.group_index.is_multiple_of(3), self.group_index % 3 == 2);
+        let operations = match self.random.random_range(0..100) {
+            0..2 if has_deletions => vec![Operation::Delete],
+            2..3 if has_deletions => {
+                vec![self.create_send(), Operation::Delete, self.create_group(), self.create_send()]
+            }
+            3..6 if has_leaves => vec![self.create_send(), leave, self.create_send()],
+            6..8 if has_leaves => vec![leave, join.clone(), self.create_send()],
+            8..11 if has_leaves => vec![Operation::Leave { peer: self.choose_peer() }],
+            11..15 => vec![Operation::Join { peer: self.choose_peer() }],
+            15..17 => vec![join.clone(), self.create_send()],
+            17..23 => vec![Operation::Show],
+            23..38 => (0..self.random.random_range(2..16)).map(|_| self.create_send()).collect(),
+            _ => vec![self.create_send()],
+        };
+        let outcomes = self.call_all(&operations).await;
+        let repair = match outcomes[0].as_ref().and_then(Outcome::get_denial) {
+            Some("group_not_found") if self.random.random_bool(0.5) => Some(self.create_group()),
+            Some("not_member") if self.random.random_bool(0.5) => Some(join),
+            _ => None,
+        };
+        self.call_all(repair.as_slice()).await;
+        for (operation, outcome) in operations.into_iter().zip(outcomes) {
+            if let (Operation::Send { has_key: true, .. }, Some(outcome)) = (&operation, outcome) {
+                self.retry_send(operation, outcome).await;
+            }
+        }
+    }
+
+    /// Pipelines `operations`. Some single operations use HTTP instead.
+    async fn call_all(&mut self, operations: &[Operation]) -> Vec<Option<Outcome>> {
+        if let [operation] = operations
+            && self.random.random_bool(0.15)
+        {
+            return vec![self.client.call_http(&self.group, operation).await];
+        }
+        join_all(operations.iter().map(|operation| self.client.call(&self.group, operation.clone()))).await
+    }
+
+    /// Retries an unknown send until its shard answers, and some acknowledged ones seconds later.
+    async fn retry_send(&mut self, send: Operation, outcome: Outcome) {
+        let delay = match outcome {
+            Outcome::Unknown(_) | Outcome::Abandoned => 0,
+            Outcome::Acknowledged(_) if self.random.random_bool(0.1) => self.random.random_range(0..8_000),
+            _ => return,
+        };
+        sleep(Duration::from_millis(delay)).await;
+        for _ in 0..RETRY_LIMIT {
+            // A send after the workload could repair a lost last message, and so hide it.
+            if self.client.has_workload_ended() {
+                return;
+            }
+            if self.call_all(std::slice::from_ref(&send)).await[0].as_ref().is_some_and(Outcome::is_definite) {
+                return;
+            }
+            sleep(Duration::from_millis(self.random.random_range(100..1_000))).await;
+        }
+    }
+
+    fn create_send(&mut self) -> Operation {
+        let length = (8.0 * 600f64.powf(self.random.random())) as usize;
+        // A key is promised to hold only for the retention period.
+        let has_key = !self.client.options.has_short_retention && self.random.random_bool(0.4);
+        self.client.create_send(length.min(MAXIMUM_PAYLOAD_LENGTH), has_key)
+    }
+
+    fn create_group(&mut self) -> Operation {
+        let mut members: Vec<_> = (0..self.random.random_range(0..4)).map(|_| self.choose_peer()).collect();
+        members.sort();
+        members.dedup();
+        Operation::Create { members, open: self.group_index % 7 != 4 }
+    }
+
+    fn choose_peer(&mut self) -> Name {
+        let peer_ids = self.client.peer_ids.lock().unwrap();
+        peer_ids.keys().choose(&mut self.random).unwrap_or(&self.client.peer).clone()
+    }
+}
+
+/// Reads every group, sends to new ones and waits for full replication, each until it succeeds.
+async fn probe_recovery(client: &Client) {
+    for index in 0..client.options.group_count {
+        call_until_definite(client, &get_group_name(index), || Operation::Show).await;
+    }
+    for index in 0..PROBE_GROUP_COUNT {
+        let group = format_compact!("probe/{}/{index}", client.peer);
+        call_until_definite(client, &group, || Operation::Create { members: vec![client.peer.clone()], open: false })
+            .await;
+        call_until_definite(client, &group, || client.create_send(64, false)).await;
+    }
+    loop {
+        if let Ok(status) = client.api.get_json("/v1/cluster").await
+            && let Some(unavailable_shard_count) = status["unavailable_shard_count"].as_u64()
+            && let Some(under_replicated_shard_count) = status["under_replicated_shard_count"].as_u64()
+        {
+            client.record(Entry::Health { unavailable_shard_count, under_replicated_shard_count });
+            if unavailable_shard_count == 0 && under_replicated_shard_count == 0 {
+                return;
+            }
+        }
+        sleep(PROBE_INTERVAL).await;
+    }
+}
+
+async fn call_until_definite(client: &Client, group: &Name, create_operation: impl Fn() -> Operation) {
+    while !client.call(group, create_operation()).await.is_some_and(|outcome| outcome.is_definite()) {
+        sleep(PROBE_INTERVAL).await;
+    }
+}

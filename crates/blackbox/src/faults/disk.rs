@@ -1,0 +1,134 @@
+//! Faults of one node's data directory.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::slice;
+
+use anyhow::Result;
+use rand::RngExt;
+use rand::seq::{IteratorRandom, SliceRandom};
+
+use super::{Fault, Injector};
+use crate::cluster::run_command;
+
+/// Damage to these makes another peer or another client, not a damaged disk.
+const CREDENTIAL_FILES: [&str; 2] = ["identity.key", "api.token"];
+
+impl Injector<'_> {
+    /// Damages a stopped node's disk. Sometimes all nodes are down meanwhile, so that no memory helps the recovery.
+    pub(super) async fn damage_disk(&mut self, fault: Fault) -> Result<()> {
+        let node = self.choose_node();
+        let (directory, copy) = (&node.data_directory, node.data_directory.with_extension("copy"));
+        if fault == Fault::Rollback {
+            self.stop_nodes(slice::from_ref(&node), false).await;
+            copy_directory(directory, &copy)?;
+            self.start_nodes(slice::from_ref(&node))?;
+            self.sleep_randomly(2_000, 6_000).await;
+        }
+        let stopped = if self.random.random_bool(0.3) { self.cluster.get_nodes() } else { vec![node.clone()] };
+        self.stop_nodes(&stopped, false).await;
+        self.report_step(&format!("{fault:?}"), slice::from_ref(&node));
+        match fault {
+            Fault::EmptyDisk => {
+                fs::create_dir(&copy)?;
+                fs::copy(directory.join("identity.key"), copy.join("identity.key"))?;
+                node.lock_process().address = self.cluster.allocate_address();
+                replace_directory(directory, &copy)?;
+            }
+            Fault::Rollback => replace_directory(directory, &copy)?,
+            _ => self.damage_files(directory, fault)?,
+        }
+        self.sleep_randomly(0, 1_500).await;
+        self.start_nodes(&stopped)
+    }
+
+    fn damage_files(&mut self, directory: &Path, fault: Fault) -> Result<()> {
+        let mut paths = list_data_files(directory)?;
+        paths.shuffle(&mut self.random);
+        paths.truncate(self.random.random_range(1..=paths.len().max(1)));
+        for path in paths {
+            let (content, file) = (fs::read(&path)?, OpenOptions::new().write(true).open(&path)?);
+            // Preallocated files are mostly zeros, where damage has no effect.
+            let used_offsets = (0..content.len()).filter(|offset| content[*offset] != 0);
+            let count = if fault == Fault::Truncate { 1 } else { self.random.random_range(1..20) };
+            let offsets = used_offsets.sample(&mut self.random, count);
+            self.cluster
+                .history
+                .report_fault(format!("{fault:?} {} at {offsets:?}", path.strip_prefix(directory)?.display()));
+            for offset in offsets {
+                match fault {
+                    Fault::Truncate => file.set_len(offset as u64)?,
+                    _ => {
+                        file.write_all_at(&[content[offset] ^ (1 << self.random.random_range(0..8))], offset as u64)?
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves a node to a tmpfs, fills that, restarts the node while it is full, frees it, and moves the node back.
+    pub(super) async fn fill_disk(&mut self) -> Result<()> {
+        let nodes = self.choose_nodes(1);
+        let (directory, copy) = (&nodes[0].data_directory, nodes[0].data_directory.with_extension("copy"));
+        self.stop_nodes(&nodes, false).await;
+        fs::rename(directory, &copy)?;
+        fs::create_dir(directory)?;
+        let sizes = list_data_files(&copy)?.into_iter().map(|path| Ok(fs::metadata(path)?.len()));
+        let size = sizes.sum::<Result<u64>>()? + (64 << 20);
+        run_command(
+            Command::new("mount").args(["-t", "tmpfs", "-o", &format!("size={size}"), "tmpfs"]).arg(directory),
+        )?;
+        copy_directory(&copy, directory)?;
+        fs::remove_dir_all(&copy)?;
+        nodes[0].lock_process().may_fail = true;
+        self.start_nodes(&nodes)?;
+        self.sleep_randomly(500, 2_000).await;
+
+        self.report_step("fill the disk of", &nodes);
+        let filler_path = directory.join("filler");
+        let mut filler = fs::File::create(&filler_path)?;
+        while filler.write_all(&[1; 4096]).is_ok() {}
+        drop(filler);
+        self.sleep_randomly(2_000, 5_000).await;
+        self.stop_nodes(&nodes, false).await;
+        self.start_nodes(&nodes)?;
+        self.sleep_randomly(1_000, 3_000).await;
+        self.report_step("free the disk of", &nodes);
+        fs::remove_file(filler_path)?;
+        self.cluster.wait_until_healthy().await;
+
+        self.stop_nodes(&nodes, false).await;
+        nodes[0].lock_process().may_fail = false;
+        copy_directory(directory, &copy)?;
+        run_command(Command::new("umount").arg("--lazy").arg(directory))?;
+        replace_directory(directory, &copy)?;
+        self.start_nodes(&nodes)
+    }
+}
+
+fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    run_command(Command::new("cp").args(["--archive", "--no-target-directory"]).args([source, destination]))
+}
+
+fn replace_directory(directory: &Path, replacement: &Path) -> Result<()> {
+    fs::remove_dir_all(directory)?;
+    Ok(fs::rename(replacement, directory)?)
+}
+
+fn list_data_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            paths.extend(list_data_files(&path)?);
+        } else if !CREDENTIAL_FILES.iter().any(|name| path.ends_with(name)) {
+            paths.push(path);
+        }
+    }
+    paths.sort();
+    Ok(paths)
+}

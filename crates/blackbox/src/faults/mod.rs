@@ -1,0 +1,183 @@
+//! The seeded fault schedule: rounds that each contain every selected fault once, in random order.
+//!
+//! Faults that destroy data stay within the fault model: one disk at a time, with full replication before and after.
+//! All other faults follow each other without waiting for recovery, and overlap with network faults.
+
+mod backlog;
+mod disk;
+mod network;
+mod process;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::ValueEnum;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use crate::cluster::{Cluster, Node};
+use crate::history::Microseconds;
+
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Fault {
+    /// SIGKILL of one to three nodes, which return after up to 4 s
+    Kill,
+    /// SIGTERM of one or two nodes
+    Terminate,
+    /// SIGSTOP of one to three nodes, then of others
+    Pause,
+    /// Repeated SIGKILL of a node during its start
+    CrashLoop,
+    /// SIGKILL or SIGTERM of all nodes at once
+    RestartAll,
+    /// A return with only identity.key, on a new address
+    EmptyDisk,
+    /// A return with an older copy of the data directory
+    Rollback,
+    /// A return with truncated files
+    Truncate,
+    /// A return with flipped bits
+    BitFlip,
+    /// Permanent replacement of the oldest node
+    Replace,
+    /// Permanent replacement of every node, one at a time
+    ReplaceAll,
+    /// A disk quota below the stored size, on some nodes
+    Quota,
+    /// A node offline until just before, then until just after the end of the retention period
+    Offline,
+    /// A backlog of ten times a node's memory for an offline member
+    Backlog,
+    /// A full file system, also across a restart (needs root)
+    FullDisk,
+    /// Two sides that cannot reach each other (needs root)
+    Partition,
+    /// One side that cannot send to the other (needs root)
+    OneWayPartition,
+    /// Random cut links (needs root)
+    PartialPartition,
+    /// Random loss of 5% to 40% of all datagrams (needs root)
+    Loss,
+}
+
+impl Fault {
+    /// Whether the fault needs private network and mount namespaces.
+    pub fn needs_namespaces(self) -> bool {
+        self == Self::FullDisk || self.is_network_fault()
+    }
+
+    fn is_network_fault(self) -> bool {
+        matches!(self, Self::Partition | Self::OneWayPartition | Self::PartialPartition | Self::Loss)
+    }
+
+    fn destroys_data(self) -> bool {
+        matches!(
+            self,
+            Self::EmptyDisk | Self::Rollback | Self::Truncate | Self::BitFlip | Self::Replace | Self::FullDisk
+        )
+    }
+}
+
+pub(crate) struct Injector<'a> {
+    cluster: &'a Cluster,
+    random: StdRng,
+    retention: Duration,
+}
+
+impl<'a> Injector<'a> {
+    pub fn new(cluster: &'a Cluster, retention: Duration, seed: u64) -> Self {
+        Self { cluster, random: StdRng::seed_from_u64(seed), retention }
+    }
+
+    /// Injects `faults` until `end_time`, or until the cluster fails to recover. Every fault is removed on return.
+    pub async fn run_schedule(
+        &mut self,
+        faults: &[Fault],
+        end_time: Microseconds,
+        completes_first_round: bool,
+    ) -> Result<()> {
+        let network_faults: Vec<_> = faults.iter().copied().filter(|fault| fault.is_network_fault()).collect();
+        let mut is_required = completes_first_round;
+        while self.cluster.history.get_time() < end_time || is_required {
+            let mut round = faults.to_vec();
+            round.shuffle(&mut self.random);
+            self.sleep_randomly(200, 1_000).await;
+            for fault in round.into_iter().flat_map(|fault| self.expand_fault(fault)).collect::<Vec<_>>() {
+                if self.cluster.history.get_time() >= end_time && !is_required {
+                    break;
+                }
+                let is_combined = !fault.is_network_fault() && fault != Fault::Backlog && self.random.random_bool(0.3);
+                let overlap = network_faults.choose(&mut self.random).copied().filter(|_| is_combined);
+                if !self.run_episode(fault, overlap).await? {
+                    return Ok(());
+                }
+                self.sleep_randomly(0, 2_000).await;
+            }
+            is_required = false;
+        }
+        Ok(())
+    }
+
+    fn expand_fault(&self, fault: Fault) -> Vec<Fault> {
+        if fault == Fault::ReplaceAll { vec![Fault::Replace; self.cluster.get_nodes().len()] } else { vec![fault] }
+    }
+
+    /// Returns whether the cluster was healthy whenever the fault model required it.
+    async fn run_episode(&mut self, fault: Fault, overlap: Option<Fault>) -> Result<bool> {
+        if fault.destroys_data() && !self.cluster.wait_until_healthy().await {
+            return Ok(false);
+        }
+        let mut second = Self::new(self.cluster, self.retention, self.random.random());
+        let overlap = async {
+            let Some(fault) = overlap else { return Ok(()) };
+            second.sleep_randomly(0, 1_000).await;
+            second.disturb_network(fault).await
+        };
+        tokio::try_join!(self.inject_fault(fault), overlap)?;
+        Ok(!fault.destroys_data() || self.cluster.wait_until_healthy().await)
+    }
+
+    async fn inject_fault(&mut self, fault: Fault) -> Result<()> {
+        match fault {
+            Fault::Kill => self.restart_some_nodes(3, false).await,
+            Fault::Terminate => self.restart_some_nodes(2, true).await,
+            Fault::Pause => self.pause_nodes().await,
+            Fault::CrashLoop => self.crash_repeatedly().await,
+            Fault::RestartAll => self.restart_all_nodes().await,
+            Fault::Replace | Fault::ReplaceAll => self.replace_oldest_node().await,
+            Fault::Quota => self.limit_quota().await,
+            Fault::Offline => self.approach_retention().await,
+            Fault::Backlog => self.build_backlog().await,
+            Fault::EmptyDisk | Fault::Rollback | Fault::Truncate | Fault::BitFlip => self.damage_disk(fault).await,
+            Fault::FullDisk => self.fill_disk().await,
+            Fault::Partition | Fault::OneWayPartition | Fault::PartialPartition | Fault::Loss => {
+                self.disturb_network(fault).await
+            }
+        }
+    }
+
+    /// Returns between one and `maximum_count` random nodes.
+    fn choose_nodes(&mut self, maximum_count: usize) -> Vec<Arc<Node>> {
+        let mut nodes = self.cluster.get_nodes();
+        nodes.shuffle(&mut self.random);
+        nodes.truncate(self.random.random_range(1..=maximum_count.max(1)));
+        nodes
+    }
+
+    fn choose_node(&mut self) -> Arc<Node> {
+        self.choose_nodes(1).remove(0)
+    }
+
+    async fn sleep_randomly(&mut self, minimum_milliseconds: u64, maximum_milliseconds: u64) {
+        tokio::time::sleep(Duration::from_millis(self.random.random_range(minimum_milliseconds..maximum_milliseconds)))
+            .await;
+    }
+
+    fn report_step(&self, step: &str, nodes: &[Arc<Node>]) {
+        let names: Vec<_> = nodes.iter().map(|node| node.name.as_str()).collect();
+        self.cluster.history.report_fault(format!("{step} {}", names.join(" ")));
+    }
+}

@@ -1,0 +1,40 @@
+//! A black-box test of listcast: real node processes under faults and load, checked against the documented promises.
+//!
+//! This crate depends on no other crate of the workspace. It uses the `listcast` binary, HTTP and the JSON WebSocket.
+//! [`recorder`] writes a [`history`], and [`check`] reads nothing but histories.
+//!
+//! # The promises and their checks
+//!
+//! | [`check::Promise`] | promise | check |
+//! |---|---|---|
+//! | `Integrity` | A delivered message was sent, unchanged, by that sender to that group. | Each delivery matches an earlier call and its payload digest. |
+//! | `OneOrder` | A group has one order with consecutive sequences, which a recreated name never reuses. | No sequence has two messages, and only sends of unknown outcome account for unobserved sequences. |
+//! | `Idempotency` | A retry with the same key or session counter takes effect at most once and returns the original sequence. | No message has two sequences, and no retry of a saved message is denied. |
+//! | `Refusal` | A refused send has had and will have no effect. | No message whose attempts were all refused is delivered. |
+//! | `RealTime` | An operation takes effect at one instant between its call and its return. A deposed primary answers no read. | Sends, creations, deletions and reads report no sequence below one observed before the call, and none that a later call received. |
+//! | `SendOrder` | Send order is call order, pipelined and across restarts. An unknown send never follows a later one. | Sequences increase along a connection, and from each ended send to the sender's later calls. |
+//! | `Membership` | A member receives nothing outside `first_sequence..=last_sequence`. Only members and admins send. | Each delivery, membership event and saved send lies in an interval in which the peer may have been a member. |
+//! | `Denial` | `not_member`, `group_not_found` and `group_exists` are true, and so is each success. | Some order of the concurrent operations gives the reported state. |
+//! | `Delivery` | A saved send reaches every member, also after a leave, a deletion, a crash or a lost disk. An unknown send reaches all or none. | No subscription skips a sequence that the peer is owed, and at the end each is delivered or in a gap notice. |
+//! | `ExactlyOnce` | Within a subscription nothing repeats, and it resumes after the cursor given. | Sequences increase strictly from the cursor. |
+//! | `DurableAck` | An answered `ack` holds even if the node loses its disk. | A subscription without a cursor repeats nothing that an answered ack covers. |
+//! | `Gap` | A gap notice comes only if something was missed, after a whole retention period without progress. | Each notice covers owed messages and follows such a period, or lies below an earlier ack. |
+//! | `Timeout` | Every operation ends within its timeout. | Each call has an answer within the timeout plus 10 s, not counting pauses. |
+//! | `Recovery` | The cluster heals with no operator. | After the faults every peer saves a send, every group answers, and no shard is unavailable or under-replicated. |
+//! | `SingleSubscriber` | A second subscriber is refused unless it says `takeover`, which ends the first. | Observed by the recorder. |
+//! | `Process` | No disk content crashes a node. SIGTERM ends it within 10 s. A backlog is not held in memory. | Observed by the recorder: exits, and peak RSS against the backlog's size. |
+//! | `Protocol` | Each request has one well-formed answer with a documented code. | Observed by the recorder. |
+//!
+//! A subscription may skip, without a gap notice, what the application has acknowledged since it subscribed, and what it
+//! has acknowledged of a membership that has ended.
+//!
+//! The checks report only what no execution explains. Where operations are concurrent or an outcome is unknown, every
+//! possibility counts. An operation of unknown outcome may take effect at any later time, until a later send of the same
+//! caller to the same group, or a later change on the same connection, is acknowledged.
+
+pub mod check;
+mod client;
+mod cluster;
+pub mod faults;
+pub mod history;
+pub mod recorder;

@@ -1,0 +1,31 @@
+//! A short run of the black-box test on the workspace's `listcast` binary.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use serde_json::Value;
+
+/// Returns `LISTCAST_BINARY`, or builds the binary. Its features are those of a workspace build, which it can then reuse.
+fn locate_binary() -> PathBuf {
+    if let Some(path) = std::env::var_os("LISTCAST_BINARY") {
+        return path.into();
+    }
+    let mut command = Command::new(env!("CARGO"));
+    command.args(["build", "--workspace", "--bin", "listcast", "--message-format", "json-render-diagnostics"]);
+    let output = command.args((!cfg!(debug_assertions)).then_some("--release")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let messages = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    messages.flatten().find_map(|message| message["executable"].as_str().map(PathBuf::from)).unwrap()
+}
+
+#[test]
+fn keeps_every_promise_through_process_and_disk_faults() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_listcast-blackbox"));
+    command.args(["run", "--nodes", "6", "--rate", "25", "--duration", "1s", "--recovery-timeout", "120s"]);
+    command.args(["--faults", "kill,terminate,pause,restart-all,empty-disk"]);
+    let output =
+        command.arg("--binary").arg(locate_binary()).arg("--output-directory").arg(directory.path()).output().unwrap();
+    let (report, faults) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{faults}{report}The history and logs are in {}", directory.keep().display());
+}
