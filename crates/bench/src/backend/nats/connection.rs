@@ -93,8 +93,9 @@ impl EventSource for SelectAll<Subscriber> {
             if self.is_empty() {
                 return std::future::pending().await;
             }
-            let batch = self.ready_chunks(EVENT_BATCH_LIMIT).next().await.context("the NATS connection is closed")?;
-            for message in batch {
+            let first = self.next().await.context("the NATS connection is closed")?;
+            let others = std::iter::from_fn(|| self.next().now_or_never().flatten());
+            for message in std::iter::once(first).chain(others).take(EVENT_BATCH_LIMIT) {
                 events.push(convert_message(message)?);
             }
             Ok(())
