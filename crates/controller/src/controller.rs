@@ -64,6 +64,7 @@ pub struct Controller {
     hints: Vec<(PeerId, SocketAddr)>,
     drain_deadline: Option<Time>,
     last_flush_time: Time,
+    has_forked: bool,
     outputs: OutputQueue,
     statistics: ControllerStatistics,
 }
@@ -81,6 +82,7 @@ impl Controller {
             hints: Vec::new(),
             drain_deadline: None,
             last_flush_time: now,
+            has_forked: false,
             outputs: OutputQueue::new(),
             statistics: ControllerStatistics::default(),
         };
@@ -190,6 +192,7 @@ impl Controller {
             }
             (Body::Removed { raft_id }, Some(replica)) if replica.options.raft_id == raft_id => {
                 tracing::info!("this peer is no longer a controller");
+                self.has_forked |= self.statistics.leadership_count > 0 && replica.is_sole_voter();
                 self.stop_replica();
                 self.disk.write_removal(raft_id);
             }
@@ -327,6 +330,12 @@ impl Controller {
         let is_replaceable = replica.get_state().is_some_and(|state| can_replace_voter(state, &self.options.peer_id));
         let has_timed_out = self.drain_deadline.is_some_and(|deadline| self.last_flush_time >= deadline);
         !is_replaceable || !replica.is_current() || has_timed_out
+    }
+
+    /// Returns whether this process elected itself from an old disk that named no other voter, and has since heard from
+    /// the real group. Its directory is then not the cluster's, so the process must restart.
+    pub fn has_forked(&self) -> bool {
+        self.has_forked
     }
 
     /// Returns whether this peer is a voter or a learner.

@@ -200,6 +200,16 @@ impl Replica {
         }
     }
 
+    /// Returns whether a majority of the voters other than `excluded_id` has answered this leader after `time`.
+    pub fn has_majority_without(&self, excluded_id: RaftId, time: Time) -> bool {
+        let has_answered = |raft_id: &RaftId| {
+            *raft_id == self.options.raft_id
+                || self.followers.get(raft_id).is_some_and(|follower| follower.last_response_time > time)
+        };
+        let iter_others = || self.iter_voters().filter(|&raft_id| raft_id != excluded_id);
+        2 * iter_others().filter(has_answered).count() > iter_others().count()
+    }
+
     /// Starts handing the leadership to the voter `raft_id`, unless a transfer is running or has just failed.
     pub fn transfer_leadership(&mut self, now: Time, raft_id: RaftId) {
         if now > self.election.transfer_deadline + HEARTBEAT_INTERVAL * 2 {

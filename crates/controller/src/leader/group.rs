@@ -16,6 +16,8 @@ const MAX_VOTER_COUNT: usize = 7;
 const EXCLUSION_TIME: Duration = Duration::from_secs(10);
 /// A leader whose disk takes longer than this for a write hands over.
 const MAX_DISK_DELAY: Duration = Duration::from_secs(2);
+/// An answer within this time of a decision may have waited in the socket buffer during a pause of the leader.
+const STALE_ANSWER_MARGIN: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fitness {
@@ -36,6 +38,8 @@ struct Assessment {
 #[derive(Default)]
 pub(super) struct GroupPlanner {
     exclusion_deadlines: BTreeMap<Endpoint, Time>,
+    /// The voter that is to be removed, and when that was decided.
+    planned_removal: Option<(RaftId, Time)>,
 }
 
 fn is_eligible(record: &PeerRecord) -> bool {
@@ -105,7 +109,10 @@ impl GroupPlanner {
         self.exclusion_deadlines.retain(|_, deadline| draft.now < *deadline);
         let min_voter_count = draft.directory.settings().get_min_replica_count().max(1);
         let is_ready_learner = |learner: &&Assessment| !learner.member.is_voter && learner.is_synchronized;
-        draft.batch.member_change = if let Some(removed) = choose_removal(&members, min_voter_count) {
+        let removal = choose_removal(&members, min_voter_count);
+        draft.batch.member_change = if !self.confirm_removal(draft.now, replica, removal) {
+            None
+        } else if let Some(removed) = removal {
             // A restarted process may already be admitted. It is a good candidate, unlike the one that failed.
             let is_failed = removed.fitness == Fitness::Failed && !replica.has_member_restarted(removed.member.raft_id);
             let endpoint = draft.directory.find_live_endpoint(&removed.member.peer_id);
@@ -128,6 +135,17 @@ impl GroupPlanner {
         if controllers != draft.directory.controllers() {
             draft.changes.push(Change::SetControllers { controllers });
         }
+    }
+
+    /// Returns false while the removal of a voter waits for fresh answers from a majority of the others.
+    /// Without them, the voter could help to commit its own removal, and leave a group that has no live majority.
+    fn confirm_removal(&mut self, now: Time, replica: &Replica, removal: Option<&Assessment>) -> bool {
+        let voter_id = removal.filter(|removed| removed.member.is_voter).map(|removed| removed.member.raft_id);
+        self.planned_removal.take_if(|(raft_id, _)| Some(*raft_id) != voter_id);
+        voter_id.is_none_or(|raft_id| {
+            let (_, decision_time) = *self.planned_removal.get_or_insert((raft_id, now));
+            replica.has_majority_without(raft_id, decision_time + STALE_ANSWER_MARGIN)
+        })
     }
 
     fn choose_learner(&self, directory: &Directory, members: &[Assessment], loads: &LoadIndex) -> Option<PeerRecord> {

@@ -136,7 +136,7 @@ impl Peer {
     /// Returns whether the directory has removed this process, after a long pause or partition. The driver then drops
     /// the peer, reopens both storages and creates a new peer with a new `random_seed`, as after a restart.
     pub fn needs_restart(&self) -> bool {
-        self.cluster.needs_restart()
+        self.cluster.needs_restart() || self.controller.has_forked()
     }
 
     /// Replaces the addresses at which the peer looks for its cluster.
