@@ -10,8 +10,8 @@ pub use error::{ErrorCode, OperationError, Outcome};
 pub use event::{Event, GapReason, SubscribeOptions};
 pub use name::GroupName;
 pub use operation::{
-    DEFAULT_TIMEOUT, GroupInfo, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PAGE_MEMBERS, MemberInfo, MemberPage,
-    Operation, Request, Response, SessionId, SessionTag,
+    DEFAULT_TIMEOUT, GroupInfo, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PAGE_MEMBERS,
+    MAX_UNCONFIRMED_MEMBERSHIPS, MemberInfo, MemberPage, Operation, Request, Response, SessionId, SessionTag,
 };
 
 /// The position of a message in its group. The first message has sequence 1.

@@ -10,6 +10,8 @@ use std::time::Duration;
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The largest number of members of one group.
 pub const MAX_GROUP_MEMBERS: usize = 200_000;
+/// The largest number of one peer's past memberships of one group whose messages it has yet to acknowledge.
+pub const MAX_UNCONFIRMED_MEMBERSHIPS: usize = 1024;
 /// The length limit of an idempotency key.
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 /// The largest page of [`Operation::ListMembers`].

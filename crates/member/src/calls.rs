@@ -4,8 +4,8 @@ use crate::outbox::{MemberOutput, Outbox};
 use listcast_directory::{ClusterSettings, Context};
 use listcast_group::protocol::{Broadcast, Call, Message, SizeClass, ToShard};
 use listcast_group::{
-    ErrorCode, GroupName, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PAGE_MEMBERS, Operation, OperationError,
-    Request, Response,
+    ErrorCode, GroupName, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PAGE_MEMBERS, MAX_UNCONFIRMED_MEMBERSHIPS,
+    Operation, OperationError, Request, Response,
 };
 use listcast_wire::{DestinationSet, Endpoint, Lane, Time, Timers};
 use rustc_hash::FxHashMap;
@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// The bound on the size of unresolved calls. Past it, calls are refused as `overloaded`.
 const MAX_PENDING_BYTES: usize = 32 << 20;
+/// A group's calls beyond this size wait for replies, so that a retry repeats a bounded part of a long pipeline.
+const WINDOW_BYTES: usize = 1 << 20;
 /// The transport is reliable, so this timer only covers a reply that was lost with its primary's role.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_REDIRECT_DELAY: Duration = Duration::from_millis(1);
@@ -32,9 +34,26 @@ struct PendingCall {
 #[derive(Default)]
 struct GroupQueue {
     counters: VecDeque<u64>,
-    /// The primary that all of `counters` were sent to, or `None` while they wait for a retry.
+    /// The primary that the calls are sent to, or `None` while they wait for a retry.
     primary: Option<Endpoint>,
+    /// The number and the size of the first calls, which were sent to `primary`.
+    sent_count: usize,
+    sent_bytes: usize,
     redirect_count: u32,
+}
+
+impl GroupQueue {
+    /// Sends the next calls, in order, while the window has room.
+    fn fill_window(&mut self, pending: &mut BTreeMap<u64, PendingCall>, outbox: &mut Outbox) {
+        let Some(primary) = self.primary else { return };
+        while self.sent_bytes < WINDOW_BYTES
+            && let Some(&counter) = self.counters.get(self.sent_count)
+        {
+            let previous = self.sent_count.checked_sub(1).map(|index| self.counters[index]);
+            self.sent_bytes += transmit_call(pending, outbox, primary, counter, previous);
+            self.sent_count += 1;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -60,12 +79,11 @@ impl Calls {
         self.pending.insert(counter, PendingCall { token, request, deadline, was_transmitted: false });
         self.deadlines.insert((deadline, counter));
         let queue = self.queues.entry(group.clone()).or_default();
-        let previous = queue.counters.back().copied();
         queue.counters.push_back(counter);
-        if previous.is_none() {
+        if queue.counters.len() == 1 {
             self.transmit_queue(context, outbox, &group);
-        } else if let Some(primary) = queue.primary {
-            transmit_call(&mut self.pending, outbox, primary, counter, previous);
+        } else {
+            queue.fill_window(&mut self.pending, outbox);
         }
     }
 
@@ -78,16 +96,13 @@ impl Calls {
         Ok(())
     }
 
-    /// Sends every unresolved call of `group` to its current primary, in order.
+    /// Sends the unresolved calls of `group` to its current primary, from the first one on.
     fn transmit_queue(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
         let Some(queue) = self.queues.get_mut(group) else { return };
         queue.primary = outbox.find_primary(context, group);
         self.retries.set(group.clone(), context.now + REPLY_TIMEOUT);
-        let Some(primary) = queue.primary else { return };
-        let mut previous = None;
-        for &counter in &queue.counters {
-            transmit_call(&mut self.pending, outbox, primary, counter, previous.replace(counter));
-        }
+        (queue.sent_count, queue.sent_bytes) = (0, 0);
+        queue.fill_window(&mut self.pending, outbox);
     }
 
     /// Resolves a call. Returns its group if it was still pending.
@@ -102,7 +117,11 @@ impl Calls {
         let PendingCall { token, request: Request { group, operation, .. }, .. } = self.remove_call(counter)?;
         if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.primary.is_some()) {
             queue.redirect_count = 0;
-            self.retries.set(group.clone(), context.now + REPLY_TIMEOUT);
+            // An earlier call that is still unresolved has lost its reply, so its timer keeps running.
+            if queue.counters.front().is_some_and(|&first| first > counter) {
+                self.retries.set(group.clone(), context.now + REPLY_TIMEOUT);
+            }
+            queue.fill_window(&mut self.pending, outbox);
         }
         let result = result.map_err(|code| describe_error(code, &group, &operation));
         if let (Ok(Response::Sent { sequence }), Operation::Send { payload, .. }, Some(destinations)) =
@@ -140,6 +159,7 @@ impl Calls {
     }
 
     pub fn run_timers(&mut self, context: &Context, outbox: &mut Outbox) {
+        let mut shortened_groups = Vec::new();
         while let Some(&(deadline, counter)) = self.deadlines.first()
             && deadline <= context.now
             && let Some(PendingCall { token, request, was_transmitted, .. }) = self.remove_call(counter)
@@ -147,6 +167,10 @@ impl Calls {
             let message = format!("the shard of group {:?} did not answer within {:?}", request.group, request.timeout);
             let error = create_local_error(&request, was_transmitted, ErrorCode::Unavailable, message);
             self.completions.extend(token.map(|token| (token, Err(error))));
+            shortened_groups.push(request.group);
+        }
+        for group in shortened_groups {
+            self.queues.get_mut(&group).into_iter().for_each(|queue| queue.fill_window(&mut self.pending, outbox));
         }
         while let Some(group) = self.retries.pop_due(context.now) {
             self.transmit_queue(context, outbox, &group);
@@ -162,6 +186,10 @@ impl Calls {
             && let Ok(index) = queue.counters.binary_search(&counter)
         {
             queue.counters.remove(index);
+            if index < queue.sent_count {
+                queue.sent_count -= 1;
+                queue.sent_bytes -= get_request_size(&call.request);
+            }
             if queue.counters.is_empty() {
                 self.queues.remove(group);
                 self.retries.cancel(group);
@@ -179,20 +207,22 @@ impl Calls {
     }
 }
 
+/// Returns the size of the call.
 fn transmit_call(
     pending: &mut BTreeMap<u64, PendingCall>,
     outbox: &mut Outbox,
     primary: Endpoint,
     counter: u64,
     previous: Option<u64>,
-) {
+) -> usize {
     let floor = pending.first_key_value().map_or(counter, |(&first, _)| first);
-    let Some(call) = pending.get_mut(&counter) else { return };
+    let Some(call) = pending.get_mut(&counter) else { return 0 };
     outbox.statistics.call_retry_count += u64::from(call.was_transmitted);
     call.was_transmitted = true;
     let Request { group, operation, session, .. } = call.request.clone();
-    let call = Call { counter, previous, floor, session, group, operation };
-    outbox.send_to_shard(primary, Lane::Data, ToShard::Call(call));
+    let message = ToShard::Call(Call { counter, previous, floor, session, group, operation });
+    outbox.send_to_shard(primary, Lane::Data, message);
+    get_request_size(&call.request)
 }
 
 fn get_request_size(request: &Request) -> usize {
@@ -244,6 +274,11 @@ pub(crate) fn describe_error(code: ErrorCode, group: &GroupName, operation: &Ope
         (ErrorCode::NotMember, _) => format!("this peer is not a member of group {group:?}"),
         (ErrorCode::Forbidden, _) => format!("this peer is not an admin of group {group:?}"),
         (ErrorCode::StorageFull, _) => format!("the disk of the shard of group {group:?} is full or at its quota"),
+        (ErrorCode::Overloaded, _) => {
+            format!(
+                "a new member has {MAX_UNCONFIRMED_MEMBERSHIPS} past memberships of group {group:?} with unread messages"
+            )
+        }
         (ErrorCode::Superseded, _) => format!("a later operation of this session on group {group:?} took effect first"),
         (ErrorCode::SessionExpired, _) => {
             return OperationError::unknown(code, format!("the shard of group {group:?} has forgotten this session"));

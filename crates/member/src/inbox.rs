@@ -264,7 +264,7 @@ impl Inbox {
                 subscription.fetches.delay_fetch(&group, position.head, get_deadline);
             }
         }
-        while subscription.ready_bytes < MAX_READY_BYTES
+        while subscription.has_room_for_fetch()
             && let Some((group, max_bytes)) = subscription.fetches.start_fetch(context.now)
         {
             match (self.positions.get(&group), outbox.find_primary(context, &group)) {
@@ -340,6 +340,11 @@ impl Subscription {
             let replaced = self.buffers.entry(group.clone()).or_default().insert(message.sequence, message);
             self.buffered_bytes -= replaced.map_or(0, |message| message.get_size());
         }
+    }
+
+    /// The answers of blocked groups are released before more are fetched. Other buffered messages wait for a fetch.
+    fn has_room_for_fetch(&self) -> bool {
+        self.ready_bytes < MAX_READY_BYTES && (self.buffered_bytes < MAX_BUFFERED_BYTES || self.blocked.is_empty())
     }
 
     fn pop_blocked_group(&mut self) -> Option<GroupName> {

@@ -115,6 +115,9 @@ impl Position {
         let last_owed = owed.map_or(self.acked, |(_, last)| last);
         let (through, reason) = if first_sequence <= self.acked {
             (self.acked, GapReason::Acknowledged)
+        } else if owed.is_none() && !self.intervals.last().is_some_and(|interval| interval.is_open()) {
+            // A later message belongs to a membership whose status has yet to arrive and be announced.
+            return None;
         } else if let Some(Message { sequence, sender, payload }) = take_message(first_sequence) {
             self.delivered = sequence;
             return Some(Event::Message { group: group.clone(), sequence, sender, payload });

@@ -59,6 +59,11 @@ impl Leader<'_> {
         }
         let result = match (&call.operation, group.filter(|group| group.exists)) {
             (Operation::Create { .. }, Some(_)) => Err(ErrorCode::GroupExists),
+            (Operation::Create { members, .. }, None)
+                if group.is_some_and(|deleted| members.iter().any(|&peer| !deleted.can_add_member(peer))) =>
+            {
+                Err(ErrorCode::Overloaded)
+            }
             (Operation::Create { members, .. }, None) => {
                 let first_sequence = self.copy.read_last_sequence(disk, &call.group)?.unwrap_or(0) + 1;
                 self.check_room(members.len()).map(|()| (first_sequence, true))
@@ -101,6 +106,7 @@ impl Leader<'_> {
                 require(is_allowed || group.is_admin(caller), ErrorCode::Forbidden)?;
                 match interval {
                     Some(interval) => Ok((interval.first_sequence, false)),
+                    None if !group.can_add_member(peer) => Err(ErrorCode::Overloaded),
                     None => self.check_room(group.member_count + 1).map(|()| (group.last_sequence + 1, true)),
                 }
             }

@@ -11,6 +11,8 @@ use listcast_wire::Time;
 /// Expiry comes this many ticks after the retention period: two by which a clock stamp can be early, and two in
 /// which the progress of a member that has just come back is reported.
 const SLACK_TICK_COUNT: u64 = 4;
+/// However short the retention period is, a caller is remembered for twice the longest timeout of a client's retries.
+const MIN_CALLER_LIFETIME_MILLIS: u64 = 2 * 3600 * 1000;
 
 #[derive(Default)]
 pub(super) struct TickTimer {
@@ -38,7 +40,8 @@ impl Leader<'_> {
         }
         let retention_millis = retention.as_millis() as u64;
         let clock = self.copy.shared.clock + (interval + (now - deadline).min(interval)).as_millis() as u64;
-        let idle_callers = self.copy.shared.history.iter_idle_callers(clock.saturating_sub(retention_millis));
+        let idle_before = clock.saturating_sub(retention_millis.max(MIN_CALLER_LIFETIME_MILLIS));
+        let idle_callers = self.copy.shared.history.iter_idle_callers(idle_before);
         let forgotten_callers = idle_callers.filter(|peer| self.context.directory.find_index(peer).is_none()).collect();
         self.append_entry(Entry::Tick { clock, retention_millis, forgotten_callers });
         self.primary.tick.log_index = self.copy.log.get_last_index();

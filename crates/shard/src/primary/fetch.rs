@@ -1,6 +1,7 @@
 //! Serves members' fetches and takes their cursor reports.
 
 use super::Leader;
+use super::replication::MAX_HELD_MESSAGE_BYTES;
 use crate::outbox::ShardOutput;
 use crate::state::entry::{Entry, get_tick_interval};
 use crate::state::group::{Group, Recipient};
@@ -40,7 +41,7 @@ impl Leader<'_> {
         after: Option<Sequence>,
         max_bytes: u32,
     ) -> Result<(), StorageError> {
-        if self.is_backlogged() {
+        if self.is_backlogged() || self.primary.held_message_bytes >= MAX_HELD_MESSAGE_BYTES {
             self.environment.send_redirect(self.context, from, name, Some(self.context.local));
             return Ok(());
         }

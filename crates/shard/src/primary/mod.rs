@@ -51,6 +51,8 @@ pub(crate) struct Primary {
     local_waiting_since: Option<Time>,
     /// Outputs that wait for the commit of an index, with the group to redirect if that never happens.
     held_outputs: VecDeque<(u64, ShardOutput, Option<GroupName>)>,
+    /// The size of the fetched messages in `held_outputs`.
+    held_message_bytes: usize,
     /// A configuration that the controllers may have activated. Commits need its quorum too.
     proposal: Option<Configuration>,
     resignation: Option<Resignation>,
@@ -87,6 +89,7 @@ impl Primary {
             local_durable_index: 0,
             local_waiting_since: None,
             held_outputs: VecDeque::new(),
+            held_message_bytes: 0,
             proposal: None,
             resignation: None,
             is_settled: false,

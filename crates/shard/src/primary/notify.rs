@@ -28,6 +28,8 @@ const MIN_MULTICAST_MEMBER_COUNT: usize = 64;
 struct Watch {
     /// The head at that time. A member that is still behind it at the next check is notified.
     sequence: Sequence,
+    /// When the next check is due. An earlier timer belongs to a check that was rescheduled.
+    check_time: Time,
     /// The checks since the head last moved.
     attempt_count: u32,
     /// The peer that does the fan-out of the newest message. The loss of an earlier one shows as a hole.
@@ -110,8 +112,11 @@ impl Leader<'_> {
     /// Checks `name` once its members have had time to report. `sender` does the fan-out of a new message.
     pub(super) fn watch_group(&mut self, name: &GroupName, sender: Option<PeerIndex>) {
         match self.primary.watches.groups.get_mut(name) {
-            Some(watch) => watch.last_sender = sender.or(watch.last_sender),
-            None => self.schedule_check(name.clone(), Watch { last_sender: sender, ..Watch::default() }),
+            Some(watch) if watch.attempt_count == 0 || sender.is_none() => {
+                watch.last_sender = sender.or(watch.last_sender)
+            }
+            // The backoff of a member that does not answer must not delay the repair of a new message.
+            _ => self.schedule_check(name.clone(), Watch { last_sender: sender, ..Watch::default() }),
         }
     }
 
@@ -121,8 +126,9 @@ impl Leader<'_> {
         let period = get_report_period(self.context.directory.live_peer_count(), retention);
         let delay = 2 * period + SizeClass::from_member_count(group.member_count).get_report_spread(retention);
         let backoff = (period * ((1 << watch.attempt_count.min(8)) - 1)).min(MAX_BACKOFF).min(retention / 16);
-        self.primary.watches.checks.insert(name.clone(), self.context.now + delay + backoff, period);
-        self.primary.watches.groups.insert(name, Watch { sequence: group.last_sequence, ..watch });
+        let check_time = self.context.now + delay + backoff;
+        self.primary.watches.checks.insert(name.clone(), check_time, period);
+        self.primary.watches.groups.insert(name, Watch { sequence: group.last_sequence, check_time, ..watch });
     }
 
     /// Checks every group soon, because notifications of an earlier primary or directory events may have been missed.
@@ -144,6 +150,9 @@ impl Leader<'_> {
     }
 
     fn check_group(&mut self, name: GroupName) {
+        if self.primary.watches.groups.get(&name).is_some_and(|watch| self.context.now < watch.check_time) {
+            return;
+        }
         let (Some(watch), Some(group)) = (self.primary.watches.groups.remove(&name), self.copy.groups.get(&name))
         else {
             return;

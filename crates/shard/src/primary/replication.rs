@@ -5,7 +5,7 @@ use crate::outbox::ShardOutput;
 use crate::state::entry::{Entry, get_tick_interval};
 use listcast_directory::Configuration;
 use listcast_group::GroupName;
-use listcast_group::protocol::ToMember;
+use listcast_group::protocol::{Message, ToMember};
 use listcast_storage::StorageError;
 use listcast_wire::{Endpoint, Lane, encode};
 use smallvec::SmallVec;
@@ -17,6 +17,13 @@ const MAX_LAZY_BYTES: u64 = 32 << 10;
 /// Past either bound, members are told to try again.
 const MAX_UNCOMMITTED_BYTES: u64 = 4 << 20;
 const MAX_HELD_OUTPUT_COUNT: usize = 16_384;
+/// Past this size of answers that wait for a commit, further fetches are told to try again.
+pub(super) const MAX_HELD_MESSAGE_BYTES: usize = 8 << 20;
+
+fn get_fetched_bytes(output: &ShardOutput) -> usize {
+    let ShardOutput::ToMember { message: ToMember::Messages { messages, .. }, .. } = output else { return 0 };
+    messages.iter().map(Message::get_size).sum()
+}
 
 impl Leader<'_> {
     /// Appends an entry that need not be replicated soon.
@@ -48,6 +55,7 @@ impl Leader<'_> {
         if last_index > self.primary.released_index {
             self.primary.release_deadline = Some(self.context.now);
         }
+        self.primary.held_message_bytes += get_fetched_bytes(&output);
         self.primary.held_outputs.push_back((last_index, output, redirected_group));
     }
 
@@ -123,6 +131,7 @@ impl Leader<'_> {
         let primary = &mut *self.primary;
         primary.commit_index = primary.commit_index.max(quorum_index.unwrap_or(0));
         while let Some((_, output, _)) = primary.held_outputs.pop_front_if(|held| held.0 <= primary.commit_index) {
+            primary.held_message_bytes -= get_fetched_bytes(&output);
             self.environment.outputs.push_back(output);
         }
         if primary.held_outputs.is_empty() {

@@ -11,6 +11,9 @@ use std::collections::VecDeque;
 /// The sessions of one peer that a shard remembers. Past it, the one that has been idle longest is forgotten, and its
 /// retries end as unknown.
 const MAX_SESSION_COUNT: usize = 64;
+/// The results that one window keeps, which is as many calls as a peer can have unresolved. Past it, the floor rises,
+/// and a repetition of the oldest call ends as unknown.
+const MAX_WINDOW_CALL_COUNT: usize = 1 << 17;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct LoggedCall {
@@ -47,7 +50,8 @@ impl Window {
     }
 
     fn insert_call(&mut self, floor: u64, call: LoggedCall) {
-        self.floor = self.floor.max(floor);
+        let oldest = self.calls.front().filter(|_| self.calls.len() >= MAX_WINDOW_CALL_COUNT);
+        self.floor = self.floor.max(floor).max(oldest.map_or(0, |oldest| oldest.counter.saturating_add(1)));
         while self.calls.pop_front_if(|first| first.counter < self.floor).is_some() {}
         self.calls.shrink_to(2 * self.calls.len() + 4);
         if call.counter >= self.floor
@@ -210,6 +214,17 @@ mod tests {
         assert_eq!(admit_retry(1), Admission::Retry(Err(ErrorCode::Superseded)));
         assert_eq!(admit_retry(2), Admission::Retry(Ok(5)));
         assert_eq!(admit_retry(3), Admission::Execute);
+    }
+
+    #[test]
+    fn session_whose_floor_never_rises_keeps_a_bounded_window() {
+        let mut history = CallHistory::default();
+        for counter in 1..=MAX_WINDOW_CALL_COUNT as u64 + 1 {
+            record_call(&mut history, 1, create_call(counter, None, Some((1, counter, false))), Ok(counter));
+        }
+        let admit_retry = |counter| history.admit_call(PEER, 2, &create_call(1, None, Some((1, counter, true))));
+        assert_eq!(admit_retry(1), Admission::Retry(Err(ErrorCode::SessionExpired)));
+        assert_eq!(admit_retry(2), Admission::Retry(Ok(2)));
     }
 
     #[test]

@@ -39,6 +39,8 @@ pub(crate) struct ShardCopy {
     pub is_dirty: bool,
     /// Whether a read has failed. A damaged copy counts as absent until a whole copy replaces it.
     pub is_damaged: bool,
+    /// Whether groups were missing or unreadable at start. Such a copy must be damaged at every later start too.
+    pub is_partial: bool,
     pub durability: Durability,
 }
 
@@ -63,6 +65,7 @@ impl ShardCopy {
             dirty_groups: Vec::new(),
             is_dirty: false,
             is_damaged: false,
+            is_partial: false,
             durability: Durability::default(),
         }
     }
@@ -267,6 +270,7 @@ impl ShardCopy {
         other.groups = self.groups.extract_if(|name, _| is_high(name)).collect();
         other.dirty_groups = self.dirty_groups.extract_if(.., |name| is_high(name)).collect();
         (other.is_dirty, other.is_damaged, other.durability) = (true, self.is_damaged, self.durability.clone());
+        other.is_partial = self.is_partial;
         (self.shard, self.is_dirty) = (low, true);
         self.groups.shrink_to_fit();
         other

@@ -1,8 +1,8 @@
 //! One group: its membership, what each peer is owed, and the messages that are not yet in rows.
 
 use super::entry::ClockMillis;
-use listcast_group::Sequence;
 use listcast_group::protocol::{CursorReport, Interval, Intervals, Message};
+use listcast_group::{MAX_UNCONFIRMED_MEMBERSHIPS, Sequence};
 use listcast_wire::PeerId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -38,6 +38,28 @@ impl Recipient {
 
     pub fn is_owed(&self, sequence: Sequence) -> bool {
         self.iter_owed_ranges(sequence.saturating_sub(1), sequence).next().is_some()
+    }
+
+    /// Returns whether another interval fits, after [`Recipient::compact_intervals`] if necessary.
+    fn can_rejoin(&self) -> bool {
+        self.intervals.len() < MAX_UNCONFIRMED_MEMBERSHIPS || {
+            let mut compacted = self.clone();
+            compacted.compact_intervals();
+            compacted.intervals.len() < MAX_UNCONFIRMED_MEMBERSHIPS
+        }
+    }
+
+    /// Drops the closed intervals whose messages are all acknowledged, and merges those that have expired into one.
+    /// The peer misses their `Joined` and `Left` events, but no message or gap notice.
+    fn compact_intervals(&mut self) {
+        self.intervals.retain(|interval| interval.get_overlap(self.cursor, Sequence::MAX).is_some());
+        self.intervals.dedup_by(|later, earlier| {
+            let has_expired = later.get_last_sequence() <= self.expired_through;
+            if has_expired {
+                earlier.close(later.get_last_sequence(), later.leave_index);
+            }
+            has_expired
+        });
     }
 
     /// Returns whether the peer has yet to confirm a leave, or a message or gap up to `through`.
@@ -93,6 +115,10 @@ impl Group {
         self.admins.contains(&peer)
     }
 
+    pub fn can_add_member(&self, peer: PeerId) -> bool {
+        self.find_recipient(peer).is_none_or(Recipient::can_rejoin)
+    }
+
     pub fn add_member(&mut self, peer: PeerId, log_index: u64, clock: ClockMillis) {
         let index = self.search_recipients(peer).unwrap_or_else(|index| {
             let recipient =
@@ -105,6 +131,9 @@ impl Group {
             (recipient.cursor, recipient.progress_clock) = (self.last_sequence, clock);
         }
         if recipient.get_open_interval().is_none() {
+            if recipient.intervals.len() >= MAX_UNCONFIRMED_MEMBERSHIPS {
+                recipient.compact_intervals();
+            }
             recipient.intervals.push(Interval::open(self.last_sequence + 1, log_index));
             self.member_count += 1;
         }
@@ -222,7 +251,8 @@ fn add_range(ranges: &mut SequenceRanges, (first, last): (Sequence, Sequence)) {
 fn subtract_ranges(ranges: &SequenceRanges, removed: &SequenceRanges) -> SequenceRanges {
     let mut difference = SequenceRanges::new();
     for &(mut first, last) in ranges {
-        for &(removed_first, removed_last) in removed.iter().filter(|(removed_first, _)| *removed_first <= last) {
+        let later = &removed[removed.partition_point(|(_, removed_last)| *removed_last < first)..];
+        for &(removed_first, removed_last) in later.iter().take_while(|(removed_first, _)| *removed_first <= last) {
             if first < removed_first {
                 difference.push((first, removed_first - 1));
             }

@@ -52,7 +52,7 @@ impl ShardCopy {
                 shard: self.shard,
                 copy_id: self.id,
                 position: self.log.get_last_position(),
-                group_count: self.groups.len(),
+                group_count: if self.is_partial { usize::MAX } else { self.groups.len() },
                 shared: Cow::Borrowed(&self.shared),
             };
             disk.storage.put_row(&Table::HEADERS.get_key_range(self.id, self.shard).0, encode(&header));
@@ -127,6 +127,7 @@ fn load_copy(storage: &dyn Storage, header: Header) -> ShardCopy {
         }
         Ok(()) => {}
     }
+    copy.is_partial = copy.is_damaged;
     copy
 }
 

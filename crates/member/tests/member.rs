@@ -1,0 +1,156 @@
+//! One member against a scripted primary.
+
+use listcast_directory::{Change, ClusterSettings, Context, Delta, Directory, HostId, ShardId};
+use listcast_group::protocol::{Broadcast, Call, GroupStatus, Interval, Message, SizeClass, ToMember, ToShard};
+use listcast_group::{Event, GroupName, Operation, Request, Response, Sequence, SubscribeOptions};
+use listcast_member::{Member, MemberOutput};
+use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
+use std::time::Duration;
+
+const PRIMARY: Endpoint = Endpoint { index: PeerIndex(0), incarnation: 1 };
+const LOCAL: Endpoint = Endpoint { index: PeerIndex(1), incarnation: 1 };
+static PAYLOAD: [u8; 4000] = [0; 4000];
+
+struct Harness {
+    member: Member,
+    directory: Directory,
+    now: Time,
+}
+
+impl Harness {
+    /// Creates a subscribed member of a cluster with one shard.
+    fn new() -> Self {
+        let admit_peer = |number: u8| Change::Admit {
+            index: PeerIndex(number.into()),
+            peer_id: PeerId([number; 16]),
+            address: ([192, 0, 2, number], 7000).into(),
+            site_name: "main".into(),
+            host: HostId(number.into()),
+            exchange_key: [number; 32],
+            is_storage: true,
+        };
+        let set_primary = Change::SetPrimary { shard: ShardId::ROOT, primary: Some(PRIMARY.index) };
+        let mut directory = Directory::new([1; 16], ClusterSettings { initial_shard_count: 1, ..Default::default() });
+        directory.apply_delta(&Delta { version: 1, changes: vec![admit_peer(0), admit_peer(1), set_primary] }).unwrap();
+        let mut harness = Self { member: Member::new(1), directory, now: Time(0) };
+        harness.call_member(|member, context| member.subscribe(context, SubscribeOptions::default()));
+        harness
+    }
+
+    /// Applies `input` and flushes.
+    fn call_member(&mut self, input: impl FnOnce(&mut Member, &Context)) {
+        let context = Context { now: self.now, directory: &self.directory, local: LOCAL, local_id: PeerId([1; 16]) };
+        input(&mut self.member, &context);
+        self.member.flush(&context);
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        self.now = self.now + duration;
+        self.call_member(|_, _| {});
+    }
+
+    fn deliver_message(&mut self, message: ToMember) {
+        self.call_member(|member, context| member.handle_shard_message(context, PRIMARY, message));
+    }
+
+    fn submit_send(&mut self) {
+        let operation = Operation::Send { payload: PAYLOAD[..].into(), idempotency_key: None };
+        self.call_member(|member, context| member.submit_request(context, 0, Request::new(get_group(0), operation)));
+    }
+
+    fn acknowledge_send(&mut self, counter: u64) {
+        let result = Ok(Response::Sent { sequence: counter });
+        self.deliver_message(ToMember::Reply { counter, result, destinations: None });
+    }
+
+    fn take_shard_messages(&mut self) -> Vec<ToShard> {
+        let get_message =
+            |output| if let MemberOutput::ToShard { message, .. } = output { Some(message) } else { None };
+        std::iter::from_fn(|| self.member.poll_output()).filter_map(get_message).collect()
+    }
+
+    fn take_calls(&mut self) -> Vec<Call> {
+        let get_call = |message| if let ToShard::Call(call) = message { Some(call) } else { None };
+        self.take_shard_messages().into_iter().filter_map(get_call).collect()
+    }
+}
+
+fn get_group(number: usize) -> GroupName {
+    format!("group-{number}").parse().unwrap()
+}
+
+fn create_status(group: GroupName, log_index: u64, last_sequence: Sequence, intervals: &[Interval]) -> GroupStatus {
+    GroupStatus { group, log_index, last_sequence, cursor: 0, expired_through: 0, intervals: intervals.into() }
+}
+
+fn create_message(sequence: Sequence) -> Message {
+    Message { sequence, sender: PeerId::default(), payload: PAYLOAD[..].into() }
+}
+
+#[test]
+fn slow_reader_with_many_backlogs_buffers_a_bounded_size_and_receives_everything() {
+    const GROUP_COUNT: usize = 2000;
+    const BACKLOG_COUNT: Sequence = 20;
+    let create_backlog_status = |group| create_status(group, 1, BACKLOG_COUNT, &[Interval::open(1, 1)]);
+    let mut harness = Harness::new();
+    harness.deliver_message(ToMember::Statuses((0..GROUP_COUNT).map(get_group).map(create_backlog_status).collect()));
+    let (mut fetched_count, mut taken_count) = (0, 0);
+    while taken_count < GROUP_COUNT * BACKLOG_COUNT as usize {
+        assert!(harness.now < Time(100_000_000), "only {taken_count} messages arrived");
+        for message in harness.take_shard_messages() {
+            let ToShard::Fetch { group, after: Some(after), max_bytes } = message else { continue };
+            let sequences = (after + 1..=BACKLOG_COUNT).take((max_bytes as usize).div_ceil(PAYLOAD.len()));
+            let messages: Vec<Message> = sequences.map(create_message).collect();
+            fetched_count += messages.len();
+            harness.deliver_message(ToMember::Messages { status: create_backlog_status(group), messages });
+        }
+        let held_bytes = (fetched_count - taken_count) * PAYLOAD.len();
+        assert!(held_bytes < 8 << 20, "the member holds {held_bytes} bytes");
+        let events = std::iter::from_fn(|| harness.member.poll_event()).take(4);
+        taken_count += events.filter(|event| matches!(event, Event::Message { .. })).count();
+        harness.advance_time(Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn call_whose_reply_was_lost_is_repeated_while_later_calls_are_answered() {
+    let mut harness = Harness::new();
+    harness.submit_send();
+    harness.take_calls();
+    for counter in 2..30 {
+        harness.submit_send();
+        harness.acknowledge_send(counter);
+        harness.advance_time(Duration::from_millis(100));
+    }
+    assert!(harness.take_calls().iter().any(|call| call.counter == 1));
+}
+
+#[test]
+fn long_pipeline_is_transmitted_in_order_and_a_redirect_repeats_a_bounded_part() {
+    const CALL_COUNT: u64 = 5000;
+    let mut harness = Harness::new();
+    (0..CALL_COUNT).for_each(|_| harness.submit_send());
+    harness.take_calls();
+    harness.deliver_message(ToMember::Redirect { group: get_group(0), primary: Some(PRIMARY), directory_version: 1 });
+    harness.advance_time(Duration::from_millis(10));
+    let mut calls = harness.take_calls();
+    assert!(calls.len() * PAYLOAD.len() <= 2 << 20, "{} calls were repeated", calls.len());
+    for counter in 1..=CALL_COUNT {
+        harness.acknowledge_send(counter);
+        calls.extend(harness.take_calls());
+    }
+    let expected = (1..=CALL_COUNT).map(|counter| (counter, (counter > 1).then(|| counter - 1)));
+    assert!(calls.iter().map(|call| (call.counter, call.previous)).eq(expected));
+}
+
+#[test]
+fn message_that_overtakes_the_status_of_a_rejoin_follows_the_joined_event() {
+    let (mut harness, group) = (Harness::new(), get_group(0));
+    harness.deliver_message(ToMember::Statuses(vec![create_status(group.clone(), 5, 0, &[])]));
+    let broadcast =
+        Broadcast::Message { group: group.clone(), size_class: SizeClass::default(), message: create_message(1) };
+    harness.call_member(|member, context| member.handle_broadcast(context, broadcast));
+    harness.deliver_message(ToMember::Statuses(vec![create_status(group, 6, 0, &[Interval::open(1, 6)])]));
+    let events: Vec<Event> = std::iter::from_fn(|| harness.member.poll_event()).collect();
+    assert!(matches!(events[..], [Event::Joined { first_sequence: 1, .. }, Event::Message { sequence: 1, .. }]));
+}

@@ -1,0 +1,237 @@
+//! The only replica of a shard against scripted members and controllers.
+
+use listcast_directory::{
+    Assignment, Change, ClusterSettings, Context, Delta, Directory, HostId, ShardDirective, ShardId, ShardReport,
+};
+use listcast_group::protocol::{Broadcast, Call, ToMember, ToShard};
+use listcast_group::{ErrorCode, GroupName, Operation, Response, SessionId, SessionTag};
+use listcast_shard::{ShardHost, ShardOutput};
+use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage, Storage};
+use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
+use std::time::Duration;
+
+const HOST: u8 = 0;
+const CALLER: u8 = 1;
+/// A peer that is not in the directory.
+const OFFLINE_PEER: PeerId = PeerId([9; 16]);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+struct Harness {
+    host: ShardHost,
+    disk: MemoryDisk,
+    is_disk_stalled: bool,
+    directory: Directory,
+    assignment: Assignment,
+    now: Time,
+    call_count: u64,
+    /// The outputs for members.
+    outputs: Vec<ShardOutput>,
+}
+
+fn get_group() -> GroupName {
+    "room".parse().unwrap()
+}
+
+fn create_send() -> Operation {
+    Operation::Send { payload: vec![0; 4000].into(), idempotency_key: None }
+}
+
+impl Harness {
+    /// Creates a serving shard with one open group, whose admin and member is `CALLER`.
+    fn new(retention: Duration) -> Self {
+        let settings = ClusterSettings {
+            replica_count: 1,
+            write_quorum: 1,
+            initial_shard_count: 1,
+            retention,
+            ..Default::default()
+        };
+        let storage = MemoryStorage::new();
+        let mut harness = Self {
+            disk: storage.get_disk(),
+            host: ShardHost::open(Box::new(storage)).unwrap(),
+            is_disk_stalled: false,
+            directory: Directory::new([1; 16], settings),
+            assignment: Assignment {
+                shard: ShardId::ROOT,
+                revision: 0,
+                directory_version: 0,
+                epoch: 0,
+                primary: Endpoint::default(),
+                active: None,
+                activation_count: 0,
+                target: Vec::new(),
+            },
+            now: Time(0),
+            call_count: 0,
+            outputs: Vec::new(),
+        };
+        harness.admit_peer(CALLER);
+        harness.restart_host(DiskImage::default());
+        harness.run_call(Operation::Create { members: vec![PeerId([CALLER; 16])], is_open: true }, None).unwrap();
+        harness
+    }
+
+    fn apply_change(&mut self, change: Change) {
+        self.directory.apply_delta(&Delta { version: self.directory.version() + 1, changes: vec![change] }).unwrap();
+    }
+
+    fn admit_peer(&mut self, number: u8) {
+        self.apply_change(Change::Admit {
+            index: PeerIndex(number.into()),
+            peer_id: PeerId([number; 16]),
+            address: ([192, 0, 2, number], 7000).into(),
+            site_name: "main".into(),
+            host: HostId(number.into()),
+            exchange_key: [number; 32],
+            is_storage: true,
+        });
+    }
+
+    fn get_endpoint(&self, number: u8) -> Endpoint {
+        self.directory.get_live_endpoint(PeerIndex(number.into())).unwrap()
+    }
+
+    /// Starts a new process on `image`, and appoints it.
+    fn restart_host(&mut self, image: DiskImage) {
+        let storage = MemoryStorage::open(image);
+        self.disk = storage.get_disk();
+        self.host = ShardHost::open(Box::new(storage)).unwrap();
+        self.admit_peer(HOST);
+        let primary = self.get_endpoint(HOST);
+        (self.assignment.primary, self.assignment.target) = (primary, vec![primary]);
+        self.assignment.epoch += 1;
+        self.send_assignment();
+    }
+
+    fn send_assignment(&mut self) {
+        self.assignment.revision += 1;
+        let directive = ShardDirective { assignments: vec![self.assignment.clone()] };
+        self.call_host(|host, context| host.handle_directive(context, directive));
+    }
+
+    /// Applies `input`, and runs the host, its disk and the controllers until they are idle.
+    fn call_host(&mut self, input: impl FnOnce(&mut ShardHost, &Context)) {
+        let (local, local_id) = (self.get_endpoint(HOST), PeerId([HOST; 16]));
+        let context = Context { now: self.now, directory: &self.directory, local, local_id };
+        input(&mut self.host, &context);
+        self.host.flush(&context);
+        while !self.is_disk_stalled && self.disk.complete_writes() {
+            self.host.flush(&context);
+        }
+        while let Some(output) = self.host.poll_output() {
+            if let ShardOutput::ToController(ShardReport::Activate { configuration, .. }) = output {
+                self.assignment.active = Some(configuration);
+                self.assignment.activation_count += 1;
+                self.send_assignment();
+            } else {
+                self.outputs.push(output);
+            }
+        }
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while let Some(deadline) = self.host.poll_timeout().filter(|deadline| *deadline <= end) {
+            self.now = self.now.max(deadline);
+            self.call_host(|_, _| {});
+        }
+        self.now = end;
+    }
+
+    fn send_message(&mut self, message: ToShard) {
+        let from = self.get_endpoint(CALLER);
+        self.call_host(|host, context| host.handle_member_message(context, from, PeerId([CALLER; 16]), message));
+    }
+
+    /// Returns the result of a call of `CALLER`, or `Unavailable` if it has none.
+    fn run_call(&mut self, operation: Operation, session: Option<SessionTag>) -> Result<Response, ErrorCode> {
+        self.call_count += 1;
+        let (counter, group) = (self.call_count, get_group());
+        self.outputs.clear();
+        self.send_message(ToShard::Call(Call { counter, previous: None, floor: counter, session, group, operation }));
+        let get_result = |output: &ShardOutput| match output {
+            ShardOutput::ToMember { message: ToMember::Reply { result, .. }, .. } => Some(result.clone()),
+            _ => None,
+        };
+        self.outputs.iter().find_map(get_result).unwrap_or(Err(ErrorCode::Unavailable))
+    }
+}
+
+#[test]
+fn fetch_answers_that_wait_for_a_commit_have_a_bounded_size() {
+    let mut harness = Harness::new(DAY);
+    (0..100).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
+    harness.is_disk_stalled = true;
+    assert_eq!(harness.run_call(create_send(), None), Err(ErrorCode::Unavailable));
+    (0..400)
+        .for_each(|_| harness.send_message(ToShard::Fetch { group: get_group(), after: Some(0), max_bytes: 1 << 20 }));
+    harness.is_disk_stalled = false;
+    harness.call_host(|_, _| {});
+    let get_size = |output: &ShardOutput| match output {
+        ShardOutput::ToMember { message: ToMember::Messages { messages, .. }, .. } => messages.len() * 4000,
+        _ => 0,
+    };
+    let held_bytes: usize = harness.outputs.iter().map(get_size).sum();
+    assert!((1..=9 << 20).contains(&held_bytes), "the primary held {held_bytes} bytes");
+    assert_eq!(harness.run_call(create_send(), None), Ok(Response::Sent { sequence: 102 }));
+}
+
+#[test]
+fn copy_with_a_missing_group_row_stays_damaged_across_restarts() {
+    let mut harness = Harness::new(DAY);
+    harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+    let mut storage = MemoryStorage::open_automatic(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+    let mut records = Vec::new();
+    storage.replay_log(&mut |_, record| records.push(record.to_vec())).unwrap();
+    storage.delete_rows(b"g", b"h");
+    storage.start_checkpoint();
+    records.iter().for_each(|record| _ = storage.append_record(record));
+    harness.disk = storage.get_disk();
+    for _ in 0..2 {
+        harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+        assert_eq!(harness.run_call(Operation::Describe, None), Err(ErrorCode::Unavailable));
+    }
+}
+
+#[test]
+fn memberships_of_a_peer_that_confirms_nothing_are_bounded() {
+    let run_membership = |harness: &mut Harness, has_message: bool| {
+        harness.run_call(Operation::Join { peer: Some(OFFLINE_PEER) }, None)?;
+        if has_message {
+            harness.run_call(create_send(), None)?;
+        }
+        harness.run_call(Operation::Leave { peer: Some(OFFLINE_PEER) }, None)
+    };
+    let retention = Duration::from_secs(60);
+    let mut harness = Harness::new(retention);
+    assert_eq!((0..5000).find_map(|_| run_membership(&mut harness, false).err()), None);
+    assert_eq!((0..5000).find_map(|_| run_membership(&mut harness, true).err()), Some(ErrorCode::Overloaded));
+    harness.advance_time(retention * 2);
+    assert_eq!((0..100).find_map(|_| run_membership(&mut harness, true).err()), None);
+}
+
+#[test]
+fn member_that_never_acknowledges_does_not_delay_the_notification_of_a_new_message() {
+    let mut harness = Harness::new(DAY);
+    harness.run_call(create_send(), None).unwrap();
+    for sequence in 2..6 {
+        harness.advance_time(Duration::from_secs(300 + sequence));
+        harness.run_call(create_send(), None).unwrap();
+        harness.advance_time(Duration::from_secs(2));
+        let is_head = |output: &ShardOutput| matches!(output, ShardOutput::Multicast { message: Broadcast::Head { sequence: head, .. }, .. } if *head == sequence);
+        assert!(harness.outputs.iter().any(is_head), "no notification of sequence {sequence}");
+    }
+}
+
+#[test]
+fn session_retry_is_recognized_after_a_short_retention_and_the_removal_of_its_peer() {
+    let mut harness = Harness::new(Duration::from_secs(5));
+    let tag = SessionTag { id: SessionId { incarnation: 1, number: 1 }, counter: 1, floor: 1, is_retry: false };
+    assert_eq!(harness.run_call(create_send(), Some(tag)), Ok(Response::Sent { sequence: 1 }));
+    harness.apply_change(Change::Remove { index: PeerIndex(CALLER.into()) });
+    harness.advance_time(Duration::from_secs(900));
+    harness.admit_peer(CALLER);
+    let result = harness.run_call(create_send(), Some(SessionTag { is_retry: true, ..tag }));
+    assert_eq!(result, Ok(Response::Sent { sequence: 1 }));
+}
