@@ -23,10 +23,10 @@ impl HealthCheck {
         Self { quota_bytes, last_space_check: Cell::new(None) }
     }
 
-    /// `unwritten_bytes` is the size of the rows that are not yet in the row store.
-    pub(super) fn get_health(&self, shared: &Shared, unwritten_bytes: u64) -> StorageHealth {
+    /// `used_bytes` is the size of the rows, with those that are not yet in the row store.
+    pub(super) fn get_health(&self, shared: &Shared, used_bytes: u64) -> StorageHealth {
         let row_bytes = shared.observed.row_bytes.load(Ordering::Relaxed);
-        let is_full = self.quota_bytes.is_some_and(|quota_bytes| row_bytes + unwritten_bytes >= quota_bytes)
+        let is_full = self.quota_bytes.is_some_and(|quota_bytes| used_bytes >= quota_bytes)
             || shared.retrying_thread_count.load(Ordering::Relaxed) > 0
             || self.is_space_low(shared, row_bytes);
         if is_full { StorageHealth::Full } else { StorageHealth::Healthy }

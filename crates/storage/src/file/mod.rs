@@ -57,6 +57,8 @@ pub struct FileStorage {
     appended_count: u64,
     log_bytes: u64,
     staged: Changes,
+    /// The size of the rows when the last checkpoint started.
+    checkpoint_start_row_bytes: u64,
     /// `Some` until the first write.
     unstarted_thread: Option<LogThread>,
     log_thread: Option<JoinHandle<()>>,
@@ -80,6 +82,7 @@ impl FileStorage {
             unsubmitted: Vec::new(),
             appended_count: 0,
             staged: Changes::default(),
+            checkpoint_start_row_bytes: 0,
             unstarted_thread: Some(LogThread::new(shared.clone(), recovered.log_end, recovered.checkpoint)),
             log_thread: None,
             shared,
@@ -195,6 +198,7 @@ impl Storage for FileStorage {
 
     fn start_checkpoint(&mut self) {
         let shared = self.shared.clone();
+        self.checkpoint_start_row_bytes = shared.observed.row_bytes.load(Ordering::Relaxed);
         let changes = Arc::new(std::mem::take(&mut self.staged));
         let previous = shared.checkpoint_changes.lock().replace(changes);
         assert!(previous.is_none(), "start_checkpoint was called while a checkpoint is running");
@@ -211,7 +215,11 @@ impl Storage for FileStorage {
     }
 
     fn get_health(&self) -> StorageHealth {
-        let running_bytes = self.shared.checkpoint_changes.lock().as_ref().map_or(0, |changes| changes.get_put_bytes());
-        self.health_check.get_health(&self.shared, self.staged.get_put_bytes() + running_bytes)
+        // The observed size includes a checkpoint's rows from its commit on, which is before the checkpoint ends.
+        let row_bytes = match &*self.shared.checkpoint_changes.lock() {
+            Some(changes) => self.checkpoint_start_row_bytes + changes.get_put_bytes(),
+            None => self.shared.observed.row_bytes.load(Ordering::Relaxed),
+        };
+        self.health_check.get_health(&self.shared, row_bytes + self.staged.get_put_bytes())
     }
 }
