@@ -1,7 +1,7 @@
 //! Prometheus metrics. No label depends on a group or on any other text of a user.
 
 use listcast_group::{Operation, OperationError, Outcome, Response};
-use listcast_node::PeerStatus;
+use listcast_node::{ClusterStatus, PeerStatus};
 use prometheus::{
     Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
     core::Collector,
@@ -88,8 +88,8 @@ impl Metrics {
         }
     }
 
-    /// Returns the API's metrics and those of the peer in the Prometheus text format.
-    pub fn encode_text(&self, status: &PeerStatus) -> String {
+    /// Returns the API's metrics and those of the peer and of `cluster` in the Prometheus text format.
+    pub fn encode_text(&self, status: &PeerStatus, cluster: Option<&ClusterStatus>) -> String {
         let mut text = TextEncoder::new().encode_to_string(&self.registry.gather()).unwrap_or_default();
         let gauges = [
             ("ready", u64::from(status.is_ready)),
@@ -98,7 +98,7 @@ impl Metrics {
             ("controller", u64::from(status.roles.is_controller)),
             ("controller_leader", u64::from(status.roles.is_controller_leader)),
         ];
-        for (name, value) in gauges {
+        for (name, value) in gauges.into_iter().chain(cluster.into_iter().flat_map(list_cluster_gauges)) {
             let _ = writeln!(text, "# TYPE listcast_{name} gauge\nlistcast_{name} {value}");
         }
         // The roles' statistics mix counters and gauges.
@@ -107,6 +107,15 @@ impl Metrics {
         }
         text
     }
+}
+
+fn list_cluster_gauges(cluster: &ClusterStatus) -> [(&'static str, u64); 4] {
+    [
+        ("shard_count", cluster.shard_count as u64),
+        ("unavailable_shard_count", cluster.unavailable_shard_count as u64),
+        ("under_replicated_shard_count", cluster.under_replicated_shard_count as u64),
+        ("moving_shard_count", cluster.moving_shard_count as u64),
+    ]
 }
 
 fn register_metric<M: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::Result<M>) -> M {

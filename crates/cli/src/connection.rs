@@ -1,8 +1,10 @@
 //! The options that select a node.
 
 use anyhow::{Context, bail};
-use listcast_client::{Client, ClientOptions, OperationError};
+use listcast_client::{Client, ClientOptions, Credentials, ErrorCode, OperationError, Outcome};
 use listcast_frames::TOKEN_FILE_NAME;
+use reqwest::Method;
+use serde::de::DeserializeOwned;
 use std::{fs, path::PathBuf, time::Duration};
 
 /// Long enough for a node that was started a moment ago.
@@ -30,6 +32,35 @@ pub struct ConnectionArguments {
 
 impl ConnectionArguments {
     pub async fn connect(&self) -> anyhow::Result<Client> {
+        Ok(Client::connect(self.create_options()?).await.map_err(OperationError::from)?)
+    }
+
+    pub fn load_credentials(&self) -> anyhow::Result<Credentials> {
+        Ok(self.create_options()?.load_credentials().map_err(OperationError::from)?)
+    }
+
+    /// Sends one HTTP request without a body. It is never retried: a repeated drain could stop a restarted node.
+    pub async fn call_route<T: DeserializeOwned>(&self, method: Method, path: &str) -> anyhow::Result<T> {
+        let Credentials { address, token } = self.load_credentials()?;
+        let has_effect = !method.is_safe();
+        let convert_error = |error: reqwest::Error| {
+            let is_unknown = has_effect && !error.is_connect() && !error.is_builder();
+            let outcome = if is_unknown { Outcome::Unknown } else { Outcome::Refused };
+            let message = format!("no answer from the node at {address}: {}", anyhow::Error::new(error).root_cause());
+            OperationError { code: ErrorCode::Unavailable, outcome, message }
+        };
+        let client = reqwest::Client::builder().no_proxy().timeout(self.timeout).build()?;
+        let request = client.request(method, format!("http://{address}{path}")).bearer_auth(token);
+        let response = request.send().await.map_err(convert_error)?;
+        let (status, body) = (response.status(), response.bytes().await.map_err(convert_error)?);
+        let describe_answer = || format!("cannot read the answer from {address}, which has status {status}");
+        if !status.is_success() {
+            return Err(serde_json::from_slice::<OperationError>(&body).with_context(describe_answer)?.into());
+        }
+        serde_json::from_slice(&body).with_context(describe_answer)
+    }
+
+    fn create_options(&self) -> anyhow::Result<ClientOptions> {
         let mut options = match (&self.api, &self.data_directory) {
             (Some(address), _) => ClientOptions::new(address, self.load_token()?),
             (None, Some(directory)) => ClientOptions::from_data_directory(directory),
@@ -37,7 +68,7 @@ impl ConnectionArguments {
         };
         options.timeout = self.timeout;
         options.connect_timeout = CONNECT_TIMEOUT;
-        Ok(Client::connect(options).await.map_err(OperationError::from)?)
+        Ok(options)
     }
 
     fn load_token(&self) -> anyhow::Result<String> {

@@ -6,15 +6,16 @@
 //! - Users' text is escaped before it reaches a terminal.
 
 mod commands;
+mod configuration;
 mod connection;
 mod member_list;
 mod output;
 mod signal;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, builder::FalseyValueParser};
-use commands::{cluster, demo, group, init, listen, node, send, status, trace};
+use commands::{cluster, dashboard, demo, group, init, listen, node, peer, send, status, trace};
 use output::Output;
-use std::{io, process::ExitCode};
+use std::{io, path::PathBuf, process::ExitCode};
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 /// Durable, ordered group messaging over a peer-to-peer overlay.
@@ -24,6 +25,9 @@ use tracing_subscriber::{filter::Targets, prelude::*};
 struct Arguments {
     #[command(subcommand)]
     command: Command,
+    /// A TOML file with defaults for the options of `node` and `init`; other commands take its data-dir
+    #[arg(long, global = true, env = "LISTCAST_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
     /// Print results, errors and logs as JSON, one object per line
     #[arg(long, global = true, env = "LISTCAST_JSON", value_parser = FalseyValueParser::new())]
     json: bool,
@@ -54,6 +58,11 @@ enum Command {
     Status(status::StatusArguments),
     /// Print the tree that a send to a group takes from this node
     Trace(trace::TraceArguments),
+    /// Print the URL of the node's dashboard, which contains the API token
+    Dashboard(connection::ConnectionArguments),
+    /// List, drain and revoke peers
+    #[command(subcommand)]
+    Peer(peer::PeerCommand),
     /// Measure latency, throughput and cost under the reference workload, and check every delivery
     Bench(listcast_bench::BenchArguments),
     /// Print a completion script
@@ -64,13 +73,28 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::from_arg_matches(&build_parser().get_matches()).unwrap_or_else(|error| error.exit());
+    let parser = match build_configured_parser() {
+        Ok(parser) => parser,
+        Err(exit_code) => return exit_code,
+    };
+    let arguments = Arguments::from_arg_matches(&parser.get_matches()).unwrap_or_else(|error| error.exit());
     let output = Output { is_json: arguments.json };
     start_logging(arguments.log, arguments.json);
     match run_command(arguments.command, output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => output.report_error(&error),
     }
+}
+
+/// Finds `--config` in a first pass that tolerates missing options, because the file may supply them.
+fn build_configured_parser() -> Result<clap::Command, ExitCode> {
+    let parser = build_parser();
+    let Ok(matches) = parser.clone().ignore_errors(true).try_get_matches() else { return Ok(parser) };
+    let (Some(path), Some(subcommand)) = (matches.get_one::<PathBuf>("config"), matches.subcommand_name()) else {
+        return Ok(parser);
+    };
+    let output = Output { is_json: matches.get_one("json") == Some(&true) };
+    configuration::apply_configuration(parser, subcommand, path).map_err(|error| output.report_error(&error))
 }
 
 fn build_parser() -> clap::Command {
@@ -107,6 +131,8 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Listen(arguments) => run_on_current_thread(listen::run_listen(arguments, output)),
         Command::Status(arguments) => run_on_current_thread(status::run_status(arguments, output)),
         Command::Trace(arguments) => run_on_current_thread(trace::run_trace(arguments, output)),
+        Command::Dashboard(arguments) => run_on_current_thread(dashboard::run_dashboard(arguments, output)),
+        Command::Peer(command) => run_on_current_thread(peer::run_peer(command, output)),
         Command::Bench(arguments) => run_on_current_thread(listcast_bench::run_bench(arguments)),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -44,5 +44,5 @@ pub use listcast_group::{
     Response, Sequence, SubscribeOptions,
 };
 pub use listcast_wire::PeerId;
-pub use options::ClientOptions;
+pub use options::{ClientOptions, Credentials};
 pub use subscription::Subscription;

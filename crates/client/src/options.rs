@@ -33,10 +33,12 @@ enum Target {
     DataDirectory(PathBuf),
 }
 
-/// The API's `HOST:PORT` and its bearer token.
+/// What a connection to a node's API needs.
 #[derive(Clone)]
-pub(crate) struct Credentials {
+pub struct Credentials {
+    /// The API's `HOST:PORT`.
     pub address: String,
+    /// The bearer token.
     pub token: String,
 }
 
@@ -73,7 +75,8 @@ impl ClientOptions {
         }
     }
 
-    pub(crate) fn load_credentials(&self) -> Result<Credentials, ConnectError> {
+    /// Returns the address and the token that a connection attempt would use now.
+    pub fn load_credentials(&self) -> Result<Credentials, ConnectError> {
         match &self.target {
             Target::Fixed(credentials) => Ok(credentials.clone()),
             Target::DataDirectory(directory) => {

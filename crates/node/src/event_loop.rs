@@ -85,6 +85,7 @@ impl<'a> EventLoop<'a> {
         match self.apply_commands(now) {
             Some(StopMode::Abort) => return Some(Exit::Stopped),
             Some(StopMode::Drain) if self.drain_deadline.is_none() => {
+                tracing::info!("handing over the roles before stopping");
                 self.drain_deadline = Some(now + DRAIN_TIMEOUT);
                 self.instance.peer.begin_drain(now);
             }
@@ -151,6 +152,7 @@ impl<'a> EventLoop<'a> {
         let is_ready = self.instance.peer.is_ready();
         if is_ready != self.is_ready {
             self.is_ready = is_ready;
+            tracing::info!(is_ready, "the peer's readiness changed");
             self.supervisor.lifecycle.send_replace(if is_ready { Lifecycle::Ready } else { Lifecycle::NotReady });
         }
         if !is_ready && self.seed_lookup.is_empty() && self.supervisor.seeds.has_dns_name() {

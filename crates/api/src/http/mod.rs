@@ -1,8 +1,10 @@
 //! The HTTP routes, their authentication and their OpenAPI description.
 
+mod dashboard;
 mod error;
 mod extract;
 mod groups;
+mod peers;
 mod status;
 
 pub(crate) use error::ApiError;
@@ -36,6 +38,9 @@ pub(crate) type SharedState = State<Arc<ApiState>>;
         status::get_metrics,
         status::get_status,
         status::get_cluster,
+        peers::list_peers,
+        peers::revoke_peer,
+        peers::drain_node,
         groups::create_group,
         groups::describe_group,
         groups::delete_group,
@@ -67,6 +72,9 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         .route("/v1/openapi.json", get(|| async { Json(ApiDescription::openapi()) }))
         .route("/v1/status", get(status::get_status))
         .route("/v1/cluster", get(status::get_cluster))
+        .route("/v1/peers", get(peers::list_peers))
+        .route("/v1/peers/{peer}/revoke", post(peers::revoke_peer))
+        .route("/v1/drain", post(peers::drain_node))
         .route("/v1/groups/{name}", put(groups::create_group).get(groups::describe_group).delete(groups::delete_group))
         .route("/v1/groups/{name}/members", get(groups::list_members))
         .route("/v1/groups/{name}/members/{peer}", put(groups::add_member).delete(groups::remove_member))
@@ -74,6 +82,7 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         .route("/v1/groups/{name}/messages", post(groups::send_message))
         .route("/v1/groups/{name}/trace", get(groups::trace_group))
         .route("/v1/stream", get(stream::open_stream))
+        .merge(dashboard::build_router())
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
         .layer(middleware::from_fn_with_state(state.clone(), require_token))
@@ -81,7 +90,7 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
 }
 
 async fn require_token(State(state): SharedState, request: Request, next: Next) -> Result<Response, ApiError> {
-    if request.uri().path() != "/healthz" {
+    if request.uri().path() != "/healthz" && !dashboard::is_dashboard_path(request.uri().path()) {
         let credentials = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let is_valid = credentials
             .is_some_and(|(scheme, token)| scheme.eq_ignore_ascii_case("bearer") && state.is_valid_token(token.trim()));

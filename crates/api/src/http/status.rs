@@ -21,7 +21,9 @@ pub(super) async fn get_health(state: SharedState) -> Result<Json<EmptyBody>, Ap
     responses((status = OK, body = String, content_type = "text/plain"), (status = "default", body = ErrorBody)))]
 pub(super) async fn get_metrics(state: SharedState) -> Result<impl IntoResponse, ApiError> {
     let status = state.node.get_status().await?;
-    Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], state.metrics.encode_text(&status)))
+    // Only the leader reports on the cluster, so that scraping every peer puts no load on the controllers.
+    let cluster = if status.roles.is_controller_leader { state.node.get_cluster_status().await.ok() } else { None };
+    Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], state.metrics.encode_text(&status, cluster.as_ref())))
 }
 
 /// Reads this peer's `peer_id`, `live_peer_count`, readiness, roles and counters.

@@ -23,6 +23,9 @@ pub struct UpArguments {
     /// Node i listens on this port + 2i, and serves its API on the next port [default: free ports]
     #[arg(long, env = "LISTCAST_BASE_PORT", value_name = "PORT")]
     base_port: Option<u16>,
+    /// Site names, which the nodes take in turn [default: one site]
+    #[arg(long, env = "LISTCAST_SITES", value_name = "NAME,...", value_delimiter = ',')]
+    sites: Vec<String>,
 }
 
 pub async fn run_cluster(ClusterCommand::Up(arguments): ClusterCommand, output: Output) -> anyhow::Result<()> {
@@ -30,6 +33,7 @@ pub async fn run_cluster(ClusterCommand::Up(arguments): ClusterCommand, output: 
     let options = LocalClusterOptions {
         directory: arguments.directory,
         base_port: arguments.base_port,
+        sites: arguments.sites,
         // With more replicas, a shard accepts no write on a single host.
         replica_count: (arguments.nodes == 1).then_some(1),
         ..create_cluster_options(arguments.nodes.into())?

@@ -1,11 +1,13 @@
 //! One module per subcommand.
 
 pub mod cluster;
+pub mod dashboard;
 pub mod demo;
 pub mod group;
 pub mod init;
 pub mod listen;
 pub mod node;
+pub mod peer;
 pub mod send;
 pub mod status;
 pub mod trace;

@@ -128,7 +128,8 @@ async fn metrics_and_description_cover_the_api() {
     }
 
     let description = http.call_ok("GET /v1/openapi.json", "").await;
-    for (path, methods) in description["paths"].as_object().unwrap() {
+    // A drain would stop the node. The operations tests call that route.
+    for (path, methods) in description["paths"].as_object().unwrap().iter().filter(|(path, _)| *path != "/v1/drain") {
         for (method, operation) in methods.as_object().unwrap() {
             let parameters = operation["parameters"].as_array().into_iter().flatten();
             assert_eq!(parameters.filter(|parameter| parameter["in"] == "path").count(), path.matches('{').count());

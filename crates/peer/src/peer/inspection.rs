@@ -8,6 +8,7 @@ use listcast_cluster::QueryError;
 use listcast_directory::{Context, Directory};
 use listcast_forward::{Forwarder, Trace, TraceId};
 use listcast_group::{ErrorCode, GroupName, OperationError};
+use listcast_storage::StorageHealth;
 use listcast_wire::{DestinationSet, PeerId, Time};
 use serde::Serialize;
 use std::collections::{BTreeMap, VecDeque};
@@ -134,7 +135,10 @@ impl Peer {
     }
 
     fn collect_counters(&self) -> BTreeMap<String, u64> {
-        let mut counters = BTreeMap::from([("peer_malformed_frame_count".into(), self.malformed_frame_count)]);
+        let mut counters = BTreeMap::from([
+            ("peer_malformed_frame_count".into(), self.malformed_frame_count),
+            ("storage_full".into(), u64::from(self.shards.get_storage_health() == StorageHealth::Full)),
+        ]);
         add_counters(&mut counters, "transport", self.network.transport.statistics());
         add_counters(&mut counters, "forward", self.forwarder.statistics());
         add_counters(&mut counters, "cluster", self.cluster.statistics());

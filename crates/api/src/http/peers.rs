@@ -1,0 +1,90 @@
+//! The routes with which an operator manages peers.
+
+use super::{ApiError, SharedState, extract::parse_query};
+use axum::{
+    Json,
+    extract::{Path, rejection::PathRejection},
+    http::Uri,
+};
+use listcast_frames::{
+    json::{EmptyBody, ErrorBody, PeerBody, PeerPageBody, parse_peer},
+    refuse_invalid,
+};
+use listcast_group::{ErrorCode, OperationError};
+use listcast_node::{Directory, PeerRecord, PeerState};
+use listcast_wire::PeerIndex;
+use serde::Deserialize;
+use std::sync::atomic::Ordering;
+use utoipa::IntoParams;
+
+const DEFAULT_PAGE_PEERS: usize = 1000;
+const MAX_PAGE_PEERS: usize = 10_000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct PeerPageQuery {
+    /// The `next_after` of the previous page.
+    after: Option<u32>,
+    /// The page size, 1 to 10,000. Default: 1,000.
+    limit: Option<usize>,
+}
+
+/// Reads one page of the peers in this node's directory.
+#[utoipa::path(get, path = "/v1/peers", params(PeerPageQuery),
+    responses((status = OK, body = PeerPageBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn list_peers(state: SharedState, uri: Uri) -> Result<Json<PeerPageBody>, ApiError> {
+    let PeerPageQuery { after, limit } = parse_query(&uri)?;
+    let limit = limit.unwrap_or(DEFAULT_PAGE_PEERS);
+    if !(1..=MAX_PAGE_PEERS).contains(&limit) {
+        return Err(refuse_invalid(format!("limit must be 1 to {MAX_PAGE_PEERS}, got {limit}")).into());
+    }
+    let directory = state.node.get_directory().await?;
+    let indexes = after.map_or(0, |index| index.saturating_add(1))..directory.index_limit();
+    let mut records = indexes.filter_map(|index| Some((index, directory.get_peer(PeerIndex(index))?)));
+    let page: Vec<_> = records.by_ref().take(limit).collect();
+    Ok(Json(PeerPageBody {
+        peers: page.iter().map(|(_, record)| describe_peer(&directory, record)).collect(),
+        next_after: records.next().and(page.last()).map(|&(index, _)| index),
+    }))
+}
+
+fn describe_peer(directory: &Directory, record: &PeerRecord) -> PeerBody {
+    let state = match record.state {
+        PeerState::Up => "up",
+        PeerState::Draining => "draining",
+        PeerState::Down => "down",
+    };
+    PeerBody {
+        peer_id: record.peer_id,
+        address: record.address,
+        site: directory.get_site_name(record.site).unwrap_or_default().to_owned(),
+        state: state.to_owned(),
+        is_storage: record.is_storage,
+    }
+}
+
+/// Bans another peer's identity from the cluster. It cannot be undone.
+#[utoipa::path(post, path = "/v1/peers/{peer}/revoke", params(("peer" = String, Path, description = "A peer ID.")),
+    responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn revoke_peer(
+    state: SharedState,
+    path: Result<Path<String>, PathRejection>,
+) -> Result<Json<EmptyBody>, ApiError> {
+    let Path(peer) = path.map_err(|rejection| refuse_invalid(rejection.body_text()))?;
+    let peer_id = parse_peer(&peer)?.filter(|&peer_id| peer_id != state.node.peer_id()).ok_or_else(|| {
+        refuse_invalid("a node cannot revoke its own peer: it would stop before the answer; use another node")
+    })?;
+    state.node.revoke_peer(peer_id).await?;
+    tracing::warn!(%peer_id, "revoked a peer");
+    Ok(Json(EmptyBody {}))
+}
+
+/// Hands over this node's roles and stops it, like SIGTERM. The answer comes when it has stopped.
+#[utoipa::path(post, path = "/v1/drain",
+    responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn drain_node(state: SharedState) -> Result<Json<EmptyBody>, ApiError> {
+    state.is_draining.store(true, Ordering::Relaxed);
+    let result = state.node.shutdown().await;
+    result.map_err(|error| OperationError::unknown(ErrorCode::Unavailable, error.to_string()))?;
+    Ok(Json(EmptyBody {}))
+}

@@ -1,0 +1,48 @@
+//! `listcast peer`.
+
+use crate::{connection::ConnectionArguments, output::Output};
+use listcast_client::PeerId;
+use listcast_frames::json::{PeerBody, PeerPageBody};
+use reqwest::Method;
+use serde_json::Value;
+
+#[derive(clap::Subcommand)]
+pub enum PeerCommand {
+    /// List the peers in the node's directory
+    List(ConnectionArguments),
+    /// Hand over the node's roles and stop it, like SIGTERM
+    Drain(ConnectionArguments),
+    /// Ban another peer's identity from the cluster; it cannot be undone
+    Revoke {
+        /// The peer ID
+        peer: PeerId,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+}
+
+pub async fn run_peer(command: PeerCommand, output: Output) -> anyhow::Result<()> {
+    let (connection, path, text) = match command {
+        PeerCommand::List(connection) => return list_peers(&connection, output).await,
+        PeerCommand::Drain(connection) => (connection, "/v1/drain".to_owned(), "the node has stopped".to_owned()),
+        PeerCommand::Revoke { peer, connection } => {
+            (connection, format!("/v1/peers/{peer}/revoke"), format!("revoked {peer}"))
+        }
+    };
+    let result: Value = connection.call_route(Method::POST, &path).await?;
+    Ok(output.print_result(&result, text)?)
+}
+
+async fn list_peers(connection: &ConnectionArguments, output: Output) -> anyhow::Result<()> {
+    output.print_progress(format!("{:<32}  {:<8}  {:<7}  {:<21}  SITE", "PEER ID", "STATE", "STORAGE", "ADDRESS"))?;
+    let mut path = "/v1/peers".to_owned();
+    loop {
+        let page: PeerPageBody = connection.call_route(Method::GET, &path).await?;
+        for peer in &page.peers {
+            let PeerBody { peer_id, state, is_storage, address, site } = peer;
+            output.print_result(peer, format!("{peer_id}  {state:<8}  {is_storage:<7}  {address:<21}  {site:?}"))?;
+        }
+        let Some(after) = page.next_after else { return Ok(()) };
+        path = format!("/v1/peers?after={after}");
+    }
+}

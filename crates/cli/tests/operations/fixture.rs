@@ -1,0 +1,176 @@
+//! Data directories that earlier releases wrote, which every later release must read. tests/fixtures/README.md
+//! describes them.
+
+use crate::{
+    connect_client,
+    support::{await_in_time, create_options, run_command, wait_until},
+};
+use futures_util::future::try_join_all;
+use listcast_client::{Client, ErrorCode, Event, GroupName, Operation, PeerId, Sequence, SubscribeOptions};
+use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::{Ipv4Addr, UdpSocket},
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+};
+use tokio::process::Command;
+
+const NODE_COUNT: usize = 3;
+/// The data directories remember these ports, which are outside the ephemeral range.
+const BASE_PORT: u16 = 17_400;
+/// The first is written before a checkpoint, and the second only to the log.
+const PHASES: [&str; 2] = ["checkpointed", "logged"];
+const MESSAGE_COUNT: Sequence = 10;
+const ACKED_SEQUENCE: Sequence = 4;
+/// Enough messages of 4 KiB to cause a checkpoint.
+const BACKLOG_COUNT: Sequence = 1100;
+
+fn get_fixture_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+fn name_group(phase: &str, purpose: &str) -> GroupName {
+    format!("{phase}/{purpose}").parse().unwrap()
+}
+
+fn create_payload(group: &GroupName, sequence: Sequence) -> Vec<u8> {
+    let mut payload = format!("{} {sequence}", group.as_str()).into_bytes();
+    if group.as_str().ends_with("backlog") {
+        payload.resize(4096, 0);
+    }
+    payload
+}
+
+async fn send_range(sender: &Client, group: &GroupName, sequences: RangeInclusive<Sequence>) {
+    for sequence in sequences {
+        let key = format!("key-{sequence}");
+        assert_eq!(sender.send_with_key(group, create_payload(group, sequence), &key).await, Ok(sequence));
+    }
+}
+
+/// Node 0 sends, node 1 is the member that is owed the messages, and node 2 is a second admin.
+async fn connect_clients(cluster: &LocalCluster) -> [Client; NODE_COUNT] {
+    [connect_client(cluster, 0).await, connect_client(cluster, 1).await, connect_client(cluster, 2).await]
+}
+
+async fn write_groups([sender, member, admin]: &[Client; NODE_COUNT], phase: &str) {
+    let groups = ["acked", "deleted", "left"].map(|purpose| name_group(phase, purpose));
+    for (group, is_open) in groups.iter().zip([true, false, false]) {
+        sender.create_group(group, vec![member.peer_id()], is_open).await.unwrap();
+        send_range(sender, group, 1..=MESSAGE_COUNT).await;
+    }
+    let [acked, deleted, left] = groups;
+    member.ack_durably(&acked, ACKED_SEQUENCE).await.unwrap();
+    sender.submit(acked, Operation::SetAdmin { peer: admin.peer_id(), is_admin: true }).await.unwrap();
+    sender.delete_group(&deleted).await.unwrap();
+    member.leave(&left, None).await.unwrap();
+    send_range(sender, &left, MESSAGE_COUNT + 1..=MESSAGE_COUNT + 1).await;
+}
+
+async fn read_counters(cluster: &LocalCluster, name: &str) -> Vec<u64> {
+    let statuses = try_join_all((0..NODE_COUNT).map(|index| cluster.get_json(index, "/v1/status"))).await.unwrap();
+    statuses.iter().map(|status| status["counters"][name].as_u64().unwrap()).collect()
+}
+
+#[tokio::test]
+#[ignore = "writes the fixture of a new release"]
+async fn write_fixture() {
+    let archive = get_fixture_directory().join(format!("{}.tar.xz", env!("CARGO_PKG_VERSION")));
+    assert!(!archive.exists(), "{archive:?} exists, and the fixture of a release must not change");
+    let options = LocalClusterOptions { base_port: Some(BASE_PORT), ..create_options(NODE_COUNT as u8) };
+    let cluster = LocalCluster::start(options).await.unwrap();
+    let clients = connect_clients(&cluster).await;
+    write_groups(&clients, PHASES[0]).await;
+    let backlog = name_group(PHASES[0], "backlog");
+    clients[0].create_group(&backlog, vec![clients[1].peer_id()], false).await.unwrap();
+    send_range(&clients[0], &backlog, 1..=BACKLOG_COUNT).await;
+    wait_until(async || read_counters(&cluster, "storage_row_bytes").await.iter().all(|&size| size > 1 << 20)).await;
+    let checkpoint_counts = read_counters(&cluster, "shard_checkpoint_count").await;
+    write_groups(&clients, PHASES[1]).await;
+    assert_eq!(read_counters(&cluster, "shard_checkpoint_count").await, checkpoint_counts);
+
+    // All nodes stop at once, as in a power failure, so that none reacts to the end of another.
+    (0..NODE_COUNT).for_each(|index| cluster.pause_node(index).unwrap());
+    try_join_all((0..NODE_COUNT).map(|index| cluster.kill_node(index))).await.unwrap();
+    let mut command = Command::new("tar");
+    command.env("XZ_OPT", "-8").arg("-cJf").arg(archive).current_dir(cluster.directory());
+    command.args(["--exclude=addresses.json", "--exclude=api.token", "secret", "node-0", "node-1", "node-2"]);
+    assert!(run_command(&mut command).await.status.success());
+}
+
+#[tokio::test]
+async fn data_directories_of_each_release_are_read() {
+    // The nodes start on new ports. Holding the old ones keeps their datagrams away from other programs.
+    let mut old_sockets = Vec::new();
+    for port in (BASE_PORT..).step_by(2).take(NODE_COUNT) {
+        let bind_socket = || UdpSocket::bind((Ipv4Addr::LOCALHOST, port));
+        wait_until(async || bind_socket().map(|socket| old_sockets.push(socket)).is_ok()).await;
+    }
+    let paths = fs::read_dir(get_fixture_directory()).unwrap().map(|entry| entry.unwrap().path());
+    let archives: Vec<_> = paths.filter(|path| path.extension().is_some_and(|extension| extension == "xz")).collect();
+    assert!(!archives.is_empty());
+    for archive in archives {
+        println!("verifying {archive:?}; the README.md beside it says what to do after a change of format");
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = Command::new("tar");
+        assert!(run_command(command.arg("-xJf").arg(archive).current_dir(&directory)).await.status.success());
+        let options = LocalClusterOptions {
+            directory: Some(directory.path().into()),
+            should_create: false,
+            ..create_options(NODE_COUNT as u8)
+        };
+        let cluster = LocalCluster::start(options).await.unwrap();
+        assert_no_storage_was_discarded(&cluster);
+        let clients = connect_clients(&cluster).await;
+        assert_owed_messages(&clients[1], clients[0].peer_id()).await;
+        for phase in PHASES {
+            assert_groups(&clients, phase).await;
+        }
+    }
+}
+
+/// The other replicas would hide that one node could not read its files.
+fn assert_no_storage_was_discarded(cluster: &LocalCluster) {
+    for index in 0..NODE_COUNT {
+        let log = fs::read_to_string(cluster.get_log_file(index)).unwrap();
+        assert!(!log.contains("damaged"), "{log}");
+    }
+}
+
+async fn assert_owed_messages(member: &Client, expected_sender: PeerId) {
+    let mut expected = BTreeMap::from([(name_group(PHASES[0], "backlog"), 1..=BACKLOG_COUNT)]);
+    for phase in PHASES {
+        let first_sequences = [("acked", ACKED_SEQUENCE + 1), ("deleted", 1), ("left", 1)];
+        expected.extend(first_sequences.map(|(purpose, first)| (name_group(phase, purpose), first..=MESSAGE_COUNT)));
+    }
+    let mut subscription = member.subscribe(SubscribeOptions::default()).await.unwrap();
+    while !expected.values().all(RangeInclusive::is_empty) {
+        match await_in_time(subscription.recv()).await.unwrap() {
+            Event::Message { group, sequence, sender, payload } => {
+                assert_eq!(Some(sequence), expected.get_mut(&group).and_then(Iterator::next), "{group:?}");
+                assert_eq!((sender, payload), (expected_sender, create_payload(&group, sequence).into()));
+            }
+            Event::Left { last_sequence, .. } => assert_eq!(last_sequence, MESSAGE_COUNT),
+            event => assert!(matches!(event, Event::Joined { first_sequence: 1, .. }), "{event:?}"),
+        }
+    }
+}
+
+async fn assert_groups([sender, member, admin]: &[Client; NODE_COUNT], phase: &str) {
+    let [acked, deleted, left] = ["acked", "deleted", "left"].map(|purpose| name_group(phase, purpose));
+    let info = sender.describe_group(&acked).await.unwrap();
+    assert_eq!((info.is_open, info.last_sequence, info.admins.len()), (true, MESSAGE_COUNT, 2));
+    assert!(info.admins.contains(&admin.peer_id()));
+    let members = sender.list_members(&acked, None, 10).await.unwrap().members;
+    let cursors: Vec<_> = members.iter().map(|member| (member.peer_id, member.cursor)).collect();
+    assert_eq!(cursors, [(member.peer_id(), ACKED_SEQUENCE)]);
+    // The old idempotency keys return their sequences, also those of dropped messages, and the last key is new.
+    send_range(sender, &acked, 1..=MESSAGE_COUNT + 1).await;
+
+    let info = sender.describe_group(&left).await.unwrap();
+    assert_eq!((info.is_open, info.last_sequence, info.member_count), (false, MESSAGE_COUNT + 1, 0));
+    assert_eq!(sender.describe_group(&deleted).await.unwrap_err().code, ErrorCode::GroupNotFound);
+    assert_eq!(sender.create_group(&deleted, Vec::new(), false).await, Ok(MESSAGE_COUNT + 1));
+}

@@ -1,0 +1,67 @@
+//! Restarting, draining, listing and revoking peers.
+
+use crate::{
+    load::Load,
+    parse_results, run_on_node,
+    support::{HttpClient, assert_failure, assert_refused, start_cluster, wait_until},
+};
+use serde_json::json;
+
+#[tokio::test]
+async fn rolling_restart_under_load_loses_nothing() {
+    let cluster = start_cluster(5).await;
+    let load = Load::start(&cluster, 5).await;
+    for index in 0..5 {
+        assert!(cluster.terminate_node(index).await.unwrap().unwrap().success());
+        cluster.restart_node(index).await.unwrap();
+        cluster.wait_until_settled().await.unwrap();
+        load.wait_for_progress().await;
+    }
+    load.assert_complete().await;
+}
+
+#[tokio::test]
+async fn drained_node_exits_and_its_shards_move() {
+    let cluster = start_cluster(4).await;
+    let load = Load::start(&cluster, 3).await;
+    let peer_id = cluster.get_peer_id(3).await.unwrap();
+    assert_eq!(parse_results(&run_on_node(&cluster, 3, &["peer", "drain"]).await), [json!({})]);
+    wait_until(async || cluster.get_exit_status(3).is_some()).await;
+    assert!(cluster.terminate_node(3).await.unwrap().unwrap().success());
+    cluster.wait_until_settled().await.unwrap();
+    load.assert_complete().await;
+
+    let peers = parse_results(&run_on_node(&cluster, 0, &["peer", "list"]).await);
+    let absent: Vec<_> = peers.iter().filter(|peer| peer["state"] != "up").map(|peer| &peer["peer_id"]).collect();
+    assert_eq!((peers.len(), absent), (4, vec![&json!(peer_id)]));
+    assert_failure(&run_on_node(&cluster, 3, &["peer", "drain"]).await, 3, "no answer from the node");
+}
+
+#[tokio::test]
+async fn revoked_peer_exits_and_is_not_admitted_again() {
+    let cluster = start_cluster(4).await;
+    let load = Load::start(&cluster, 3).await;
+    let peer_id = cluster.get_peer_id(3).await.unwrap().to_string();
+    assert_failure(&run_on_node(&cluster, 3, &["peer", "revoke", &peer_id]).await, 3, "its own peer");
+    let http = HttpClient::new(&cluster, 0);
+    assert_refused(&http.call("POST /v1/peers/abc/revoke", "").await.1, "invalid_request");
+
+    parse_results(&run_on_node(&cluster, 0, &["peer", "revoke", &peer_id]).await);
+    wait_until(async || cluster.get_exit_status(3).is_some()).await;
+    assert!(cluster.check_process(3).unwrap_err().to_string().contains("revoked"));
+    assert!(cluster.restart_node(3).await.is_err());
+    assert_eq!(cluster.terminate_node(3).await.unwrap().unwrap().code(), Some(1));
+    cluster.wait_until_settled().await.unwrap();
+    load.assert_complete().await;
+}
+
+#[tokio::test]
+async fn peer_list_is_paged() {
+    let cluster = start_cluster(3).await;
+    let http = HttpClient::new(&cluster, 0);
+    let all = http.call_ok("GET /v1/peers?limit=3", "").await;
+    let first = http.call_ok("GET /v1/peers?limit=2", "").await;
+    let second = http.call_ok(&format!("GET /v1/peers?after={}", first["next_after"]), "").await;
+    assert_eq!(all, json!({"peers": [first["peers"][0], first["peers"][1], second["peers"][0]], "next_after": null}));
+    assert_refused(&http.call("GET /v1/peers?limit=0", "").await.1, "invalid_request");
+}

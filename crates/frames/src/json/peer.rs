@@ -1,0 +1,33 @@
+//! The JSON objects of the peer list.
+
+use listcast_wire::PeerId;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+
+/// One page of the peers in a node's directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct PeerPageBody {
+    /// The peers, in the order of their directory indexes.
+    pub peers: Vec<PeerBody>,
+    /// The `after` of the next page, or null on the last page.
+    pub next_after: Option<u32>,
+}
+
+/// A peer's directory entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct PeerBody {
+    /// The peer's permanent name.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub peer_id: PeerId,
+    /// Its advertised UDP address.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub address: SocketAddr,
+    /// Its site.
+    pub site: String,
+    /// `up`, `draining` or `down`.
+    pub state: String,
+    /// Whether it may hold shard replicas and be a controller.
+    pub is_storage: bool,
+}

@@ -1,0 +1,220 @@
+// Drives the dashboard in headless Chromium against a real cluster. The tests share the cluster and run in order.
+//
+// LISTCAST_EXECUTABLE and CHROMIUM_EXECUTABLE select the programs. SCREENSHOT_DIRECTORY receives screenshots.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+
+const TIMEOUT_MS = 60_000;
+const NODE_COUNT = 9;
+const SITES = ["frankfurt", "oregon", "virginia"];
+const MARKUP = "<img src=x onerror=alert(1)>/?#%";
+const executable =
+  process.env.LISTCAST_EXECUTABLE ?? fileURLToPath(new URL("../../target/debug/listcast", import.meta.url));
+
+const children = [];
+const browserErrors = [];
+let nodes;
+let browser;
+let page;
+
+function startCommand(commandArguments, stdout = "ignore") {
+  const child = spawn(executable, commandArguments, {
+    stdio: ["ignore", stdout, "inherit"],
+    env: { PATH: process.env.PATH },
+  });
+  children.push(child);
+  return child;
+}
+
+function runCommand(node, ...commandArguments) {
+  const allArguments = [...commandArguments, "--json", "--data-dir", node.data_directory];
+  return JSON.parse(execFileSync(executable, allArguments, { env: {} }));
+}
+
+const readToken = (node) => readFileSync(join(node.data_directory, "api.token"), "utf8").trim();
+
+async function sendMessage(group) {
+  const url = `http://${nodes[0].api}/v1/groups/${encodeURIComponent(group)}/messages`;
+  const headers = { authorization: `Bearer ${readToken(nodes[0])}` };
+  const response = await fetch(url, { method: "POST", headers, body: "hello" });
+  assert.equal(response.status, 200, await response.text());
+}
+
+async function retryUntilPassed(check) {
+  for (const deadline = Date.now() + TIMEOUT_MS; ; await sleep(50)) {
+    try {
+      return await check();
+    } catch (error) {
+      if (Date.now() > deadline) throw error;
+    }
+  }
+}
+
+const readRows = (selector) =>
+  page
+    .locator(`${selector} tbody tr`)
+    .evaluateAll((rows) => rows.map((row) => [...row.cells].map((cell) => cell.textContent)));
+
+const readTile = (label) =>
+  page
+    .locator(".tile", { has: page.getByText(label, { exact: true }) })
+    .locator("strong")
+    .textContent();
+
+async function inspectGroup(name) {
+  await page.getByLabel("Group").fill(name);
+  await page.getByRole("button", { name: "Inspect and trace" }).click();
+}
+
+async function saveScreenshot(name) {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true });
+}
+
+before(async () => {
+  const cluster = startCommand(["cluster", "up", "--json", `--nodes=${NODE_COUNT}`, `--sites=${SITES}`], "pipe");
+  const [line] = await once(createInterface(cluster.stdout), "line", { signal: AbortSignal.timeout(3 * TIMEOUT_MS) });
+  nodes = JSON.parse(line).nodes;
+  const executablePath =
+    process.env.CHROMIUM_EXECUTABLE ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
+  browser = await chromium.launch({ executablePath });
+  page = await browser.newPage({ viewport: { width: 1200, height: 600 } });
+  page.setDefaultTimeout(TIMEOUT_MS);
+  page.on("pageerror", (error) => browserErrors.push(error.message));
+  page.on("console", (message) => {
+    if (message.type() === "error" && !message.text().startsWith("Failed to load resource"))
+      browserErrors.push(message.text());
+  });
+  page.on("request", (request) => {
+    if (new URL(request.url()).host !== nodes[0].api) browserErrors.push(`requested ${request.url()}`);
+  });
+});
+
+after(async () => {
+  await browser?.close();
+  for (const child of children) child.kill();
+  assert.deepEqual(browserErrors, []);
+});
+
+test("the page shows nothing without the right token", async () => {
+  await page.goto(`http://${nodes[0].api}/`);
+  await page.getByLabel("API token").fill("wrong");
+  await page.getByRole("button", { name: "Connect" }).click();
+  await page.getByText("The node refused the token.").waitFor();
+  assert.ok(await page.locator("main").isHidden());
+  await saveScreenshot("login");
+  await page.getByLabel("API token").fill(` ${readToken(nodes[0])} `);
+  await page.getByRole("button", { name: "Connect" }).click();
+  await page.locator("#identity", { hasText: nodes[0].peer_id }).waitFor();
+});
+
+test("the printed URL logs in, and the token leaves the address bar", async () => {
+  await page.evaluate(() => sessionStorage.clear());
+  await page.goto("about:blank");
+  await page.goto(runCommand(nodes[0], "dashboard").url);
+  await page.locator("#identity", { hasText: nodes[0].peer_id }).waitFor();
+  assert.equal(page.url(), `http://${nodes[0].api}/`);
+});
+
+test("peers are listed by site, and the shards are healthy", async () => {
+  await retryUntilPassed(async () => {
+    assert.deepEqual(
+      (await readRows("#peers")).map((row) => row.slice(0, 2)),
+      SITES.map((site) => [site, "3"]),
+    );
+    assert.deepEqual(await Promise.all(["total", "unavailable", "under-replicated"].map(readTile)), ["8", "0", "0"]);
+  });
+  assert.equal(await page.locator(".peer.up").count(), NODE_COUNT);
+});
+
+test("sends show in the rates, in the members' lag and in the tree", async () => {
+  runCommand(nodes[0], "group", "create", "lobby", ...nodes.map((node) => `--member=${node.peer_id}`));
+  // The last member has no subscriber, so it lags.
+  for (const node of nodes.slice(0, -1)) startCommand(["listen", "--data-dir", node.data_directory]);
+  await inspectGroup("lobby");
+  let sendCount = 0;
+  const sendBatch = async () => {
+    await Promise.all(Array.from({ length: 5 }, () => sendMessage("lobby")));
+    sendCount += 5;
+  };
+  // A screenshot needs a full window of samples.
+  for (const end = Date.now() + (process.env.SCREENSHOT_DIRECTORY ? 62_000 : 0); Date.now() < end; await sleep(50))
+    await sendBatch();
+  await retryUntilPassed(async () => {
+    await sendBatch();
+    for (const label of ["sends/s", "deliveries/s", "send p50, ms", "send p99, ms"]) {
+      assert.ok(Number.parseFloat(await readTile(label)) > 0, label);
+    }
+  });
+  assert.equal(await readTile("failed sends/s"), "0");
+
+  await inspectGroup("lobby");
+  await retryUntilPassed(async () => {
+    const [first, ...others] = await readRows("#members");
+    const count = sendCount.toLocaleString("en");
+    assert.deepEqual(first, [nodes.at(-1).peer_id.slice(0, 8), "0", count]);
+    assert.deepEqual(
+      others.map((row) => row.slice(1)),
+      Array(NODE_COUNT - 1).fill([count, "0"]),
+    );
+  });
+  const boxes = page.locator(".tree g");
+  await boxes.first().waitFor();
+  const titles = await boxes.locator("title").allTextContents();
+  assert.deepEqual(titles.sort(), nodes.map((node, index) => `${node.peer_id} ${SITES[index % SITES.length]}`).sort());
+  assert.equal(await boxes.filter({ hasText: "sub-list 3" }).count(), 2, "each remote site receives one copy");
+  assert.equal(await page.locator(".tree path").count(), NODE_COUNT - 1);
+  await saveScreenshot("dashboard");
+});
+
+test("a narrow window needs no horizontal scrolling", async () => {
+  await page.setViewportSize({ width: 390, height: 800 });
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  await saveScreenshot("narrow");
+  await page.setViewportSize({ width: 1200, height: 600 });
+});
+
+test("group and site names stay text", async () => {
+  const directory = join(nodes[0].data_directory, "..");
+  const paths = [`--data-dir=${join(directory, "relay")}`, `--secret-file=${join(directory, "secret")}`];
+  const relay = startCommand([
+    "node",
+    ...paths,
+    "--listen=127.0.0.1:0",
+    `--seed=${nodes[0].listen}`,
+    `--site=${MARKUP}`,
+    "--no-storage",
+    "--log=error",
+  ]);
+  const badge = page.locator("#peers tr", { hasText: MARKUP }).locator(".peer");
+  const [peerId] = (await badge.getAttribute("title")).split(" ");
+  await inspectGroup(MARKUP);
+  await page.locator("#members .bad").waitFor();
+  runCommand(nodes[0], "group", "create", MARKUP, `--member=${peerId}`);
+  await inspectGroup(MARKUP);
+  await page.getByRole("heading", { name: `Members of ${MARKUP}` }).waitFor();
+  await page.locator(".tree g", { hasText: MARKUP }).waitFor();
+  assert.equal(await page.locator("img").count(), 0);
+  relay.kill();
+  await page.locator("#peers .peer.down").waitFor();
+  await page.emulateMedia({ colorScheme: "dark" });
+  await saveScreenshot("markup");
+});
+
+test("an outage of the controllers and of the node is shown", async () => {
+  for (const node of nodes.slice(1)) process.kill(node.process_id, "SIGKILL");
+  await page.locator("#shards p.bad").waitFor();
+  assert.ok((await page.locator("#peers .peer").count()) >= NODE_COUNT);
+  process.kill(nodes[0].process_id, "SIGKILL");
+  await page.getByRole("alert").getByText("The node does not answer").waitFor();
+  await saveScreenshot("outage");
+});
