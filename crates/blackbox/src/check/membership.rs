@@ -82,7 +82,11 @@ impl Flag<'_> {
             let ends = self.clearers.iter().filter_map(|leave| {
                 let last = leave.get_result()?;
                 let is_later_in_order = join.get_result().is_some_and(|first| first <= last);
-                (is_later_in_order || model.is_before(join, leave)).then_some(last)
+                // A repeated leave reports 0 once the membership is a retention period old.
+                let is_forgotten =
+                    last == 0 && leave.return_time - join.call_time + model.clock_error >= model.retention;
+                let end = if is_forgotten { order.get_sequence_after(leave) } else { last };
+                (is_later_in_order || model.is_before(join, leave)).then_some(end)
             });
             (join.get_result().unwrap_or_else(|| order.get_sequence_before(join) + 1), ends.min().unwrap_or(u64::MAX))
         }))

@@ -1,5 +1,6 @@
 //! Checks that a group has one order, which agrees with real time and with each sender's call order.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::model::{Call, Group, Model, NEVER, PrefixMaximum};
@@ -31,6 +32,7 @@ pub struct Order<'a> {
     /// The first attempt that can have saved each observed sequence.
     pub sends: BTreeMap<u64, &'a Call<'a>>,
     observations: PrefixMaximum<Microseconds, u64>,
+    later_sends: PrefixMaximum<Reverse<Microseconds>, Reverse<u64>>,
     clock_error: Microseconds,
 }
 
@@ -40,8 +42,10 @@ impl<'a> Order<'a> {
         let sends = assign_sequences(model, &messages, report);
         let results = group.calls.iter().filter_map(|call| Some((call.return_time, get_reached_sequence(call)?)));
         let events = group.iter_events().filter_map(|(_, time, event)| Some((time, event.get_range()?.1)));
-        let order =
-            Self { sends, observations: PrefixMaximum::new(results.chain(events)), clock_error: model.clock_error };
+        let later_sends =
+            PrefixMaximum::new(sends.iter().map(|(sequence, call)| (Reverse(call.call_time), Reverse(*sequence))));
+        let observations = PrefixMaximum::new(results.chain(events));
+        let order = Self { sends, observations, later_sends, clock_error: model.clock_error };
         report.add_count("messages saved", order.sends.len() as u64);
         order.check_consecutive_sequences(group, &messages, report);
         order.check_real_time(model, group, report);
@@ -53,6 +57,12 @@ impl<'a> Order<'a> {
     /// Returns a lower bound of the group's last sequence when `call` was made.
     pub fn get_sequence_before(&self, call: &Call) -> u64 {
         self.observations.find_maximum_below(call.call_time - self.clock_error).unwrap_or(0)
+    }
+
+    /// Returns an upper bound of the group's last sequence when `call` returned.
+    pub fn get_sequence_after(&self, call: &Call) -> u64 {
+        let next = self.later_sends.find_maximum_below(Reverse(call.return_time + self.clock_error));
+        next.map_or(u64::MAX, |Reverse(sequence)| sequence.saturating_sub(1))
     }
 
     pub fn get_last_sequence(&self) -> u64 {

@@ -220,6 +220,21 @@ fn catches_a_delivery_after_an_acknowledged_leave_only() {
 }
 
 #[test]
+fn catches_a_delivery_after_a_leave_that_reports_zero() {
+    for (is_delivered, expected) in [(true, &[Promise::Membership][..]), (false, &[])] {
+        let mut history = History::new();
+        history.leave(create_unknown());
+        history.time += RETENTION;
+        history.leave(Outcome::Acknowledged(0));
+        history.send(2, Outcome::Acknowledged(2));
+        if is_delivered {
+            history.deliver(2, 2);
+        }
+        history.recover_and_assert(expected);
+    }
+}
+
+#[test]
 fn catches_a_send_by_a_former_member() {
     let mut history = History::new();
     history.leave(Outcome::Acknowledged(1));
