@@ -162,6 +162,11 @@ impl Cluster {
         self.follower.set_cache(cache);
     }
 
+    /// Sets whether this peer multicasts the deltas that it commits as the leader.
+    pub fn set_delta_spreading(&mut self, is_enabled: bool) {
+        self.spreader.is_disabled = !is_enabled;
+    }
+
     /// Sends a report of the local shard replicas to the leader at the next flush.
     pub fn submit_shard_report(&mut self, now: Time, report: ShardReport) {
         self.shard_relay.add_report(now, report);

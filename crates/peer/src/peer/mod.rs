@@ -156,6 +156,12 @@ impl Peer {
         self.publish_directory_update(now);
     }
 
+    /// Sets whether a controller leader multicasts its deltas. Off only for a simulator that calls
+    /// [`Self::offer_directory`] on every peer.
+    pub fn set_delta_spreading(&mut self, is_enabled: bool) {
+        self.cluster.set_delta_spreading(is_enabled);
+    }
+
     /// Processes one datagram, which is decrypted in place.
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
         self.network.transport.handle_datagram(now, self.cluster.get_directory(), from, datagram);

@@ -1,0 +1,67 @@
+//! Runs one scenario and prints its figures. `RUST_LOG=listcast_scale=info` shows the progress.
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use listcast_scale::FleetOptions;
+use listcast_scale::scenarios::*;
+use std::path::PathBuf;
+use tracing_subscriber::EnvFilter;
+
+/// Simulates a listcast fleet, checks every delivery and prints the figures.
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    scenario: Scenario,
+    #[command(flatten)]
+    fleet: FleetOptions,
+    /// The number of threads. It does not affect the results.
+    #[arg(long, global = true, default_value_t = 4)]
+    threads: usize,
+    /// Writes the latency curves to this SVG file.
+    #[arg(long, global = true)]
+    plot: Option<PathBuf>,
+    /// Plots only the curves whose labels contain one of these words.
+    #[arg(long, global = true, value_delimiter = ',', default_value = "")]
+    curves: Vec<String>,
+}
+
+#[derive(Subcommand)]
+enum Scenario {
+    /// A relay without storage as the only path, and the memory of a membership.
+    Relay,
+    /// Sends to one very large group.
+    LargeGroup(LargeGroupOptions),
+    /// Bursts of joins and leaves.
+    Joins(JoinOptions),
+    /// The memory and idle CPU time of one peer.
+    Footprint,
+    /// Detection and repair windows, and the loss rate.
+    Durability(DurabilityOptions),
+    /// The large-group, footprint, joins and churn scenarios on one fleet.
+    Series(SeriesOptions),
+    /// Churn at several rates and, with three sites, the loss of one.
+    Churn(ChurnOptions),
+    /// Growth from three peers, and a restart of the whole fleet.
+    Growth(GrowthOptions),
+}
+
+fn main() -> Result<()> {
+    let Arguments { scenario, fleet, threads, plot, curves } = Arguments::parse();
+    let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env()).with_ansi(false);
+    logger.with_writer(std::io::stderr).with_timer(tracing_subscriber::fmt::time::uptime()).with_target(false).init();
+    let report = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(|| match &scenario {
+        Scenario::Relay => run_relay(&fleet),
+        Scenario::LargeGroup(options) => run_large_group(&fleet, options),
+        Scenario::Joins(options) => run_joins(&fleet, options),
+        Scenario::Footprint => run_footprint(&fleet),
+        Scenario::Durability(options) => run_durability(&fleet, options),
+        Scenario::Series(options) => run_series(&fleet, options),
+        Scenario::Churn(options) => run_churn(&fleet, options),
+        Scenario::Growth(options) => run_growth(&fleet, options),
+    })?;
+    print!("{report}");
+    if let Some(path) = plot {
+        report.write_plot(&path, &format!("{} peers, {} site(s)", fleet.peer_count, fleet.site_count), &curves)?;
+    }
+    Ok(())
+}

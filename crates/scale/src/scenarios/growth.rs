@@ -1,0 +1,84 @@
+//! A cluster that grows from three peers under traffic, and a restart of the whole fleet.
+
+use crate::experiment::Experiment;
+use crate::fleet::{Action, Usage};
+use crate::{FleetOptions, Report};
+use anyhow::Result;
+use listcast_wire::Time;
+use listcast_workload::Workload;
+use std::time::Duration;
+
+const FIRST_PEER_COUNT: u32 = 3;
+const IDLE_DURATION: Duration = Duration::from_secs(3);
+
+/// Options of [`run_growth`].
+#[derive(Clone, Debug, clap::Args)]
+pub struct GrowthOptions {
+    /// The time over which the peers start.
+    #[arg(long, default_value_t = 1)]
+    pub start_seconds: u64,
+    /// Gives the peers the directory from the simulator. Needed above about 30,000 peers.
+    #[arg(long)]
+    pub offer_directory: bool,
+    /// Skips the restart of the whole fleet.
+    #[arg(long)]
+    pub skip_restart: bool,
+}
+
+/// Starts all other peers while the first three send to 200 groups, then kills and restarts every peer.
+pub fn run_growth(fleet_options: &FleetOptions, options: &GrowthOptions) -> Result<Report> {
+    let fleet_options = &FleetOptions { send_rate: 200.0, ..fleet_options.clone() };
+    let workload = Workload::new(fleet_options.seed, FIRST_PEER_COUNT, 200, Vec::new())?;
+    let (mut experiment, mut report) = (Experiment::new(fleet_options, workload, 0), Report::default());
+    let (peer_count, start_duration) = (fleet_options.peer_count, Duration::from_secs(options.start_seconds));
+    experiment.fleet.set_directory_offered(options.offer_directory);
+    experiment.start_peers(0..FIRST_PEER_COUNT, Duration::ZERO);
+    experiment.wait_for_ready_peers(FIRST_PEER_COUNT)?;
+    experiment.create_groups(0..experiment.workload.group_count())?;
+    let phase = experiment.begin_phase();
+    experiment.start_traffic()?;
+    experiment.start_peers(FIRST_PEER_COUNT..peer_count, start_duration);
+    measure_start(&mut experiment, &mut report, "growth")?;
+    experiment.check_deliveries()?;
+    report.add_phase("growth", experiment.take_phase(phase));
+
+    let start = get_leader_state(&experiment);
+    experiment.run_for(IDLE_DURATION)?;
+    report.add_usage("idle leader", experiment.fleet.sum_leader_usage() - start.1, IDLE_DURATION);
+    if !options.skip_restart {
+        (0..peer_count).for_each(|peer| experiment.fleet.schedule_action(experiment.fleet.now(), peer, Action::Kill));
+        experiment.run_for(Duration::from_secs(1))?;
+        experiment.start_peers(0..peer_count, start_duration);
+        measure_start(&mut experiment, &mut report, "restart")?;
+        experiment.start_traffic()?;
+        experiment.run_for(Duration::from_secs(1))?;
+        experiment.check_deliveries()?;
+    }
+    Ok(report)
+}
+
+fn get_leader_state(experiment: &Experiment) -> (Time, Usage) {
+    (experiment.fleet.now(), experiment.fleet.sum_leader_usage())
+}
+
+fn measure_start(experiment: &mut Experiment, report: &mut Report, label: &str) -> Result<()> {
+    let (start_time, start_usage) = get_leader_state(experiment);
+    let (peer_count, start_total) = (experiment.options.peer_count, experiment.fleet.sum_usage());
+    let ready_duration = experiment.wait_for_ready_peers(peer_count)?;
+    report.add_figure(format!("{label}: all peers ready, s"), ready_duration.as_secs_f64());
+    experiment.wait_until_settled()?;
+    let (duration, usage) = (experiment.fleet.now() - start_time, experiment.fleet.sum_leader_usage() - start_usage);
+    report.add_figure(format!("{label}: all shards settled, s"), duration.as_secs_f64());
+    report.add_figure(format!("{label}: shards"), experiment.fleet.directory().shard_count() as f64);
+    report.add_usage(&format!("{label}: leader"), usage, duration);
+    let get_share = |total: u64| total as f64 / f64::from(peer_count);
+    report.add_figure(format!("{label}: leader datagrams received per peer"), get_share(usage.received_datagram_count));
+    let total = experiment.fleet.sum_usage() - start_total;
+    report.add_figure(format!("{label}: kB received per peer"), get_share(total.received_bytes) / 1e3);
+    let counters = experiment.fleet.sum_counters();
+    tracing::debug!(?counters);
+    for name in ["cluster_suspicions_reported", "controller_leadership_count", "shard_activation_count"] {
+        report.add_figure(format!("{label}: {name}"), counters[name] as f64);
+    }
+    Ok(())
+}
