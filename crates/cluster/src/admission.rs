@@ -31,6 +31,8 @@ pub enum FatalError {
 enum Progress {
     NoAnswer,
     Redirected,
+    /// The requests pause until the directory has arrived.
+    FetchingDirectory,
     Refused(Refusal),
 }
 
@@ -97,6 +99,29 @@ impl Admission {
         }
     }
 
+    /// Pauses the requests until [`Self::handle_directory_fetched`]. Returns whether the download must start.
+    pub fn begin_directory_fetch(&mut self, cluster_id: [u8; 16]) -> bool {
+        let is_own_cluster = self.request.expected_cluster_id.is_none_or(|expected| expected == cluster_id);
+        let is_new = is_own_cluster && self.endpoint.is_none() && !self.is_fetching_directory();
+        if is_new {
+            (self.progress, self.retry) = (Progress::FetchingDirectory, Retry::default());
+        }
+        is_new
+    }
+
+    pub fn is_fetching_directory(&self) -> bool {
+        matches!(self.progress, Progress::FetchingDirectory)
+    }
+
+    /// Records that the process has a recent directory.
+    pub fn handle_directory_fetched(&mut self, now: Time) {
+        self.request.has_directory = true;
+        if self.is_fetching_directory() {
+            self.progress = Progress::Redirected;
+            self.repeat_request(now);
+        }
+    }
+
     /// Records a redirect. `is_informed` is false if it only shows that the local controller is dormant.
     pub fn handle_redirect(&mut self, is_informed: bool) {
         if is_informed && matches!(self.progress, Progress::NoAnswer) {
@@ -128,7 +153,7 @@ impl Admission {
     }
 
     pub fn repeat_request(&mut self, now: Time) {
-        if self.endpoint.is_none() {
+        if self.endpoint.is_none() && !self.is_fetching_directory() {
             self.retry = Retry::new(now);
         }
     }
@@ -147,6 +172,7 @@ impl Admission {
         let seeds: Vec<_> = leader.get_remote_seeds().take(MAX_SEEDS_IN_REASON).map(|seed| seed.to_string()).collect();
         match self.progress {
             Progress::Refused(refusal) => format!("admission was refused: {refusal}"),
+            Progress::FetchingDirectory => "fetching the directory before admission".into(),
             Progress::Redirected => "waiting for admission: the controllers have no reachable leader".into(),
             Progress::NoAnswer if seeds.is_empty() => "waiting for admission: no seed or other peer is known".into(),
             Progress::NoAnswer => format!(

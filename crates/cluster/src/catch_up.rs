@@ -9,6 +9,7 @@ use listcast_directory::SnapshotDecoder;
 use listcast_directory::control::Recipient;
 use listcast_wire::{DirectoryVersion, Time};
 use rand::RngExt;
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -18,7 +19,11 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// After this many attempts without progress, a version is forgotten until something shows it again.
 const MAX_ATTEMPT_COUNT: u32 = 8;
-const MAX_SNAPSHOT_SOURCES: usize = 8;
+const MAX_SOURCE_COUNT: usize = 8;
+/// A referral is followed at once for this many attempts, and then with the usual backoff.
+const MAX_PROMPT_ATTEMPT_COUNT: u32 = 3;
+/// The number of chunks that are requested ahead.
+const CHUNK_WINDOW: u32 = 8;
 
 /// A snapshot that is being received.
 struct Download {
@@ -44,7 +49,8 @@ pub(crate) struct CatchUp {
     expected: Option<ExpectedVersion>,
     /// A peer that is known to be ahead.
     preferred_source: Option<Recipient>,
-    snapshot_sources: Vec<SocketAddr>,
+    /// The peers that the leader or a referral has named.
+    named_sources: VecDeque<SocketAddr>,
     /// Whether to ask although no newer version is known.
     is_refreshing: bool,
     next_refresh_time: Time,
@@ -54,11 +60,32 @@ pub(crate) struct CatchUp {
 }
 
 impl CatchUp {
-    /// Starts fetching a directory of at least `incarnation`, which contains the local process.
-    pub fn require_version(&mut self, now: Time, incarnation: DirectoryVersion, mut sources: Vec<SocketAddr>) {
-        sources.truncate(MAX_SNAPSHOT_SOURCES);
-        (self.required_version, self.snapshot_sources) = (incarnation, sources);
-        self.retry = Retry::new(now);
+    /// Starts fetching a directory of at least `version`, and never gives up. `sources` serve a first snapshot.
+    pub fn require_version(&mut self, now: Time, version: DirectoryVersion, sources: Vec<SocketAddr>) {
+        (self.required_version, self.retry) = (version, Retry::new(now));
+        self.add_sources(sources);
+    }
+
+    /// Returns whether a newer version is known or being asked for.
+    pub fn is_behind(&self, follower: &Follower) -> bool {
+        self.is_refreshing || self.needed_version.max(self.required_version) > follower.version()
+    }
+
+    pub fn handle_referral(&mut self, now: Time, sources: Vec<SocketAddr>) {
+        if self.retry.deadline().is_some() && self.download.is_none() {
+            self.add_sources(sources);
+            if self.retry.attempt_count() < MAX_PROMPT_ATTEMPT_COUNT {
+                self.retry.expedite_attempt(now);
+            }
+        }
+    }
+
+    fn add_sources(&mut self, sources: Vec<SocketAddr>) {
+        for source in sources.into_iter().take(MAX_SOURCE_COUNT).rev() {
+            self.named_sources.retain(|&other| other != source);
+            self.named_sources.push_front(source);
+        }
+        self.named_sources.truncate(MAX_SOURCE_COUNT);
     }
 
     /// Fetches `version` at once, from `source` first.
@@ -124,7 +151,10 @@ impl CatchUp {
             Ok(None) => {
                 self.needed_version = self.needed_version.max(version);
                 self.retry = Retry::new(now + CHUNK_TIMEOUT);
-                outbox.send_to_peer(source, ClusterMessage::RequestChunk { version, chunk_index: chunk_index + 1 });
+                let first_index = if chunk_index == 0 { 1 } else { chunk_index + CHUNK_WINDOW };
+                for chunk_index in first_index..download.decoder.chunk_count().min(chunk_index + CHUNK_WINDOW + 1) {
+                    outbox.send_to_peer(source, ClusterMessage::RequestChunk { version, chunk_index });
+                }
             }
             Ok(Some(snapshot)) => {
                 // A snapshot of several chunks may be an old pinned version, whose deltas its source has.
@@ -172,7 +202,7 @@ impl CatchUp {
 
     fn stop_requests(&mut self) {
         (self.needed_version, self.is_refreshing, self.retry) = (0, false, Retry::default());
-        (self.preferred_source, self.download, self.snapshot_sources) = (None, None, Vec::new());
+        (self.preferred_source, self.download, self.named_sources) = (None, None, VecDeque::new());
     }
 
     /// Prefers ordinary peers, to keep the load off the controllers. Later attempts use addresses only, because the
@@ -186,15 +216,18 @@ impl CatchUp {
         outbox: &mut Outbox,
     ) -> Option<Recipient> {
         let Some(directory) = follower.directory() else {
-            let position = attempt as usize % (self.snapshot_sources.len() + 2);
-            let leader_address = leader.get_leader(now).filter(|_| position == self.snapshot_sources.len());
-            let address = self.snapshot_sources.get(position).copied().or(leader_address.map(|leader| leader.address));
+            let address = match attempt as usize % MAX_SOURCE_COUNT {
+                7 => None,
+                6 => leader.get_leader(now).map(|leader| leader.address),
+                _ => self.named_sources.pop_front().inspect(|&source| self.named_sources.push_back(source)),
+            };
             return address.or_else(|| leader.take_candidate(None, &mut outbox.random)).map(create_address_recipient);
         };
         // Only the controllers are sure to have an admission that has not been spread yet.
         let is_joining = self.required_version > directory.version();
         let informed_source =
             self.preferred_source.take().or(leader.get_leader(now).filter(|_| is_joining && attempt == 0));
+        let informed_source = informed_source.or_else(|| self.named_sources.pop_front().map(create_address_recipient));
         let source = informed_source.or_else(|| match attempt {
             0 | 1 | 3 => find_recipient(directory, directory.choose_live_peer(outbox.random.random())?),
             _ => leader.take_candidate(Some(directory), &mut outbox.random).map(create_address_recipient),

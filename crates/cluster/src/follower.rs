@@ -60,7 +60,11 @@ impl Follower {
         if self.directory.is_none() || delta.version <= self.version() {
             return;
         }
-        self.early_deltas.insert(delta.version, delta);
+        if delta.version == self.version() + 1 {
+            self.apply_delta(&delta, statistics);
+        } else {
+            self.early_deltas.insert(delta.version, delta);
+        }
         self.apply_early_deltas(statistics);
         if self.early_deltas.len() > MAX_EARLY_DELTAS {
             self.early_deltas.pop_last();
@@ -92,16 +96,19 @@ impl Follower {
         self.update.take()
     }
 
-    fn apply_early_deltas(&mut self, statistics: &mut ClusterStatistics) {
+    fn apply_delta(&mut self, delta: &Delta, statistics: &mut ClusterStatistics) {
         let Some(directory) = &mut self.directory else { return };
-        while let Some(delta) = self.early_deltas.remove(&(directory.version() + 1)) {
-            self.update.get_or_insert_default().record_delta(directory, &delta);
-            if let Err(error) = directory.apply_delta(&delta) {
-                tracing::warn!(%error, "dropped an invalid directory delta");
-                break;
-            }
-            self.history.record_delta(directory, &delta);
-            statistics.deltas_applied += 1;
+        self.update.get_or_insert_default().record_delta(directory, delta);
+        if let Err(error) = directory.apply_delta(delta) {
+            return tracing::warn!(%error, "dropped an invalid directory delta");
+        }
+        self.history.record_delta(directory, delta);
+        statistics.deltas_applied += 1;
+    }
+
+    fn apply_early_deltas(&mut self, statistics: &mut ClusterStatistics) {
+        while let Some(delta) = self.early_deltas.remove(&(self.version() + 1)) {
+            self.apply_delta(&delta, statistics);
         }
         if self.early_deltas.is_empty() {
             // An emptied map keeps its root node.

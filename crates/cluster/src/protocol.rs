@@ -4,6 +4,7 @@ use bytes::Bytes;
 use listcast_directory::Delta;
 use listcast_wire::{DirectoryVersion, Lane};
 use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 
 /// A message between the cluster roles of two peers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +53,11 @@ pub enum ClusterMessage {
         /// Input for [`listcast_directory::SnapshotDecoder`].
         bytes: Bytes,
     },
+    /// The answer to `RequestDirectory` of a peer that is busy with other clients.
+    Referral {
+        /// The peers to ask instead.
+        sources: Vec<SocketAddr>,
+    },
 }
 
 impl ClusterMessage {
@@ -59,7 +65,9 @@ impl ClusterMessage {
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::Ping { .. } | Self::Pong { .. } => Lane::Unreliable,
-            Self::RequestDirectory { .. } | Self::RequestChunk { .. } | Self::Deltas { .. } => Lane::Control,
+            Self::RequestDirectory { .. } | Self::RequestChunk { .. } | Self::Deltas { .. } | Self::Referral { .. } => {
+                Lane::Control
+            }
             Self::Chunk { .. } => Lane::Bulk,
         }
     }

@@ -1,55 +1,120 @@
 //! Answering peers whose directory is behind, with deltas if possible and with a snapshot otherwise.
+//!
+//! A server that is busy refers the client to those that it has served. So thousands of clients that all ask one peer
+//! form a tree, and no peer's link is saturated.
 
 use crate::ClusterMessage;
 use crate::follower::Follower;
 use listcast_directory::Directory;
 use listcast_wire::{DirectoryVersion, Time};
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// A pinned version keeps alive the chunks that later deltas replace. Beyond this count the oldest is released.
 const MAX_PINNED_COUNT: usize = 2;
 const PIN_LIFETIME: Duration = Duration::from_secs(5);
+/// The limit on concurrent downloads of several chunks.
+const MAX_DOWNLOAD_COUNT: usize = 2;
+/// A download that asks for no chunk in this time no longer counts.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// Other answers are limited to 25,000 changes or peer records a second, which is about 2 MB/s.
+const TIME_PER_RECORD: Duration = Duration::from_micros(40);
+const MAX_BURST_TIME: Duration = Duration::from_millis(200);
+const MAX_RECENT_CLIENT_COUNT: usize = 16;
 
-/// The directory versions that other peers are downloading. All downloads share them, so there is no state per client.
+/// The directory versions that other peers are downloading, and the limits on serving them.
 #[derive(Default)]
 pub(crate) struct SnapshotServer {
     pinned: Vec<(Directory, Time)>,
+    /// Each client with the time of its last request.
+    downloads: Vec<(SocketAddr, Time)>,
+    /// When the answers so far have been paid for, at [`TIME_PER_RECORD`].
+    idle_time: Time,
+    /// The newest first.
+    recent_clients: VecDeque<SocketAddr>,
 }
 
 impl SnapshotServer {
-    /// Returns the answer to a peer whose directory is at `version`.
+    /// Returns the answer to `client`, whose directory is at `version`.
     pub fn answer_request(
         &mut self,
         now: Time,
         follower: &Follower,
-        version: Option<DirectoryVersion>,
+        (client, version): (SocketAddr, Option<DirectoryVersion>),
+        random: &mut SmallRng,
     ) -> Option<ClusterMessage> {
         let Some(directory) = follower.directory() else {
             return Some(ClusterMessage::Deltas { deltas: Vec::new(), latest_version: 0 });
         };
+        if self.idle_time - now > MAX_BURST_TIME {
+            return Some(self.create_referral(directory, client, random));
+        }
         let history = follower.history();
         if let Some(deltas) = version.and_then(|version| history.get_deltas_after(directory, version)) {
+            self.record_answer(now, client, deltas.iter().map(|delta| delta.changes.len()).sum());
             return Some(ClusterMessage::Deltas { deltas, latest_version: directory.version() });
         }
         if directory.get_snapshot_chunk_count() == 1 {
+            self.record_answer(now, client, directory.peer_count());
             return create_chunk(directory, 0);
         }
+        self.downloads.retain(|&(other, time)| other != client && now - time < DOWNLOAD_TIMEOUT);
+        if self.downloads.len() >= MAX_DOWNLOAD_COUNT {
+            return Some(self.create_referral(directory, client, random));
+        }
+        self.downloads.push((client, now));
         let newest_pinned_version = self.pinned.last().map(|(pinned, _)| pinned.version());
-        let usable_version = newest_pinned_version.filter(|&pinned| history.covers_version(directory, pinned));
+        let is_shared = self.downloads.len() > 1;
+        let usable_version =
+            newest_pinned_version.filter(|&pinned| is_shared && history.covers_version(directory, pinned));
         if usable_version.is_none() {
             if self.pinned.len() == MAX_PINNED_COUNT {
                 self.pinned.remove(0);
             }
             self.pinned.push((directory.clone(), now));
         }
-        self.get_chunk(now, usable_version.unwrap_or(directory.version()), 0)
+        self.get_chunk(now, client, usable_version.unwrap_or(directory.version()), 0)
     }
 
     /// Returns a chunk of the snapshot at `version`, if that is pinned.
-    pub fn get_chunk(&mut self, now: Time, version: DirectoryVersion, chunk_index: u32) -> Option<ClusterMessage> {
-        let (directory, expiry) = self.pinned.iter_mut().find(|(directory, _)| directory.version() == version)?;
+    pub fn get_chunk(
+        &mut self,
+        now: Time,
+        client: SocketAddr,
+        version: DirectoryVersion,
+        chunk_index: u32,
+    ) -> Option<ClusterMessage> {
+        let (directory, expiry) = self.pinned.iter_mut().rfind(|(directory, _)| directory.version() == version)?;
         *expiry = now + PIN_LIFETIME;
-        create_chunk(directory, chunk_index)
+        let chunk = create_chunk(directory, chunk_index)?;
+        if chunk_index + 1 == directory.get_snapshot_chunk_count() {
+            self.downloads.retain(|&(other, _)| other != client);
+            self.record_answer(now, client, 1);
+        }
+        self.downloads.iter_mut().filter(|(other, _)| *other == client).for_each(|(_, time)| *time = now);
+        Some(chunk)
+    }
+
+    fn record_answer(&mut self, now: Time, client: SocketAddr, record_count: usize) {
+        if record_count > 0 {
+            self.idle_time = self.idle_time.max(now) + TIME_PER_RECORD * record_count as u32;
+            self.recent_clients.truncate(MAX_RECENT_CLIENT_COUNT - 1);
+            self.recent_clients.push_front(client);
+        }
+    }
+
+    /// Names two recent clients, which are sure to have a directory, and a random peer, which spreads the clients out.
+    fn create_referral(&self, directory: &Directory, client: SocketAddr, random: &mut SmallRng) -> ClusterMessage {
+        let random_peer = directory.choose_live_peer(random.random()).and_then(|peer| directory.get_peer(peer.index));
+        let positions = [1, MAX_RECENT_CLIENT_COUNT / 4]
+            .map(|divisor| random.random_range(0..self.recent_clients.len().div_ceil(divisor).max(1)));
+        let recent_clients = positions.into_iter().rev().filter_map(|position| self.recent_clients.get(position));
+        let mut sources: Vec<_> = recent_clients.copied().chain(random_peer.map(|record| record.address)).collect();
+        sources.retain(|&source| source != client);
+        ClusterMessage::Referral { sources }
     }
 
     pub fn release_expired(&mut self, now: Time) {

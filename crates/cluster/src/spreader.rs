@@ -4,8 +4,8 @@ use listcast_directory::Delta;
 use listcast_wire::Time;
 use std::time::Duration;
 
-/// A batch is sent early when it has this many changes, which keeps its frame under about 500 kB.
-const MAX_BATCH_CHANGES: usize = 4096;
+/// A batch is sent early when it has this many changes, so that in a burst few peers need to ask the leader for them.
+const MAX_BATCH_CHANGES: usize = 512;
 
 /// Returns the shortest time between two batches: 10 ms up to 16 peers, 78 ms at 1,000 and 970 ms at 150,000. Every
 /// batch wakes every peer, so a large fleet, whose directory changes all the time, trades latency for idle CPU.

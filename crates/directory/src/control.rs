@@ -85,12 +85,14 @@ pub struct AdmissionRequest {
     pub expected_cluster_id: Option<[u8; 16]>,
     /// `None` at first, then the value from [`FromController::AdmissionConflict`].
     pub replaced_incarnation: Option<Incarnation>,
+    /// Whether the process has a directory. A large cluster admits none without: see [`FromController::FetchDirectory`].
+    pub has_directory: bool,
 }
 
 /// A message from a peer to the controllers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToController {
-    /// Answered by `Admitted`, `AdmissionConflict` or `Refused`.
+    /// Answered by `Admitted`, `AdmissionConflict`, `FetchDirectory` or `Refused`.
     Admit(AdmissionRequest),
     /// These processes do not answer the sender. No answer; repeated with backoff while that lasts.
     Suspect {
@@ -197,6 +199,14 @@ pub enum FromController {
         token: u64,
         /// The leader's view.
         status: Box<ClusterStatus>,
+    },
+    /// The process must download the directory before it asks for admission again. An admitted process is used as a
+    /// relay and a replica at once, and would be taken for dead during a long download.
+    FetchDirectory {
+        /// The ID of the cluster.
+        cluster_id: [u8; 16],
+        /// A few live peers to fetch it from, near ones first.
+        snapshot_sources: Vec<SocketAddr>,
     },
 }
 

@@ -125,6 +125,11 @@ impl SnapshotDecoder {
         self.next_chunk_index
     }
 
+    /// The number of chunks in the snapshot, once the first has been added.
+    pub fn chunk_count(&self) -> u32 {
+        self.chunk_count
+    }
+
     /// Adds the next chunk. After the last one, returns the directory and expects chunk 0 again.
     pub fn decode_chunk(&mut self, bytes: &[u8]) -> Result<Option<Directory>, SnapshotError> {
         check_format_version(listcast_wire::decode(bytes)?)?;

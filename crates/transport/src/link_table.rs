@@ -19,8 +19,9 @@ const MAX_IDLE_LINKS: usize = 1024;
 /// The idle timeout where eviction loses state: for incomplete frames, and for introduced neighbors, which leave no
 /// mark. By then the neighbor has given up on its segments and every challenge has expired.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
-/// At the limit, handshakes with further processes do not complete.
-const MAX_INTRODUCED_LINKS: usize = 16_384;
+/// At the limit, handshakes with further processes do not complete. A seed needs one for each peer of a fleet that
+/// starts at once.
+const MAX_INTRODUCED_LINKS: usize = 1 << 18;
 const MAX_ADDRESSES_PER_LINK: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -33,6 +33,10 @@ impl Cluster {
         if self.leader.poll_resend(now) {
             self.repeat_requests(now);
         }
+        self.catch_up.flush(now, &self.follower, &mut self.leader, &mut self.outbox);
+        if self.follower.directory().is_some() && !self.catch_up.is_behind(&self.follower) {
+            self.admission.handle_directory_fetched(now);
+        }
         let mut requests = Requests::from_iter(self.admission.poll_request(now, &mut self.outbox.random));
         self.status_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.revocations.collect_requests(now, &mut self.outbox.random, &mut requests);
@@ -42,7 +46,6 @@ impl Cluster {
             self.leader.send_request(now, self.follower.directory(), attempt, request, &mut self.outbox);
         }
         self.spread_deltas(now);
-        self.catch_up.flush(now, &self.follower, &mut self.leader, &mut self.outbox);
         self.snapshot_server.release_expired(now);
         (self.is_dirty, self.deadline) = (false, self.find_next_deadline());
     }

@@ -30,12 +30,17 @@ impl Cluster {
             }
             ClusterMessage::RequestDirectory { cluster_id, version } => {
                 if self.follower.cluster_id() == Some(cluster_id) {
-                    let answer = self.snapshot_server.answer_request(now, &self.follower, version);
+                    let answer = self.snapshot_server.answer_request(
+                        now,
+                        &self.follower,
+                        (from.address, version),
+                        &mut self.outbox.random,
+                    );
                     self.send_directory_answer(source, answer);
                 }
             }
             ClusterMessage::RequestChunk { version, chunk_index } => {
-                let answer = self.snapshot_server.get_chunk(now, version, chunk_index);
+                let answer = self.snapshot_server.get_chunk(now, from.address, version, chunk_index);
                 self.send_directory_answer(source, answer);
             }
             ClusterMessage::Deltas { deltas, latest_version } => {
@@ -44,6 +49,7 @@ impl Cluster {
                 let has_advanced = self.follower.version() > previous_version;
                 self.catch_up.handle_deltas(now, &self.follower, source, latest_version, has_advanced);
             }
+            ClusterMessage::Referral { sources } => self.catch_up.handle_referral(now, sources),
             ClusterMessage::Chunk { version, chunk_index, bytes } => {
                 let chunk = (version, chunk_index, &bytes[..]);
                 self.catch_up.handle_chunk(now, &mut self.follower, source, chunk, &mut self.outbox);
@@ -69,6 +75,12 @@ impl Cluster {
                     self.follower.set_cluster_id(cluster_id);
                     self.catch_up.require_version(now, endpoint.incarnation, snapshot_sources);
                     self.process_directory_change(now);
+                }
+            }
+            FromController::FetchDirectory { cluster_id, snapshot_sources } => {
+                if self.follower.directory().is_none() && self.admission.begin_directory_fetch(cluster_id) {
+                    self.follower.set_cluster_id(cluster_id);
+                    self.catch_up.require_version(now, 1, snapshot_sources);
                 }
             }
             FromController::AdmissionConflict { current_incarnation } => {
@@ -147,6 +159,8 @@ impl Cluster {
 
     /// Fetches directory `version` at once from the peer at `address`, which the local directory may not contain.
     pub fn request_version_from_address(&mut self, now: Time, address: SocketAddr, version: DirectoryVersion) {
+        // A peer that addresses this process by its endpoint has the version that admitted it.
+        let version = version.max(self.admission.endpoint().map_or(0, |endpoint| endpoint.incarnation));
         self.request_version(now, version, Some(create_address_recipient(address)));
     }
 

@@ -17,6 +17,8 @@ use std::time::Duration;
 /// The time for which a peer stays in the directory after it was marked down.
 const REMOVAL_DELAY: Duration = Duration::from_secs(600);
 const SNAPSHOT_SOURCE_COUNT: usize = 4;
+/// From this size on, a process downloads the directory before its admission.
+const LARGE_DIRECTORY_PEER_COUNT: u32 = 256;
 
 pub(super) struct Roster {
     free_indexes: BTreeSet<PeerIndex>,
@@ -127,6 +129,12 @@ impl Roster {
                     self.mark_alive(draft, peer_id, index, false);
                 }
                 record.get_endpoint(index)
+            }
+            _ if !request.has_directory && self.index_limit >= LARGE_DIRECTORY_PEER_COUNT => {
+                return Ok(FromController::FetchDirectory {
+                    cluster_id: draft.directory.cluster_id(),
+                    snapshot_sources,
+                });
             }
             Some((_, record)) if request.replaced_incarnation != Some(record.incarnation) => {
                 return Ok(FromController::AdmissionConflict { current_incarnation: record.incarnation });

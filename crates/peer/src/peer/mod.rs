@@ -100,6 +100,7 @@ impl Peer {
             is_storage,
             expected_cluster_id,
             replaced_incarnation: None,
+            has_directory: false,
         };
         Ok(Self {
             network: Network::new(transport, address),

@@ -163,7 +163,7 @@ impl Transport {
     fn hold_packet(&mut self, directory: Option<&Directory>, arrival: Arrival, sender: Endpoint, packet: &[u8]) {
         self.held.hold_packet(arrival, packet);
         let version = sender.incarnation;
-        if directory.is_some_and(|directory| version > directory.version())
+        if directory.is_none_or(|directory| version > directory.version())
             && self.held.take_report(arrival.received_at, version)
         {
             self.events.push_back(TransportEvent::DirectoryBehind { address: arrival.from, version });
