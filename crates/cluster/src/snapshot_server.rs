@@ -33,6 +33,10 @@ pub(crate) struct SnapshotServer {
     downloads: Vec<(SocketAddr, Time)>,
     /// When the answers so far have been paid for, at [`TIME_PER_RECORD`].
     idle_time: Time,
+    /// Whether this peer leads the controllers. Everybody asks it first, and its link has more urgent work.
+    pub is_leader: bool,
+    /// The same as `idle_time` for whole downloads, which are limited only at the leader.
+    download_idle_time: Time,
     /// The newest first.
     recent_clients: VecDeque<SocketAddr>,
 }
@@ -62,9 +66,10 @@ impl SnapshotServer {
             return create_chunk(directory, 0);
         }
         self.downloads.retain(|&(other, time)| other != client && now - time < DOWNLOAD_TIMEOUT);
-        if self.downloads.len() >= MAX_DOWNLOAD_COUNT {
+        if self.downloads.len() >= MAX_DOWNLOAD_COUNT || (self.is_leader && now < self.download_idle_time) {
             return Some(self.create_referral(directory, client, random));
         }
+        self.download_idle_time = now + TIME_PER_RECORD * directory.peer_count() as u32;
         self.downloads.push((client, now));
         let newest_pinned_version = self.pinned.last().map(|(pinned, _)| pinned.version());
         let is_shared = self.downloads.len() > 1;

@@ -45,6 +45,7 @@ fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
     let Sender { peer_id, address, endpoint, .. } = create_sender(index);
     let (site, host) = ("main".into(), "host".into());
     let admission = AdmissionRequest {
+        has_directory: true,
         nonce: 1,
         address,
         site,
@@ -94,7 +95,7 @@ fn list_requests(outputs: Vec<ClusterOutput>) -> Vec<(SocketAddr, ToController)>
 
 #[test]
 fn snapshot_download_follows_a_directory_that_changes_meanwhile() {
-    let mut server = admit_peer(1, Some(&create_directory(3000)));
+    let mut server = admit_peer(1, Some(&create_directory(15_000)));
     let mut client = admit_peer(2, None);
     for version in 2..5 {
         exchange_messages(&mut client, &mut server, Time(0));
@@ -104,7 +105,7 @@ fn snapshot_download_follows_a_directory_that_changes_meanwhile() {
     while exchange_messages(&mut client, &mut server, Time(0)) {}
     assert!(client.is_ready());
     assert_eq!(client.get_directory(), server.get_directory());
-    assert_eq!(server.statistics().snapshot_chunks_served, 6);
+    assert_eq!(server.statistics().snapshot_chunks_served, 30);
 }
 
 #[test]

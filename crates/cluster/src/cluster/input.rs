@@ -129,6 +129,7 @@ impl Cluster {
 
     /// Handles a delta that the local controller has committed. The leader spreads it.
     pub fn handle_committed_delta(&mut self, now: Time, delta: Delta, is_leader: bool) {
+        self.snapshot_server.is_leader = is_leader;
         if is_leader {
             self.spreader.add_delta(delta.clone());
             self.is_dirty = true;

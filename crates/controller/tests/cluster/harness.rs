@@ -143,6 +143,7 @@ impl Cluster {
             controller: Controller::open(self.now, options, Box::new(storage)),
             sender,
             admission: AdmissionRequest {
+                has_directory: true,
                 nonce: self.event_count,
                 address,
                 site,
