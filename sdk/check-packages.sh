@@ -29,14 +29,14 @@ print(*("--package=" + crate["name"] for crate in json.load(sys.stdin)["packages
   cargo package --quiet --no-verify --allow-dirty --target-dir "$work_directory/package" $crate_options
   cp "$work_directory"/package/package/*.crate "$package_directory"
   npm pack --silent --workspace listcast --pack-destination "$package_directory"
-  .venv/bin/python -m build --outdir "$package_directory" sdk/python >/dev/null
+  .venv/bin/python -m build --quiet --outdir "$package_directory" sdk/python
 }
 
 install_clients() {
   python3 -m venv venv
   venv/bin/pip install --quiet --disable-pip-version-check "$package_directory"/*.whl
   echo '{"private": true}' >package.json
-  npm install --silent --no-audit --no-fund "$package_directory"/*.tgz
+  npm install --silent --ignore-scripts --no-audit --no-fund "$package_directory"/*.tgz
 }
 
 # The crates are not in a registry, so each dependency is patched to its unpacked package.

@@ -38,8 +38,13 @@ class Proxy:
                 if self.is_accepting:
                     threading.Thread(target=self._serve_connection, args=[client], daemon=True).start()
                 else:
-                    self.rejected_connection_count += 1
-                    client.close()
+                    self._reject_connection(client)
+
+    def _reject_connection(self, client):
+        """Closes the connection between the handshake's request and its response."""
+        with suppress(OSError), client:
+            client.recv(1 << 16)
+        self.rejected_connection_count += 1
 
     def _serve_connection(self, client):
         host, port = self.node.addresses["api"].split(":")

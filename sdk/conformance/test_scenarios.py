@@ -143,7 +143,7 @@ def test_timeout_is_unknown_only_if_the_request_was_written(environment):
     assert error == ("unknown", "unavailable"), "a written request was reported as refused"
     proxy.is_accepting = False
     proxy.disconnect()
-    wait_until(lambda: proxy.rejected_connection_count > 0, "the client to reconnect")
+    wait_until(lambda: proxy.rejected_connection_count >= 2, "the client to retry a failed handshake")
     assert get_error(client.start_send(group, "not written", timeout_ms=100)) == ("refused", "unavailable")
     proxy.is_accepting = True
     last_sequence = get_result(client.start_send(group, "last"))

@@ -1,11 +1,12 @@
 """One WebSocket to a node."""
 
 import asyncio
+import socket
 from collections.abc import Callable
+from contextlib import suppress
 
 from msgspec import DecodeError
-from websockets.asyncio.client import ClientConnection, connect
-from websockets.exceptions import ConnectionClosed, InvalidStatus, WebSocketException
+from picows import WSCloseCode, WSError, WSFrame, WSInvalidStatusError, WSListener, WSMsgType, WSTransport, ws_connect
 
 from ._errors import RefusedError
 from ._options import Target, load_credentials
@@ -14,87 +15,127 @@ MAX_FRAME_BYTES = 64 << 20
 # Calls beyond this stay in the call table, where a timeout can still report them as refused.
 MAX_BUFFERED_BYTES = 256 << 10
 CLOSE_TIMEOUT = 1.0
+KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 15, "TCP_KEEPINTVL": 5}
 
 
-class Connection:
-    def __init__(self, websocket: ClientConnection, peer_id: str) -> None:
-        self.peer_id = peer_id
-        self._websocket = websocket
-        self._frames: list[bytes] = []
-        self._byte_count = 0
-        self._has_output = asyncio.Event()
-        self._is_closing = False
+class Connection(WSListener):
+    """The methods that start with `on_ws_`, `pause_writing` and `resume_writing` are callbacks of picows."""
+
+    def __init__(self) -> None:
+        self.peer_id = ""
+        self.is_writable = False
+        self._handle_frame: Callable[[bytes], None] = lambda _text: None
+        self._handle_writable: Callable[[], None] = lambda: None
+        self._fragments = bytearray()
+        self._batch_frame_count = 0
         self._cause: str | None = None
 
     async def run(self, handle_frame: Callable[[bytes], None], handle_writable: Callable[[], None]) -> str:
         """Passes frames to `handle_frame` until the connection ends, and returns the cause."""
-        writer = asyncio.create_task(self._write_frames(handle_writable))
+        self._handle_frame = handle_frame
+        self._handle_writable = handle_writable
         try:
-            while self._cause is None:
-                handle_frame(await self._websocket.recv(decode=False))
-        except (ConnectionClosed, DecodeError) as error:
-            return self._cause or f"the connection to the node ended: {error}"
+            await self._transport.wait_disconnected()
+        except (OSError, WSError) as error:
+            self.abort(f"the connection to the node failed: {error}")
         finally:
-            writer.cancel()
-            self._websocket.transport.abort()
-        return self._cause
-
-    @property
-    def is_writable(self) -> bool:
-        return self._byte_count < MAX_BUFFERED_BYTES
+            self.abort("the node closed the connection")
+        return str(self._cause)
 
     def write_frame(self, text: bytes) -> None:
-        self._frames.append(text)
-        self._byte_count += len(text)
+        """Adds a frame to the current batch, which `flush` ends."""
+        self._batch_frame_count += 1
+        if self._batch_frame_count == 2:
+            # picows writes each frame at once. Without this, each one is also a TCP segment and wakes up the node.
+            self._set_tcp_option("TCP_CORK", 1)
+        if not self._transport.underlying_transport.is_closing():
+            self._transport.send(WSMsgType.TEXT, text)
 
     def flush(self) -> None:
-        if self._frames:
-            self._has_output.set()
+        if self._batch_frame_count >= 2:
+            self._set_tcp_option("TCP_CORK", 0)
+        self._batch_frame_count = 0
 
     def close(self) -> None:
         """Starts the closing handshake. The node answers it after it has read all earlier frames."""
-        self._is_closing = True
-        self._has_output.set()
+        self._transport.send_close(WSCloseCode.OK)
         asyncio.get_running_loop().call_later(CLOSE_TIMEOUT, self.abort, "the client is closed")
 
     def abort(self, cause: str) -> None:
         self._cause = self._cause or cause
-        self._websocket.transport.abort()
+        self.is_writable = False
+        self._transport.disconnect(graceful=False)
 
-    async def _write_frames(self, handle_writable: Callable[[], None]) -> None:
+    def on_ws_connected(self, transport: WSTransport) -> None:
+        self.peer_id = transport.response.headers.get("listcast-peer-id", "")
+        self.is_writable = True
+        self._transport = transport
+        transport.underlying_transport.set_write_buffer_limits(MAX_BUFFERED_BYTES)
+        self._socket = transport.underlying_transport.get_extra_info("socket")
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for name, value in KEEPALIVE_OPTIONS.items():
+            self._set_tcp_option(name, value)
+
+    def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
+        if self._cause is not None:
+            return
         try:
-            while self._frames or not self._is_closing:
-                await self._has_output.wait()
-                self._has_output.clear()
-                frames, self._frames = self._frames, []
-                for text in frames:
-                    await self._websocket.send(text, text=True)
-                    self._byte_count -= len(text)
-                handle_writable()
-            await self._websocket.close()
-        except ConnectionClosed:
-            pass
+            if frame.msg_type == WSMsgType.TEXT and frame.fin:
+                self._handle_frame(frame.get_payload_as_bytes())
+            elif frame.msg_type in (WSMsgType.TEXT, WSMsgType.CONTINUATION):
+                self._handle_fragment(frame)
+            elif frame.msg_type == WSMsgType.CLOSE:
+                self.abort("the node closed the connection")
+        except DecodeError as error:
+            self.abort(f"the node sent a malformed frame: {error}")
+
+    def on_ws_disconnected(self, transport: WSTransport) -> None:
+        self.is_writable = False
+
+    def pause_writing(self) -> None:
+        self.is_writable = False
+
+    def resume_writing(self) -> None:
+        self.is_writable = self._cause is None
+        self._handle_writable()
+
+    def _handle_fragment(self, frame: WSFrame) -> None:
+        """A node does not fragment its messages, but a proxy may."""
+        self._fragments += frame.get_payload_as_memoryview()
+        if len(self._fragments) > MAX_FRAME_BYTES:
+            self.abort(f"a message of the node exceeds {MAX_FRAME_BYTES} bytes")
+        elif frame.fin:
+            text, self._fragments = bytes(self._fragments), bytearray()
+            self._handle_frame(text)
+
+    def _set_tcp_option(self, name: str, value: int) -> None:
+        """Does nothing if the platform lacks the option, or the socket has been closed."""
+        if hasattr(socket, name):
+            with suppress(OSError):
+                self._socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 
 async def open_connection(target: Target, timeout: float) -> Connection:
     """Makes one connection attempt. Raises `RefusedError` if it fails."""
     credentials = load_credentials(target)
     prefix = f"cannot connect to the node API at {credentials.address}"
+    connection = Connection()
     try:
-        websocket = await connect(
-            f"ws://{credentials.address}/v1/stream",
-            additional_headers={"Authorization": f"Bearer {credentials.token}"},
-            open_timeout=max(timeout, 1.0),
-            compression=None,
-            proxy=None,
-            ping_interval=None,
-            max_size=MAX_FRAME_BYTES,
-            max_queue=1024,
-        )
-    except (OSError, WebSocketException) as error:
-        if isinstance(error, InvalidStatus) and error.response.status_code == 401:
+        async with asyncio.timeout(max(timeout, 1.0)):
+            transport, _ = await ws_connect(
+                lambda: connection,
+                f"ws://{credentials.address}/v1/stream",
+                extra_headers={"Authorization": f"Bearer {credentials.token}"},
+                max_frame_size=MAX_FRAME_BYTES,
+                max_redirects=0,
+            )
+    except (OSError, WSError) as error:
+        if isinstance(error, WSInvalidStatusError) and error.response and error.response.status == 401:
             message = f"{prefix}: the token differs from api.token in its data directory"
             raise RefusedError("unauthorized", message) from error
         raise RefusedError("unavailable", f"{prefix}: {error!r}") from error
-    assert websocket.response is not None
-    return Connection(websocket, websocket.response.headers["listcast-peer-id"])
+    if not connection.peer_id:
+        # picows also returns normally if the socket closes during the handshake.
+        transport.disconnect(graceful=False)
+        raise RefusedError("unavailable", f"{prefix}: no handshake response with a listcast-peer-id header")
+    return connection

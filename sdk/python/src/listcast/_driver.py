@@ -103,6 +103,8 @@ class Driver:
             self.end_subscription(self._inbox)
         self.schedule_flush()
         await asyncio.wait([self._task])
+        if not self._task.cancelled():
+            self._task.result()
 
     def schedule_flush(self) -> None:
         """Flushes in the next iteration of the event loop, so that the calls of this one share a write."""
