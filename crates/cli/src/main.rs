@@ -115,7 +115,8 @@ fn add_bench_variables(command: clap::Command) -> clap::Command {
 fn start_logging(filter: Targets, is_json: bool) {
     // The NATS client of `bench` logs each of its hundreds of connections at the info level.
     let filter = filter.with_target("async_nats", tracing::Level::WARN);
-    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    // Another crate of the build may enable the `ansi` feature, which would put color codes into log files.
+    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(false).log_internal_errors(false);
     let layer = if is_json { layer.json().flatten_event(true).boxed() } else { layer.boxed() };
     tracing_subscriber::registry().with(layer.with_filter(filter)).init();
 }
