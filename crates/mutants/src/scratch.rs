@@ -1,0 +1,78 @@
+//! A copy of the sources under `target/`, in which the simulator is built with one bug at a time.
+
+use crate::mutant::{Mutant, get_repository_root};
+use anyhow::{Context, Result, ensure};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+pub struct Scratch {
+    directory: PathBuf,
+    job_count: usize,
+}
+
+impl Scratch {
+    /// Brings the copy up to date. Unchanged files keep their modification times, so builds are incremental.
+    pub fn synchronize(job_count: usize) -> Result<Self> {
+        let root = get_repository_root();
+        let directory = root.join("target/mutants");
+        fs::create_dir_all(&directory)?;
+        for name in ["Cargo.lock", "crates"] {
+            copy_tree(&root.join(name), &directory.join(name)).with_context(|| format!("cannot copy {name}"))?;
+        }
+        // The workspace members outside `crates` are not copied.
+        let manifest = fs::read_to_string(root.join("Cargo.toml"))?;
+        let mut manifest: toml::Value = toml::from_str(&manifest)?;
+        manifest["workspace"]["members"] = vec!["crates/*"].into();
+        fs::write(directory.join("Cargo.toml"), toml::to_string(&manifest)?)?;
+        Ok(Self { directory, job_count })
+    }
+
+    /// Builds the simulator without a bug, and returns the path of an executable that later builds leave alone.
+    pub fn build_original(&self) -> Result<PathBuf> {
+        let path = self.directory.join("original-simulator");
+        fs::copy(self.build_simulator()?, &path)?;
+        Ok(path)
+    }
+
+    /// Builds the simulator with `mutant`, and returns the path of the executable.
+    pub fn build_mutant(&self, mutant: &Mutant) -> Result<PathBuf> {
+        let path = mutant.get_path(&self.directory);
+        let source = fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
+        fs::write(&path, mutant.apply_edits(&source)?)?;
+        let result = self.build_simulator().with_context(|| format!("cannot build {}", mutant.name));
+        fs::write(&path, source)?;
+        result
+    }
+
+    fn build_simulator(&self) -> Result<PathBuf> {
+        let output = Command::new(env!("CARGO"))
+            .args(["build", "--quiet", "--release", "--package", "listcast-sim", "--target-dir", "target"])
+            .arg(format!("--jobs={}", self.job_count))
+            .current_dir(&self.directory)
+            .output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(self.directory.join("target/release/listcast-sim"))
+    }
+}
+
+/// Makes `destination` equal to `source`.
+fn copy_tree(source: &Path, destination: &Path) -> std::io::Result<()> {
+    if source.is_file() {
+        let contents = fs::read(source)?;
+        let is_current = fs::read(destination).is_ok_and(|existing| existing == contents);
+        return if is_current { Ok(()) } else { fs::write(destination, contents) };
+    }
+    fs::create_dir_all(destination)?;
+    for entry in fs::read_dir(destination)? {
+        let entry = entry?;
+        if !source.join(entry.file_name()).exists() {
+            if entry.path().is_dir() { fs::remove_dir_all(entry.path())? } else { fs::remove_file(entry.path())? }
+        }
+    }
+    for entry in fs::read_dir(source)? {
+        let name = entry?.file_name();
+        copy_tree(&source.join(&name), &destination.join(&name))?;
+    }
+    Ok(())
+}
