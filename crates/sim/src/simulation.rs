@@ -71,6 +71,11 @@ impl Simulation {
         self.cluster.now
     }
 
+    /// Returns the number of datagrams sent so far.
+    pub fn get_datagram_count(&self) -> u64 {
+        self.cluster.network.datagram_count
+    }
+
     /// Returns what the applications have done and seen.
     pub fn get_history(&self) -> &History {
         &self.history
