@@ -1,0 +1,109 @@
+//! What a neighbor that has the cluster secret can do with frames of its own making.
+
+mod harness;
+
+use harness::{Harness, create_peer_options, get_group_name};
+use listcast_group::protocol::{Call, CursorReport, ToMember, ToShard};
+use listcast_group::{ErrorCode, Event, Operation, Response};
+use listcast_peer::Peer;
+use listcast_storage::{CrashOutcome, MemoryDisk, MemoryStorage};
+use listcast_wire::{PeerId, decode, encode};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use std::time::Duration;
+
+const TO_SHARD_TAG: u8 = 4;
+const TO_MEMBER_TAG: u8 = 5;
+const FORWARD_TAG: u8 = 0x7f;
+
+/// Sends `message` from neighbor `index`, and returns the last answer.
+fn ask_shard(harness: &mut Harness, index: usize, is_admitted: bool, message: ToShard) -> Option<ToMember> {
+    harness.neighbors[index].frames.clear();
+    harness.send_frame(index, is_admitted, &encode(&(TO_SHARD_TAG, message)));
+    harness.run_for(Duration::from_millis(20));
+    let mut frames = harness.neighbors[index].frames.iter().rev();
+    frames.find_map(|frame| decode(frame.strip_prefix(&[TO_MEMBER_TAG])?).ok())
+}
+
+fn create_call(counter: u64, operation: Operation) -> ToShard {
+    ToShard::Call(Call { counter, previous: None, floor: counter, session: None, group: get_group_name(), operation })
+}
+
+fn create_send() -> Operation {
+    Operation::Send { payload: "second".into(), idempotency_key: None }
+}
+
+fn list_senders(harness: &mut Harness) -> Vec<PeerId> {
+    let get_sender = |event| if let Event::Message { sender, .. } = event { Some(sender) } else { None };
+    std::iter::from_fn(|| harness.peer.poll_event()).filter_map(get_sender).collect()
+}
+
+#[test]
+fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_membership() {
+    let mut harness = Harness::start_cluster();
+    let index = harness.add_neighbor();
+    harness.admit_neighbor(index);
+    let (admin, rogue) = (harness.peer.peer_id(), harness.neighbors[index].transport.peer_id());
+    let list_members = Operation::ListMembers { after: None, limit: 10 };
+    let members = harness.run_operation(list_members.clone());
+    let attempts = [
+        (create_send(), ErrorCode::NotMember),
+        (Operation::Ack { sequence: 1 }, ErrorCode::NotMember),
+        (Operation::Join { peer: None }, ErrorCode::Forbidden),
+        (Operation::Leave { peer: Some(admin) }, ErrorCode::Forbidden),
+        (Operation::SetAdmin { peer: rogue, is_admin: true }, ErrorCode::Forbidden),
+        (Operation::Delete, ErrorCode::Forbidden),
+    ];
+    for ((operation, code), counter) in attempts.into_iter().zip(1..) {
+        let expected = ToMember::Reply { counter, result: Err(code), destinations: None };
+        assert_eq!(ask_shard(&mut harness, index, true, create_call(counter, operation)), Some(expected));
+    }
+    let report = CursorReport { group: get_group_name(), cursor: 1, confirmed_leave_index: 0, is_progressing: true };
+    ask_shard(&mut harness, index, true, ToShard::Report(vec![report]));
+    let fetch = ToShard::Fetch { group: get_group_name(), after: Some(0), max_bytes: 1000 };
+    let answer = ask_shard(&mut harness, index, true, fetch);
+    assert!(matches!(&answer, Some(ToMember::Messages { messages, .. }) if messages.is_empty()), "{answer:?}");
+    assert_eq!(harness.run_operation(list_members), members);
+}
+
+#[test]
+fn peer_cannot_call_under_the_endpoint_of_a_member_or_without_admission() {
+    let mut harness = Harness::start_cluster();
+    let (member, rogue) = (harness.add_neighbor(), harness.add_neighbor());
+    let member_endpoint = harness.admit_neighbor(member);
+    let member_id = harness.neighbors[member].transport.peer_id();
+    harness.run_operation(Operation::Join { peer: Some(member_id) }).unwrap();
+    harness.admit_neighbor(rogue);
+    harness.neighbors[rogue].transport.set_local_endpoint(member_endpoint);
+    for is_admitted in [true, false] {
+        for (operation, counter) in [create_send(), Operation::Leave { peer: None }].into_iter().zip(1..) {
+            assert_eq!(ask_shard(&mut harness, rogue, is_admitted, create_call(counter, operation)), None);
+        }
+    }
+    let answer = ask_shard(&mut harness, member, true, create_call(1, create_send()));
+    assert!(matches!(answer, Some(ToMember::Reply { result: Ok(Response::Sent { sequence: 2 }), .. })), "{answer:?}");
+    harness.run_for(Duration::from_secs(3));
+    assert_eq!(list_senders(&mut harness), [harness.peer.peer_id(), member_id]);
+}
+
+#[test]
+fn arbitrary_frames_cause_no_panic_and_no_busy_loop() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    for _ in 0..100 {
+        let mut harness = Harness::start_cluster();
+        let index = harness.add_neighbor();
+        harness.admit_neighbor(index);
+        for _ in 0..100 {
+            // Small bytes are valid variant indexes, lengths and counters.
+            let mut frame: Vec<u8> = (0..60).map(|_| random.random::<u8>() >> random.random_range(5..8)).collect();
+            frame[0] = if frame[0] == 7 { FORWARD_TAG } else { random.random_range(0..7) };
+            frame[random.random_range(1..60)] = random.random();
+            harness.send_frame(index, random.random_bool(0.8), &frame);
+        }
+        harness.run_for(Duration::from_secs(2));
+        // Whatever the peer has stored, its next start may fail but must not panic.
+        let open_storage = |disk: MemoryDisk| Box::new(MemoryStorage::open(disk.capture_image(CrashOutcome::KEEP_ALL)));
+        let [shard_storage, controller_storage] = harness.disks.map(open_storage);
+        _ = Peer::new(harness.now, create_peer_options(), shard_storage, controller_storage);
+    }
+}
