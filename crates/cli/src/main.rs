@@ -13,7 +13,7 @@ mod output;
 mod signal;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, builder::FalseyValueParser};
-use commands::{cluster, dashboard, demo, group, init, listen, node, peer, send, status, trace};
+use commands::{cluster, dashboard, demo, group, init, listen, node, peer, secret, send, status, trace};
 use output::Output;
 use std::{io, path::PathBuf, process::ExitCode};
 use tracing_subscriber::{filter::Targets, prelude::*};
@@ -63,6 +63,9 @@ enum Command {
     /// List, drain and revoke peers
     #[command(subcommand)]
     Peer(peer::PeerCommand),
+    /// Rotate the cluster secret
+    #[command(subcommand)]
+    Secret(secret::SecretCommand),
     /// Measure latency, throughput and cost under the reference workload, and check every delivery
     Bench(listcast_bench::BenchArguments),
     /// Print a completion script
@@ -134,6 +137,7 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Trace(arguments) => run_on_current_thread(trace::run_trace(arguments, output)),
         Command::Dashboard(arguments) => run_on_current_thread(dashboard::run_dashboard(arguments, output)),
         Command::Peer(command) => run_on_current_thread(peer::run_peer(command, output)),
+        Command::Secret(command) => run_on_current_thread(secret::run_secret(command, output)),
         Command::Bench(arguments) => run_on_current_thread(listcast_bench::run_bench(arguments)),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -2,6 +2,7 @@
 
 use crate::inbox::Command;
 use crate::responder::{Reply, Responder, create_interrupted_error};
+use crate::rotation::Secrets;
 use crate::subscription::Subscriber;
 use listcast_group::{ErrorCode, OperationError, SubscribeOptions};
 use listcast_peer::{ClusterStatus, Peer, PeerStatus, Trace};
@@ -29,6 +30,7 @@ impl Callers {
         peer: &mut Peer,
         now: Time,
         command: Command,
+        secrets: &mut Secrets,
         add_counters: impl FnOnce(PeerStatus) -> PeerStatus,
     ) {
         self.next_token += 1;
@@ -62,6 +64,7 @@ impl Callers {
                 self.revocations.insert(token, reply);
                 peer.revoke_peer(now, token, peer_id);
             }
+            Command::SetSecrets(next, reply) => drop(reply.send(secrets.replace_with(next, peer))),
             Command::Trace(_, reply) if is_overloaded => drop(reply.send(Err(refuse()))),
             Command::Trace(group, reply) => {
                 self.traces.insert(token, reply);

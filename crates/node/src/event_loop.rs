@@ -114,7 +114,7 @@ impl<'a> EventLoop<'a> {
             status
         };
         for command in self.command_batch.drain(..) {
-            self.callers.apply_command(peer, now, command, add_counters);
+            self.callers.apply_command(peer, now, command, &mut self.supervisor.secrets, add_counters);
         }
         stop_mode
     }

@@ -2,14 +2,16 @@
 
 use crate::inbox::{Command, Inbox, StopMode};
 use crate::responder::{Reply, Responder, create_interrupted_error};
-use crate::supervisor::Supervisor;
+use crate::rotation::{SecretFingerprints, Secrets};
+use crate::supervisor::{Supervisor, run_blocking};
 use crate::{NodeError, NodeOptions, OperationFuture};
 use listcast_directory::Directory;
-use listcast_group::{GroupName, OperationError, Request, Response, Sequence, SessionId};
+use listcast_group::{ErrorCode, GroupName, OperationError, Request, Response, Sequence, SessionId};
 use listcast_peer::{ClusterStatus, PeerStatus, Trace};
 use listcast_wire::PeerId;
 use std::fmt;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use tokio::sync::{oneshot, watch};
 
@@ -22,6 +24,7 @@ struct SharedHandle {
     peer_id: PeerId,
     local_address: SocketAddr,
     advertised_address: SocketAddr,
+    secret_file: PathBuf,
     inbox: Arc<Inbox>,
     lifecycle: watch::Receiver<Lifecycle>,
 }
@@ -49,12 +52,14 @@ impl Node {
     /// Locks the data directory, binds the socket, recovers the stored state and spawns the node's task. It returns
     /// before the peer is admitted: see [`Node::wait_until_ready`]. The runtime must have I/O and time enabled.
     pub async fn start(options: NodeOptions) -> Result<Node, NodeError> {
+        let secret_file = options.secret_file.clone();
         let supervisor = Supervisor::prepare(options).await?;
         let instance = supervisor.open_peer().await?;
         let handle = SharedHandle {
             peer_id: instance.peer.peer_id(),
             local_address: supervisor.socket.local_address,
             advertised_address: supervisor.peer_options.advertised_address,
+            secret_file,
             inbox: supervisor.inbox.clone(),
             lifecycle: supervisor.lifecycle.subscribe(),
         };
@@ -159,6 +164,15 @@ impl Node {
     /// Bans the identity `peer_id` from the cluster.
     pub async fn revoke_peer(&self, peer_id: PeerId) -> Result<(), OperationError> {
         self.call(|reply| Command::RevokePeer(peer_id, reply)).await
+    }
+
+    /// Reads the secret file again, and `<secret file>.accepted` if that exists: a second secret that is accepted from
+    /// other peers. It refuses to skip a step of a rotation. After an error nothing has changed.
+    pub async fn reload_secret(&self) -> Result<SecretFingerprints, OperationError> {
+        let secret_file = self.0.secret_file.clone();
+        let secrets = run_blocking(move || Secrets::read_files(&secret_file)).await;
+        let secrets = secrets.map_err(|error| OperationError::refused(ErrorCode::InvalidRequest, error.to_string()))?;
+        self.call(|reply| Command::SetSecrets(secrets, reply)).await
     }
 
     pub(crate) fn push_command(&self, command: Command) {

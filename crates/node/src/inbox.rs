@@ -1,6 +1,7 @@
 //! The bounded queue of commands from the handles to the event loop.
 
 use crate::responder::{Reply, Responder, create_stopped_error, reject_request};
+use crate::rotation::{SecretFingerprints, Secrets};
 use crate::subscription::Subscriber;
 use listcast_directory::Directory;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence, SessionId, SubscribeOptions};
@@ -26,6 +27,7 @@ pub(crate) enum Command {
     GetClusterStatus(Reply<ClusterStatus>),
     GetDirectory(Reply<Directory>),
     RevokePeer(PeerId, Reply<()>),
+    SetSecrets(Secrets, Reply<SecretFingerprints>),
     Trace(GroupName, Reply<Trace>),
 }
 
@@ -46,6 +48,7 @@ impl Command {
             Self::Ack(..) => {}
             Self::Subscribe(_, _, reply) | Self::RevokePeer(_, reply) => drop(reply.send(Err(error))),
             Self::CreateSession(reply) => drop(reply.send(Err(error))),
+            Self::SetSecrets(_, reply) => drop(reply.send(Err(error))),
             Self::Trace(_, reply) => drop(reply.send(Err(error))),
             Self::GetStatus(reply) => drop(reply.send(Err(error))),
             Self::GetClusterStatus(reply) => drop(reply.send(Err(error))),

@@ -5,7 +5,8 @@ use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SHARD_STORE};
 use crate::event_loop::{EventLoop, Exit};
 use crate::handle::Lifecycle;
 use crate::inbox::Inbox;
-use crate::secret::{generate_random_bytes, read_secret};
+use crate::rotation::Secrets;
+use crate::secret::generate_random_bytes;
 use crate::socket::Socket;
 use crate::timer::Timer;
 use crate::{NodeError, NodeOptions};
@@ -31,6 +32,8 @@ pub(crate) struct Supervisor {
     pub(crate) timer: Timer,
     pub(crate) seeds: Seeds,
     pub(crate) peer_options: PeerOptions,
+    /// They replace the secret in `peer_options`, which is that of the start.
+    pub(crate) secrets: Secrets,
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) lifecycle: watch::Sender<Lifecycle>,
     pub(crate) restart_count: u64,
@@ -42,15 +45,15 @@ impl Supervisor {
     pub(crate) async fn prepare(options: NodeOptions) -> Result<Self, NodeError> {
         let (site, host, seed_names) = (options.get_site()?, options.get_host()?, validate_seeds(&options.seeds)?);
         let (path, secret_file, has_seeds) = (options.data_directory, options.secret_file, !seed_names.is_empty());
-        let (secret, data_directory, remembered, identity_seed) = run_blocking(move || {
-            let secret = read_secret(&secret_file)?;
+        let (secrets, data_directory, remembered, identity_seed) = run_blocking(move || {
+            let secrets = Secrets::read_files(&secret_file)?;
             let data_directory = DataDirectory::open(&path)?;
             let remembered = data_directory.read_peer_addresses();
             if !has_seeds && remembered.is_empty() && !path.join(CONTROLLER_STORE).exists() {
                 return Err(NodeError::NoSeeds(path));
             }
             let identity_seed = data_directory.load_identity()?;
-            Ok((secret, data_directory, remembered, identity_seed))
+            Ok((secrets, data_directory, remembered, identity_seed))
         })
         .await?;
         let socket = Socket::bind(options.listen)?;
@@ -60,7 +63,7 @@ impl Supervisor {
             choose_advertised_address(options.advertise.as_deref(), socket.local_address, &seed_addresses).await?;
         let peer_options = PeerOptions {
             identity_seed,
-            secret,
+            secret: secrets.current.clone(),
             advertised_address,
             site,
             host,
@@ -75,6 +78,7 @@ impl Supervisor {
             timer: Timer::new().map_err(NodeError::for_system("create a timer"))?,
             seeds,
             peer_options,
+            secrets,
             inbox: Arc::default(),
             lifecycle: watch::Sender::new(Lifecycle::NotReady),
             restart_count: 0,
@@ -86,7 +90,10 @@ impl Supervisor {
     pub(crate) async fn open_peer(&self) -> Result<PeerInstance, NodeError> {
         let (data_directory, inbox) = (self.data_directory.clone(), self.inbox.clone());
         let (peer_options, disk_quota, now) = (self.peer_options.clone(), self.disk_quota, self.timer.get_time());
-        run_blocking(move || recover_peer(&data_directory, &inbox, peer_options, disk_quota, now)).await
+        let recover = move || recover_peer(&data_directory, &inbox, peer_options, disk_quota, now);
+        let mut instance = run_blocking(recover).await?;
+        self.secrets.apply_to_peer(&mut instance.peer);
+        Ok(instance)
     }
 
     /// The body of the node's task.
@@ -160,7 +167,7 @@ fn recover_peer(
     Ok(PeerInstance { peer: Box::new(peer), monitors })
 }
 
-async fn run_blocking<T: Send + 'static>(
+pub(crate) async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> Result<T, NodeError> + Send + 'static,
 ) -> Result<T, NodeError> {
     tokio::task::spawn_blocking(function).await.unwrap_or(Err(NodeError::TaskFailed))

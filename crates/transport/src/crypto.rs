@@ -67,14 +67,43 @@ pub(crate) fn copy_prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
     *bytes.first_chunk().expect("keys, hashes and signatures have fixed lengths of at least N bytes")
 }
 
-/// The secret that all peers of a cluster share.
+/// The secret that all peers of a cluster share, and a second one that is accepted during a rotation.
 #[derive(Clone)]
-pub struct ClusterSecret(pub(crate) MacKey);
+pub struct ClusterSecret {
+    current: MacKey,
+    accepted: Option<MacKey>,
+}
 
 impl ClusterSecret {
     /// Uses exactly `bytes`, which must have high entropy: they are not stretched.
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        Self(MacKey(copy_prefix(digest::digest(&digest::SHA256, bytes).as_ref())))
+        Self { current: MacKey::from_secret(bytes), accepted: None }
+    }
+
+    /// Also accepts datagrams that were made with the secret `bytes`.
+    pub fn with_accepted(self, bytes: Option<&[u8]>) -> Self {
+        Self { accepted: bytes.map(MacKey::from_secret), ..self }
+    }
+
+    /// Returns a public value by which operators can compare the secrets with which two peers send.
+    pub fn compute_fingerprint(&self) -> [u8; 4] {
+        self.compute_mac(Purpose::Fingerprint, &[])
+    }
+
+    pub(crate) fn compute_mac<const N: usize>(&self, purpose: Purpose, parts: &[&[u8]]) -> [u8; N] {
+        self.current.compute_mac(purpose, parts)
+    }
+
+    pub(crate) fn verify_mac<const N: usize>(&self, purpose: Purpose, parts: &[&[u8]], mac: &[u8; N]) -> bool {
+        self.iter_keys().any(|key| key.verify_mac(purpose, parts, mac))
+    }
+
+    pub(crate) fn accepts_all_of(&self, other: &Self) -> bool {
+        other.iter_keys().all(|other_key| self.iter_keys().any(|key| key.0 == other_key.0))
+    }
+
+    fn iter_keys(&self) -> impl Iterator<Item = &MacKey> {
+        [&self.current].into_iter().chain(&self.accepted)
     }
 }
 
@@ -94,6 +123,7 @@ pub(crate) enum Purpose {
     Cookie = 5,
     ExchangeKey = 6,
     RandomGenerator = 7,
+    Fingerprint = 8,
 }
 
 /// An HMAC-SHA-256 key, for both authentication and key derivation.
@@ -101,6 +131,10 @@ pub(crate) enum Purpose {
 pub(crate) struct MacKey(pub [u8; 32]);
 
 impl MacKey {
+    fn from_secret(bytes: &[u8]) -> Self {
+        Self(copy_prefix(digest::digest(&digest::SHA256, bytes).as_ref()))
+    }
+
     pub fn compute_mac<const N: usize>(&self, purpose: Purpose, parts: &[&[u8]]) -> [u8; N] {
         let mut context = hmac::Context::with_key(&hmac::Key::new(hmac::HMAC_SHA256, &self.0));
         context.update(&[purpose as u8]);
@@ -126,16 +160,10 @@ impl ExchangeSecret {
     }
 
     /// Derives the key between the distinct names `local` and `remote`. Returns `None` if `remote_key` has low order.
-    pub fn derive_pair_key(
-        &self,
-        secret: &ClusterSecret,
-        remote_key: &[u8; 32],
-        local: &[u8],
-        remote: &[u8],
-    ) -> Option<PairKey> {
+    pub fn derive_pair_key(&self, remote_key: &[u8; 32], local: &[u8], remote: &[u8]) -> Option<PairKey> {
         let remote_key = agreement::UnparsedPublicKey::new(&agreement::X25519, remote_key);
         let bytes = agreement::agree(&self.0, remote_key, (), |shared| {
-            Ok(secret.0.compute_mac(Purpose::PairKey, &[shared, local.min(remote), local.max(remote)]))
+            Ok(MacKey(copy_prefix(shared)).compute_mac(Purpose::PairKey, &[local.min(remote), local.max(remote)]))
         });
         Some(PairKey { bytes: bytes.ok()?, is_local_lower: local < remote })
     }
@@ -223,11 +251,10 @@ mod tests {
 
     #[test]
     fn packet_opens_only_at_the_other_end_of_the_pair() {
-        let secret = ClusterSecret::from_bytes(b"secret");
         let [sender, receiver, third] = [1, 2, 3].map(|seed| ExchangeSecret::from_seed([seed; 32]));
-        let sending_key = sender.derive_pair_key(&secret, &receiver.compute_public_key(), b"a", b"b").unwrap();
+        let sending_key = sender.derive_pair_key(&receiver.compute_public_key(), b"a", b"b").unwrap();
         let derive_receiving_key =
-            |local: &ExchangeSecret| local.derive_pair_key(&secret, &sender.compute_public_key(), b"b", b"a").unwrap();
+            |local: &ExchangeSecret| local.derive_pair_key(&sender.compute_public_key(), b"b", b"a").unwrap();
         let (mut cipher, mut sealed) = (Cipher::default(), b"text".to_vec());
         let tag = cipher.seal_payload(&sending_key, 1, b"header", &mut sealed);
         sealed.extend(tag);

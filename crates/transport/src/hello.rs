@@ -91,7 +91,7 @@ impl Hello {
         buffer.put_uint(self.next_packet_number, COUNTER_SIZE);
         self.challenge.encode(&mut buffer);
         self.echo.encode(&mut buffer);
-        let mac: [u8; MAC_SIZE] = secret.0.compute_mac(Purpose::Hello, &[&buffer]);
+        let mac: [u8; MAC_SIZE] = secret.compute_mac(Purpose::Hello, &[&buffer]);
         buffer.extend_from_slice(&mac);
         buffer
     }
@@ -99,7 +99,7 @@ impl Hello {
     /// Returns `None` unless a holder of `secret` wrote `datagram`. Does not verify the signature.
     pub fn decode(secret: &ClusterSecret, datagram: &[u8]) -> Option<Self> {
         let (body, mac) = datagram.split_last_chunk::<MAC_SIZE>()?;
-        if !secret.0.verify_mac(Purpose::Hello, &[body], mac) {
+        if !secret.verify_mac(Purpose::Hello, &[body], mac) {
             return None;
         }
         let input = &mut body.get(1..)?;

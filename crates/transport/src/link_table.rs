@@ -78,6 +78,10 @@ impl LinkTable {
         self.admitted_checks.iter().map(|&(_, id)| id).collect()
     }
 
+    pub fn iter_introduced(&self) -> impl Iterator<Item = KeyId> {
+        self.by_key_id.keys().copied()
+    }
+
     pub fn get_mark(&self, endpoint: Endpoint) -> HighWaterMark {
         self.marks.get_mark(endpoint).unwrap_or_default()
     }

@@ -32,18 +32,29 @@ impl KeyId {
     }
 }
 
-/// Shows that a holder of the cluster secret addressed this pair of endpoints. Checking it needs no directory.
+/// Shows that a holder of the cluster secret addressed this pair of endpoints. Checking it needs no directory. It is the
+/// same in both directions, so a link usually checks it with one comparison.
 #[derive(Clone, Copy)]
 pub(crate) struct Token([u8; MAC_SIZE]);
 
 impl Token {
     pub fn new(secret: &ClusterSecret, sender: Endpoint, receiver: Endpoint) -> Self {
-        Self(secret.0.compute_mac(Purpose::Token, &[&encode_endpoint(sender), &encode_endpoint(receiver)]))
+        Self(secret.compute_mac(Purpose::Token, &[encode_pair(sender, receiver).as_flattened()]))
     }
 
     pub fn is_valid(&self, secret: &ClusterSecret, sender: Endpoint, receiver: Endpoint) -> bool {
-        secret.0.verify_mac(Purpose::Token, &[&encode_endpoint(sender), &encode_endpoint(receiver)], &self.0)
+        secret.verify_mac(Purpose::Token, &[encode_pair(sender, receiver).as_flattened()], &self.0)
     }
+
+    /// Returns whether `header` carries this token. The comparison of two integers takes constant time.
+    pub fn is_token_of(&self, header: &Header) -> bool {
+        matches!(header, Header::Admitted { token, .. } if u64::from_ne_bytes(token.0) == u64::from_ne_bytes(self.0))
+    }
+}
+
+fn encode_pair(first: Endpoint, second: Endpoint) -> [[u8; ENDPOINT_SIZE]; 2] {
+    let (first, second) = (encode_endpoint(first), encode_endpoint(second));
+    [first.min(second), first.max(second)]
 }
 
 /// The part of a packet's header that is constant on a link.
@@ -91,7 +102,7 @@ pub(crate) fn write_envelope(secret: &ClusterSecret, relay: PeerIndex, datagram:
     let (mut envelope, packet) = datagram.split_at_mut(ENVELOPE_SIZE);
     envelope.put_u8(kind::TO_RELAY);
     envelope.put_u32(relay.0);
-    envelope.put_slice(&secret.0.compute_mac::<MAC_SIZE>(Purpose::Envelope, &[&relay.0.to_be_bytes(), packet]));
+    envelope.put_slice(&secret.compute_mac::<MAC_SIZE>(Purpose::Envelope, &[&relay.0.to_be_bytes(), packet]));
 }
 
 /// Returns the relay that an authentic envelope names.
@@ -99,7 +110,7 @@ pub(crate) fn verify_envelope(secret: &ClusterSecret, datagram: &[u8]) -> Option
     let input = &mut datagram.get(1..)?;
     let relay: [u8; 4] = read_array(input)?;
     let mac: [u8; MAC_SIZE] = read_array(input)?;
-    secret.0.verify_mac(Purpose::Envelope, &[&relay, input], &mac).then_some(PeerIndex(u32::from_be_bytes(relay)))
+    secret.verify_mac(Purpose::Envelope, &[&relay, input], &mac).then_some(PeerIndex(u32::from_be_bytes(relay)))
 }
 
 pub(crate) fn encode_endpoint(endpoint: Endpoint) -> [u8; ENDPOINT_SIZE] {

@@ -5,6 +5,7 @@ mod error;
 mod extract;
 mod groups;
 mod peers;
+mod secret;
 mod status;
 
 pub(crate) use error::ApiError;
@@ -41,6 +42,7 @@ pub(crate) type SharedState = State<Arc<ApiState>>;
         peers::list_peers,
         peers::revoke_peer,
         peers::drain_node,
+        secret::reload_secret,
         groups::create_group,
         groups::describe_group,
         groups::delete_group,
@@ -74,6 +76,7 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         .route("/v1/cluster", get(status::get_cluster))
         .route("/v1/peers", get(peers::list_peers))
         .route("/v1/peers/{peer}/revoke", post(peers::revoke_peer))
+        .route("/v1/secret/reload", post(secret::reload_secret))
         .route("/v1/drain", post(peers::drain_node))
         .route("/v1/groups/{name}", put(groups::create_group).get(groups::describe_group).delete(groups::delete_group))
         .route("/v1/groups/{name}/members", get(groups::list_members))

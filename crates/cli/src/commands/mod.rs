@@ -8,6 +8,7 @@ pub mod init;
 pub mod listen;
 pub mod node;
 pub mod peer;
+pub mod secret;
 pub mod send;
 pub mod status;
 pub mod trace;

@@ -3,7 +3,7 @@
 mod body;
 mod decode;
 mod encode;
-mod peer;
+mod operator;
 mod trace;
 
 pub use body::{
@@ -12,7 +12,7 @@ pub use body::{
 };
 pub use decode::{DEFAULT_PAGE_MEMBERS, decode_command, parse_peer, parse_timeout};
 pub use encode::{encode_event, encode_server_item};
-pub use peer::{PeerBody, PeerPageBody};
+pub use operator::{PeerBody, PeerPageBody, SecretBody};
 pub use trace::{TraceBody, TraceHopBody};
 
 /// The `id` of a command: any JSON value, which the answer repeats.

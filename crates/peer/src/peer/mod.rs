@@ -140,6 +140,11 @@ impl Peer {
         self.cluster.needs_restart() || self.controller.has_forked()
     }
 
+    /// Replaces the cluster secret, as a step of its rotation.
+    pub fn set_secret(&mut self, secret: ClusterSecret) {
+        self.network.transport.set_secret(secret);
+    }
+
     /// Replaces the addresses at which the peer looks for its cluster.
     pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
         self.controller.set_seeds(seeds.clone());

@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 /// Unreliable frames cause no timeout that would reveal a restart, so they repeat the handshake after this silence.
-const REVALIDATION_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const REVALIDATION_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Transport {
     pub(super) fn send_to_address(
@@ -110,6 +110,7 @@ impl Transport {
             }
         }
         self.links.assign_address(address, key_id, id);
+        self.unconfirmed_neighbors.remove(&key_id);
         Some(())
     }
 
@@ -128,8 +129,7 @@ impl Transport {
         let peer_id = hello.credentials.verify_signature()?;
         let (local_key, exchange_key) = (self.exchange_key(), hello.credentials.exchange_key);
         self.statistics.key_agreements += 1;
-        let key =
-            self.exchange_secret.derive_pair_key(&self.protector.secret, &exchange_key, &local_key, &exchange_key)?;
+        let key = self.exchange_secret.derive_pair_key(&exchange_key, &local_key, &exchange_key)?;
         let header = Header::Introduced { sender: KeyId::from_exchange_key(&local_key) };
         let channel = Channel { header, key, next_packet_number: self.protector.packet_counter };
         let mark = HighWaterMark { next_packet_number: hello.next_packet_number, next_sequence: 0 };

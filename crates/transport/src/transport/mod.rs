@@ -2,6 +2,7 @@
 
 mod handshake;
 mod receive;
+mod rotation;
 mod timeout;
 mod transmit;
 
@@ -14,13 +15,13 @@ use crate::dialer::Dialer;
 use crate::held::HeldPackets;
 use crate::link::{Channel, Link, Neighbor, PacketProtector};
 use crate::link_table::{LinkId, LinkTable};
-use crate::packet::{Header, Token, encode_endpoint};
+use crate::packet::{Header, KeyId, Token, encode_endpoint};
 use crate::receiver::ReassemblyUsage;
 use crate::{ClusterSecret, Identity, Source, TransportEvent, TransportStatistics};
 use bytes::Bytes;
 use listcast_directory::{Directory, DirectoryUpdate, PeerRecord, SiteId};
 use listcast_wire::{Endpoint, Lane, PeerId, Time};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -38,6 +39,8 @@ pub struct Transport {
     protector: PacketProtector,
     local: Option<Endpoint>,
     links: LinkTable,
+    /// The introduced neighbors that have completed no handshake since a secret was withdrawn.
+    unconfirmed_neighbors: FxHashSet<KeyId>,
     keys: KeyCache,
     /// The initial estimate for new links.
     site_rtts: FxHashMap<SiteId, RttEstimator>,
@@ -70,6 +73,7 @@ impl Transport {
             protector: PacketProtector { secret, cipher: Cipher::default(), packet_counter: 1 },
             local: None,
             links: LinkTable::default(),
+            unconfirmed_neighbors: FxHashSet::default(),
             keys: KeyCache::default(),
             site_rtts: FxHashMap::default(),
             dialer: Dialer::default(),
@@ -160,7 +164,7 @@ impl Transport {
         self.keys.get_or_derive(remote, || {
             self.statistics.key_agreements += 1;
             let (local, remote) = (encode_endpoint(local), encode_endpoint(remote));
-            self.exchange_secret.derive_pair_key(&self.protector.secret, &record.exchange_key, &local, &remote)
+            self.exchange_secret.derive_pair_key(&record.exchange_key, &local, &remote)
         })
     }
 

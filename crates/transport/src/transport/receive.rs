@@ -99,7 +99,9 @@ impl Transport {
         let (id, payload) = match header {
             Header::Introduced { sender } => {
                 let id = self.links.find_introduced(sender).ok_or(Rejection::Invalid)?;
-                (id, self.open_packet(self.links[id].channel.key, number, header_size, packet)?)
+                let payload = self.open_packet(self.links[id].channel.key, number, header_size, packet)?;
+                self.require_confirmation(now, sender, id)?;
+                (id, payload)
             }
             Header::Admitted { sender, receiver, token } => {
                 match self.identify_origin(directory, sender, receiver, token)? {
@@ -143,11 +145,13 @@ impl Transport {
         token: Token,
     ) -> Result<Origin, Rejection> {
         let record = find_record(directory, sender).filter(|_| self.local == Some(receiver) && sender != receiver);
-        if let Some(id) = record.and_then(|_| self.links.find_admitted(sender)) {
-            return Ok(Origin::Linked(id));
-        }
-        if !token.is_valid(&self.protector.secret, sender, receiver) {
+        let link_id = record.and_then(|_| self.links.find_admitted(sender));
+        let is_own_token = link_id.is_some_and(|id| token.is_token_of(&self.links[id].channel.header));
+        if !is_own_token && !token.is_valid(&self.protector.secret, sender, receiver) {
             return Err(Rejection::WrongSecret);
+        }
+        if let Some(id) = link_id {
+            return Ok(Origin::Linked(id));
         }
         match (record, directory, self.local) {
             (Some(record), ..) => Ok(Origin::Unlinked(record)),

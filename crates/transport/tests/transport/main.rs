@@ -5,4 +5,5 @@ mod detours;
 mod failures;
 mod introduction;
 mod network;
+mod rotation;
 mod security;

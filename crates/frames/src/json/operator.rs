@@ -1,4 +1,4 @@
-//! The JSON objects of the peer list.
+//! The JSON objects of the operators' routes.
 
 use listcast_wire::PeerId;
 use serde::{Deserialize, Serialize};
@@ -30,4 +30,14 @@ pub struct PeerBody {
     pub state: String,
     /// Whether it may hold shard replicas and be a controller.
     pub is_storage: bool,
+}
+
+/// The cluster secrets that a node uses, as fingerprints that can be compared between nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct SecretBody {
+    /// The secret with which it sends.
+    pub fingerprint: String,
+    /// The second secret that it accepts during a rotation.
+    pub accepted_fingerprint: Option<String>,
 }

@@ -1,0 +1,55 @@
+//! The cluster secrets of a running node, and their rotation.
+
+use crate::NodeError;
+use crate::secret::read_secret;
+use listcast_group::{ErrorCode, OperationError};
+use listcast_peer::{ClusterSecret, Peer};
+use std::path::Path;
+
+/// Public values by which the secrets of two nodes can be compared.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SecretFingerprints {
+    /// The secret with which the node sends.
+    pub current: String,
+    /// The second secret that it accepts.
+    pub accepted: Option<String>,
+}
+
+/// The contents of the secret file, and of `<secret file>.accepted` if that exists.
+#[derive(Clone)]
+pub(crate) struct Secrets {
+    pub(crate) current: Vec<u8>,
+    accepted: Option<Vec<u8>>,
+}
+
+impl Secrets {
+    pub(crate) fn read_files(secret_file: &Path) -> Result<Self, NodeError> {
+        let path = secret_file.with_added_extension("accepted");
+        let current = read_secret(secret_file)?;
+        let is_rotating = path.try_exists().map_err(NodeError::for_file("read", &path))?;
+        Ok(Self { current, accepted: is_rotating.then(|| read_secret(&path)).transpose()? })
+    }
+
+    pub(crate) fn apply_to_peer(&self, peer: &mut Peer) {
+        peer.set_secret(ClusterSecret::from_bytes(&self.current).with_accepted(self.accepted.as_deref()));
+    }
+
+    /// Changes to `next`, unless that would cut `peer` off from the peers that still have the present secrets.
+    pub(crate) fn replace_with(&mut self, next: Self, peer: &mut Peer) -> Result<SecretFingerprints, OperationError> {
+        if !self.accepts_secret(&next.current) || !next.accepts_secret(&self.current) {
+            let message = "rotate the secret one step at a time, each on all nodes: write the new secret to \
+                <secret file>.accepted; swap the two files; delete <secret file>.accepted";
+            return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
+        }
+        *self = next;
+        self.apply_to_peer(peer);
+        let format_fingerprint = |secret| hex::encode(ClusterSecret::from_bytes(secret).compute_fingerprint());
+        let (current, accepted) = (format_fingerprint(&self.current), self.accepted.as_deref().map(format_fingerprint));
+        tracing::info!(current, accepted, "reloaded the cluster secret");
+        Ok(SecretFingerprints { current, accepted })
+    }
+
+    fn accepts_secret(&self, secret: &[u8]) -> bool {
+        self.current == secret || self.accepted.as_deref() == Some(secret)
+    }
+}
