@@ -210,6 +210,29 @@ test("group and site names stay text", async () => {
   await saveScreenshot("markup");
 });
 
+test("unavailable shards and an incomplete trace are shown", async () => {
+  // These states last too briefly in a real cluster, so real answers are altered.
+  const alterAnswer = (pattern, alter) =>
+    page.route(pattern, async (route) => route.fulfill({ json: alter(await (await route.fetch()).json()) }));
+  const outage = { reason: "none of its replicas is live", awaited_peers: [nodes[1].peer_id] };
+  await alterAnswer("**/v1/cluster", (cluster) => ({
+    ...cluster,
+    unavailable_shard_count: 2,
+    unavailable_shards: [outage, outage],
+  }));
+  await alterAnswer("**/trace", (trace) => {
+    const relay = trace.hops.find((hop) => hop.hop_count === 1 && hop.destination_count === 3);
+    return { ...trace, hops: trace.hops.filter((hop) => hop !== relay), missing: [relay.peer_id] };
+  });
+  await inspectGroup("lobby");
+  await page.locator(".tree g.incomplete", { hasText: "no report" }).waitFor();
+  await page.getByText("No report from 1 of the live members").waitFor();
+  const expected = [["2", `none of its replicas is live; awaits ${nodes[1].peer_id.slice(0, 8)}`]];
+  await retryUntilPassed(async () => assert.deepEqual(await readRows("#shards"), expected));
+  await saveScreenshot("degraded");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("an outage of the controllers and of the node is shown", async () => {
   for (const node of nodes.slice(1)) process.kill(node.process_id, "SIGKILL");
   await page.locator("#shards p.bad").waitFor();

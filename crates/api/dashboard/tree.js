@@ -87,7 +87,9 @@ function drawVertex(vertex, sites) {
 }
 
 function createNotes(hopCount, missing) {
-  const notes = ["Times run until the hop's report returned to the sender. A dashed peer only relayed."];
+  const notes = [
+    "Times run until the hop's report returned to the sender. A dashed peer only relayed, or did not report.",
+  ];
   if (hopCount > MAX_DRAWN_HOPS) {
     notes.push(`${MAX_DRAWN_HOPS} of ${formatInteger(hopCount)} hops are drawn; listcast trace prints all.`);
   }
