@@ -16,7 +16,6 @@ pub(crate) fn get_spread_interval(peer_count: usize) -> Duration {
 /// The committed deltas that have not been spread. The first one after a quiet interval does not wait.
 #[derive(Default)]
 pub(crate) struct Spreader {
-    pub is_disabled: bool,
     deltas: Vec<Delta>,
     change_count: usize,
     next_batch_time: Time,
@@ -24,9 +23,6 @@ pub(crate) struct Spreader {
 
 impl Spreader {
     pub fn add_delta(&mut self, delta: Delta) {
-        if self.is_disabled {
-            return;
-        }
         self.change_count += delta.changes.len().max(1);
         self.deltas.push(delta);
     }

@@ -206,6 +206,8 @@ pub enum Broadcast {
         /// The group's newest message.
         sequence: Sequence,
     },
+    /// The status of every destination, after the creation or deletion of a large group.
+    Status(Box<GroupStatus>),
 }
 
 /// The binary logarithm of a group's size. Report and fetch timers scale with it, to protect the primary.

@@ -129,6 +129,7 @@ impl Inbox {
         let (group, size_class, sequence, mut message) = match broadcast {
             Broadcast::Message { group, size_class, message } => (group, size_class, message.sequence, Some(message)),
             Broadcast::Head { group, size_class, sequence } => (group, size_class, sequence, None),
+            Broadcast::Status(status) => return self.handle_status(context, *status, None),
         };
         let needs_report = message.is_none();
         let position = self.positions.entry(group.clone()).or_default();

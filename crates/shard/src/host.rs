@@ -66,7 +66,8 @@ pub struct ShardHost {
     /// The replicas that wait for the disk, and its durable and checkpoint counts when they last looked.
     waiting: Vec<ReplicaKey>,
     disk_progress: (u64, u64),
-    timers: Timers<ReplicaKey>,
+    /// By the bytes of the key. As integers, keys differ only in their high bits, and all collide in the hash table.
+    timers: Timers<[u8; 8]>,
     last_checkpoint_time: Time,
     /// When a full disk is due for a checkpoint.
     checkpoint_deadline: Option<Time>,
@@ -183,7 +184,7 @@ impl ShardHost {
     /// Runs due timers, replicates what the inputs since the last flush have appended, and starts the disk.
     pub fn flush(&mut self, context: &Context) {
         while let Some(key) = self.timers.pop_due(context.now) {
-            self.touched.push(key);
+            self.touched.push(ReplicaKey::from_be_bytes(key));
         }
         loop {
             self.start_disk_writes(context.now);
@@ -213,8 +214,8 @@ impl ShardHost {
                 self.waiting.push(key);
             }
             match replica.poll_timeout() {
-                Some(deadline) => self.timers.set(key, deadline),
-                None => self.timers.cancel(&key),
+                Some(deadline) => self.timers.set(key.to_be_bytes(), deadline),
+                None => self.timers.cancel(&key.to_be_bytes()),
             }
         }
     }

@@ -43,6 +43,20 @@ pub enum ShardOutput {
     },
 }
 
+impl ShardOutput {
+    /// Returns the length of the destination list that the output carries.
+    pub(crate) fn count_destinations(&self) -> usize {
+        match self {
+            Self::Multicast { destinations, .. }
+            | Self::ToMember { message: ToMember::Reply { destinations: Some(destinations), .. }, .. }
+            | Self::ToMember { message: ToMember::Destinations { result: Ok(destinations), .. }, .. } => {
+                destinations.indexes().len()
+            }
+            _ => 0,
+        }
+    }
+}
+
 /// What the replicas of one host share.
 pub(crate) struct Environment {
     pub disk: Disk,

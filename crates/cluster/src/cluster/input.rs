@@ -130,7 +130,7 @@ impl Cluster {
     /// Handles a delta that the local controller has committed. The leader spreads it.
     pub fn handle_committed_delta(&mut self, now: Time, delta: Delta, is_leader: bool) {
         self.snapshot_server.is_leader = is_leader;
-        if is_leader {
+        if is_leader && !self.is_directory_offered {
             self.spreader.add_delta(delta.clone());
             self.is_dirty = true;
         }
@@ -141,8 +141,12 @@ impl Cluster {
     /// Adopts a committed directory that this process has from elsewhere, if it is newer. This costs no copy.
     pub fn offer_directory(&mut self, now: Time, directory: &Directory) {
         if self.follower.is_newer_snapshot(directory) {
+            let was_admitted = self.local.is_some();
             self.follower.install_snapshot(directory.clone(), &mut self.outbox.statistics);
             self.process_directory_change(now);
+            if let Some(update) = self.update.as_mut().filter(|_| was_admitted && self.is_directory_offered) {
+                update.is_reset = false;
+            }
         }
     }
 

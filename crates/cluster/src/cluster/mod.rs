@@ -46,6 +46,7 @@ pub struct Cluster {
     update: Option<DirectoryUpdate>,
     /// Whether an input has arrived since the last flush.
     is_dirty: bool,
+    is_directory_offered: bool,
     deadline: Option<Time>,
     outbox: Outbox,
     leader: LeaderLocator,
@@ -70,6 +71,7 @@ impl Cluster {
             local: None,
             update: None,
             is_dirty: true,
+            is_directory_offered: false,
             deadline: Some(now),
             outbox: Outbox::new(options.random_seed),
             leader: LeaderLocator::new(options.admission.address, options.seeds),
@@ -162,9 +164,9 @@ impl Cluster {
         self.follower.set_cache(cache);
     }
 
-    /// Sets whether this peer multicasts the deltas that it commits as the leader.
-    pub fn set_delta_spreading(&mut self, is_enabled: bool) {
-        self.spreader.is_disabled = !is_enabled;
+    /// Sets whether a simulator offers every directory version. Then no delta is multicast, and an offer is no reset.
+    pub fn set_directory_offered(&mut self, is_offered: bool) {
+        self.is_directory_offered = is_offered;
     }
 
     /// Sends a report of the local shard replicas to the leader at the next flush.

@@ -16,11 +16,14 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(20);
 const BASE_MOVE_LIMIT: usize = 32;
 /// A move that has timed out this many times no longer counts toward the limit.
 const MAX_MOVE_ATTEMPT_COUNT: usize = 4;
-/// The limits on the donors of a site, and on the shards of a donor, that one round examines.
-const MAX_DONOR_COUNT: usize = 64;
+/// The limit on the donors of a site that one round examines is this number plus the moves of the previous round.
+const BASE_DONOR_COUNT: usize = 64;
+/// The limit on the shards of a donor that one round fails to move.
 const MAX_DONOR_SHARD_COUNT: usize = 16;
 /// Imperfect shards are reviewed again after this time for each of them, which bounds the share of the leader's time.
 const REVIEW_TIME_PER_SHARD: Duration = Duration::from_micros(500);
+/// A split for the fleet's size waits while one of the shard's peers has this many replicas more than the mean.
+const MAX_SPLIT_REPLICA_SURPLUS: u32 = 64;
 const STORAGE_PEERS_PER_SHARD: usize = 2;
 /// The limits on the number of shards for splits by fleet size, and for splits on request.
 const MAX_FLEET_SHARD_COUNT: usize = 1 << 16;
@@ -42,6 +45,7 @@ pub(super) struct RebalanceSchedule {
     pub moving_shards: BTreeSet<ShardId>,
     review_queue: BTreeSet<ShardId>,
     is_review_due: bool,
+    last_move_count: usize,
     next_round_time: Time,
     next_review_time: Time,
     requested_splits: VecDeque<(Time, ShardId)>,
@@ -77,13 +81,17 @@ impl ShardTable {
         }
         self.review_shards(draft);
         self.split_for_fleet_size(draft);
-        for donor in self.loads.find_replica_donors(MAX_DONOR_COUNT) {
+        let (donor_limit, moving_count) =
+            (BASE_DONOR_COUNT + self.schedule.last_move_count, self.schedule.moving_shards.len());
+        for donor in self.loads.find_replica_donors(donor_limit) {
             self.move_from_donor(draft, donor, Self::find_replica_move);
         }
         let mean = self.assignments.len().div_ceil(self.loads.candidate_count().max(1)) as u32;
-        for donor in self.loads.find_primary_donors(mean, MAX_DONOR_COUNT) {
+        for donor in self.loads.find_primary_donors(mean, donor_limit) {
             self.move_from_donor(draft, donor, Self::find_primary_move);
         }
+        let move_count = self.schedule.moving_shards.len().saturating_sub(moving_count);
+        self.schedule.last_move_count = move_count.min(MAX_BATCH_ITEM_COUNT / 2);
     }
 
     fn get_move_budget(&self) -> usize {
@@ -198,7 +206,16 @@ impl ShardTable {
         // An even division into `shard_count` shards has the IDs from `shard_count` on.
         let large_shards =
             self.assignments.keys().copied().take_while(|&shard| (u32::from(shard) as usize) < shard_count);
-        let shards: Vec<_> = large_shards.filter(|shard| !self.watches.contains_key(shard)).take(split_count).collect();
+        // Splits are cheaper than moves. Unchecked, they leave thousands of shards on the first few peers.
+        let replica_limit = MAX_SPLIT_REPLICA_SURPLUS + self.loads.get_mean_replica_count();
+        let can_split = |shard: &ShardId| {
+            !self.watches.contains_key(shard)
+                && self.assignments[shard]
+                    .target
+                    .iter()
+                    .all(|peer| self.loads.get_replica_count(peer.index) <= replica_limit)
+        };
+        let shards: Vec<_> = large_shards.filter(can_split).take(split_count).collect();
         shards.into_iter().for_each(|shard| self.split_shard(draft, shard));
     }
 

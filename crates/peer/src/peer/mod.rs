@@ -162,10 +162,10 @@ impl Peer {
         self.publish_directory_update(now);
     }
 
-    /// Sets whether a controller leader multicasts its deltas. Off only for a simulator that calls
-    /// [`Self::offer_directory`] on every peer.
-    pub fn set_delta_spreading(&mut self, is_enabled: bool) {
-        self.cluster.set_delta_spreading(is_enabled);
+    /// For a simulator that starts a fleet in which no peer fails, and calls [`Self::offer_directory`] before every
+    /// input: no delta is multicast, and the roles are not told what an offer has changed. See `journal/fleet-start.md`.
+    pub fn set_directory_offered(&mut self, is_offered: bool) {
+        self.cluster.set_directory_offered(is_offered);
     }
 
     /// Processes one datagram, which is decrypted in place.

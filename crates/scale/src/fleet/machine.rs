@@ -80,7 +80,7 @@ impl Machine {
         if !self.is_probe {
             peer.set_directory_cache(environment.cache.clone());
         }
-        peer.set_delta_spreading(environment.offered_directory.is_none());
+        peer.set_directory_offered(environment.offered_directory.is_some());
         self.process = Some(Box::new(Process {
             peer,
             application: Application::default(),

@@ -163,7 +163,7 @@ impl Fleet {
             let (now, directory) = (self.now, self.directory.clone());
             if let Some(peer) = self.get_peer_mut(peer) {
                 peer.offer_directory(now, &directory);
-                peer.set_delta_spreading(!is_offered);
+                peer.set_directory_offered(is_offered);
             }
         }
     }

@@ -17,8 +17,8 @@ pub struct GrowthOptions {
     /// The time over which the peers start.
     #[arg(long, default_value_t = 1)]
     pub start_seconds: u64,
-    /// Gives the peers the directory from the simulator. Needed above about 30,000 peers.
-    #[arg(long)]
+    /// Gives the peers the directory from the simulator, which is needed above about 30,000 peers.
+    #[arg(long, requires = "skip_restart")]
     pub offer_directory: bool,
     /// Skips the restart of the whole fleet.
     #[arg(long)]

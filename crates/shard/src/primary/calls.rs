@@ -152,10 +152,11 @@ impl Leader<'_> {
         let mut destinations = None;
         match (&operation, verdict) {
             (Operation::Send { .. }, Ok(sequence)) if is_effective => {
-                destinations = self.get_destinations(&name, sequence);
-                self.watch_group(&name, Some(from.index));
+                destinations = self.begin_fan_out(&name, sequence, from.index);
                 self.environment.statistics.send_count += 1;
             }
+            // The first answer is on its way. Repeating the fan-out would add to the queue that has delayed it.
+            (Operation::Send { .. }, Ok(sequence)) if self.has_begun_fan_out(&name, sequence) => {}
             // The caller's payload may differ from the saved one, so the primary does this fan-out.
             (Operation::Send { .. }, Ok(sequence)) => self.multicast_message(&name, sequence)?,
             (Operation::Create { .. } | Operation::Delete, Ok(_)) => self.push_statuses(&name, None),

@@ -6,6 +6,7 @@ mod fetch;
 mod follower;
 mod load;
 mod notify;
+mod push;
 mod reconfiguration;
 mod recovery;
 mod replication;
@@ -53,6 +54,8 @@ pub(crate) struct Primary {
     held_outputs: VecDeque<(u64, ShardOutput, Option<GroupName>)>,
     /// The size of the fetched messages in `held_outputs`.
     held_message_bytes: usize,
+    /// The number of destinations in `held_outputs`.
+    held_destination_count: usize,
     /// A configuration that the controllers may have activated. Commits need its quorum too.
     proposal: Option<Configuration>,
     resignation: Option<Resignation>,
@@ -63,6 +66,7 @@ pub(crate) struct Primary {
     /// When the next repetition of a report is allowed.
     next_report_time: Time,
     watches: notify::Watches,
+    pushes: push::PushQueue,
     tick: expiry::TickTimer,
     load: load::LoadMeter,
 }
@@ -90,12 +94,14 @@ impl Primary {
             local_waiting_since: None,
             held_outputs: VecDeque::new(),
             held_message_bytes: 0,
+            held_destination_count: 0,
             proposal: None,
             resignation: None,
             is_settled: false,
             review_deadline: None,
             next_report_time: context.now,
             watches: notify::Watches::default(),
+            pushes: push::PushQueue::default(),
             tick: expiry::TickTimer::default(),
             load: load::LoadMeter::default(),
         };
@@ -227,7 +233,8 @@ impl Primary {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        let service_timeouts = self.is_serving().then(|| [self.watches.poll_timeout(), self.tick.deadline]);
+        let service_timeouts =
+            self.is_serving().then(|| [self.watches.poll_timeout(), self.pushes.poll_timeout(), self.tick.deadline]);
         let timeouts =
             [self.release_deadline, self.review_deadline].into_iter().chain(service_timeouts.into_iter().flatten());
         timeouts.chain(self.followers.iter().map(Follower::poll_timeout)).flatten().min()
@@ -260,6 +267,7 @@ impl Leader<'_> {
     fn flush(&mut self) -> Result<(), StorageError> {
         if self.primary.is_serving() {
             self.run_watches();
+            self.run_pushes();
             self.run_tick()?;
         }
         self.replicate()?;

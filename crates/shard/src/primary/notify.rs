@@ -10,7 +10,7 @@ use listcast_directory::DirectoryUpdate;
 use listcast_group::protocol::{Broadcast, GroupStatus, SizeClass, ToMember, get_report_period};
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::StorageError;
-use listcast_wire::{DestinationSet, Endpoint, Lane, PeerId, PeerIndex, Time, TimerBatches};
+use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, PeerId, PeerIndex, Time, TimerBatches};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +22,7 @@ const MAX_STATUSES_PER_FRAME: usize = 256;
 /// This many fetches of one sequence in a large group are answered by a multicast.
 const FETCHES_PER_MULTICAST: u32 = 12;
 const MIN_MULTICAST_MEMBER_COUNT: usize = 64;
+const MIN_CACHED_MEMBER_COUNT: usize = 128;
 
 /// A group that had a member behind when it was last checked.
 #[derive(Default)]
@@ -36,6 +37,15 @@ struct Watch {
     last_sender: Option<PeerIndex>,
     /// A recently fetched sequence and the number of its fetches.
     fetches: (Sequence, u32),
+    fan_outs: Option<Box<FanOuts>>,
+}
+
+/// The recent sends to a large group.
+struct FanOuts {
+    /// Every send from this one on was answered with its destinations.
+    first_sequence: Sequence,
+    /// The live members, and the directory version at which they were looked up.
+    destinations: Option<(DirectoryVersion, DestinationSet)>,
 }
 
 #[derive(Default)]
@@ -84,28 +94,39 @@ impl Leader<'_> {
         if fetches.1 == FETCHES_PER_MULTICAST { self.multicast_message(name, sequence) } else { Ok(()) }
     }
 
-    /// Sends `peer`, or else every recipient, its status after a change of membership.
-    pub(super) fn push_statuses(&mut self, name: &GroupName, peer: Option<PeerId>) {
-        let Some(group) = self.copy.groups.get(name) else { return };
-        let peers: Vec<PeerId> =
-            peer.map_or_else(|| group.recipients.iter().map(|next| next.peer).collect(), |peer| vec![peer]);
-        let has_leave = !group.exists || peer.is_some_and(|peer| !group.is_member(peer));
-        for peer in peers {
-            self.push_status(name, peer);
+    /// Returns the destinations of the newest message of `name`, whose fan-out `sender` does.
+    pub(super) fn begin_fan_out(
+        &mut self,
+        name: &GroupName,
+        sequence: Sequence,
+        sender: PeerIndex,
+    ) -> Option<DestinationSet> {
+        self.watch_group(name, Some(sender));
+        if self.copy.groups.get(name)?.member_count < MIN_CACHED_MEMBER_COUNT {
+            return self.get_destinations(name, sequence);
         }
-        if has_leave {
-            self.watch_group(name, None);
-        }
+        let directory_version = self.context.directory.version();
+        let previous = self.primary.watches.groups.get_mut(name)?.fan_outs.take();
+        let first_sequence = previous.as_ref().map_or(sequence, |fan_outs| fan_outs.first_sequence);
+        let cached =
+            previous.and_then(|fan_outs| fan_outs.destinations).filter(|(version, _)| *version == directory_version);
+        let destinations =
+            cached.map(|(_, destinations)| destinations).or_else(|| self.get_destinations(name, sequence))?;
+        let fan_outs = FanOuts { first_sequence, destinations: Some((directory_version, destinations.clone())) };
+        self.primary.watches.groups.get_mut(name)?.fan_outs = Some(Box::new(fan_outs));
+        Some(destinations)
     }
 
-    fn push_status(&mut self, name: &GroupName, peer: PeerId) {
-        if let (Some(to), Some(status)) =
-            (self.context.directory.find_live_endpoint(&peer), self.get_status(name, peer))
-        {
-            self.hold_output(
-                ShardOutput::ToMember { to, lane: Lane::Data, message: ToMember::Statuses(vec![status]) },
-                None,
-            );
+    /// Returns whether the group is large, and this primary has given the sender of `sequence` its destinations.
+    pub(super) fn has_begun_fan_out(&self, name: &GroupName, sequence: Sequence) -> bool {
+        let fan_outs = self.primary.watches.groups.get(name).and_then(|watch| watch.fan_outs.as_ref());
+        fan_outs.is_some_and(|fan_outs| fan_outs.first_sequence <= sequence)
+    }
+
+    /// Must follow every change of the membership of `name`.
+    pub(super) fn forget_destinations(&mut self, name: &GroupName) {
+        if let Some(fan_outs) = self.primary.watches.groups.get_mut(name).and_then(|watch| watch.fan_outs.as_mut()) {
+            fan_outs.destinations = None;
         }
     }
 
@@ -179,7 +200,7 @@ impl Leader<'_> {
             if !former_members.is_empty() {
                 self.append_barrier();
             }
-            former_members.into_iter().for_each(|peer| self.push_status(&name, peer));
+            self.push_to_peers(&name, former_members);
         }
         let attempt_count = if sequence == watch.sequence { watch.attempt_count + 1 } else { 0 };
         self.schedule_check(name, Watch { attempt_count, fetches: (0, 0), ..watch });

@@ -14,9 +14,10 @@ use std::time::Duration;
 /// The longest that an entry which nobody waits for is kept back, to share the datagrams and fsyncs of a later one.
 const MAX_LAZY_DELAY: Duration = Duration::from_secs(1);
 const MAX_LAZY_BYTES: u64 = 32 << 10;
-/// Past either bound, members are told to try again.
+/// Past any of these bounds, members are told to try again.
 const MAX_UNCOMMITTED_BYTES: u64 = 4 << 20;
 const MAX_HELD_OUTPUT_COUNT: usize = 16_384;
+const MAX_HELD_DESTINATION_COUNT: usize = 1 << 20;
 /// Past this size of answers that wait for a commit, further fetches are told to try again.
 pub(super) const MAX_HELD_MESSAGE_BYTES: usize = 8 << 20;
 
@@ -56,6 +57,7 @@ impl Leader<'_> {
             self.primary.release_deadline = Some(self.context.now);
         }
         self.primary.held_message_bytes += get_fetched_bytes(&output);
+        self.primary.held_destination_count += output.count_destinations();
         self.primary.held_outputs.push_back((last_index, output, redirected_group));
     }
 
@@ -66,6 +68,7 @@ impl Leader<'_> {
 
     pub(super) fn is_backlogged(&self) -> bool {
         self.primary.held_outputs.len() >= MAX_HELD_OUTPUT_COUNT
+            || self.primary.held_destination_count >= MAX_HELD_DESTINATION_COUNT
             || self.copy.log.get_bytes_between(self.primary.commit_index, u64::MAX) >= MAX_UNCOMMITTED_BYTES
     }
 
@@ -132,6 +135,7 @@ impl Leader<'_> {
         primary.commit_index = primary.commit_index.max(quorum_index.unwrap_or(0));
         while let Some((_, output, _)) = primary.held_outputs.pop_front_if(|held| held.0 <= primary.commit_index) {
             primary.held_message_bytes -= get_fetched_bytes(&output);
+            primary.held_destination_count -= output.count_destinations();
             self.environment.outputs.push_back(output);
         }
         if primary.held_outputs.is_empty() {
