@@ -1,0 +1,40 @@
+# Simulator and model check
+
+**Problem.** The promises must hold under any mix of faults, and a failure must be reproducible. All figures are simulated,
+except CPU times, which are measured on a shared 32-core AMD EPYC machine.
+
+## Decisions
+
+- **Checkers see only the applications' history.** Reading shard state would have been easier, and would share the shard's mistakes.
+- **Direct checkers and a linearizability search.** Direct ones give a readable failure, but must skip whatever an unknown join,
+  leave or delete makes ambiguous. An observer in every group would reveal each message, but keeps groups from ever being
+  empty. The search needs neither: known sequences fix the order of most sends, and reads are taken greedily.
+- **Progress is demanded only where a recovery exists.** Computing that from the configurations would copy the protocol into the
+  test. Instead most runs start each destructive fault from a healthy cluster; the rest check safety, and delivery if the cluster says it is healthy.
+- **Planted bugs are text replacements in a copy**, so the product has no switch that breaks it. The script fails when a pattern goes stale.
+
+## What the simulator found
+
+| failure | rate | cause |
+|---|---|---|
+| a restarted peer stays "marked down" | about 3% of seeds | it accepted the admission answer meant for its predecessor, so two processes had one endpoint |
+| a busy loop on a full disk | 1% | the checkpoint timer stayed due while a checkpoint ran |
+| a shard never finishes moving | 0.3% | with one replica, a target on the same host could not join |
+| an acknowledged message repeats | 2 in 2,000 | an ack that came before the group's status was forwarded and forgotten |
+| a shard refuses for good | 1 in 10,000 | its primary resigned just before its only successor died, and nobody was appointed |
+| the controllers lose their majority for good | 8 in 50,000 | with one of three voters dead, the leader removed a paused one, which then committed its own removal |
+| a founder forks the directory | 1 in 50,000 | rolled back to its `init` image and cut off, it elected itself |
+
+The last is only mitigated: such a process restarts once it hears from the real group. Until then it cannot tell itself from a new cluster.
+
+## Wrong guesses
+
+- Short runs never reached the checkpoint thresholds, so the row store was barely exercised. Storages now report inflated sizes.
+- "Trust a restarted replica" survived 3,000 seeds: old images were from earlier configurations, so they were recognized, and the other
+  replicas always answered. With recent images and a paused third of the peers it fails 3 of 2,900 seeds. The same change exposed both controller bugs above.
+- "Accept a call of an older incarnation" survived 3,000 seeds and is not in the script. The likely reason is that the transport drops such a call first; that was not confirmed.
+- In the model, activating a stale epoch is harmless while the compare-and-swap on the configuration remains, so the planted bug removes both.
+- The first model let a primary replicate only to processes that its assignments named. The code also follows restarted members, and without
+  another rule a deposed primary then overwrites a newer log. The rule is that a log implies a promise to its last entry's epoch; the model now has it.
+- The search can explode. Seed 21848, with overlapping disk losses and many unknown membership changes, is undecided after 2 million states.
+  Neither a limit of 40 million (stopped after 80 s) nor trying the fewest unknown changes first (stopped after 60 s) decided it.
