@@ -89,7 +89,8 @@ pub enum Response {
     },
     /// The peer is not a member.
     Left {
-        /// The last message that it receives, or 0 if it has not been a member within the retention period.
+        /// The last message that it receives, or 0 if it has not been a member within the retention period. It may
+        /// also be 0 if the membership ended before the group was created again.
         last_sequence: Sequence,
     },
     /// The role is set.

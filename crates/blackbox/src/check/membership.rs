@@ -76,15 +76,20 @@ impl Flag<'_> {
         }))
     }
 
+    /// Whether `leave` may report 0 in spite of `join`: a retention period or a deletion can lie between them.
+    fn can_forget_membership(&self, model: &Model, join: &Call, leave: &Call) -> bool {
+        let is_between = |call: &&Call| !model.is_before(call, join) && !model.is_before(leave, call);
+        leave.return_time - join.call_time + model.clock_error >= model.retention
+            || self.clearers.iter().copied().filter(is_between).any(|call| *call.operation == Operation::Delete)
+    }
+
     /// Returns the sequences at which the peer was a member in some execution.
     fn find_allowed_sequences(&self, model: &Model, order: &Order) -> SequenceSet {
         SequenceSet::new(self.setters.iter().map(|join| {
             let ends = self.clearers.iter().filter_map(|leave| {
                 let last = leave.get_result()?;
                 let is_later_in_order = join.get_result().is_some_and(|first| first <= last);
-                // A repeated leave reports 0 once the membership is a retention period old.
-                let is_forgotten =
-                    last == 0 && leave.return_time - join.call_time + model.clock_error >= model.retention;
+                let is_forgotten = last == 0 && self.can_forget_membership(model, join, leave);
                 let end = if is_forgotten { order.get_sequence_after(leave) } else { last };
                 (is_later_in_order || model.is_before(join, leave)).then_some(end)
             });

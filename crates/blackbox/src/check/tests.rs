@@ -235,6 +235,19 @@ fn catches_a_delivery_after_a_leave_that_reports_zero() {
 }
 
 #[test]
+fn catches_a_leave_that_reports_zero_unless_the_group_was_deleted() {
+    for (is_recreated, expected) in [(false, &[Promise::Membership][..]), (true, &[])] {
+        let mut history = History::new();
+        if is_recreated {
+            history.call("a", Operation::Delete, Outcome::Acknowledged(1));
+            history.call("a", Operation::Create { members: Vec::new(), open: true }, Outcome::Acknowledged(2));
+        }
+        history.leave(Outcome::Acknowledged(0));
+        history.recover_and_assert(expected);
+    }
+}
+
+#[test]
 fn catches_a_send_by_a_former_member() {
     let mut history = History::new();
     history.leave(Outcome::Acknowledged(1));

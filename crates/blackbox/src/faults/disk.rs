@@ -77,8 +77,7 @@ impl Injector<'_> {
         self.stop_nodes(&nodes, false).await;
         fs::rename(directory, &copy)?;
         fs::create_dir(directory)?;
-        let sizes = list_data_files(&copy)?.into_iter().map(|path| Ok(fs::metadata(path)?.len()));
-        let size = sizes.sum::<Result<u64>>()? + (64 << 20);
+        let size = measure_directory_size(&copy)? + (64 << 20);
         run_command(
             Command::new("mount").args(["-t", "tmpfs", "-o", &format!("size={size}"), "tmpfs"]).arg(directory),
         )?;
@@ -114,15 +113,25 @@ fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     run_command(Command::new("cp").args(["--archive", "--no-target-directory"]).args([source, destination]))
 }
 
+fn measure_directory_size(directory: &Path) -> Result<u64> {
+    let measure_entry =
+        |path: PathBuf| if path.is_dir() { measure_directory_size(&path) } else { Ok(path.metadata()?.len()) };
+    fs::read_dir(directory)?.map(|entry| measure_entry(entry?.path())).sum()
+}
+
 fn replace_directory(directory: &Path, replacement: &Path) -> Result<()> {
     fs::remove_dir_all(directory)?;
     Ok(fs::rename(replacement, directory)?)
 }
 
+/// Returns the files that the node reads, so not those that it has moved aside as damaged.
 fn list_data_files(directory: &Path) -> Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "damaged") {
+            continue;
+        }
         if path.is_dir() {
             paths.extend(list_data_files(&path)?);
         } else if !CREDENTIAL_FILES.iter().any(|name| path.ends_with(name)) {
