@@ -105,6 +105,8 @@ pub struct TransportStatistics {
     pub frames_dropped: u64,
     /// Datagrams that repeated a segment.
     pub retransmissions: u64,
+    /// Acknowledgments that showed a retransmission to have been needed.
+    pub repaired_losses: u64,
     /// Datagrams that carried only an acknowledgment.
     pub bare_acks_sent: u64,
     /// Probes sent through third peers in search of a detour.

@@ -17,6 +17,7 @@ mod hello;
 mod interface;
 mod link;
 mod link_table;
+mod loss_monitor;
 mod packet;
 mod payload;
 mod receiver;

@@ -3,6 +3,7 @@
 use crate::congestion::RttEstimator;
 use crate::crypto::{Cipher, ClusterSecret, PairKey};
 use crate::detour::{Path, PathState};
+use crate::loss_monitor::UnacknowledgedBudget;
 use crate::packet::{ENVELOPE_SIZE, Header, write_envelope};
 use crate::payload::{CHUNK_CAPACITY, PayloadHeader};
 use crate::receiver::Receiver;
@@ -70,6 +71,7 @@ pub(crate) struct Link {
     pub sender: Sender,
     pub receiver: Receiver,
     pub path: PathState,
+    pub unacknowledged_budget: UnacknowledgedBudget,
     /// The latest time of a queued frame or an authentic packet.
     pub last_used_at: Time,
     pub last_heard_at: Option<Time>,
@@ -93,6 +95,7 @@ impl Link {
             receiver: Receiver::new(mark.next_sequence),
             channel,
             path: PathState::default(),
+            unacknowledged_budget: UnacknowledgedBudget::default(),
             last_used_at: now,
             last_heard_at: None,
             next_hello_at: now,

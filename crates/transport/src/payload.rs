@@ -11,6 +11,7 @@ const HAS_SEGMENT: u8 = 2;
 const IS_URGENT: u8 = 4;
 const IS_PROBE: u8 = 8;
 const HAS_PROBE_REPLY: u8 = 16;
+const HAS_DUPLICATE: u8 = 32;
 const DIRECT_PATH: u32 = u32::MAX;
 
 const LANE_MASK: u8 = 3;
@@ -35,6 +36,8 @@ pub(crate) struct Ack<'a> {
     pub next_sequence: u64,
     /// The timestamp of the latest segment, plus the microseconds that this acknowledgment was delayed.
     pub echoed_timestamp: u32,
+    /// Whether a segment arrived twice since the last acknowledgment, so that its retransmission was needless.
+    pub has_duplicate: bool,
     /// Bit `n` is set if the segment `next_sequence + n` has arrived.
     pub bitmap: &'a [u8],
 }
@@ -64,6 +67,7 @@ impl<'a> PayloadHeader<'a> {
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         buffer.push(
             (u8::from(self.ack.is_some()) * HAS_ACK)
+                | (u8::from(self.ack.is_some_and(|ack| ack.has_duplicate)) * HAS_DUPLICATE)
                 | (u8::from(self.segment.is_some()) * HAS_SEGMENT)
                 | (u8::from(self.segment.is_some_and(|segment| segment.is_urgent)) * IS_URGENT)
                 | (u8::from(self.is_probe) * IS_PROBE)
@@ -95,7 +99,8 @@ impl<'a> PayloadHeader<'a> {
             let next_sequence = read_counter(&mut input)?;
             let echoed_timestamp = input.try_get_u32().ok()?;
             let bitmap_size = usize::from(input.try_get_u8().ok()?);
-            header.ack = Some(Ack { next_sequence, echoed_timestamp, bitmap: input.split_off(..bitmap_size)? });
+            let (has_duplicate, bitmap) = (flags & HAS_DUPLICATE != 0, input.split_off(..bitmap_size)?);
+            header.ack = Some(Ack { next_sequence, echoed_timestamp, has_duplicate, bitmap });
         }
         if flags & HAS_SEGMENT != 0 {
             let sequence = read_counter(&mut input)?;

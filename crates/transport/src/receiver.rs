@@ -29,6 +29,7 @@ struct PendingAck {
     deadline: Time,
     /// The neighbor's clock minus ours, as of the latest segment's arrival.
     timestamp_offset: u32,
+    has_duplicate: bool,
 }
 
 pub(crate) struct Receiver {
@@ -92,7 +93,8 @@ impl Receiver {
             self.next_sequence = header.base_sequence;
         }
         let is_urgent = header.is_urgent || header.sequence != self.next_sequence || !self.reordered.is_empty();
-        self.schedule_ack(now, header.timestamp, is_urgent);
+        let is_duplicate = header.sequence < self.next_sequence || self.reordered.contains_key(&header.sequence);
+        self.schedule_ack(now, header.timestamp, is_urgent, is_duplicate);
         if header.sequence == self.next_sequence {
             self.consume_segment(chunks, usage, deliver);
             while let Some(chunks) = self.reordered.remove(&self.next_sequence) {
@@ -107,12 +109,13 @@ impl Receiver {
         }
     }
 
-    fn schedule_ack(&mut self, now: Time, timestamp: u32, is_urgent: bool) {
+    fn schedule_ack(&mut self, now: Time, timestamp: u32, is_urgent: bool, is_duplicate: bool) {
         let latest = (now + ACK_DELAY).0;
         let delayed = self.ack_deadline().unwrap_or(Time(latest - latest % ACK_GRANULARITY_MICROS));
         self.pending_ack = Some(PendingAck {
             deadline: if is_urgent { delayed.min(now) } else { delayed },
             timestamp_offset: timestamp.wrapping_sub(now.0 as u32),
+            has_duplicate: is_duplicate || self.pending_ack.as_ref().is_some_and(|ack| ack.has_duplicate),
         });
     }
 
@@ -144,7 +147,7 @@ impl Receiver {
             bitmap[bit / 8] |= 1 << (bit % 8);
         }
         let echoed_timestamp = pending.timestamp_offset.wrapping_add(now.0 as u32);
-        Some(Ack { next_sequence: self.next_sequence, echoed_timestamp, bitmap })
+        Some(Ack { next_sequence: self.next_sequence, echoed_timestamp, has_duplicate: pending.has_duplicate, bitmap })
     }
 }
 

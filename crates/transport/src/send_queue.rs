@@ -55,10 +55,10 @@ pub(crate) struct SendQueue {
 }
 
 impl SendQueue {
-    /// Queues `frame`. An unreliable frame that needs fragmentation moves to the data lane.
+    /// Queues `frame`. A recoverable frame, or an unreliable one that needs fragmentation, moves to the data lane.
     pub fn push_frame(&mut self, lane: Lane, frame: Bytes, total_bytes: &mut usize) -> Result<(), QueueFull> {
         let is_oversized = lane == Lane::Unreliable && CHUNK_HEADER_SIZE + frame.len() > CHUNK_CAPACITY;
-        let lane = if is_oversized { Lane::Data } else { lane } as usize;
+        let lane = if is_oversized || lane == Lane::Recoverable { Lane::Data } else { lane } as usize;
         let charge = frame.len() + FRAME_OVERHEAD;
         let queue = &mut self.lanes[lane];
         if frame.len() > MAX_FRAME_SIZE

@@ -172,6 +172,15 @@ impl Sender {
         }
     }
 
+    /// Returns whether `ack` shows that the oldest segment arrived only because it was retransmitted.
+    pub fn is_repair(&self, now: Time, ack: Ack<'_>) -> bool {
+        let echo_age = (now.0 as u32).wrapping_sub(ack.echoed_timestamp) as i32;
+        let is_repaired = |oldest: &Segment| {
+            oldest.transmission_count > 1 && i128::from(echo_age) <= (now - oldest.sent_at).as_micros() as i128
+        };
+        !ack.has_duplicate && ack.next_sequence > self.base_sequence && self.segments.front().is_some_and(is_repaired)
+    }
+
     /// Applies `ack`. If it acknowledges anything new, returns the round-trip time sample in microseconds.
     pub fn handle_ack(&mut self, now: Time, ack: Ack<'_>, total_bytes: &mut usize) -> Option<u32> {
         let acked_count = usize::try_from(ack.next_sequence.checked_sub(self.base_sequence)?).ok()?;

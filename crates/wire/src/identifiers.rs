@@ -79,4 +79,7 @@ pub enum Lane {
     Bulk,
     /// Sent once and never acknowledged, for small frames that their protocol repeats or supersedes.
     Unreliable,
+    /// For frames whose loss the protocol repairs by itself, but slowly. They travel as [`Lane::Unreliable`] while the
+    /// transport sees no loss and the neighbor is quiet, and as [`Lane::Data`] otherwise.
+    Recoverable,
 }

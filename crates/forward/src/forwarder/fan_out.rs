@@ -104,7 +104,10 @@ impl Forwarder {
         } else {
             self.retry_budget.record_regular_frame(&self.options, frame.len());
         }
-        self.emit_frame(context, next_hop, payload.header.lane, frame);
+        // The loss of a frame that carries no list costs one receiver a repair, and nobody else anything.
+        let is_leaf =
+            matches!(route, Route::Direct) && payload.header.lane == Lane::Data && payload.header.trace.is_none();
+        self.emit_frame(context, next_hop, if is_leaf { Lane::Recoverable } else { payload.header.lane }, frame);
     }
 
     pub(super) fn emit_frame(&mut self, context: &Context, to: Endpoint, lane: Lane, frame: Bytes) {

@@ -166,7 +166,7 @@ impl Leader<'_> {
             _ => {}
         }
         let result = verdict.and_then(|sequence| self.create_response(&name, &operation, sequence));
-        self.hold_answer(from, Lane::Data, name, ToMember::Reply { counter, result, destinations });
+        self.hold_answer(from, Lane::Recoverable, name, ToMember::Reply { counter, result, destinations });
         Ok(())
     }
 

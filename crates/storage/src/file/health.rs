@@ -11,10 +11,13 @@ use std::time::{Duration, Instant};
 /// The free space to keep, or a twentieth of the file system if that is less.
 const RESERVE_BYTES: u64 = 256 << 20;
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// The interval while the free space exceeds the reserve many times over.
+const RELAXED_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const RELAXED_SPACE_BYTES: u64 = 16 * RESERVE_BYTES;
 
 pub(super) struct HealthCheck {
     quota_bytes: Option<u64>,
-    /// When the free space was last read, and whether it was below the reserve.
+    /// Until when the last reading of the free space holds, and whether it was below the reserve.
     last_space_check: Cell<Option<(Instant, bool)>>,
 }
 
@@ -34,10 +37,12 @@ impl HealthCheck {
 
     fn is_space_low(&self, shared: &Shared, row_bytes: u64) -> bool {
         let now = Instant::now();
-        if let Some((_, is_low)) = self.last_space_check.get().filter(|(time, _)| now - *time < SPACE_CHECK_INTERVAL) {
+        if let Some((_, is_low)) = self.last_space_check.get().filter(|(time, _)| now < *time) {
             return is_low;
         }
-        let is_low = shared.disk.get_space(get_parent(&shared.directory)).is_ok_and(|space| {
+        let space = shared.disk.get_space(get_parent(&shared.directory));
+        let is_ample = space.as_ref().is_ok_and(|space| space.available_bytes >= RELAXED_SPACE_BYTES);
+        let is_low = space.is_ok_and(|space| {
             // The row store seldom shrinks, so its free pages count, or deleting a backlog would never end the refusals.
             // Rows take at most about three times their size. Free pages are of no use to the log, so they can make up
             // only part of the reserve.
@@ -46,7 +51,8 @@ impl HealthCheck {
             let reserve_bytes = RESERVE_BYTES.min(space.total_bytes / 20);
             space.available_bytes.saturating_add(reusable_bytes.min(reserve_bytes / 2)) < reserve_bytes
         });
-        self.last_space_check.set(Some((now, is_low)));
+        let interval = if is_ample { RELAXED_CHECK_INTERVAL } else { SPACE_CHECK_INTERVAL };
+        self.last_space_check.set(Some((now + interval, is_low)));
         is_low
     }
 }

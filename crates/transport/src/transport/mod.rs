@@ -15,6 +15,7 @@ use crate::dialer::Dialer;
 use crate::held::HeldPackets;
 use crate::link::{Channel, Link, Neighbor, PacketProtector};
 use crate::link_table::{LinkId, LinkTable};
+use crate::loss_monitor::LossMonitor;
 use crate::packet::{Header, KeyId, Token, encode_endpoint};
 use crate::receiver::ReassemblyUsage;
 use crate::{ClusterSecret, Identity, Source, TransportEvent, TransportStatistics};
@@ -44,6 +45,7 @@ pub struct Transport {
     keys: KeyCache,
     /// The initial estimate for new links.
     site_rtts: FxHashMap<SiteId, RttEstimator>,
+    loss_monitor: LossMonitor,
     dialer: Dialer,
     relays: RelaySelector,
     held: HeldPackets,
@@ -76,6 +78,7 @@ impl Transport {
             unconfirmed_neighbors: FxHashSet::default(),
             keys: KeyCache::default(),
             site_rtts: FxHashMap::default(),
+            loss_monitor: LossMonitor::default(),
             dialer: Dialer::default(),
             relays: RelaySelector::new(u64::from_le_bytes(relay_seed)),
             held: HeldPackets::default(),

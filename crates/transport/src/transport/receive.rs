@@ -189,8 +189,13 @@ impl Transport {
         let link = &mut self.links[id];
         link.last_used_at = now;
         link.last_heard_at = Some(now);
+        let is_repair = header.ack.is_some_and(|ack| link.sender.is_repair(now, ack));
         let sample = header.ack.and_then(|ack| link.sender.handle_ack(now, ack, &mut self.queued_bytes));
         link.path.is_searching &= sample.is_none();
+        if sample.is_some() {
+            self.loss_monitor.record_ack(is_repair);
+            self.statistics.repaired_losses += u64::from(is_repair);
+        }
         if let (Neighbor::Admitted { endpoint, site, .. }, Path::Direct) = (link.neighbor, arrival.path) {
             self.relays.recent_senders.add_peer(endpoint.index);
             if let Some(sample) = sample.filter(|_| link.path.current == Path::Direct) {

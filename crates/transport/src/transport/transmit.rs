@@ -58,7 +58,13 @@ impl Transport {
             self.links.find_admitted(endpoint).or_else(|| self.open_admitted_link(now, endpoint, &record))
         });
         match id {
-            Some(id) => self.push_frame(now, id, lane, frame),
+            Some(id) => {
+                let (link, peer_count) = (&mut self.links[id], directory.map_or(0, Directory::live_peer_count));
+                let can_skip_ack = lane == Lane::Recoverable
+                    && link.path.current == Path::Direct
+                    && self.loss_monitor.can_skip_ack(now, peer_count, &mut link.unacknowledged_budget, frame.len());
+                self.push_frame(now, id, if can_skip_ack { Lane::Unreliable } else { lane }, frame)
+            }
             None => {
                 self.report_undelivered(Some(endpoint), vec![(lane, frame)]);
                 Ok(())

@@ -1,0 +1,97 @@
+//! Decides whether a recoverable frame needs an acknowledgment. See `journal/sparse-wake-ups.md`.
+//!
+//! An isolated frame's acknowledgment costs a datagram and a wake-up at both ends, more than the frame itself. It buys
+//! nothing on a network that loses nothing, so it is left out while the reliable traffic shows no loss.
+
+use listcast_wire::Time;
+use std::time::Duration;
+
+/// In a smaller cluster, neighbors talk often enough for acknowledgments to ride on other frames.
+const MIN_PEER_COUNT: usize = 32;
+/// The loss-free acknowledgments after which a new process, and one that has seen a loss, trusts the network. At any
+/// loss rate, this leaves at most about 0.1% of the recoverable frames to the protocol's own repair.
+const INITIAL_PROBATION_COUNT: u32 = 200;
+const PROBATION_COUNT: u32 = 2000;
+/// One in this many recoverable frames is acknowledged regardless, so that losses keep being observed.
+const SAMPLE_INTERVAL: u32 = 16;
+/// A link sends at most this much unacknowledged per window. The rest is under congestion control.
+const LINK_BUDGET_BYTES: u16 = 4096;
+const LINK_BUDGET_WINDOW: Duration = Duration::from_millis(25);
+
+/// A link's recent unacknowledged traffic.
+#[derive(Default)]
+pub(crate) struct UnacknowledgedBudget {
+    window_end: Time,
+    used_bytes: u16,
+}
+
+pub(crate) struct LossMonitor {
+    /// The loss-free acknowledgments that are still needed.
+    probation_count: u32,
+    frame_count: u32,
+}
+
+impl Default for LossMonitor {
+    fn default() -> Self {
+        Self { probation_count: INITIAL_PROBATION_COUNT, frame_count: 0 }
+    }
+}
+
+impl LossMonitor {
+    /// Records an acknowledgment. `is_repair` says that it covers a segment whose first transmission never arrived.
+    pub fn record_ack(&mut self, is_repair: bool) {
+        self.probation_count = if is_repair { PROBATION_COUNT } else { self.probation_count.saturating_sub(1) };
+    }
+
+    /// Returns whether a frame of `size` bytes may go unacknowledged, and charges it to `budget` if so.
+    pub fn can_skip_ack(
+        &mut self,
+        now: Time,
+        peer_count: usize,
+        budget: &mut UnacknowledgedBudget,
+        size: usize,
+    ) -> bool {
+        self.frame_count = (self.frame_count + 1) % SAMPLE_INTERVAL;
+        if self.probation_count > 0 || peer_count < MIN_PEER_COUNT || self.frame_count == 0 {
+            return false;
+        }
+        if now >= budget.window_end {
+            *budget = UnacknowledgedBudget { window_end: now + LINK_BUDGET_WINDOW, used_bytes: 0 };
+        }
+        budget.used_bytes = budget.used_bytes.saturating_add(size.try_into().unwrap_or(u16::MAX));
+        budget.used_bytes <= LINK_BUDGET_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_skipped_acks(monitor: &mut LossMonitor, peer_count: usize) -> u32 {
+        let mut can_skip_ack = || monitor.can_skip_ack(Time(0), peer_count, &mut UnacknowledgedBudget::default(), 300);
+        (0..SAMPLE_INTERVAL).map(|_| u32::from(can_skip_ack())).sum()
+    }
+
+    fn create_trusting_monitor() -> LossMonitor {
+        let mut monitor = LossMonitor::default();
+        assert_eq!(count_skipped_acks(&mut monitor, 100), 0);
+        (0..INITIAL_PROBATION_COUNT).for_each(|_| monitor.record_ack(false));
+        monitor
+    }
+
+    #[test]
+    fn one_loss_restores_acknowledgments() {
+        let mut monitor = create_trusting_monitor();
+        assert_eq!(count_skipped_acks(&mut monitor, 100), SAMPLE_INTERVAL - 1);
+        assert_eq!(count_skipped_acks(&mut monitor, MIN_PEER_COUNT - 1), 0);
+        monitor.record_ack(true);
+        (1..PROBATION_COUNT).for_each(|_| monitor.record_ack(false));
+        assert_eq!(count_skipped_acks(&mut monitor, 100), 0);
+    }
+
+    #[test]
+    fn burst_on_one_link_is_acknowledged() {
+        let (mut monitor, mut budget) = (create_trusting_monitor(), UnacknowledgedBudget::default());
+        assert_eq!((0..100).filter(|_| monitor.can_skip_ack(Time(0), 100, &mut budget, 1000)).count(), 4);
+    }
+}
