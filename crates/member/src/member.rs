@@ -202,9 +202,9 @@ impl Member {
         self.is_draining = true;
     }
 
-    /// Returns whether every operation has ended.
-    pub fn is_drained(&self) -> bool {
-        self.calls.get_pending_count() == 0
+    /// Returns whether an operation has yet to end.
+    pub fn has_pending_calls(&self) -> bool {
+        self.calls.get_pending_count() > 0
     }
 
     /// Returns the counters.

@@ -4,6 +4,7 @@ use crate::commands::Callers;
 use crate::handle::Lifecycle;
 use crate::hints::HintWriter;
 use crate::inbox::{Command, StopMode};
+use crate::moderation::Moderation;
 use crate::supervisor::{PeerInstance, Supervisor};
 use listcast_peer::{FatalError, PeerStatus};
 use listcast_wire::Time;
@@ -15,6 +16,7 @@ use tokio::task::JoinSet;
 const MAX_BATCH_DATAGRAMS: usize = 512;
 const MAX_BATCH_COMMANDS: usize = 1024;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
+const REGISTRATION_RETRY_DELAY: Duration = Duration::from_millis(1);
 const SEED_RESOLVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Why the event loop returned.
@@ -43,6 +45,7 @@ pub(crate) struct EventLoop<'a> {
     transmit_buffer: Vec<u8>,
     drain_deadline: Option<Time>,
     is_ready: bool,
+    moderation: Moderation,
     counters: Counters,
 }
 
@@ -58,6 +61,7 @@ impl<'a> EventLoop<'a> {
             transmit_buffer: Vec::new(),
             drain_deadline: None,
             is_ready: false,
+            moderation: Moderation::default(),
             counters: Counters::default(),
         }
     }
@@ -79,7 +83,7 @@ impl<'a> EventLoop<'a> {
         self.counters.iteration_count += 1;
         let now = self.supervisor.timer.get_time();
         let peer = &mut self.instance.peer;
-        self.supervisor.socket.receive_datagrams(MAX_BATCH_DATAGRAMS, |from, datagram| {
+        let arrivals = self.supervisor.socket.receive_datagrams(MAX_BATCH_DATAGRAMS, |from, datagram| {
             peer.handle_datagram(now, from, datagram);
         });
         match self.apply_commands(now) {
@@ -94,9 +98,25 @@ impl<'a> EventLoop<'a> {
         self.flush_outputs(now);
         self.update_readiness();
         let hint_deadline = self.hint_writer.save_if_due(&self.instance.peer, now);
-        let deadlines = [self.instance.peer.poll_timeout(), self.drain_deadline, hint_deadline];
+        let deadlines = [
+            self.instance.peer.poll_timeout(),
+            self.drain_deadline,
+            hint_deadline,
+            self.moderate_wake_ups(now, arrivals),
+        ];
         self.supervisor.timer.set_deadline(deadlines.into_iter().flatten().min());
         self.check_exit(now)
+    }
+
+    /// Returns when to poll the socket, if its datagrams are not to wake the loop.
+    fn moderate_wake_ups(&mut self, now: Time, arrivals: (usize, Option<Duration>)) -> Option<Time> {
+        let is_on_write_path = self.instance.peer.is_on_write_path(now);
+        let deadline = self.moderation.choose_poll_deadline(now, arrivals, is_on_write_path);
+        let deadline = deadline.filter(|_| arrivals.0 < MAX_BATCH_DATAGRAMS);
+        match self.supervisor.socket.set_wake_ups(deadline.is_none()) {
+            Ok(()) => deadline,
+            Err(_) => Some(now + REGISTRATION_RETRY_DELAY),
+        }
     }
 
     fn apply_commands(&mut self, now: Time) -> Option<StopMode> {

@@ -39,6 +39,7 @@ mod handle;
 mod hints;
 mod inbox;
 mod init;
+mod moderation;
 mod operations;
 mod options;
 mod pipeline;

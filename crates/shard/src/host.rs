@@ -72,6 +72,7 @@ pub struct ShardHost {
     /// When a full disk is due for a checkpoint.
     checkpoint_deadline: Option<Time>,
     is_drained: bool,
+    last_input_time: Option<Time>,
 }
 
 impl ShardHost {
@@ -110,11 +111,13 @@ impl ShardHost {
             last_checkpoint_time: Time::default(),
             checkpoint_deadline: None,
             is_drained: false,
+            last_input_time: None,
         })
     }
 
     /// Handles a message from the member `from`, whose peer ID the transport has authenticated.
     pub fn handle_member_message(&mut self, context: &Context, from: Endpoint, from_id: PeerId, mut message: ToShard) {
+        self.last_input_time = Some(context.now);
         while let Some(group) = get_routing_group(&message) {
             let Some(replica) = self.table.find_by_hash(group.get_hash()) else {
                 return redirect_message(context, &mut self.environment, from, &message, None);
@@ -133,6 +136,7 @@ impl ShardHost {
 
     /// Handles a message from another replica.
     pub fn handle_replica_message(&mut self, context: &Context, from: Endpoint, message: ReplicaMessage) {
+        self.last_input_time = Some(context.now);
         let ReplicaMessage { shard, epoch, body } = message;
         self.split_ancestor(context, shard);
         let replica = match body {
@@ -251,6 +255,11 @@ impl ShardHost {
     /// Returns when [`ShardHost::flush`] must run next.
     pub fn poll_timeout(&self) -> Option<Time> {
         self.timers.get_earliest().into_iter().chain(self.checkpoint_deadline).min()
+    }
+
+    /// Returns when a member or another replica last sent this host a message.
+    pub fn last_input_time(&self) -> Option<Time> {
+        self.last_input_time
     }
 
     /// Starts handing every primary role to another replica.

@@ -24,7 +24,10 @@ use listcast_transport::{ClusterSecret, Identity, Transmit, Transport};
 use listcast_wire::{PeerId, Time};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
+
+const BUSY_SHARD_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Writes the state of a new cluster, whose only controller is the peer of `identity_seed`. The driver must make it
 /// durable before that peer starts.
@@ -127,6 +130,13 @@ impl Peer {
     /// Returns whether the peer is admitted, has the directory and is not marked down.
     pub fn is_ready(&self) -> bool {
         self.cluster.is_ready()
+    }
+
+    /// Returns whether a send is likely to be waiting for this peer's next datagram: it has a call in flight, or is a
+    /// replica of a busy shard.
+    pub fn is_on_write_path(&self, now: Time) -> bool {
+        self.member.has_pending_calls()
+            || self.shards.last_input_time().is_some_and(|time| now - time < BUSY_SHARD_INTERVAL)
     }
 
     /// Returns why the process must exit, if it must.
