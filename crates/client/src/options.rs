@@ -17,7 +17,7 @@ pub struct ClientOptions {
     pub timeout: Duration,
     /// The time for which [`Client::connect`](crate::Client::connect) retries. Default: 10 s.
     pub connect_timeout: Duration,
-    /// The longest time for which an ack waits to share a write. Default: 50 ms.
+    /// The longest time for which an ack waits to share a write. Default: 500 ms.
     pub ack_delay: Duration,
     /// The number of unresolved operations beyond which a call is refused as `overloaded`. Default: 262,144.
     pub max_pending_operations: usize,
@@ -68,7 +68,7 @@ impl ClientOptions {
             target,
             timeout: DEFAULT_TIMEOUT,
             connect_timeout: DEFAULT_TIMEOUT,
-            ack_delay: Duration::from_millis(50),
+            ack_delay: Duration::from_millis(500),
             max_pending_operations: 1 << 18,
             max_pending_bytes: 256 << 20,
             subscription_window_bytes: 1 << 20,

@@ -9,7 +9,10 @@ use listcast_wire::{Endpoint, Time};
 use rand::RngExt;
 use std::time::Duration;
 
-const RING_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval between ring pings grows with the cluster, in which a larger share of the peers is idle.
+const RING_INTERVAL_PER_PEER: Duration = Duration::from_millis(25);
+const MIN_RING_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RING_INTERVAL: Duration = Duration::from_secs(4);
 /// Further probes are dropped; the controllers then lack this witness's answer.
 const MAX_PROBE_COUNT: usize = 256;
 /// The round-trip time that is assumed for another site until one is measured.
@@ -132,7 +135,9 @@ impl Prober {
                 .flatten()
                 .for_each(|peer| self.start_probe(now, peer, Purpose::Watch));
         }
-        self.next_round_time = Some(now + RING_INTERVAL.mul_f64(outbox.random.random_range(0.9..1.1)));
+        let interval =
+            (RING_INTERVAL_PER_PEER * directory.live_peer_count() as u32).clamp(MIN_RING_INTERVAL, MAX_RING_INTERVAL);
+        self.next_round_time = Some(now + interval.mul_f64(outbox.random.random_range(0.9..1.1)));
     }
 
     fn estimate_round_trip(&self, directory: &Directory, local: Endpoint, target: Endpoint) -> Duration {

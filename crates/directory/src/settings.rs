@@ -14,6 +14,9 @@ pub struct ClusterSettings {
     pub retention: Duration,
     /// The number of shards at creation.
     pub initial_shard_count: u32,
+    /// Shards split until there is one for this many storage peers. They also split by size and load. Few shards are
+    /// cheaper, because each one batches its fsyncs and cursor reports.
+    pub peers_per_shard: u32,
     /// The largest payload that a send may carry.
     pub max_payload_bytes: u32,
 }
@@ -25,6 +28,7 @@ impl Default for ClusterSettings {
             write_quorum: 4,
             retention: Duration::from_secs(24 * 3600),
             initial_shard_count: 8,
+            peers_per_shard: 32,
             max_payload_bytes: 4096,
         }
     }

@@ -175,6 +175,8 @@ impl RunConfiguration {
                 write_quorum,
                 retention,
                 initial_shard_count,
+                // Small clusters split too.
+                peers_per_shard: 2,
                 ..ClusterSettings::default()
             },
             topology: Topology {

@@ -14,7 +14,7 @@ export interface Limits {
   timeoutMs: number;
   /** The time for which `Client.connect` retries. Default: 10,000. */
   connectTimeoutMs: number;
-  /** The longest time for which an ack waits to share a write. Default: 50. */
+  /** The longest time for which an ack waits to share a write. Default: 500. */
   ackDelayMs: number;
   /** The number of unresolved operations beyond which a call is refused as `overloaded`. Default: 262,144. */
   maxPendingOperations: number;
@@ -30,7 +30,7 @@ export function resolveLimits(options: Partial<Limits>): Limits {
   return {
     timeoutMs: options.timeoutMs ?? 10_000,
     connectTimeoutMs: options.connectTimeoutMs ?? 10_000,
-    ackDelayMs: options.ackDelayMs ?? 50,
+    ackDelayMs: options.ackDelayMs ?? 500,
     maxPendingOperations: options.maxPendingOperations ?? 1 << 18,
     maxPendingBytes: options.maxPendingBytes ?? 256 << 20,
     subscriptionWindowBytes: Math.max(2, options.subscriptionWindowBytes ?? 1 << 20),

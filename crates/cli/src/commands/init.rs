@@ -37,6 +37,7 @@ pub fn run_init(arguments: InitArguments, output: Output) -> anyhow::Result<()> 
         retention: arguments.retention,
         initial_shard_count: arguments.shards,
         max_payload_bytes: arguments.max_payload_bytes,
+        ..ClusterSettings::default()
     };
     let start_command =
         format!("listcast node --data-dir {data_directory:?} --secret-file {secret_file:?} --listen IP:PORT");

@@ -49,6 +49,8 @@ pub struct NodeArguments {
 }
 
 pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
+    #[cfg(target_os = "linux")]
+    disable_wake_up_preemption();
     let mut stop_signal = StopSignal::install()?;
     // The API is bound first, so that a node that cannot serve never joins the cluster.
     let api_address = arguments.api.unwrap_or((Ipv4Addr::LOCALHOST, arguments.listen.port()).into());
@@ -92,4 +94,19 @@ fn write_addresses(data_directory: &Path, addresses: NodeAddresses) -> std::io::
     let temporary_path = path.with_extension("tmp");
     fs::write(&temporary_path, serde_json::to_vec(&addresses)?)?;
     fs::rename(temporary_path, path)
+}
+
+/// Selects the batch scheduling policy, unless the operator has chosen another than the default.
+///
+/// Otherwise each datagram to a node on the same core preempts its sender in the middle of a fan-out. An idle core still
+/// runs the node at once.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "the standard library has no scheduling interface")]
+fn disable_wake_up_preemption() {
+    // SAFETY: Both calls affect only the calling thread, and the parameter outlives the call that reads it.
+    unsafe {
+        if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
+            libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
+        }
+    }
 }

@@ -24,7 +24,6 @@ const MAX_DONOR_SHARD_COUNT: usize = 16;
 const REVIEW_TIME_PER_SHARD: Duration = Duration::from_micros(500);
 /// A split for the fleet's size waits while one of the shard's peers has this many replicas more than the mean.
 const MAX_SPLIT_REPLICA_SURPLUS: u32 = 64;
-const STORAGE_PEERS_PER_SHARD: usize = 2;
 /// The limits on the number of shards for splits by fleet size, and for splits on request.
 const MAX_FLEET_SHARD_COUNT: usize = 1 << 16;
 const MAX_SHARD_COUNT: usize = 1 << 18;
@@ -201,7 +200,8 @@ impl ShardTable {
     }
 
     fn split_for_fleet_size(&mut self, draft: &mut Draft) {
-        let shard_count = MAX_FLEET_SHARD_COUNT.min(self.loads.candidate_count() / STORAGE_PEERS_PER_SHARD);
+        let peers_per_shard = draft.directory.settings().peers_per_shard.max(1) as usize;
+        let shard_count = MAX_FLEET_SHARD_COUNT.min(self.loads.candidate_count() / peers_per_shard);
         let split_count = shard_count.saturating_sub(self.assignments.len()).min(self.get_move_budget().div_ceil(4));
         // An even division into `shard_count` shards has the IDs from `shard_count` on.
         let large_shards =

@@ -71,7 +71,7 @@ pub fn get_peer_id(node: usize) -> PeerId {
 impl Cluster {
     /// Starts `node_count` nodes on distinct hosts and waits until they have settled.
     pub fn start_settled(seed: u64, node_count: usize, site_count: usize) -> Self {
-        let mut cluster = Self::new(seed, site_count, ClusterSettings::default());
+        let mut cluster = Self::new(seed, site_count, ClusterSettings { peers_per_shard: 2, ..Default::default() });
         cluster.add_nodes(node_count);
         cluster.wait_until_settled();
         cluster

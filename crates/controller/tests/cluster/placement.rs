@@ -19,7 +19,7 @@ fn count_replicas(cluster: &Cluster, node: usize) -> usize {
 
 #[test]
 fn a_single_host_reports_what_it_lacks() {
-    let mut cluster = Cluster::new(1, 1, ClusterSettings::default());
+    let mut cluster = Cluster::new(1, 1, ClusterSettings { peers_per_shard: 2, ..Default::default() });
     cluster.add_nodes(1);
     cluster.run_for(Duration::from_secs(5));
     let status = cluster.query_status().unwrap();
@@ -32,7 +32,7 @@ fn a_single_host_reports_what_it_lacks() {
 #[test]
 fn shards_split_and_spread_as_the_fleet_grows() {
     for (node_count, host_count, site_count) in [(64, 64, 1), (256, 256, 1), (120, 6, 1), (192, 192, 3)] {
-        let mut cluster = Cluster::new(2, site_count, ClusterSettings::default());
+        let mut cluster = Cluster::new(2, site_count, ClusterSettings { peers_per_shard: 2, ..Default::default() });
         (0..3).for_each(|host| cluster.add_node(host));
         cluster.wait_until_settled();
         (3..node_count).for_each(|node| cluster.add_node(node % host_count));

@@ -18,7 +18,7 @@ class Limits:
     """The timeout of an operation that sets none."""
     connect_timeout: float = 10.0
     """The time for which `connect` retries."""
-    ack_delay: float = 0.05
+    ack_delay: float = 0.5
     """The longest time for which an ack waits to share a write."""
     max_pending_operations: int = 1 << 18
     """The number of unresolved operations beyond which a call is refused as `overloaded`."""
