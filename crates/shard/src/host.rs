@@ -165,7 +165,11 @@ impl ShardHost {
     /// Reacts to peers that came or went, and to shards that were split.
     pub fn handle_directory_update(&mut self, context: &Context, update: &DirectoryUpdate) {
         let mut next_hash = Some(0);
-        while let Some((&key, _)) = next_hash.and_then(|hash| self.table.replicas.range(hash..).next()) {
+        // An empty replica only remembers its promise. If it followed the splits, a peer that once held a large shard
+        // would keep a replica for each of that shard's descendants.
+        while let Some((&key, _)) =
+            next_hash.and_then(|hash| self.table.replicas.range(hash..).find(|(_, replica)| !replica.is_empty()))
+        {
             self.split_ancestor(context, context.directory.find_shard(key));
             if let Some(replica) = self.table.replicas.get_mut(&key) {
                 replica.handle_directory_update(context, &mut self.environment, update);

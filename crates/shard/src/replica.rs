@@ -38,6 +38,15 @@ impl Replica {
         Self { shard, copy, role: Role::Idle, promised_epoch: 0, appointee: None, inquiry_deadline: None }
     }
 
+    /// Returns whether this is no primary, and neither has nor receives a copy.
+    pub fn is_empty(&self) -> bool {
+        match &self.role {
+            Role::Idle => self.copy.is_none(),
+            Role::Backup(backup) => self.copy.is_none() && backup.incoming.is_none(),
+            Role::Primary(_) => false,
+        }
+    }
+
     /// A log implies a promise to the epoch of its last entry, also after a restart.
     fn get_promised_epoch(&self) -> Epoch {
         self.promised_epoch.max(self.copy.as_ref().map_or(0, |copy| copy.log.get_last_position().epoch))
