@@ -7,6 +7,11 @@ use std::time::Duration;
 /// Further suspicions are dropped. A peer that suspects this many others is probably the one that is cut off.
 const MAX_SUSPECT_COUNT: usize = 256;
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// After a burst, a peer reports one suspect per this time for each peer of the cluster. That bounds the controllers'
+/// load when overload makes everybody suspect everybody.
+const REPORT_INTERVAL_PER_PEER: Duration = Duration::from_millis(2);
+const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(20);
+const REPORT_BURST_COUNT: u32 = 4;
 const FIRST_REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(4);
 /// A suspicion is repeated to a new leader if its last evidence is at most this old.
@@ -27,6 +32,8 @@ struct Suspicion {
 pub(crate) struct Suspicions {
     entries: Vec<Suspicion>,
     next_batch_time: Time,
+    /// The time at which the report budget is full again.
+    budget_full_time: Time,
 }
 
 impl Suspicions {
@@ -61,14 +68,22 @@ impl Suspicions {
         self.entries
             .retain(|entry| directory.is_live(entry.endpoint) && now - entry.evidence_time < SUSPICION_LIFETIME);
         self.poll_timeout().filter(|&time| time <= now)?;
+        let interval = (REPORT_INTERVAL_PER_PEER * directory.live_peer_count() as u32).min(MAX_REPORT_INTERVAL);
+        let burst = (interval * REPORT_BURST_COUNT).max(MIN_BATCH_INTERVAL * REPORT_BURST_COUNT);
         self.next_batch_time = now + MIN_BATCH_INTERVAL;
         let mut endpoints = Vec::new();
         for entry in self.entries.iter_mut().filter(|entry| entry.is_pending) {
+            if self.budget_full_time - now >= burst {
+                // If the peer stays silent, new evidence comes.
+                entry.is_pending = false;
+                continue;
+            }
+            self.budget_full_time = self.budget_full_time.max(now) + interval;
             (entry.is_pending, entry.next_report_time) = (false, now + entry.repeat_interval);
             entry.repeat_interval = (entry.repeat_interval * 2).min(MAX_REPEAT_INTERVAL);
             endpoints.push(entry.endpoint);
         }
-        Some(endpoints)
+        (!endpoints.is_empty()).then_some(endpoints)
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

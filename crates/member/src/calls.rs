@@ -18,6 +18,7 @@ const MAX_PENDING_BYTES: usize = 32 << 20;
 const WINDOW_BYTES: usize = 1 << 20;
 /// The transport is reliable, so this timer only covers a reply that was lost with its primary's role.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_TIMEOUT_DOUBLINGS: u32 = 2;
 const FIRST_REDIRECT_DELAY: Duration = Duration::from_millis(1);
 /// The delay after a redirect doubles this many times.
 const MAX_REDIRECT_DOUBLINGS: u32 = 7;
@@ -40,6 +41,8 @@ struct GroupQueue {
     sent_count: usize,
     sent_bytes: usize,
     redirect_count: u32,
+    /// The reply timeouts since the last reply.
+    timeout_count: u32,
 }
 
 impl GroupQueue {
@@ -100,7 +103,8 @@ impl Calls {
     fn transmit_queue(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
         let Some(queue) = self.queues.get_mut(group) else { return };
         queue.primary = outbox.find_primary(context, group);
-        self.retries.set(group.clone(), context.now + REPLY_TIMEOUT);
+        self.retries
+            .set(group.clone(), context.now + REPLY_TIMEOUT * (1 << queue.timeout_count.min(MAX_TIMEOUT_DOUBLINGS)));
         (queue.sent_count, queue.sent_bytes) = (0, 0);
         queue.fill_window(&mut self.pending, outbox);
     }
@@ -116,7 +120,7 @@ impl Calls {
     ) -> Option<GroupName> {
         let PendingCall { token, request: Request { group, operation, .. }, .. } = self.remove_call(counter)?;
         if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.primary.is_some()) {
-            queue.redirect_count = 0;
+            (queue.redirect_count, queue.timeout_count) = (0, 0);
             // An earlier call that is still unresolved has lost its reply, so its timer keeps running.
             if queue.counters.front().is_some_and(|&first| first > counter) {
                 self.retries.set(group.clone(), context.now + REPLY_TIMEOUT);
@@ -173,6 +177,9 @@ impl Calls {
             self.queues.get_mut(&group).into_iter().for_each(|queue| queue.fill_window(&mut self.pending, outbox));
         }
         while let Some(group) = self.retries.pop_due(context.now) {
+            if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.primary.is_some()) {
+                queue.timeout_count += 1;
+            }
             self.transmit_queue(context, outbox, &group);
         }
     }

@@ -17,9 +17,14 @@ const WIDE_ROUND_COUNT: u32 = 4;
 const WIDE_ROUND_SIZE: usize = 3;
 /// How many consecutive directory entries a round examines for random candidates.
 const SCAN_LENGTH: u32 = 64;
-/// The node-wide limit on probes: 100 a second, in bursts of 50.
-const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// The node-wide interval between probes grows with the cluster. A probe costs four datagrams and a key agreement, and
+/// an overloaded machine makes all of its neighbors search at once.
+const PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(1);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A burst lasts this long, and has at least [`MIN_BURST_COUNT`] probes.
 const PROBE_BURST: Duration = Duration::from_millis(500);
+const MIN_BURST_COUNT: u32 = 6;
 const DIRECT_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -116,14 +121,16 @@ impl RelaySelector {
         let start = self.random.random_range(0..index_limit);
         let scanned = (0..SCAN_LENGTH.min(index_limit)).map(|offset| PeerIndex((start + offset) % index_limit));
         let known = self.working_relays.0.iter().chain(&self.recent_senders.0).copied();
+        let interval = PROBE_INTERVAL_PER_PEER * directory.live_peer_count() as u32;
+        let interval = interval.clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
         let mut relays = Vec::new();
         for index in known.chain(scanned) {
-            if relays.len() == round_size || self.budget_full_at - now >= PROBE_BURST {
+            if relays.len() == round_size || self.budget_full_at - now >= PROBE_BURST.max(interval * MIN_BURST_COUNT) {
                 return relays;
             }
             let is_untried = !ends.contains(&index) && !path.tried_relays.contains(&index);
             if is_untried && directory.get_peer(index).is_some_and(|record| record.is_live()) {
-                self.budget_full_at = self.budget_full_at.max(now) + PROBE_INTERVAL;
+                self.budget_full_at = self.budget_full_at.max(now) + interval;
                 path.tried_relays.push(index);
                 relays.push(index);
             }

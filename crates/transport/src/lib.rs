@@ -15,6 +15,7 @@ mod dialer;
 mod held;
 mod hello;
 mod interface;
+mod late_acks;
 mod link;
 mod link_table;
 mod loss_monitor;

@@ -63,6 +63,8 @@ pub(crate) struct TimeoutOutcome {
 pub(crate) struct Sender {
     pub queue: SendQueue,
     pub rtt: RttEstimator,
+    /// The node-wide estimate of how late an acknowledgment may be. No timeout is shorter.
+    pub late_ack_delay: Duration,
     /// The segments from `base_sequence` on.
     segments: VecDeque<Segment>,
     base_sequence: u64,
@@ -80,6 +82,7 @@ impl Sender {
         Self {
             queue: SendQueue::default(),
             rtt,
+            late_ack_delay: Duration::ZERO,
             segments: VecDeque::new(),
             base_sequence: first_sequence,
             pending_count: 0,
@@ -254,11 +257,20 @@ impl Sender {
         }
     }
 
+    fn get_retransmission_timeout(&self) -> Duration {
+        self.rtt.retransmission_timeout().max(self.late_ack_delay)
+    }
+
+    /// Returns for how long the link has waited, if it has retransmitted meanwhile.
+    pub fn get_stall_duration(&self, now: Time) -> Option<Duration> {
+        self.timers.as_ref().filter(|timers| timers.timeout_count > 0).map(|timers| now - timers.started_at)
+    }
+
     fn restart_timers(&mut self, now: Time) {
         self.timers = (!self.segments.is_empty()).then(|| StallTimers {
             started_at: now,
-            retransmit_at: now + self.rtt.retransmission_timeout(),
-            report_at: now + UNRESPONSIVE_TIMEOUT + 3 * self.rtt.round_trip_time(),
+            retransmit_at: now + self.get_retransmission_timeout(),
+            report_at: now + UNRESPONSIVE_TIMEOUT + (3 * self.rtt.round_trip_time()).max(self.late_ack_delay),
             give_up_at: now + GIVE_UP_TIMEOUT,
             timeout_count: 0,
         });
@@ -273,10 +285,9 @@ impl Sender {
     }
 
     pub fn handle_timeout(&mut self, now: Time) -> TimeoutOutcome {
-        let mut outcome = TimeoutOutcome::default();
+        let (mut outcome, timeout) = (TimeoutOutcome::default(), self.get_retransmission_timeout());
         let deadline = self.deadline().filter(|&deadline| deadline <= now);
         let (Some(deadline), Some(timers)) = (deadline, &mut self.timers) else { return outcome };
-        let timeout = self.rtt.retransmission_timeout();
         let lateness = now - deadline;
         if lateness > PAUSE_THRESHOLD {
             timers.report_at = (timers.report_at + lateness).max(now + timeout);

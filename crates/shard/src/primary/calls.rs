@@ -146,7 +146,7 @@ impl Leader<'_> {
         &mut self,
         from: Endpoint,
         caller: PeerId,
-        Call { counter, group: name, operation, .. }: Call,
+        Call { counter, group: name, operation, session, .. }: Call,
         (verdict, is_effective): Decision,
     ) -> Result<(), StorageError> {
         let mut destinations = None;
@@ -157,6 +157,12 @@ impl Leader<'_> {
             }
             // The first answer is on its way. Repeating the fan-out would add to the queue that has delayed it.
             (Operation::Send { .. }, Ok(sequence)) if self.has_begun_fan_out(&name, sequence) => {}
+            // A retransmission of the saved call. Its sender ignores every answer but the first that arrives.
+            (Operation::Send { idempotency_key: None, .. }, Ok(sequence))
+                if session.is_none_or(|tag| !tag.is_retry) =>
+            {
+                destinations = self.get_destinations(&name, sequence);
+            }
             // The caller's payload may differ from the saved one, so the primary does this fan-out.
             (Operation::Send { .. }, Ok(sequence)) => self.multicast_message(&name, sequence)?,
             (Operation::Create { .. } | Operation::Delete, Ok(_)) => self.push_statuses(&name, None),

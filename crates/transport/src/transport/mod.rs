@@ -13,6 +13,7 @@ use crate::crypto::{Cipher, Credentials, ExchangeSecret, KeyCache, MacKey, PairK
 use crate::detour::RelaySelector;
 use crate::dialer::Dialer;
 use crate::held::HeldPackets;
+use crate::late_acks::LateAckEstimator;
 use crate::link::{Channel, Link, Neighbor, PacketProtector};
 use crate::link_table::{LinkId, LinkTable};
 use crate::loss_monitor::LossMonitor;
@@ -46,6 +47,7 @@ pub struct Transport {
     /// The initial estimate for new links.
     site_rtts: FxHashMap<SiteId, RttEstimator>,
     loss_monitor: LossMonitor,
+    late_acks: LateAckEstimator,
     dialer: Dialer,
     relays: RelaySelector,
     held: HeldPackets,
@@ -79,6 +81,7 @@ impl Transport {
             keys: KeyCache::default(),
             site_rtts: FxHashMap::default(),
             loss_monitor: LossMonitor::default(),
+            late_acks: LateAckEstimator::default(),
             dialer: Dialer::default(),
             relays: RelaySelector::new(u64::from_le_bytes(relay_seed)),
             held: HeldPackets::default(),

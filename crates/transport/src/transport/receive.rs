@@ -190,9 +190,11 @@ impl Transport {
         link.last_used_at = now;
         link.last_heard_at = Some(now);
         let is_repair = header.ack.is_some_and(|ack| link.sender.is_repair(now, ack));
+        let stall_duration = link.sender.get_stall_duration(now).filter(|_| !is_repair);
         let sample = header.ack.and_then(|ack| link.sender.handle_ack(now, ack, &mut self.queued_bytes));
         link.path.is_searching &= sample.is_none();
         if sample.is_some() {
+            stall_duration.into_iter().for_each(|delay| self.late_acks.record_late_ack(now, delay));
             self.loss_monitor.record_ack(is_repair);
             self.statistics.repaired_losses += u64::from(is_repair);
         }

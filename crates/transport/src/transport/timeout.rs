@@ -42,6 +42,7 @@ impl Transport {
 
     fn handle_link_timeout(&mut self, now: Time, directory: Option<&Directory>, id: LinkId) {
         let link = &mut self.links[id];
+        link.sender.late_ack_delay = self.late_acks.get_delay(now);
         let outcome = link.sender.handle_timeout(now);
         let is_heard = link.last_heard_at.is_some_and(|time| now - time < DOWN_PEER_TIMEOUT);
         let address = link.address;

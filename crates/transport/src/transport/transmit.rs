@@ -109,6 +109,7 @@ impl Transport {
             self.links[id].address
         });
         let link = &mut self.links[id];
+        link.sender.late_ack_delay = self.late_acks.get_delay(now);
         let mut first_size = None;
         // Only the first packet can carry an acknowledgment, so none is larger than a full first one.
         for count in 1..=MAX_BATCH_DATAGRAMS {
