@@ -14,7 +14,7 @@ import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
 const TIMEOUT_MS = 60_000;
-const NODE_COUNT = 9;
+const PEER_COUNT = 9;
 const SITES = ["frankfurt", "oregon", "virginia"];
 const MARKUP = "<img src=x onerror=alert(1)>/?#%";
 const executable =
@@ -81,7 +81,7 @@ async function saveScreenshot(name) {
 }
 
 before(async () => {
-  const cluster = startCommand(["cluster", "up", "--json", `--nodes=${NODE_COUNT}`, `--sites=${SITES}`], "pipe");
+  const cluster = startCommand(["cluster", "up", "--json", `--nodes=${PEER_COUNT}`, `--sites=${SITES}`], "pipe");
   const [line] = await once(createInterface(cluster.stdout), "line", { signal: AbortSignal.timeout(3 * TIMEOUT_MS) });
   nodes = JSON.parse(line).nodes;
   const executablePath =
@@ -133,7 +133,7 @@ test("peers are listed by site, and the shards are healthy", async () => {
     );
     assert.deepEqual(await Promise.all(["total", "unavailable", "under-replicated"].map(readTile)), ["8", "0", "0"]);
   });
-  assert.equal(await page.locator(".peer.up").count(), NODE_COUNT);
+  assert.equal(await page.locator(".peer.up").count(), PEER_COUNT);
 });
 
 test("sends show in the rates, in the members' lag and in the tree", async () => {
@@ -164,7 +164,7 @@ test("sends show in the rates, in the members' lag and in the tree", async () =>
     assert.deepEqual(first, [nodes.at(-1).peer_id.slice(0, 8), "0", count]);
     assert.deepEqual(
       others.map((row) => row.slice(1)),
-      Array(NODE_COUNT - 1).fill([count, "0"]),
+      Array(PEER_COUNT - 1).fill([count, "0"]),
     );
   });
   const boxes = page.locator(".tree g");
@@ -172,7 +172,7 @@ test("sends show in the rates, in the members' lag and in the tree", async () =>
   const titles = await boxes.locator("title").allTextContents();
   assert.deepEqual(titles.sort(), nodes.map((node, index) => `${node.peer_id} ${SITES[index % SITES.length]}`).sort());
   assert.equal(await boxes.filter({ hasText: "sub-list 3" }).count(), 2, "each remote site receives one copy");
-  assert.equal(await page.locator(".tree path").count(), NODE_COUNT - 1);
+  assert.equal(await page.locator(".tree path").count(), PEER_COUNT - 1);
   await saveScreenshot("dashboard");
 });
 
@@ -236,7 +236,7 @@ test("unavailable shards and an incomplete trace are shown", async () => {
 test("an outage of the controllers and of the node is shown", async () => {
   for (const node of nodes.slice(1)) process.kill(node.process_id, "SIGKILL");
   await page.locator("#shards p.bad").waitFor();
-  assert.ok((await page.locator("#peers .peer").count()) >= NODE_COUNT);
+  assert.ok((await page.locator("#peers .peer").count()) >= PEER_COUNT);
   process.kill(nodes[0].process_id, "SIGKILL");
   await page.getByRole("alert").getByText("The node does not answer").waitFor();
   await saveScreenshot("outage");

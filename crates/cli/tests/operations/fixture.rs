@@ -17,7 +17,7 @@ use std::{
 };
 use tokio::process::Command;
 
-const NODE_COUNT: usize = 3;
+const PEER_COUNT: usize = 3;
 /// The data directories remember these ports, which are outside the ephemeral range.
 const BASE_PORT: u16 = 17_400;
 /// The first is written before a checkpoint, and the second only to the log.
@@ -51,11 +51,11 @@ async fn send_range(sender: &Client, group: &GroupName, sequences: RangeInclusiv
 }
 
 /// Node 0 sends, node 1 is the member that is owed the messages, and node 2 is a second admin.
-async fn connect_clients(cluster: &LocalCluster) -> [Client; NODE_COUNT] {
+async fn connect_clients(cluster: &LocalCluster) -> [Client; PEER_COUNT] {
     [connect_client(cluster, 0).await, connect_client(cluster, 1).await, connect_client(cluster, 2).await]
 }
 
-async fn write_groups([sender, member, admin]: &[Client; NODE_COUNT], phase: &str) {
+async fn write_groups([sender, member, admin]: &[Client; PEER_COUNT], phase: &str) {
     let groups = ["acked", "deleted", "left"].map(|purpose| name_group(phase, purpose));
     for (group, is_open) in groups.iter().zip([true, false, false]) {
         sender.create_group(group, vec![member.peer_id()], is_open).await.unwrap();
@@ -70,7 +70,7 @@ async fn write_groups([sender, member, admin]: &[Client; NODE_COUNT], phase: &st
 }
 
 async fn read_counters(cluster: &LocalCluster, name: &str) -> Vec<u64> {
-    let statuses = try_join_all((0..NODE_COUNT).map(|index| cluster.get_json(index, "/v1/status"))).await.unwrap();
+    let statuses = try_join_all((0..PEER_COUNT).map(|index| cluster.get_json(index, "/v1/status"))).await.unwrap();
     statuses.iter().map(|status| status["counters"][name].as_u64().unwrap()).collect()
 }
 
@@ -79,7 +79,7 @@ async fn read_counters(cluster: &LocalCluster, name: &str) -> Vec<u64> {
 async fn write_fixture() {
     let archive = get_fixture_directory().join(format!("{}.tar.xz", env!("CARGO_PKG_VERSION")));
     assert!(!archive.exists(), "{archive:?} exists, and the fixture of a release must not change");
-    let options = LocalClusterOptions { base_port: Some(BASE_PORT), ..create_options(NODE_COUNT as u8) };
+    let options = LocalClusterOptions { base_port: Some(BASE_PORT), ..create_options(PEER_COUNT as u8) };
     let cluster = LocalCluster::start(options).await.unwrap();
     let clients = connect_clients(&cluster).await;
     write_groups(&clients, PHASES[0]).await;
@@ -92,8 +92,8 @@ async fn write_fixture() {
     assert_eq!(read_counters(&cluster, "shard_checkpoint_count").await, checkpoint_counts);
 
     // All nodes stop at once, as in a power failure, so that none reacts to the end of another.
-    (0..NODE_COUNT).for_each(|index| cluster.pause_node(index).unwrap());
-    try_join_all((0..NODE_COUNT).map(|index| cluster.kill_node(index))).await.unwrap();
+    (0..PEER_COUNT).for_each(|index| cluster.pause_node(index).unwrap());
+    try_join_all((0..PEER_COUNT).map(|index| cluster.kill_node(index))).await.unwrap();
     let mut command = Command::new("tar");
     command.env("XZ_OPT", "-8").arg("-cJf").arg(archive).current_dir(cluster.directory());
     command.args(["--exclude=addresses.json", "--exclude=api.token", "secret", "node-0", "node-1", "node-2"]);
@@ -104,7 +104,7 @@ async fn write_fixture() {
 async fn data_directories_of_each_release_are_read() {
     // The nodes start on new ports. Holding the old ones keeps their datagrams away from other programs.
     let mut old_sockets = Vec::new();
-    for port in (BASE_PORT..).step_by(2).take(NODE_COUNT) {
+    for port in (BASE_PORT..).step_by(2).take(PEER_COUNT) {
         let bind_socket = || UdpSocket::bind((Ipv4Addr::LOCALHOST, port));
         wait_until(async || bind_socket().map(|socket| old_sockets.push(socket)).is_ok()).await;
     }
@@ -119,7 +119,7 @@ async fn data_directories_of_each_release_are_read() {
         let options = LocalClusterOptions {
             directory: Some(directory.path().into()),
             should_create: false,
-            ..create_options(NODE_COUNT as u8)
+            ..create_options(PEER_COUNT as u8)
         };
         let cluster = LocalCluster::start(options).await.unwrap();
         assert_no_storage_was_discarded(&cluster);
@@ -133,7 +133,7 @@ async fn data_directories_of_each_release_are_read() {
 
 /// The other replicas would hide that one node could not read its files.
 fn assert_no_storage_was_discarded(cluster: &LocalCluster) {
-    for index in 0..NODE_COUNT {
+    for index in 0..PEER_COUNT {
         let log = fs::read_to_string(cluster.get_log_file(index)).unwrap();
         assert!(!log.contains("damaged"), "{log}");
     }
@@ -158,7 +158,7 @@ async fn assert_owed_messages(member: &Client, expected_sender: PeerId) {
     }
 }
 
-async fn assert_groups([sender, member, admin]: &[Client; NODE_COUNT], phase: &str) {
+async fn assert_groups([sender, member, admin]: &[Client; PEER_COUNT], phase: &str) {
     let [acked, deleted, left] = ["acked", "deleted", "left"].map(|purpose| name_group(phase, purpose));
     let info = sender.describe_group(&acked).await.unwrap();
     assert_eq!((info.is_open, info.last_sequence, info.admins.len()), (true, MESSAGE_COUNT, 2));
