@@ -27,6 +27,10 @@ const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// Peers that start together have adjacent indexes and often fail together, which leaves no live ring neighbor to report
 /// them. So each failure casts suspicion on its ring successor and, if that has failed too, on this many more.
 const SUCCESSOR_FAN_OUT: usize = 4;
+/// With this many investigations open, the leader sends nothing to the suspects and uses the same witnesses for all.
+/// Every silent or new neighbor costs it a key agreement and retransmissions.
+const BUSY_INVESTIGATION_COUNT: usize = 128;
+const MAX_PROVEN_WITNESS_COUNT: usize = 256;
 
 #[derive(Default)]
 struct Investigation {
@@ -61,6 +65,8 @@ pub(super) struct Detector {
     /// Peers with new evidence of failure, and how many of their successors to investigate.
     pending_inferences: Vec<(Endpoint, usize)>,
     recent_failure_times: VecDeque<Time>,
+    /// Witnesses that have answered since the leader became busy.
+    proven_witnesses: Vec<Endpoint>,
     live_peer_count: usize,
     last_probe_id: u64,
 }
@@ -105,6 +111,9 @@ impl Detector {
         let Some(investigation) = self.investigations.get_mut(&suspect) else { return };
         let position = investigation.pending_witnesses.iter().position(|location| location.endpoint == witness);
         let Some(position) = position.filter(|_| investigation.probe_id == Some(probe_id)) else { return };
+        if self.proven_witnesses.len() < MAX_PROVEN_WITNESS_COUNT && !self.proven_witnesses.contains(&witness) {
+            self.proven_witnesses.push(witness);
+        }
         if is_reachable {
             return self.clear_suspicion(suspect);
         }
@@ -142,7 +151,12 @@ impl Detector {
     }
 
     pub fn run_timers(&mut self, now: Time) {
+        if self.investigations.is_empty() {
+            self.proven_witnesses = Vec::new();
+        }
         for suspect in self.find_due_suspects(now, true) {
+            let silent_witnesses = &self.investigations[&suspect].pending_witnesses;
+            self.proven_witnesses.retain(|&witness| silent_witnesses.iter().all(|silent| silent.endpoint != witness));
             self.finish_round(now, suspect);
         }
     }
@@ -171,7 +185,9 @@ impl Detector {
             investigation.round_count += 1;
             investigation.failed_hosts.clear();
             investigation.pending_witnesses = self.choose_witnesses(directory, local, location, random);
-            send_message(target, FromController::Ping);
+            if !self.is_busy() {
+                send_message(target, FromController::Ping);
+            }
             for witness in &investigation.pending_witnesses {
                 send_message(witness.endpoint, FromController::Probe { probe_id: self.last_probe_id, target });
             }
@@ -189,6 +205,10 @@ impl Detector {
         }
     }
 
+    fn is_busy(&self) -> bool {
+        self.investigations.len() >= BUSY_INVESTIGATION_COUNT
+    }
+
     fn can_investigate(&self, suspect: Endpoint) -> bool {
         let is_known = self.investigations.contains_key(&suspect) || self.failures.contains(&suspect);
         !is_known && self.investigations.len() < MAX_INVESTIGATION_COUNT
@@ -202,8 +222,13 @@ impl Detector {
         suspect: Location,
         random: &mut SmallRng,
     ) -> Vec<Location> {
-        let samples = (0..4 * WITNESS_COUNT).filter_map(|_| directory.choose_live_peer(random.random()));
-        let indexes = local.into_iter().chain(samples).map(|endpoint| endpoint.index);
+        // A sample that hits no proven witness takes a random peer, so the set grows until it is full.
+        let samples = (0..4 * WITNESS_COUNT).filter_map(|_| {
+            let position = self.is_busy().then(|| random.random_range(0..MAX_PROVEN_WITNESS_COUNT));
+            let proven_witness = position.and_then(|position| self.proven_witnesses.get(position).copied());
+            proven_witness.or_else(|| directory.choose_live_peer(random.random()))
+        });
+        let indexes = local.filter(|_| !self.is_busy()).into_iter().chain(samples).map(|endpoint| endpoint.index);
         let indexes = indexes.chain(directory.controllers().iter().copied());
         let mut candidates: Vec<_> = indexes.filter_map(|index| directory.get_live_location(index)).collect();
         candidates.retain(|candidate| candidate.endpoint != suspect.endpoint);
