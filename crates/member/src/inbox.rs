@@ -43,7 +43,8 @@ struct Subscription {
 }
 
 pub(crate) struct Inbox {
-    positions: FxHashMap<GroupName, Position>,
+    /// Boxed, because over half of the table's slots are vacant after it has grown.
+    positions: FxHashMap<GroupName, Box<Position>>,
     subscription: Option<Box<Subscription>>,
     reports: ReportSchedule,
     /// Groups whose `Left` event was taken since the last flush.
@@ -245,7 +246,7 @@ impl Inbox {
             send_reports(context, outbox, lane, reports);
         }
         while let Some((_, group)) = self.settled_groups.pop_front_if(|(expiry, _)| *expiry <= context.now) {
-            if self.positions.get(&group).is_some_and(Position::is_settled) {
+            if self.positions.get(&group).is_some_and(|position| position.is_settled()) {
                 self.positions.remove(&group);
             }
         }
@@ -290,7 +291,7 @@ impl Inbox {
             subscription.last_ack_time.is_some_and(is_recent)
                 || (position.is_behind() && is_recent(subscription.last_take_time))
         });
-        let Position { acked: cursor, confirmed_leave_index, .. } = *position;
+        let Position { acked: cursor, confirmed_leave_index, .. } = **position;
         Some(CursorReport { group, cursor, confirmed_leave_index, is_progressing })
     }
 

@@ -15,7 +15,8 @@ fn assert_figure(report: &Report, name: &str, expected: RangeInclusive<f64>) {
 
 #[test]
 fn relay_keeps_nothing_per_group_and_a_membership_is_small() {
-    let report = run_relay(&FleetOptions { group_count: 10_000, ..create_fleet(9, 1) }).unwrap();
+    // The member's table has just doubled at this size, which is the worst case.
+    let report = run_relay(&FleetOptions { group_count: 11_000, ..create_fleet(9, 1) }).unwrap();
     let first_heap_size = report.get_figure("1,000 groups: heap of the relay, KiB");
     assert_figure(&report, "all groups, after a restart: heap of the relay, KiB", 1.0..=first_heap_size + 16.0);
     assert_figure(&report, "all groups, after a restart: datagrams relayed", 10_000.0..=f64::MAX);
