@@ -33,3 +33,8 @@ it had not acknowledged. Each now has a sentence in `docs/api.md`, and the check
 3. A repeated leave returns `last_sequence` 0 once the shard has dropped the record of the former member. The check had read
    that as "receives nothing at all". The first correction allowed it only after a retention period, which a run with a
    retention of 8 s refuted: a deleted group drops the record at the next tick.
+
+## Does it catch real bugs?
+
+A build of the node with two planted bugs (a session retry is applied again; a leave drops what is still owed) failed a run
+of 30 s with `Idempotency`, `Delivery` and five other promises (measured, once, both bugs in one build).
