@@ -37,7 +37,7 @@ enum Scenario {
     Footprint,
     /// Detection and repair windows, and the loss rate.
     Durability(DurabilityOptions),
-    /// The large-group, footprint, joins and churn scenarios on one fleet.
+    /// The large-group, joins, churn and footprint scenarios on one fleet.
     Series(SeriesOptions),
     /// Churn at several rates and, with three sites, the loss of one.
     Churn(ChurnOptions),

@@ -22,6 +22,7 @@ pub fn run_churn(fleet_options: &FleetOptions, options: &ChurnOptions) -> Result
     let mut experiment = Experiment::set_up(fleet_options, Vec::new(), fleet_options.peer_count / 20)?;
     let mut report = Report::default();
     measure_churn(&mut experiment, &mut report, &mut Churn::new(fleet_options.peer_count), options)?;
+    measure_site_loss(&mut experiment, &mut report)?;
     Ok(report)
 }
 
@@ -46,6 +47,8 @@ pub(super) fn measure_churn(
         let ratio = datagram_count as f64 / (experiment.checker.delivery_count - start_count) as f64;
         report.add_figure(format!("{label}: departures"), f64::from(churn.departure_count - start_departure_count));
         report.add_figure(format!("{label}: datagrams per delivery"), ratio);
+        let peer_seconds = f64::from(experiment.options.peer_count) * duration.as_secs_f64();
+        report.add_figure(format!("{label}: datagrams per peer and second"), datagram_count as f64 / peer_seconds);
         report.add_usage(
             &format!("{label}: leader"),
             experiment.fleet.sum_leader_usage() - start_leader_usage,
@@ -56,13 +59,14 @@ pub(super) fn measure_churn(
     for (phase, &percentage) in (first_phase..).zip(&options.percentages) {
         report.add_phase(&get_label(percentage), experiment.take_phase(phase));
     }
-    if experiment.options.site_count == 3 {
-        measure_site_loss(experiment, report)?;
-    }
     Ok(())
 }
 
-fn measure_site_loss(experiment: &mut Experiment, report: &mut Report) -> Result<()> {
+/// Does nothing with fewer than three sites.
+pub(super) fn measure_site_loss(experiment: &mut Experiment, report: &mut Report) -> Result<()> {
+    if experiment.options.site_count < 3 {
+        return Ok(());
+    }
     let (start_time, start_usage) = (experiment.fleet.now(), experiment.fleet.sum_leader_usage());
     let site = experiment.options.get_site(experiment.fleet.leader().unwrap_or(0));
     let machine_count = experiment.fleet.machine_count();

@@ -49,7 +49,15 @@ pub(super) fn measure_footprint(experiment: &mut Experiment, report: &mut Report
     experiment.run_for(TRAFFIC_DURATION)?;
     let heap_sizes = probes.iter().filter_map(|&peer| experiment.fleet.kill_and_measure_heap(peer));
     report.add_figure("largest heap of a peer, MiB", heap_sizes.max().unwrap_or(0) as f64 / f64::from(1 << 20));
+    let primaries: Vec<_> = (0..PROBE_COUNT as u32).filter_map(|group| experiment.find_primary(group)).collect();
+    let heap_sizes = primaries.iter().filter_map(|&peer| experiment.fleet.kill_and_measure_heap(peer));
+    let heap_bytes = heap_sizes.max().unwrap_or(0);
+    report.add_figure(
+        "largest heap of a busy primary, without the directory, MiB",
+        heap_bytes as f64 / f64::from(1 << 20),
+    );
     let directory_bytes = experiment.fleet.directory().get_heap_bytes();
-    report.add_figure("its directory, MiB", directory_bytes as f64 / f64::from(1 << 20));
-    experiment.check_deliveries()
+    report.add_figure("directory, MiB", directory_bytes as f64 / f64::from(1 << 20));
+    experiment.check_deliveries()?;
+    experiment.wait_until_settled().map(drop)
 }

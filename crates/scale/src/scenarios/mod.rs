@@ -39,8 +39,9 @@ pub fn run_series(fleet_options: &FleetOptions, options: &SeriesOptions) -> Resu
     let (first_group, mut report) = (experiment.workload.large_groups().start, Report::default());
     let mut churn = Churn::new(fleet_options.peer_count);
     large_group::measure_large_group(&mut experiment, &mut report, first_group + 1, &options.large_group)?;
-    footprint::measure_footprint(&mut experiment, &mut report, &mut churn)?;
     joins::measure_joins(&mut experiment, &mut report, first_group, &options.joins)?;
     churn::measure_churn(&mut experiment, &mut report, &mut churn, &options.churn)?;
+    footprint::measure_footprint(&mut experiment, &mut report, &mut churn)?;
+    churn::measure_site_loss(&mut experiment, &mut report)?;
     Ok(report)
 }
