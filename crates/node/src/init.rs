@@ -7,6 +7,8 @@ use listcast_directory::ClusterSettings;
 use listcast_storage::{FileStorage, FileStorageOptions};
 
 const MAX_INITIAL_SHARD_COUNT: u32 = 65_536;
+/// A log entry must fit a transport frame, and several must fit the bounds of the queues on its path.
+const MAX_PAYLOAD_BYTES: u32 = 1 << 20;
 
 /// What [`init_cluster`] created.
 #[derive(Clone, Debug, serde::Serialize)]
@@ -41,7 +43,7 @@ pub fn init_cluster(options: InitOptions) -> Result<InitOutcome, NodeError> {
 }
 
 fn validate_settings(settings: &ClusterSettings) -> Result<(), NodeError> {
-    let ClusterSettings { replica_count, write_quorum, initial_shard_count, .. } = *settings;
+    let ClusterSettings { replica_count, write_quorum, initial_shard_count, max_payload_bytes, .. } = *settings;
     let min_quorum = replica_count.min(2);
     let (name, reason) = if replica_count == 0 {
         ("--replicas", "expected at least 1, got 0".into())
@@ -49,6 +51,8 @@ fn validate_settings(settings: &ClusterSettings) -> Result<(), NodeError> {
         ("--write-quorum", format!("expected {min_quorum} to {replica_count} (--replicas), got {write_quorum}"))
     } else if !(1..=MAX_INITIAL_SHARD_COUNT).contains(&initial_shard_count) {
         ("--shards", format!("expected 1 to {MAX_INITIAL_SHARD_COUNT}, got {initial_shard_count}"))
+    } else if max_payload_bytes > MAX_PAYLOAD_BYTES {
+        ("--max-payload-bytes", format!("expected at most {MAX_PAYLOAD_BYTES}, got {max_payload_bytes}"))
     } else if settings.retention.is_zero() {
         ("--retention", "expected a positive duration".into())
     } else {

@@ -20,8 +20,9 @@ async fn used_directory_and_port_are_refused() {
 #[test]
 fn invalid_settings_create_nothing() {
     let cluster = TestCluster::create(1, 1);
-    for (replica_count, write_quorum) in [(0, 0), (3, 1), (3, 4)] {
+    for (replica_count, write_quorum, max_payload_bytes) in [(0, 0, 1), (3, 1, 1), (3, 4, 1), (3, 2, 8 << 20)] {
         let mut options = cluster.create_init_options(1);
+        options.settings.max_payload_bytes = max_payload_bytes;
         (options.settings.replica_count, options.settings.write_quorum) = (replica_count, write_quorum);
         assert!(matches!(init_cluster(options), Err(NodeError::InvalidOption { .. })));
         assert!(!cluster.get_data_directory(1).exists());
