@@ -151,7 +151,7 @@ impl IncomingTransfer {
                 self.state.extend_from_slice(&bytes);
                 if is_last {
                     let copy_id = disk.create_copy_id(context.local.incarnation);
-                    self.copy = Some(ShardCopy::decode_state(shard, copy_id, &std::mem::take(&mut self.state)).ok()?);
+                    self.copy = Some(ShardCopy::decode_state(shard, copy_id, &std::mem::take(&mut self.state))?);
                 }
             }
             (TransferPart::Rows(rows), Some(copy)) => {

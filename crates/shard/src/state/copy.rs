@@ -1,7 +1,7 @@
 //! One replica's copy of a shard, and the application of log entries to it.
 
 use super::call_history::CallHistory;
-use super::entry::{CallEntry, ClockMillis, Entry};
+use super::entry::{CallEntry, ClockMillis, Entry, MAX_COUNTER};
 use super::group::{Group, StoredMessage};
 use super::log::LogTail;
 use super::rows::{self, CopyId, Table};
@@ -108,7 +108,7 @@ impl ShardCopy {
             Entry::Cursors { peer, reports } => reports.iter().for_each(|report| self.apply_report(disk, peer, report)),
             Entry::Tick { clock, retention_millis, forgotten_callers } => {
                 forgotten_callers.iter().for_each(|peer| self.shared.history.forget_caller(peer));
-                self.apply_tick(disk, clock, retention_millis);
+                self.apply_tick(disk, clock.min(MAX_COUNTER - 1), retention_millis.min(MAX_COUNTER));
             }
             Entry::Expire { group: name, through, stalled_before } => {
                 if let Some(group) = self.modify_group(&name) {
@@ -125,7 +125,7 @@ impl ShardCopy {
         let CallEntry { caller, group: name, verdict: Ok(sequence), effect: Some(operation), .. } = call else {
             return;
         };
-        if !self.shard.contains_hash(hash) {
+        if !self.shard.contains_hash(hash) || !self.is_valid_effect(&name, &operation, sequence) {
             return;
         }
         match &operation {
@@ -172,6 +172,19 @@ impl ShardCopy {
             }
             Operation::Ack { .. } | Operation::Describe | Operation::ListMembers { .. } => {}
         }
+    }
+
+    /// Returns false for a sequence that no primary assigns, which would break the order of the group's messages.
+    fn is_valid_effect(&self, name: &GroupName, operation: &Operation, sequence: Sequence) -> bool {
+        let is_next = || self.groups.get(name).is_none_or(|group| sequence == group.last_sequence + 1);
+        sequence < MAX_COUNTER && (!matches!(operation, Operation::Create { .. } | Operation::Send { .. }) || is_next())
+    }
+
+    /// Returns whether a decoded copy has the invariants that the other methods rely on.
+    pub fn is_valid(&self) -> bool {
+        let SharedState { clock, key_generation, .. } = self.shared;
+        self.log.get_last_index().max(clock).max(key_generation) < MAX_COUNTER
+            && self.groups.values().all(Group::is_valid)
     }
 
     fn apply_report(&mut self, disk: &mut Disk, peer: PeerId, report: &CursorReport) {

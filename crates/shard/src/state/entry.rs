@@ -11,6 +11,9 @@ use std::time::Duration;
 /// step of a wall clock nor an outage makes anything expire.
 pub(crate) type ClockMillis = u64;
 
+/// No log index, sequence or clock reaches this. A decoded value that does is rejected, so no sum of them overflows.
+pub(crate) const MAX_COUNTER: u64 = 1 << 62;
+
 /// Returns the interval between ticks of a shard that holds something that can expire.
 pub(crate) fn get_tick_interval(retention: Duration) -> Duration {
     (retention / 16).clamp(Duration::from_millis(10), Duration::from_secs(60))

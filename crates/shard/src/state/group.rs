@@ -1,6 +1,6 @@
 //! One group: its membership, what each peer is owed, and the messages that are not yet in rows.
 
-use super::entry::ClockMillis;
+use super::entry::{ClockMillis, MAX_COUNTER};
 use listcast_group::protocol::{CursorReport, Interval, Intervals, Message};
 use listcast_group::{MAX_UNCONFIRMED_MEMBERSHIPS, Sequence};
 use listcast_wire::PeerId;
@@ -99,6 +99,19 @@ pub(crate) struct Group {
 }
 
 impl Group {
+    /// Returns whether a decoded group has the invariants that the other methods rely on.
+    pub fn is_valid(&self) -> bool {
+        let is_recipient_valid = |recipient: &Recipient| {
+            recipient.progress_clock < MAX_COUNTER
+                && recipient.intervals.is_sorted_by(|first, second| first.get_last_sequence() < second.first_sequence)
+        };
+        self.last_sequence < MAX_COUNTER
+            && self.member_count == self.recipients.iter().filter_map(Recipient::get_open_interval).count()
+            && self.recipients.iter().all(is_recipient_valid)
+            && self.retained.iter().all(|&(first, last)| first <= last && last <= self.last_sequence)
+            && self.retained.is_sorted_by(|first, second| first.1 < second.0)
+    }
+
     pub fn find_recipient(&self, peer: PeerId) -> Option<&Recipient> {
         self.search_recipients(peer).ok().map(|index| &self.recipients[index])
     }

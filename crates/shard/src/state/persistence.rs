@@ -9,7 +9,7 @@ use bytes::Bytes;
 use listcast_directory::{LogPosition, ShardId};
 use listcast_group::GroupName;
 use listcast_storage::{Storage, StorageError};
-use listcast_wire::{DecodeError, decode, encode};
+use listcast_wire::{decode, encode};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -78,14 +78,14 @@ impl ShardCopy {
         encode(&TransferredState { position: self.log.get_last_position(), shared, groups })
     }
 
-    /// Creates a copy whose retained messages have yet to be stored.
-    pub fn decode_state(shard: ShardId, id: CopyId, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let state: TransferredState = decode(bytes)?;
+    /// Creates a copy whose retained messages have yet to be stored. Returns `None` if `bytes` are malformed.
+    pub fn decode_state(shard: ShardId, id: CopyId, bytes: &[u8]) -> Option<Self> {
+        let state: TransferredState = decode(bytes).ok()?;
         let mut copy = Self::new(shard, id, LogTail::new(state.position), state.shared.into_owned());
         copy.groups = state.groups.into_owned();
         copy.groups.values_mut().for_each(|group| group.is_dirty = true);
         copy.dirty_groups = copy.groups.keys().cloned().collect();
-        Ok(copy)
+        copy.is_valid().then_some(copy)
     }
 }
 
@@ -94,7 +94,11 @@ pub(crate) fn load_copies(storage: &mut dyn Storage) -> Result<Vec<ShardCopy>, S
     let mut copies = Vec::new();
     let all_headers = (Table::HEADERS.get_first_key(0, 0), Table::HEADERS.get_last_key(CopyId::MAX, u64::MAX));
     visit_rows(storage, all_headers, |_, value| {
-        copies.push(load_copy(storage, decode_row(value)?));
+        let copy = load_copy(storage, decode_row(value)?);
+        if !copy.is_valid() {
+            return Err(StorageError(format!("the stored state of {:?} is inconsistent", copy.shard)));
+        }
+        copies.push(copy);
         Ok(())
     })?;
     for table in Table::iter_all() {
@@ -149,4 +153,50 @@ fn delete_existing_rows(storage: &mut dyn Storage, first_key: &[u8], last_key: &
         storage.delete_rows(first_key, last_key);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::entry::{CallEntry, Entry};
+    use listcast_group::Operation;
+    use listcast_storage::MemoryStorage;
+    use listcast_wire::PeerId;
+    use proptest::prelude::*;
+
+    /// Applies a creation and sends with the given sequences.
+    fn apply_calls(copy: &mut ShardCopy, disk: &mut Disk, sequences: &[u64]) {
+        for (counter, &sequence) in (1..).zip(sequences) {
+            let effect = Some(match counter {
+                1 => Operation::Create { members: vec![PeerId::default()], is_open: true },
+                _ => Operation::Send { payload: Bytes::new(), idempotency_key: None },
+            });
+            let (caller, group, verdict) = (PeerId::default(), "g".parse().unwrap(), Ok(sequence));
+            let call = CallEntry { caller, incarnation: 1, counter, floor: 1, session: None, group, verdict, effect };
+            copy.apply_entry(disk, Entry::Call(call), Bytes::new());
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn extreme_integers_in_a_state_or_an_entry_cause_no_panic(
+            offset: prop::sample::Index,
+            value in prop_oneof![0..4u64, Just(u64::MAX)],
+            sequences in prop::collection::vec(prop_oneof![0..6u64, Just(u64::MAX)], 0..8),
+        ) {
+            let disk = &mut Disk::new(Box::new(MemoryStorage::new()));
+            let mut original = ShardCopy::new(ShardId::ROOT, 1, LogTail::default(), SharedState::default());
+            apply_calls(&mut original, disk, &[1, 1, 2]);
+            let mut bytes = original.encode_state(disk).to_vec();
+            let offset = offset.index(bytes.len());
+            bytes.splice(offset..=offset, encode(&value));
+            if let Some(mut copy) = ShardCopy::decode_state(ShardId::ROOT, 2, &bytes) {
+                apply_calls(&mut copy, disk, &sequences);
+                copy.stage_groups(disk);
+                prop_assert!(copy.is_valid());
+            }
+        }
+    }
 }
