@@ -159,7 +159,10 @@ impl RaftMessage {
     pub fn into_raft(self) -> Option<Message> {
         let are_counters_valid = self.term > 0 && self.term.max(self.index) < u64::MAX / 2;
         let is_contiguous = || self.entries.iter().zip(self.index + 1..).all(|(entry, index)| entry.index == index);
-        if self.from == 0 || self.from == self.to || !are_counters_valid || !is_contiguous() {
+        // raft-rs gives an index beyond its log the term 0, so it would take that term for a match.
+        let has_missing_term = self.get_type() == Some(MessageType::MsgAppend)
+            && ((self.log_term == 0 && self.index > 0) || self.entries.iter().any(|entry| entry.term == 0));
+        if self.from == 0 || self.from == self.to || !are_counters_valid || !is_contiguous() || has_missing_term {
             return None;
         }
         Some(Message {

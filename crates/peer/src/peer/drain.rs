@@ -47,7 +47,7 @@ impl Peer {
     pub(super) fn advance_drain(&mut self, now: Time) {
         let Some(deadline) = self.drain_phase.poll_timeout() else { return };
         if let Some(context) = self.cluster.get_context(now).filter(|_| now < deadline) {
-            if !!self.member.has_pending_calls() {
+            if self.member.has_pending_calls() {
                 return;
             }
             if has_successor(&context) {

@@ -10,8 +10,10 @@ use listcast_wire::{Endpoint, Lane, Time, encode};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-/// The channel tag of a message to the controllers.
+/// The channel tags of messages to and between the controllers.
 const TO_CONTROLLER_TAG: u8 = 1;
+const CONSENSUS_TAG: u8 = 3;
+const CLUSTER_ID: [u8; 16] = [0; 16];
 const SECRET: &[u8] = b"the secret of the test cluster";
 const PEER_ADDRESS: SocketAddr = get_address(0);
 
@@ -59,7 +61,7 @@ impl Harness {
         let settings =
             ClusterSettings { replica_count: 1, write_quorum: 1, initial_shard_count: 1, ..Default::default() };
         let (options, mut storage) = (create_peer_options(), MemoryStorage::new());
-        create_cluster(&mut storage, options.identity_seed, [0; 16], settings);
+        create_cluster(&mut storage, options.identity_seed, CLUSTER_ID, settings);
         let image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
         let (shard_storage, controller_storage) = (MemoryStorage::new(), MemoryStorage::open_automatic(image));
         let disks = [shard_storage.get_disk(), controller_storage.get_disk()];
@@ -107,6 +109,15 @@ impl Harness {
         let to = endpoint.filter(|_| is_admitted).map_or(Destination::Address(PEER_ADDRESS), Destination::Admitted);
         _ = self.neighbors[index].transport.send_frame(self.now, directory, to, Lane::Data, frame.to_vec().into());
         self.run_for(Duration::from_millis(1));
+    }
+
+    /// Sends the peer's controller a Raft message. `fields` is its encoding from the ID of its sender on.
+    pub fn send_raft_message(&mut self, index: usize, fields: &[u8]) {
+        let (raft_variant, authorized_run, log_condition, snapshot_chunk, raft_id) =
+            (0u8, None::<u64>, 0u8, None::<u8>, 1u8);
+        let envelope = (CONSENSUS_TAG, Some(CLUSTER_ID), raft_variant);
+        let prefix = encode(&(envelope, self.peer.peer_id(), authorized_run, log_condition, snapshot_chunk, raft_id));
+        self.send_frame(index, true, &[&prefix, fields].concat());
     }
 
     pub fn run_operation(&mut self, operation: Operation) -> Result<Response, OperationError> {

@@ -107,3 +107,24 @@ fn arbitrary_frames_cause_no_panic_and_no_busy_loop() {
         _ = Peer::new(harness.now, create_peer_options(), shard_storage, controller_storage);
     }
 }
+
+#[test]
+fn arbitrary_raft_messages_cause_no_panic() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    for _ in 0..200 {
+        let mut harness = Harness::start_cluster();
+        let index = harness.add_neighbor();
+        harness.admit_neighbor(index);
+        for _ in 0..50 {
+            let [term, commit, commit_term, log_term, previous_index, entry_term, hint] =
+                std::array::from_fn(|_| random.random_range(0..32u64) >> random.random_range(0..5));
+            let create_entry = |offset| (entry_term, previous_index + offset, random.random_bool(0.2), "");
+            let entries: Vec<_> = (1..hint % 4).map(create_entry).collect();
+            let (from, message_type, is_rejection) = (2u8, random.random_range(0..10u8), random.random_bool(0.3));
+            let fields =
+                (from, term, commit, message_type, commit_term, log_term, previous_index, entries, is_rejection, hint);
+            harness.send_raft_message(index, &encode(&fields));
+        }
+        harness.run_for(Duration::from_secs(2));
+    }
+}
