@@ -2,13 +2,14 @@
 //!
 //! Invariants:
 //! - The repository's own sources are only read.
-//! - A bug counts as caught only by a seed that passes without it.
+//! - A bug counts as caught only by a seed or a script that passes without it.
 
 mod mutant;
 mod scratch;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
+use mutant::Mutant;
 use scratch::Scratch;
 use std::ops::Range;
 use std::path::Path;
@@ -42,6 +43,27 @@ fn find_failure(simulator: &Path, seeds: Range<u64>, thread_count: usize) -> Res
     Ok(failure)
 }
 
+/// Returns the table cells of the checker and the number of seeds that catch `mutant`.
+fn catch_by_seeds(
+    scratch: &Scratch,
+    mutant: &Mutant,
+    original: &Path,
+    seed_count: u64,
+    thread_count: usize,
+) -> Result<Option<String>> {
+    let simulator = scratch.run_with_mutant(mutant, || scratch.build_simulator())?;
+    let Some((seed, checker)) = find_failure(&simulator, 0..seed_count, thread_count)? else { return Ok(None) };
+    ensure!(find_failure(original, seed..seed + 1, 1)?.is_none(), "seed {seed} fails without any bug");
+    Ok(Some(format!("{checker} | {}", seed + 1)))
+}
+
+/// Returns the table cells that name `script`, if it catches `mutant`.
+fn catch_by_script(scratch: &Scratch, mutant: &Mutant, script: &str) -> Result<Option<String>> {
+    ensure!(scratch.run_script(script)?, "{script} fails without any bug");
+    let has_passed = scratch.run_with_mutant(mutant, || scratch.run_script(script))?;
+    Ok((!has_passed).then(|| format!("`{script}` | script")))
+}
+
 fn main() -> Result<ExitCode> {
     let Arguments { names, seed_count, threads } = Arguments::parse();
     let thread_count = threads.unwrap_or(std::thread::available_parallelism()?.get());
@@ -55,13 +77,14 @@ fn main() -> Result<ExitCode> {
     let mut exit_code = ExitCode::SUCCESS;
     println!("| Bug | Checker | Seeds |\n|---|---|---|");
     for mutant in &mutants {
-        if let Some((seed, checker)) = find_failure(&scratch.build_mutant(mutant)?, 0..seed_count, thread_count)? {
-            ensure!(find_failure(&original, seed..seed + 1, 1)?.is_none(), "seed {seed} fails without any bug");
-            println!("| `{}` | {checker} | {} |", mutant.name, seed + 1);
-        } else {
-            println!("| `{}` | survived | {seed_count} |", mutant.name);
+        let evidence = match &mutant.script {
+            Some(script) => catch_by_script(&scratch, mutant, script)?,
+            None => catch_by_seeds(&scratch, mutant, &original, seed_count, thread_count)?,
+        };
+        if evidence.is_none() {
             exit_code = ExitCode::FAILURE;
         }
+        println!("| `{}` | {} |", mutant.name, evidence.as_deref().unwrap_or("SURVIVED | "));
     }
     Ok(exit_code)
 }

@@ -4,7 +4,7 @@ use crate::mutant::{Mutant, get_repository_root};
 use anyhow::{Context, Result, ensure};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 
 pub struct Scratch {
     directory: PathBuf,
@@ -35,24 +35,38 @@ impl Scratch {
         Ok(path)
     }
 
-    /// Builds the simulator with `mutant`, and returns the path of the executable.
-    pub fn build_mutant(&self, mutant: &Mutant) -> Result<PathBuf> {
+    /// Calls `run` while the sources contain `mutant`.
+    pub fn run_with_mutant<T>(&self, mutant: &Mutant, run: impl FnOnce() -> Result<T>) -> Result<T> {
         let path = mutant.get_path(&self.directory);
         let source = fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
         fs::write(&path, mutant.apply_edits(&source)?)?;
-        let result = self.build_simulator().with_context(|| format!("cannot build {}", mutant.name));
+        let result = run().with_context(|| format!("cannot run {}", mutant.name));
         fs::write(&path, source)?;
         result
     }
 
-    fn build_simulator(&self) -> Result<PathBuf> {
-        let output = Command::new(env!("CARGO"))
-            .args(["build", "--quiet", "--release", "--package", "listcast-sim", "--target-dir", "target"])
-            .arg(format!("--jobs={}", self.job_count))
-            .current_dir(&self.directory)
-            .output()?;
+    /// Returns the path of the executable.
+    pub fn build_simulator(&self) -> Result<PathBuf> {
+        let output = self.run_cargo("build", &[])?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(self.directory.join("target/release/listcast-sim"))
+    }
+
+    /// Returns whether the scripted test `name` passes.
+    pub fn run_script(&self, name: &str) -> Result<bool> {
+        let output = self.run_cargo("test", &["--test", "scripted", name])?;
+        let has_run = String::from_utf8_lossy(&output.stdout).contains("running 1 test\n");
+        ensure!(has_run, "expected one test named {name}: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(output.status.success())
+    }
+
+    fn run_cargo(&self, subcommand: &str, arguments: &[&str]) -> std::io::Result<Output> {
+        Command::new(env!("CARGO"))
+            .args([subcommand, "--quiet", "--release", "--package", "listcast-sim", "--target-dir", "target"])
+            .arg(format!("--jobs={}", self.job_count))
+            .args(arguments)
+            .current_dir(&self.directory)
+            .output()
     }
 }
 

@@ -76,6 +76,12 @@ impl Simulation {
         self.cluster.network.datagram_count
     }
 
+    /// Returns the status counter `name` of the process of `peer`, or 0 if there is none.
+    pub fn get_counter(&self, peer: PeerNumber, name: &str) -> u64 {
+        let process = self.cluster.machines[peer].process.as_ref();
+        process.and_then(|process| process.peer.get_status().counters.remove(name)).unwrap_or(0)
+    }
+
     /// Returns what the applications have done and seen.
     pub fn get_history(&self) -> &History {
         &self.history
@@ -247,6 +253,11 @@ impl Simulation {
             self.advance_time((elapsed / 8).max(Duration::from_millis(1)).min(timeout - elapsed))?;
         }
         Ok(true)
+    }
+
+    /// Makes the later subscriptions of `peer` pass no cursors, so that they resume after its acks.
+    pub fn discard_cursors(&mut self, peer: PeerNumber) {
+        self.applications[peer].subscriber.loses_cursors = true;
     }
 
     /// Makes the subscriber of `peer` stop or resume reading.

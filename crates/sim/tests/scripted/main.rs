@@ -1,0 +1,5 @@
+//! Scripted histories, which `docs/testing.md` maps to the failures that they model.
+
+mod protocol_hazards;
+mod public_failures;
+mod support;
