@@ -1,0 +1,46 @@
+//! The decrypted part of a packet. A fuzzer cannot pass the authentication, so this target compiles the transport's
+//! private modules itself.
+#![no_main]
+#![allow(dead_code)]
+
+#[path = "../../crates/transport/src/congestion.rs"]
+mod congestion;
+#[path = "../../crates/transport/src/crypto.rs"]
+mod crypto;
+#[path = "../../crates/transport/src/detour.rs"]
+mod detour;
+#[path = "../../crates/transport/src/interface.rs"]
+mod interface;
+#[path = "../../crates/transport/src/packet.rs"]
+mod packet;
+#[path = "../../crates/transport/src/payload.rs"]
+mod payload;
+#[path = "../../crates/transport/src/receiver.rs"]
+mod receiver;
+#[path = "../../crates/transport/src/send_queue.rs"]
+mod send_queue;
+#[path = "../../crates/transport/src/sender.rs"]
+mod sender;
+
+use interface::QueueFull;
+use listcast_wire::{Lane, Time};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let (mut receiver, mut usage) = (receiver::Receiver::new(0), receiver::ReassemblyUsage::default());
+    let (mut sender, mut queued_bytes) = (sender::Sender::new(0, congestion::RttEstimator::default()), 0);
+    sender.queue.push_frame(Lane::Data, vec![0; 20_000].into(), &mut queued_bytes).unwrap();
+    let mut now = Time(0);
+    for ((delay, bytes), number) in listcast_fuzz::iter_steps(input).zip(1..) {
+        now.0 += 1 << (delay % 24);
+        sender.transmit_segment(now, number);
+        let Some((header, chunks)) = payload::PayloadHeader::decode(bytes) else { continue };
+        header.ack.and_then(|ack| sender.handle_ack(now, ack, &mut queued_bytes));
+        if let Some(segment) = header.segment {
+            receiver.handle_segment(now, segment, chunks, &mut usage, &mut drop);
+            receiver.take_ack(now, &mut Vec::new());
+        }
+    }
+    receiver.discard_through(u64::MAX, &mut usage);
+    sender.take_frames(&mut queued_bytes);
+    assert_eq!((usage.bytes, queued_bytes), (0, 0));
+});

@@ -1,0 +1,45 @@
+//! What the fuzz targets share.
+
+#[path = "../../crates/peer/tests/rogue/harness.rs"]
+pub mod harness;
+
+use listcast_directory::{Change, ClusterSettings, Context, Delta, Directory, HostId, ShardId};
+use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
+use std::sync::LazyLock;
+
+/// Separates the messages of one input. The fuzzer learns it from the comparison.
+const SEPARATOR: u8 = 0xfe;
+
+/// Eight peers on two sites, and one shard whose primary is peer 0.
+static DIRECTORY: LazyLock<Directory> = LazyLock::new(|| {
+    let admit_peer = |number: u8| Change::Admit {
+        index: PeerIndex(number.into()),
+        peer_id: PeerId([number; 16]),
+        address: harness::get_address(number),
+        site_name: format!("site-{}", number % 2),
+        host: HostId(u32::from(number) / 2),
+        exchange_key: [number; 32],
+        is_storage: true,
+    };
+    let set_primary = Change::SetPrimary { shard: ShardId::ROOT, primary: Some(PeerIndex(0)) };
+    let settings = ClusterSettings { replica_count: 1, write_quorum: 1, initial_shard_count: 1, ..Default::default() };
+    let mut directory = Directory::new([0; 16], settings);
+    directory
+        .apply_delta(&Delta { version: 1, changes: (0..8).map(admit_peer).chain([set_primary]).collect() })
+        .unwrap();
+    directory
+});
+
+pub fn get_endpoint(number: u8) -> Endpoint {
+    Endpoint { index: PeerIndex(u32::from(number % 8)), incarnation: 1 }
+}
+
+/// Returns the context of peer 0.
+pub fn create_context(now: Time) -> Context<'static> {
+    Context { now, directory: &DIRECTORY, local: get_endpoint(0), local_id: PeerId([0; 16]) }
+}
+
+/// Splits `input` into steps: a byte that selects the action, and the message.
+pub fn iter_steps(input: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
+    input.split(|&byte| byte == SEPARATOR).filter_map(|step| step.split_first().map(|(&action, rest)| (action, rest)))
+}
