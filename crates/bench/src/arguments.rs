@@ -36,6 +36,9 @@ pub enum FleetCommand {
 /// The arguments that `bench` and `bench fleet run` share.
 #[derive(Debug, Args)]
 pub struct CommonArguments {
+    /// Run the peers in the driver's process, through the library
+    #[arg(long, conflicts_with_all = ["executable", "node_argument", "node_cpus"])]
+    pub embedded: bool,
     /// Number of nodes on this machine
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..=65_536))]
     pub nodes: u32,
@@ -186,9 +189,6 @@ pub struct LocalArguments {
     /// Number of --site names. They steer forwarding and placement, and add no delay
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub sites: u16,
-    /// Run the peers in the driver's process, through the library
-    #[arg(long, conflicts_with_all = ["executable", "node_argument", "node_cpus"])]
-    pub embedded: bool,
     /// Measure three servers of this NATS executable instead, with --nodes clients. Needs the cargo feature `nats`
     #[arg(long, value_name = "PATH", conflicts_with = "embedded")]
     pub nats_server: Option<PathBuf>,

@@ -1,7 +1,7 @@
 //! Sharing of directory versions between the peers of one process.
 
-use crate::Delta;
 use crate::directory::Contents;
+use crate::{Delta, Directory};
 use listcast_wire::DirectoryVersion;
 use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
@@ -29,6 +29,13 @@ impl DirectoryCache {
     /// until it reaches a retained version.
     pub fn new(capacity: usize) -> Self {
         Self(Arc::new(RwLock::new(CacheState { capacity, entries: BTreeMap::new() })))
+    }
+
+    /// Returns the newest retained version.
+    pub fn get_newest(&self) -> Option<Directory> {
+        let state = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        let (_, entry) = state.entries.last_key_value()?;
+        Some(Directory { contents: entry.contents.clone(), cache: Some(self.clone()) })
     }
 
     /// Returns the delta that led to `version`, if it is retained.

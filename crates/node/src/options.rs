@@ -1,7 +1,7 @@
 //! The arguments of `init` and of a node.
 
 use crate::NodeError;
-use listcast_directory::ClusterSettings;
+use listcast_directory::{ClusterSettings, DirectoryCache};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -42,6 +42,8 @@ pub struct NodeOptions {
     pub is_storage: bool,
     /// The size of the stored shard data, in bytes, from which new sends are refused.
     pub disk_quota: Option<u64>,
+    /// Give the same cache to all nodes of one cluster in one process, and they hold one directory between them.
+    pub directory_cache: Option<DirectoryCache>,
 }
 
 impl NodeOptions {
@@ -57,6 +59,7 @@ impl NodeOptions {
             host: None,
             is_storage: true,
             disk_quota: None,
+            directory_cache: None,
         }
     }
 

@@ -9,7 +9,7 @@ use crate::rotation::Secrets;
 use crate::secret::generate_random_bytes;
 use crate::socket::Socket;
 use crate::timer::Timer;
-use crate::{NodeError, NodeOptions};
+use crate::{DirectoryCache, NodeError, NodeOptions};
 use listcast_peer::{Peer, PeerOptions};
 use listcast_storage::{FileStorage, FileStorageOptions, StorageMonitor};
 use listcast_wire::Time;
@@ -38,6 +38,7 @@ pub(crate) struct Supervisor {
     pub(crate) lifecycle: watch::Sender<Lifecycle>,
     pub(crate) restart_count: u64,
     disk_quota: Option<u64>,
+    directory_cache: Option<DirectoryCache>,
 }
 
 impl Supervisor {
@@ -83,6 +84,7 @@ impl Supervisor {
             lifecycle: watch::Sender::new(Lifecycle::NotReady),
             restart_count: 0,
             disk_quota: options.disk_quota,
+            directory_cache: options.directory_cache,
         })
     }
 
@@ -93,6 +95,14 @@ impl Supervisor {
         let recover = move || recover_peer(&data_directory, &inbox, peer_options, disk_quota, now);
         let mut instance = run_blocking(recover).await?;
         self.secrets.apply_to_peer(&mut instance.peer);
+        if let Some(cache) = &self.directory_cache {
+            instance.peer.set_directory_cache(cache.clone());
+            let is_own =
+                |cluster_id| self.peer_options.expected_cluster_id.is_none_or(|expected| expected == cluster_id);
+            if let Some(directory) = cache.get_newest().filter(|directory| is_own(directory.cluster_id())) {
+                instance.peer.offer_directory(now, &directory);
+            }
+        }
         Ok(instance)
     }
 

@@ -5,26 +5,29 @@ use anyhow::{Context, Result};
 use futures_util::{FutureExt, future::BoxFuture};
 use listcast_group::{Event, GroupName, Operation, OperationError, Request, Response, Sequence, SubscribeOptions};
 use listcast_local_cluster::{LocalClusterOptions, check_cluster_settled};
-use listcast_node::{ClusterSettings, InitOptions, Node, NodeOptions, Subscription, init_cluster};
+use listcast_node::{ClusterSettings, DirectoryCache, InitOptions, Node, NodeOptions, Subscription, init_cluster};
 use listcast_wire::PeerId;
 use parking_lot::Mutex;
 use serde_json::Value;
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const CACHED_DIRECTORY_COUNT: usize = 256;
 
 pub struct EmbeddedBackend {
     options: LocalClusterOptions,
     /// The first is the seed of the others.
     nodes: Mutex<Vec<Node>>,
     directory: PathBuf,
+    secret_file: PathBuf,
+    directory_cache: DirectoryCache,
     _temporary_directory: TempDir,
 }
 
 impl EmbeddedBackend {
-    /// Creates the cluster. Each node starts when its application connects, node 0 first.
+    /// Creates the cluster if `options` say so. Each node starts when its application connects, node 0 first.
     pub fn create(options: LocalClusterOptions) -> Result<Self> {
         let temporary_directory = TempDir::with_prefix("listcast-")?;
         let directory = options.directory.clone().unwrap_or_else(|| temporary_directory.path().to_owned());
@@ -36,24 +39,31 @@ impl EmbeddedBackend {
             initial_shard_count: options.shard_count.unwrap_or(defaults.initial_shard_count),
             ..defaults
         };
-        init_cluster(InitOptions {
-            data_directory: directory.join("node-0"),
-            secret_file: directory.join("secret"),
-            settings,
-        })?;
-        Ok(Self { options, nodes: Mutex::default(), directory, _temporary_directory: temporary_directory })
+        let secret_file = options.secret_file.clone().unwrap_or_else(|| directory.join("secret"));
+        if options.should_create {
+            init_cluster(InitOptions {
+                data_directory: directory.join("node-0"),
+                secret_file: secret_file.clone(),
+                settings,
+            })?;
+        }
+        let directory_cache = DirectoryCache::new(CACHED_DIRECTORY_COUNT);
+        Ok(Self {
+            options,
+            nodes: Mutex::default(),
+            directory,
+            secret_file,
+            directory_cache,
+            _temporary_directory: temporary_directory,
+        })
     }
 
-    async fn check_settled(&self, nodes: &[Node]) -> Result<()> {
+    async fn check_settled(&self, nodes: &[Node], peer_count: usize) -> Result<()> {
         let status = nodes.first().context("no node is running")?.get_cluster_status().await?;
-        check_cluster_settled(&serde_json::to_value(status)?, nodes.len())?;
+        check_cluster_settled(&serde_json::to_value(status)?, peer_count)?;
         for node in nodes {
             let live_peer_count = node.get_status().await?.live_peer_count;
-            anyhow::ensure!(
-                live_peer_count == nodes.len(),
-                "peer {} sees {live_peer_count} live peers",
-                node.peer_id()
-            );
+            anyhow::ensure!(live_peer_count == peer_count, "peer {} sees {live_peer_count} live peers", node.peer_id());
         }
         Ok(())
     }
@@ -62,13 +72,16 @@ impl EmbeddedBackend {
 impl Backend for EmbeddedBackend {
     fn connect_application(&self, index: usize) -> BoxFuture<'_, Result<Arc<dyn Connection>>> {
         Box::pin(async move {
-            let (data_directory, secret_file) =
-                (self.directory.join(format!("node-{index}")), self.directory.join("secret"));
+            let data_directory = self.directory.join(format!("node-{index}"));
+            let port = self.options.base_port.map_or(0, |base_port| base_port + 2 * index as u16);
+            let local_seed = self.nodes.lock().first().map(|seed| seed.local_address().to_string());
             let options = NodeOptions {
-                seeds: self.nodes.lock().first().map(|seed| seed.local_address().to_string()).into_iter().collect(),
+                seeds: local_seed.into_iter().chain(self.options.seeds.iter().cloned()).collect(),
+                advertise: self.options.advertised_ip.map(|ip| SocketAddr::new(ip, port).to_string()),
+                directory_cache: Some(self.directory_cache.clone()),
                 host: Some(self.options.format_host(index)),
                 site: self.options.get_site(index).map(String::from),
-                ..NodeOptions::new(data_directory, secret_file, (self.options.listen_ip, 0).into())
+                ..NodeOptions::new(data_directory, &self.secret_file, (self.options.listen_ip, port).into())
             };
             let node = Node::start(options).await?;
             self.nodes.lock().push(node.clone());
@@ -80,14 +93,14 @@ impl Backend for EmbeddedBackend {
         None
     }
 
-    fn wait_until_settled(&self) -> BoxFuture<'_, Result<()>> {
-        Box::pin(async {
+    fn wait_until_settled(&self, peer_count: usize) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
             let (nodes, deadline) = (self.nodes.lock().clone(), Instant::now() + self.options.timeout);
             for node in &nodes {
                 timeout(self.options.timeout, node.wait_until_ready()).await.context("a peer was not admitted")??;
             }
             loop {
-                match self.check_settled(&nodes).await {
+                match self.check_settled(&nodes, peer_count).await {
                     Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
                     result => return result.context("the cluster did not settle"),
                 }

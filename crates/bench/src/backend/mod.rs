@@ -27,8 +27,8 @@ pub trait Backend: Send + Sync {
     /// Returns the ID of the process whose usage is reported under `index`, if there is one.
     fn get_process_id(&self, index: usize) -> Option<u32>;
 
-    /// Waits until every node can serve.
-    fn wait_until_settled(&self) -> BoxFuture<'_, Result<()>>;
+    /// Waits until every node can serve, in a cluster of `peer_count` peers.
+    fn wait_until_settled(&self, peer_count: usize) -> BoxFuture<'_, Result<()>>;
 
     /// Returns the node processes, if they can be stopped and restarted.
     fn get_cluster(&self) -> Option<&LocalCluster> {

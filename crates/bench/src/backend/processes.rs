@@ -22,8 +22,8 @@ impl Backend for LocalCluster {
         LocalCluster::get_process_id(self, index)
     }
 
-    fn wait_until_settled(&self) -> BoxFuture<'_, Result<()>> {
-        LocalCluster::wait_until_settled(self).boxed()
+    fn wait_until_settled(&self, peer_count: usize) -> BoxFuture<'_, Result<()>> {
+        self.wait_until_settled_at(peer_count).boxed()
     }
 
     fn get_cluster(&self) -> Option<&LocalCluster> {

@@ -179,6 +179,8 @@ pub fn apply_driver_cpus(arguments: &CommonArguments) -> Result<usize> {
         ensure!(output.status.success(), "--driver-cpus: {}", String::from_utf8_lossy(&output.stderr).trim());
     }
     let cpu_count = std::thread::available_parallelism()?.get();
-    let default_count = if arguments.driver_cpus.is_some() { cpu_count } else { cpu_count.div_ceil(4) };
+    // With embedded peers, the workers run those too.
+    let default_count =
+        if arguments.driver_cpus.is_some() || arguments.embedded { cpu_count } else { cpu_count.div_ceil(4) };
     Ok(arguments.driver_threads.map_or(default_count, usize::from))
 }

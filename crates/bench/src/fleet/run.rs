@@ -3,6 +3,7 @@
 use super::{audit::audit_fleet, clock_sync::ClockSync, mesh::Mesh};
 use crate::{
     arguments::FleetRunArguments,
+    backend::{Backend, EmbeddedBackend},
     check::Audit,
     clock::{Clock, MICROSECONDS_PER_SECOND},
     driver::{Driver, Machine, apply_driver_cpus, validate_phases},
@@ -31,6 +32,10 @@ pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
     ensure!(machine.index < machine.count, "--machine-index must be below {}, got {}", machine.count, machine.index);
     let description = RunDescription::new("listcast", machine.count, common)?;
     validate_phases(&arguments.phase, &description.workload)?;
+    ensure!(
+        !(common.embedded && arguments.phase.iter().any(|phase| phase.has_faults())),
+        "--embedded peers cannot be stopped"
+    );
     let secret_file = &arguments.secret_file;
     ensure!(
         secret_file.is_file(),
@@ -117,11 +122,15 @@ async fn set_up_machine(
     let common = &arguments.common;
     eprintln!("starting {} nodes", machine.node_count);
     let start = Instant::now();
-    let cluster = Arc::new(LocalCluster::launch(options).await?);
-    let driver = Driver::connect(cluster.clone(), machine, clock, common, apply_driver_cpus(common)?).await?;
+    let backend: Arc<dyn Backend> = if common.embedded {
+        Arc::new(EmbeddedBackend::create(options)?)
+    } else {
+        Arc::new(LocalCluster::launch(options).await?)
+    };
+    let driver = Driver::connect(backend, machine, clock, common, apply_driver_cpus(common)?).await?;
     eprintln!("waiting for the other machines");
     let peer_ids = exchange_peer_ids(&driver, machine, mesh, arguments).await?;
-    cluster.wait_until_settled_at(mesh.live_machines().len() * machine.node_count as usize).await?;
+    driver.backend.wait_until_settled(mesh.live_machines().len() * machine.node_count as usize).await?;
     let start_seconds = start.elapsed().as_secs_f64();
 
     eprintln!("creating groups");

@@ -78,7 +78,7 @@ fn validate_steps(arguments: &LocalArguments, phases: &[Phase]) -> Result<()> {
     let is_nats = arguments.nats_server.is_some();
     let has_faults = phases.iter().any(Phase::has_faults);
     ensure!(
-        !(has_faults && (arguments.embedded || is_nats)),
+        !(has_faults && (arguments.common.embedded || is_nats)),
         "only node processes can be stopped, not --embedded or --nats-server"
     );
     ensure!(!(is_nats && phases.iter().any(Phase::has_membership_changes)), "--nats-server has no joins and leaves");
@@ -107,7 +107,7 @@ async fn start_backend(arguments: &LocalArguments) -> Result<(Arc<dyn Backend>, 
         }
         #[cfg(not(feature = "nats"))]
         Some(_) => anyhow::bail!("--nats-server needs a build with `--features nats`"),
-        None if arguments.embedded => Ok((Arc::new(EmbeddedBackend::create(options)?), "listcast, embedded")),
+        None if arguments.common.embedded => Ok((Arc::new(EmbeddedBackend::create(options)?), "listcast, embedded")),
         None => Ok((Arc::new(LocalCluster::launch(options).await?), "listcast")),
     }
 }
@@ -118,14 +118,10 @@ impl LocalBench {
         eprintln!("starting {} nodes", common.nodes);
         let start = Instant::now();
         let (backend, system) = start_backend(arguments).await?;
-        let thread_count = match apply_driver_cpus(common)? {
-            // The workers also run the peers.
-            _ if arguments.embedded && common.driver_threads.is_none() => std::thread::available_parallelism()?.get(),
-            thread_count => thread_count,
-        };
+        let thread_count = apply_driver_cpus(common)?;
         let machine = Machine { index: 0, count: 1, node_count: common.nodes };
         let driver = Driver::connect(backend, machine, Arc::new(Clock::new()), common, thread_count).await?;
-        driver.backend.wait_until_settled().await?;
+        driver.backend.wait_until_settled(common.nodes as usize).await?;
         let start_seconds = start.elapsed().as_secs_f64();
 
         eprintln!("creating {} groups", driver.shared.workload.group_count());
@@ -135,7 +131,7 @@ impl LocalBench {
             driver.create_groups(peer_ids, common.create_concurrency, common.setup_timeout).await?;
         driver.start_applications().await?;
         let setup = Setup { start_seconds, create_seconds: start.elapsed().as_secs_f64(), created_group_count };
-        driver.backend.wait_until_settled().await?;
+        driver.backend.wait_until_settled(common.nodes as usize).await?;
         Ok(Self {
             driver,
             description: RunDescription::new(system, 1, common)?,

@@ -75,6 +75,7 @@ impl NodeArguments {
     fn into_node_options(self) -> NodeOptions {
         let seeds = self.seeds.iter().map(|seed| seed.trim()).filter(|seed| !seed.is_empty());
         NodeOptions {
+            directory_cache: None,
             seeds: seeds.map(str::to_owned).collect(),
             data_directory: self.data_directory,
             secret_file: self.secret_file,

@@ -125,7 +125,7 @@ impl Backend for NatsBackend {
 
     /// Waits until every server routes to the subscriptions that the others have now. Interest travels in order per
     /// route, so it is enough that each reaches one new subscription.
-    fn wait_until_settled(&self) -> BoxFuture<'_, Result<()>> {
+    fn wait_until_settled(&self, _peer_count: usize) -> BoxFuture<'_, Result<()>> {
         Box::pin(async {
             let clients =
                 futures_util::future::try_join_all((0..SERVER_COUNT).map(|index| self.connect_server(index))).await?;
