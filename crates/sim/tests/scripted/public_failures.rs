@@ -250,3 +250,34 @@ fn burst_beyond_every_queue_on_its_path_is_acknowledged() -> TestResult {
     assert!(simulation.get_history().calls.iter().all(|call| call.get_response().is_some()));
     Ok(())
 }
+
+#[test]
+fn restarts_with_clocks_days_apart_expire_nothing() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| configuration.settings.retention = SECOND * 60)?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    // Each process draws its clock's origin, up to 30 days from any other.
+    for peer in 0..=SENDER {
+        save_message(&mut simulation)?;
+        apply_faults(&mut simulation, [Fault::Kill(peer), Fault::Start(peer)])?;
+        simulation.advance_time(SECOND * 8)?;
+    }
+    simulation.check_convergence()?;
+    assert_eq!(count_messages(&simulation, RECEIVER), SENDER + 1);
+    Ok(())
+}
+
+#[test]
+fn last_replica_with_a_working_disk_acknowledges_nothing() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (2, 2);
+        configuration.topology.peers_per_host = 3;
+    })?;
+    // The storage peers share two hosts, so no peer can replace the replica on the second.
+    apply_faults(&mut simulation, (3..5).map(|peer| Fault::SetDiskCondition(peer, DiskCondition::Stalled)))?;
+    for _ in 0..2 {
+        let send = simulation.create_send(SENDER, 100, false);
+        let result = simulation.complete_call(SENDER, GROUP, send)?;
+        assert!(!matches!(result, CallResult::Acknowledged(_)), "{result:?}");
+    }
+    simulation.check_convergence()
+}
