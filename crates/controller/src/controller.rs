@@ -7,7 +7,7 @@ use crate::state::{RaftId, StateError, get_run_id};
 use crate::{ConsensusMessage, ControllerOutput};
 use listcast_directory::Directory;
 use listcast_directory::control::{FromController, Sender, ToController};
-use listcast_storage::Storage;
+use listcast_storage::{Storage, StorageError};
 use listcast_wire::{PeerId, Time};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -70,9 +70,9 @@ pub struct Controller {
 }
 
 impl Controller {
-    /// Resumes from `storage`. A damaged storage counts as an empty one.
-    pub fn open(now: Time, options: ControllerOptions, storage: Box<dyn Storage>) -> Self {
-        let (disk, stored) = Disk::open(storage);
+    /// Resumes from `storage`. A damaged storage counts as an empty one, and data of an unknown format is an error.
+    pub fn open(now: Time, options: ControllerOptions, storage: Box<dyn Storage>) -> Result<Self, StorageError> {
+        let (disk, stored) = Disk::open(storage)?;
         let mut controller = Self {
             options,
             disk,
@@ -93,7 +93,7 @@ impl Controller {
         if let Some(state) = stored.store.state.as_ref().filter(|_| !is_foreign_log) {
             controller.start_replica(now, stored.raft_id, state.directory.cluster_id(), stored.store);
         }
-        controller
+        Ok(controller)
     }
 
     fn start_replica(&mut self, now: Time, raft_id: RaftId, cluster_id: [u8; 16], store: LogStore) {

@@ -9,7 +9,7 @@
 //!
 //! ```text
 //! create_cluster(&mut dyn Storage, founder: PeerId, cluster_id: [u8; 16], ClusterSettings)
-//! Controller::open(now, ControllerOptions, Box<dyn Storage>) -> Controller
+//! Controller::open(now, ControllerOptions, Box<dyn Storage>) -> Result<Controller, StorageError>
 //! ControllerOptions { peer_id, exchange_key, address, seeds, expected_cluster_id, random_seed: u64 }
 //!
 //! handle_request(now, Option<&Directory>, Sender, ToController)

@@ -5,7 +5,7 @@ use super::message::LogEntry;
 use crate::state::{FOUNDER_ID, RaftId, State, StateError};
 use bytes::Bytes;
 use listcast_directory::ClusterSettings;
-use listcast_storage::Storage;
+use listcast_storage::{Storage, StorageError};
 use listcast_wire::{PeerId, decode, encode};
 use raft::eraftpb::{Entry, HardState};
 use serde::{Deserialize, Serialize};
@@ -77,15 +77,18 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    /// Reads the stored replica. A damaged disk counts as an empty one.
-    pub fn open(mut storage: Box<dyn Storage>) -> (Self, StoredReplica) {
-        let result = load_replica(&mut *storage);
-        let needs_checkpoint = result.is_err();
-        let stored = result.unwrap_or_else(|error| {
-            tracing::error!(%error, "the controller's log is damaged and is treated as empty");
-            StoredReplica::default()
-        });
-        (Self { storage, removed_id: stored.removed_id, synced_count: 0, image_bytes: 0, needs_checkpoint }, stored)
+    /// Reads the stored replica. A disk that cannot be read counts as an empty one. Data that passes the storage's
+    /// checksums but cannot be decoded comes from another version, so it is an error and is left as it is.
+    pub fn open(mut storage: Box<dyn Storage>) -> Result<(Self, StoredReplica), StorageError> {
+        let (stored, needs_checkpoint) = match load_replica(&mut *storage) {
+            Ok(stored) => (stored, false),
+            Err(StateError::Storage(error)) => {
+                tracing::error!(%error, "the controller's log is damaged and is treated as empty");
+                (StoredReplica::default(), true)
+            }
+            Err(error) => return Err(StorageError(format!("the controller's log is in an unknown format: {error}"))),
+        };
+        Ok((Self { storage, removed_id: stored.removed_id, synced_count: 0, image_bytes: 0, needs_checkpoint }, stored))
     }
 
     pub fn get_durable_count(&self) -> u64 {
@@ -206,4 +209,18 @@ fn load_replica(storage: &mut dyn Storage) -> Result<StoredReplica, StateError> 
     stored.store.hard_state.commit = stored.store.applied_index;
     stored.store.compact_entries();
     Ok(stored)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_storage::{DiskImage, MemoryStorage};
+
+    #[test]
+    fn data_of_a_newer_format_is_an_error_and_not_an_empty_disk() {
+        let mut storage = MemoryStorage::open_automatic(DiskImage::default());
+        write_checkpoint(&mut storage, &encode(&(FORMAT_VERSION + 1, Image::default())));
+        let error = Disk::open(Box::new(storage)).err().unwrap();
+        assert!(error.to_string().contains("unknown format"), "{error}");
+    }
 }

@@ -140,7 +140,7 @@ impl Cluster {
         let (site, host) = (format!("site{site}"), format!("host{host}"));
         self.nodes[node].process = Some(Process {
             disk: storage.get_disk(),
-            controller: Controller::open(self.now, options, Box::new(storage)),
+            controller: Controller::open(self.now, options, Box::new(storage)).unwrap(),
             sender,
             admission: AdmissionRequest {
                 has_directory: true,

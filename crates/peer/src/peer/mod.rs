@@ -111,7 +111,7 @@ impl Peer {
             forwarder: Forwarder::new(FORWARD_CHANNEL_TAG, forwarder_seed),
             member: Member::new(member_seed),
             shards: ShardHost::open(shard_storage)?,
-            controller: Controller::open(now, controller_options, controller_storage),
+            controller: Controller::open(now, controller_options, controller_storage)?,
             unflushed: UnflushedRoles::default(),
             resume_time: None,
             was_controller_leader: false,
