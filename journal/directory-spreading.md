@@ -39,5 +39,4 @@ identity over, so it needs the removal in the directory and also the leader's wo
 ## Known limits
 
 - At full size a sender that is not redirected learns of a new primary up to 1 s late.
-- A download takes one round trip per chunk: about 300 at full size, so 24 s at 80 ms if no source is in the same site
-  (extrapolated).
+- A cold start of 10,000 peers broke the way snapshots were served. [fleet-start.md](fleet-start.md) has its replacement.

@@ -67,6 +67,8 @@ pub(super) fn measure_joins(
     report.add_phase("sends in the burst", experiment.take_phase(phase));
     report.add_figure("joins and leaves", experiment.checker.membership_latencies.len() as f64);
     report.add_latencies("joins and leaves", take(&mut experiment.checker.membership_latencies));
+    // Members spread their cursor reports over about 1 ms per member, after a period of up to 5 s.
+    experiment.run_for(Duration::from_millis(options.grown_member_count.into()) + Duration::from_secs(5))?;
     measure_join_cost(experiment, report, "grown group", group, &mut joiners)
 }
 
