@@ -22,6 +22,8 @@ const MAX_ATTEMPT_COUNT: u32 = 8;
 const MAX_SOURCE_COUNT: usize = 8;
 /// A referral is followed at once for this many attempts, and then with the usual backoff.
 const MAX_PROMPT_ATTEMPT_COUNT: u32 = 3;
+/// From this size on, more ordinary peers are tried before a controller, since a third may be dead after a site loss.
+const LARGE_PEER_COUNT: usize = 4096;
 /// The number of chunks that are requested ahead.
 const CHUNK_WINDOW: u32 = 8;
 
@@ -228,8 +230,11 @@ impl CatchUp {
         let informed_source =
             self.preferred_source.take().or(leader.get_leader(now).filter(|_| is_joining && attempt == 0));
         let informed_source = informed_source.or_else(|| self.named_sources.pop_front().map(create_address_recipient));
-        let source = informed_source.or_else(|| match attempt {
-            0 | 1 | 3 => find_recipient(directory, directory.choose_live_peer(outbox.random.random())?),
+        let is_large = directory.live_peer_count() >= LARGE_PEER_COUNT && !is_joining;
+        let source = informed_source.or_else(|| match (attempt, is_large) {
+            (0 | 1 | 3, _) | (..=5, true) => {
+                find_recipient(directory, directory.choose_live_peer(outbox.random.random())?)
+            }
             _ => leader.take_candidate(Some(directory), &mut outbox.random).map(create_address_recipient),
         })?;
         Some(if attempt == 0 { source } else { create_address_recipient(source.address) })

@@ -20,7 +20,7 @@ pub enum ClusterOutput {
         /// The message, which also determines the lane.
         message: ClusterMessage,
     },
-    /// Send `message` to the controller role of a peer, on the control lane.
+    /// Send `message` to the controller role of a peer.
     ToController {
         /// The leader, or a peer that may know it.
         to: Recipient,

@@ -12,6 +12,8 @@ const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(50);
 const REPORT_INTERVAL_PER_PEER: Duration = Duration::from_millis(2);
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(20);
 const REPORT_BURST_COUNT: u32 = 4;
+/// The interval between batches grows with the cluster, so that even the bursts add up to 25,000 batches a second.
+const BATCH_INTERVAL_PER_PEER: Duration = Duration::from_micros(40);
 const FIRST_REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(4);
 /// A suspicion is repeated to a new leader if its last evidence is at most this old.
@@ -70,7 +72,8 @@ impl Suspicions {
         self.poll_timeout().filter(|&time| time <= now)?;
         let interval = (REPORT_INTERVAL_PER_PEER * directory.live_peer_count() as u32).min(MAX_REPORT_INTERVAL);
         let burst = (interval * REPORT_BURST_COUNT).max(MIN_BATCH_INTERVAL * REPORT_BURST_COUNT);
-        self.next_batch_time = now + MIN_BATCH_INTERVAL;
+        self.next_batch_time =
+            now + MIN_BATCH_INTERVAL.max(BATCH_INTERVAL_PER_PEER * directory.live_peer_count() as u32);
         let mut endpoints = Vec::new();
         for entry in self.entries.iter_mut().filter(|entry| entry.is_pending) {
             if self.budget_full_time - now >= burst {

@@ -27,7 +27,7 @@
 //! The `Option<&Directory>` is the peer's own copy. The composition loops back whatever is addressed to itself.
 
 use crate::{ShardDirective, ShardId, ShardReport};
-use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, PeerId};
+use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, Lane, PeerId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -131,6 +131,18 @@ pub enum ToController {
         /// Returned in the answer.
         token: u64,
     },
+}
+
+impl ToController {
+    /// Returns the lane that carries this message in a cluster of `peer_count` peers. After the loss of a site, most
+    /// peers of a large one report at once, and their retransmissions would keep the leader's link full.
+    pub fn get_lane(&self, peer_count: usize) -> Lane {
+        const MAX_RELIABLE_REPORTER_COUNT: usize = 4096;
+        match self {
+            Self::Suspect { .. } if peer_count > MAX_RELIABLE_REPORTER_COUNT => Lane::Unreliable,
+            _ => Lane::Control,
+        }
+    }
 }
 
 /// A message from a controller, or from any peer that was taken for one, to a peer.

@@ -9,6 +9,7 @@ use listcast_directory::{Directory, HostId, Location};
 use listcast_wire::{Endpoint, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -30,7 +31,7 @@ const SUCCESSOR_FAN_OUT: usize = 4;
 /// With this many investigations open, the leader sends nothing to the suspects and uses the same witnesses for all.
 /// Every silent or new neighbor costs it a key agreement and retransmissions.
 const BUSY_INVESTIGATION_COUNT: usize = 128;
-const MAX_PROVEN_WITNESS_COUNT: usize = 256;
+const REGULAR_WITNESS_COUNT: usize = 512;
 
 #[derive(Default)]
 struct Investigation {
@@ -65,8 +66,8 @@ pub(super) struct Detector {
     /// Peers with new evidence of failure, and how many of their successors to investigate.
     pending_inferences: Vec<(Endpoint, usize)>,
     recent_failure_times: VecDeque<Time>,
-    /// Witnesses that have answered since the leader became busy.
-    proven_witnesses: Vec<Endpoint>,
+    /// The witnesses of a busy leader. One that misses a round is replaced.
+    regular_witnesses: Vec<Endpoint>,
     live_peer_count: usize,
     last_probe_id: u64,
 }
@@ -111,9 +112,6 @@ impl Detector {
         let Some(investigation) = self.investigations.get_mut(&suspect) else { return };
         let position = investigation.pending_witnesses.iter().position(|location| location.endpoint == witness);
         let Some(position) = position.filter(|_| investigation.probe_id == Some(probe_id)) else { return };
-        if self.proven_witnesses.len() < MAX_PROVEN_WITNESS_COUNT && !self.proven_witnesses.contains(&witness) {
-            self.proven_witnesses.push(witness);
-        }
         if is_reachable {
             return self.clear_suspicion(suspect);
         }
@@ -152,11 +150,11 @@ impl Detector {
 
     pub fn run_timers(&mut self, now: Time) {
         if self.investigations.is_empty() {
-            self.proven_witnesses = Vec::new();
+            self.regular_witnesses = Vec::new();
         }
         for suspect in self.find_due_suspects(now, true) {
             let silent_witnesses = &self.investigations[&suspect].pending_witnesses;
-            self.proven_witnesses.retain(|&witness| silent_witnesses.iter().all(|silent| silent.endpoint != witness));
+            self.regular_witnesses.retain(|&witness| silent_witnesses.iter().all(|silent| silent.endpoint != witness));
             self.finish_round(now, suspect);
         }
     }
@@ -172,6 +170,10 @@ impl Detector {
     ) {
         self.live_peer_count = directory.live_peer_count();
         self.suspect_successors(now, directory);
+        if self.is_busy() {
+            let samples = (self.regular_witnesses.len()..REGULAR_WITNESS_COUNT).map(|_| random.random());
+            self.regular_witnesses.extend(samples.filter_map(|sample| directory.choose_live_peer(sample)));
+        }
         let mut send_message = |endpoint: Endpoint, message| {
             outputs
                 .extend(find_recipient(directory, endpoint.index).map(|to| ControllerOutput::ToPeer { to, message }));
@@ -222,11 +224,9 @@ impl Detector {
         suspect: Location,
         random: &mut SmallRng,
     ) -> Vec<Location> {
-        // A sample that hits no proven witness takes a random peer, so the set grows until it is full.
         let samples = (0..4 * WITNESS_COUNT).filter_map(|_| {
-            let position = self.is_busy().then(|| random.random_range(0..MAX_PROVEN_WITNESS_COUNT));
-            let proven_witness = position.and_then(|position| self.proven_witnesses.get(position).copied());
-            proven_witness.or_else(|| directory.choose_live_peer(random.random()))
+            let regular_witness = self.regular_witnesses.choose(random).copied().filter(|_| self.is_busy());
+            regular_witness.or_else(|| directory.choose_live_peer(random.random()))
         });
         let indexes = local.filter(|_| !self.is_busy()).into_iter().chain(samples).map(|endpoint| endpoint.index);
         let indexes = indexes.chain(directory.controllers().iter().copied());

@@ -124,7 +124,8 @@ impl Peer {
                     self.network.send_to_recipient(now, directory, to, message.get_lane(), Message::Cluster(message));
                 }
                 (ClusterOutput::ToController { to, message }, _) => {
-                    self.network.send_to_recipient(now, directory, to, Lane::Control, Message::ToController(message));
+                    let lane = message.get_lane(directory.map_or(0, |directory| directory.live_peer_count()));
+                    self.network.send_to_recipient(now, directory, to, lane, Message::ToController(message));
                 }
                 (ClusterOutput::Spread(deltas), Some(context)) => {
                     self.forwarder.send_to_all(&context, Lane::Control, self.network.encode_value(&deltas));
