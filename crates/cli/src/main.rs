@@ -13,7 +13,7 @@ mod output;
 mod signal;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, builder::FalseyValueParser};
-use commands::{cluster, dashboard, demo, group, init, listen, node, peer, secret, send, status, trace};
+use commands::{cluster, dashboard, demo, group, init, listen, node, peer, secret, send, shard, status, trace};
 use output::Output;
 use std::{io, path::PathBuf, process::ExitCode};
 use tracing_subscriber::{filter::Targets, prelude::*};
@@ -63,6 +63,9 @@ enum Command {
     /// List, drain and revoke peers
     #[command(subcommand)]
     Peer(peer::PeerCommand),
+    /// Force the recovery of a shard
+    #[command(subcommand)]
+    Shard(shard::ShardCommand),
     /// Rotate the cluster secret
     #[command(subcommand)]
     Secret(secret::SecretCommand),
@@ -137,6 +140,7 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Trace(arguments) => run_on_current_thread(trace::run_trace(arguments, output)),
         Command::Dashboard(arguments) => run_on_current_thread(dashboard::run_dashboard(arguments, output)),
         Command::Peer(command) => run_on_current_thread(peer::run_peer(command, output)),
+        Command::Shard(command) => run_on_current_thread(shard::run_shard(command, output)),
         Command::Secret(command) => run_on_current_thread(secret::run_secret(command, output)),
         Command::Bench(arguments) => run_on_current_thread(listcast_bench::run_bench(arguments)),
         Command::Completions { shell } => {

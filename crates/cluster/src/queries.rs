@@ -1,4 +1,4 @@
-//! Operators' requests to the controllers: the cluster status and revocations.
+//! Operators' requests to the controllers: the cluster status, revocations and forced recoveries.
 
 use crate::retry::Retry;
 use listcast_directory::control::ToController;
@@ -19,6 +19,9 @@ pub enum QueryError {
     /// The request may have been received.
     #[error("the controllers did not answer within {QUERY_TIMEOUT:?}")]
     TimedOut,
+    /// The request no longer applies. An earlier copy of it may be the cause.
+    #[error("the state of the cluster changed during the request; check the status")]
+    Conflict,
 }
 
 struct Query {
@@ -47,9 +50,9 @@ impl<T: Clone> Queries<T> {
     }
 
     /// Completes every query that sent `request`.
-    pub fn handle_answer(&mut self, request: &ToController, answer: T) {
+    pub fn handle_answer(&mut self, request: &ToController, answer: Result<T, QueryError>) {
         let answered_queries = self.pending.extract_if(.., |query| query.request == *request);
-        self.results.extend(answered_queries.map(|query| (query.token, Ok(answer.clone()))));
+        self.results.extend(answered_queries.map(|query| (query.token, answer.clone())));
     }
 
     pub fn repeat_requests(&mut self, now: Time) {

@@ -87,6 +87,8 @@ pub enum ShardReport {
         epoch: Epoch,
         /// The members of the active configuration that have not shown an intact log.
         missing_replicas: Vec<Endpoint>,
+        /// The process with the best intact log, if there is one. A forced recovery appoints it.
+        best_holder: Option<Endpoint>,
     },
     /// A live target makes no progress (its disk is slow or full, or it is unreachable) and should be replaced.
     Stalled {

@@ -26,7 +26,7 @@
 //!
 //! The `Option<&Directory>` is the peer's own copy. The composition loops back whatever is addressed to itself.
 
-use crate::{ShardDirective, ShardId, ShardReport};
+use crate::{Epoch, ShardDirective, ShardId, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, Lane, PeerId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -131,6 +131,14 @@ pub enum ToController {
         /// Returned in the answer.
         token: u64,
     },
+    /// An operator accepts data loss: a blocked shard continues from the intact logs that its primary has seen.
+    /// Answered by `RecoveryResult`.
+    ForceRecovery {
+        /// The shard.
+        shard: ShardId,
+        /// From [`UnavailableShard::recoverable_epoch`]. A delayed request cannot affect a later outage.
+        epoch: Epoch,
+    },
 }
 
 impl ToController {
@@ -220,6 +228,15 @@ pub enum FromController {
         /// A few live peers to fetch it from, near ones first.
         snapshot_sources: Vec<SocketAddr>,
     },
+    /// The answer to `ForceRecovery`.
+    RecoveryResult {
+        /// The value from the request.
+        shard: ShardId,
+        /// The value from the request.
+        epoch: Epoch,
+        /// False if the shard is no longer blocked in `epoch`, which an earlier copy of the request may have caused.
+        is_applied: bool,
+    },
 }
 
 /// The reason for [`FromController::Refused`].
@@ -272,7 +289,7 @@ pub struct ClusterStatus {
     pub controllers: Vec<ControllerStatus>,
     /// The number of live peers by site name.
     pub live_peers_by_site: BTreeMap<String, usize>,
-    /// The first [`ClusterStatus::MAX_LISTED_SHARDS`] unavailable shards.
+    /// Up to [`ClusterStatus::MAX_LISTED_SHARDS`] unavailable shards, those with a `recoverable_epoch` first.
     pub unavailable_shards: Vec<UnavailableShard>,
 }
 
@@ -301,4 +318,6 @@ pub struct UnavailableShard {
     pub awaited_peers: Vec<PeerId>,
     /// The cause, for operators.
     pub reason: String,
+    /// The shard's epoch, if it has no safe recovery and [`ToController::ForceRecovery`] would apply.
+    pub recoverable_epoch: Option<Epoch>,
 }

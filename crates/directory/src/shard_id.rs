@@ -1,6 +1,7 @@
 //! Shards as prefixes of the 64-bit hash space.
 
 use serde::{Deserialize, Serialize};
+use std::fmt;
 use std::ops::RangeInclusive;
 
 /// A node of the binary tree over the hash space: 1 is the root, and `n` splits into `2n` and `2n + 1`.
@@ -57,6 +58,12 @@ impl TryFrom<u32> for ShardId {
 
     fn try_from(number: u32) -> Result<Self, Self::Error> {
         (1..2 << Self::MAX_DEPTH).contains(&number).then_some(Self(number)).ok_or("shard ID is not in 1..2^21")
+    }
+}
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
     }
 }
 

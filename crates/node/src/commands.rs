@@ -9,7 +9,7 @@ use listcast_peer::{ClusterStatus, Peer, PeerStatus, Trace};
 use listcast_wire::Time;
 use rustc_hash::FxHashMap;
 
-/// The largest number of unanswered queries, revocations and traces. Further ones are refused as `overloaded`.
+/// The largest number of unanswered queries, operator commands and traces. Further ones are refused as `overloaded`.
 const MAX_CONTROLLER_CALLS: usize = 1024;
 
 /// The callers that wait for one peer instance. The peer bounds the number of its requests.
@@ -18,7 +18,7 @@ pub(crate) struct Callers {
     next_token: u64,
     requests: FxHashMap<u64, Responder>,
     status_queries: FxHashMap<u64, Reply<ClusterStatus>>,
-    revocations: FxHashMap<u64, Reply<()>>,
+    operator_commands: FxHashMap<u64, Reply<()>>,
     traces: FxHashMap<u64, Reply<Trace>>,
     subscriber: Option<Subscriber>,
 }
@@ -36,7 +36,7 @@ impl Callers {
         self.next_token += 1;
         let token = self.next_token;
         let is_overloaded =
-            self.status_queries.len() + self.revocations.len() + self.traces.len() >= MAX_CONTROLLER_CALLS;
+            self.status_queries.len() + self.operator_commands.len() + self.traces.len() >= MAX_CONTROLLER_CALLS;
         let refuse =
             || OperationError::refused(ErrorCode::Overloaded, "too many calls are waiting for the controllers");
         match command {
@@ -61,8 +61,13 @@ impl Callers {
             }
             Command::RevokePeer(_, reply) if is_overloaded => drop(reply.send(Err(refuse()))),
             Command::RevokePeer(peer_id, reply) => {
-                self.revocations.insert(token, reply);
+                self.operator_commands.insert(token, reply);
                 peer.revoke_peer(now, token, peer_id);
+            }
+            Command::ForceRecovery(.., reply) if is_overloaded => drop(reply.send(Err(refuse()))),
+            Command::ForceRecovery(shard, epoch, reply) => {
+                self.operator_commands.insert(token, reply);
+                peer.force_recovery(now, token, shard, epoch);
             }
             Command::SetSecrets(next, reply) => drop(reply.send(secrets.replace_with(next, peer))),
             Command::Trace(_, reply) if is_overloaded => drop(reply.send(Err(refuse()))),
@@ -112,8 +117,8 @@ impl Callers {
         while let Some((token, result)) = peer.poll_trace() {
             drop(self.traces.remove(&token).map(|reply| reply.send(result)));
         }
-        while let Some((token, result)) = peer.poll_revocation() {
-            drop(self.revocations.remove(&token).map(|reply| reply.send(result)));
+        while let Some((token, result)) = peer.poll_operator_result() {
+            drop(self.operator_commands.remove(&token).map(|reply| reply.send(result)));
         }
     }
 

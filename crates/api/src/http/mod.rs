@@ -6,6 +6,7 @@ mod extract;
 mod groups;
 mod peers;
 mod secret;
+mod shards;
 mod status;
 
 pub(crate) use error::ApiError;
@@ -43,6 +44,7 @@ pub(crate) type SharedState = State<Arc<ApiState>>;
         peers::revoke_peer,
         peers::drain_node,
         secret::reload_secret,
+        shards::recover_shard,
         groups::create_group,
         groups::describe_group,
         groups::delete_group,
@@ -77,6 +79,7 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         .route("/v1/peers", get(peers::list_peers))
         .route("/v1/peers/{peer}/revoke", post(peers::revoke_peer))
         .route("/v1/secret/reload", post(secret::reload_secret))
+        .route("/v1/shards/{shard}/recover", post(shards::recover_shard))
         .route("/v1/drain", post(peers::drain_node))
         .route("/v1/groups/{name}", put(groups::create_group).get(groups::describe_group).delete(groups::delete_group))
         .route("/v1/groups/{name}/members", get(groups::list_members))

@@ -10,5 +10,6 @@ pub mod node;
 pub mod peer;
 pub mod secret;
 pub mod send;
+pub mod shard;
 pub mod status;
 pub mod trace;

@@ -74,10 +74,19 @@ fn list_cluster_rows(cluster: &ClusterStatus) -> Vec<(&'static str, String)> {
         };
         ("controller", format!("{} ({role})", controller.peer_id))
     }));
-    rows.extend(cluster.unavailable_shards.iter().map(|shard| {
-        let awaited_peers = join_items(&shard.awaited_peers);
-        ("unavailable shard", format!("{:?}: {}; awaited peers: [{awaited_peers}]", shard.shard, shard.reason))
-    }));
+    for outage in &cluster.unavailable_shards {
+        let (shard, mut text) = (outage.shard, outage.reason.clone());
+        if !outage.awaited_peers.is_empty() {
+            text += &format!("; awaited peers: {}", join_items(&outage.awaited_peers));
+        }
+        rows.push(("unavailable shard", format!("{shard}: {text}")));
+        if outage.recoverable_epoch.is_some() {
+            rows.push((
+                "",
+                format!("if their disks are permanently lost: listcast shard recover {shard} --accept-data-loss"),
+            ));
+        }
+    }
     rows
 }
 

@@ -6,6 +6,7 @@ mod load;
 mod monitoring;
 mod peers;
 mod quota;
+mod recovery;
 mod secret;
 #[path = "../interface/support.rs"]
 #[allow(dead_code, reason = "the interface tests use the rest")]

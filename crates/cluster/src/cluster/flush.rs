@@ -39,7 +39,7 @@ impl Cluster {
         }
         let mut requests = Requests::from_iter(self.admission.poll_request(now, &mut self.outbox.random));
         self.status_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
-        self.revocations.collect_requests(now, &mut self.outbox.random, &mut requests);
+        self.operator_commands.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.detect_failures(now, &mut requests);
         self.report_local_state(now, &mut requests);
         for (attempt, request) in requests {
@@ -57,7 +57,7 @@ impl Cluster {
         self.suspicions.repeat_reports(now);
         self.shard_relay.repeat_reports();
         self.status_queries.repeat_requests(now);
-        self.revocations.repeat_requests(now);
+        self.operator_commands.repeat_requests(now);
     }
 
     fn detect_failures(&mut self, now: Time, requests: &mut Requests) {
@@ -102,7 +102,7 @@ impl Cluster {
             self.prober.poll_timeout(),
             self.suspicions.poll_timeout(),
             self.status_queries.poll_timeout(),
-            self.revocations.poll_timeout(),
+            self.operator_commands.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()
     }

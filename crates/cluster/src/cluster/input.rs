@@ -104,14 +104,18 @@ impl Cluster {
             }
             FromController::ExitConfirmed => self.reporter.handle_exit_confirmed(),
             FromController::RevokeConfirmed { peer_id } => {
-                self.revocations.handle_answer(&ToController::Revoke { peer_id }, ());
+                self.operator_commands.handle_answer(&ToController::Revoke { peer_id }, Ok(()));
+            }
+            FromController::RecoveryResult { shard, epoch, is_applied } => {
+                let result = if is_applied { Ok(()) } else { Err(crate::QueryError::Conflict) };
+                self.operator_commands.handle_answer(&ToController::ForceRecovery { shard, epoch }, result);
             }
             FromController::Shards(directive) => {
                 let version = self.shard_relay.add_directive(directive);
                 self.request_version(now, version, Some(source));
             }
             FromController::Status { token, status } => {
-                self.status_queries.handle_answer(&ToController::QueryStatus { token }, *status);
+                self.status_queries.handle_answer(&ToController::QueryStatus { token }, Ok(*status));
             }
         }
     }

@@ -17,7 +17,7 @@ use crate::spreader::Spreader;
 use crate::suspicions::Suspicions;
 use crate::{ClusterOutput, ClusterStatistics, FatalError, QueryError};
 use listcast_directory::control::{AdmissionRequest, ClusterStatus, ToController};
-use listcast_directory::{Context, Directory, DirectoryCache, DirectoryUpdate, ShardReport};
+use listcast_directory::{Context, Directory, DirectoryCache, DirectoryUpdate, Epoch, ShardId, ShardReport};
 use listcast_wire::{Endpoint, PeerId, Time};
 use std::net::SocketAddr;
 
@@ -60,7 +60,7 @@ pub struct Cluster {
     suspicions: Suspicions,
     shard_relay: ShardRelay,
     status_queries: Queries<ClusterStatus>,
-    revocations: Queries<()>,
+    operator_commands: Queries<()>,
 }
 
 impl Cluster {
@@ -85,7 +85,7 @@ impl Cluster {
             suspicions: Suspicions::default(),
             shard_relay: ShardRelay::default(),
             status_queries: Queries::new(),
-            revocations: Queries::new(),
+            operator_commands: Queries::new(),
         }
     }
 
@@ -208,15 +208,22 @@ impl Cluster {
         self.status_queries.poll_result()
     }
 
-    /// Asks the leader to ban `peer_id`. The result comes from [`Self::poll_revocation`] within 2 s.
+    /// Asks the leader to ban `peer_id`. The result comes from [`Self::poll_operator_result`] within 2 s.
     pub fn revoke_peer(&mut self, now: Time, token: u64, peer_id: PeerId) {
-        self.revocations.start_query(now, token, ToController::Revoke { peer_id });
+        self.operator_commands.start_query(now, token, ToController::Revoke { peer_id });
         self.is_dirty = true;
     }
 
-    /// Returns the result of a [`Self::revoke_peer`] call, with its token.
-    pub fn poll_revocation(&mut self) -> Option<(u64, Result<(), QueryError>)> {
-        self.revocations.poll_result()
+    /// Asks the leader to recover `shard`, which is blocked in `epoch`, at the risk of data loss. The result comes from
+    /// [`Self::poll_operator_result`] within 2 s.
+    pub fn force_recovery(&mut self, now: Time, token: u64, shard: ShardId, epoch: Epoch) {
+        self.operator_commands.start_query(now, token, ToController::ForceRecovery { shard, epoch });
+        self.is_dirty = true;
+    }
+
+    /// Returns the result of a [`Self::revoke_peer`] or [`Self::force_recovery`] call, with its token.
+    pub fn poll_operator_result(&mut self) -> Option<(u64, Result<(), QueryError>)> {
+        self.operator_commands.poll_result()
     }
 
     /// Returns the next thing to do.

@@ -105,6 +105,10 @@ impl Roster {
                 }
                 FromController::RevokeConfirmed { peer_id }
             }
+            (ToController::ForceRecovery { shard, epoch }, Ok(_)) => {
+                let is_applied = shards.force_recovery(draft, shard, epoch).is_some();
+                FromController::RecoveryResult { shard, epoch, is_applied }
+            }
             _ => return None,
         };
         draft.send_message(sender, answer);

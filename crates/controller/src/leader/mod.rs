@@ -4,6 +4,7 @@
 //! answers are withheld until it commits.
 
 mod admission;
+mod blockage;
 mod detector;
 mod draft;
 mod group;
@@ -193,7 +194,7 @@ impl Leader {
         if self.status_queries.is_empty() {
             return;
         }
-        let status = status::create_status(&self.draft.directory, &self.shards, replica);
+        let status = status::create_status(self.draft.now, &self.draft.directory, &self.shards, replica);
         for (sender, token) in take_batch(&mut self.status_queries) {
             let message = FromController::Status { token, status: Box::new(status.clone()) };
             outputs.push_back(ControllerOutput::ToPeer { to: sender.into(), message });

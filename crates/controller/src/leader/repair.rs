@@ -6,10 +6,6 @@ use super::load_index::get_members;
 use super::shard_table::{ShardTable, is_activated};
 use listcast_directory::{Assignment, Directory, Location, PeerState, ShardId};
 use listcast_wire::Endpoint;
-use std::time::Duration;
-
-/// A primary that has reported `Blocked` within this time is not rotated.
-const BLOCKED_REPORT_LIFETIME: Duration = Duration::from_secs(10);
 
 /// Gives `primary` a new epoch. With `is_preferred`, it also keeps the role if it is a target.
 pub(super) fn appoint_primary(assignment: &mut Assignment, primary: Endpoint, is_preferred: bool) {
@@ -155,8 +151,7 @@ impl ShardTable {
             let watch = self.watches.entry(shard).or_default();
             watch.attempt_count += 1;
             let attempt_count = watch.attempt_count as usize;
-            let is_blocked =
-                watch.missing_replicas.is_some() && draft.now - watch.last_blocked_time < BLOCKED_REPORT_LIFETIME;
+            let is_blocked = self.find_blockage(draft.now, shard).is_some();
             self.arm_watch(draft.now, shard);
             self.schedule.release_stuck_move(shard, attempt_count);
             let Some(mut assignment) = self.copy_assignment(shard) else { continue };

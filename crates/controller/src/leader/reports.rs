@@ -1,5 +1,6 @@
 //! Handles the reports of shard replicas.
 
+use super::blockage::Blockage;
 use super::draft::Draft;
 use super::load_index::get_members;
 use super::repair::appoint_primary;
@@ -40,10 +41,10 @@ impl ShardTable {
                 }
             }
             ShardReport::Resign { successor, .. } => self.replace_primary(draft, assignment, successor),
-            ShardReport::Blocked { mut missing_replicas, .. } => {
+            ShardReport::Blocked { mut missing_replicas, best_holder, .. } => {
                 missing_replicas.truncate(MAX_ENDPOINT_COUNT);
                 if let Some(watch) = self.watches.get_mut(&shard) {
-                    (watch.missing_replicas, watch.last_blocked_time) = (Some(missing_replicas), draft.now);
+                    watch.blockage = Some(Blockage { missing_replicas, best_holder, report_time: draft.now });
                 }
             }
             ShardReport::Stalled { replica, .. } if assignment.target.contains(&replica) => {

@@ -1,5 +1,6 @@
 //! The leader's draft of the assignments, with the indexes and timers that keep its work proportional to events.
 
+use super::blockage::Blockage;
 use super::draft::{Draft, find_recipient};
 use super::load_index::{LoadIndex, get_members, iter_named_endpoints};
 use super::placement::Placement;
@@ -25,9 +26,7 @@ const MAX_DIRECTIVE_LENGTH: usize = 1024;
 pub(super) struct Watch {
     deadline: Time,
     pub attempt_count: u32,
-    /// The replicas that the primary of the current epoch waits for.
-    pub missing_replicas: Option<Vec<Endpoint>>,
-    pub last_blocked_time: Time,
+    pub blockage: Option<Blockage>,
 }
 
 #[derive(Default)]
@@ -156,7 +155,7 @@ impl ShardTable {
                 self.send_assignment(endpoint.index, shard);
             }
             if let Some(watch) = self.watches.get_mut(&shard) {
-                watch.missing_replicas.take_if(|_| previous.epoch != assignment.epoch || is_activated(&assignment));
+                watch.blockage.take_if(|_| previous.epoch != assignment.epoch || is_activated(&assignment));
                 if previous.activation_count != assignment.activation_count {
                     watch.attempt_count = 0;
                 }

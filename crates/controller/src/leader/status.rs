@@ -5,7 +5,7 @@ use super::shard_table::{ShardTable, is_activated, is_settled};
 use crate::consensus::Replica;
 use listcast_directory::control::{ClusterStatus, ControllerStatus, UnavailableShard};
 use listcast_directory::{Assignment, Directory, PeerState, ShardId};
-use listcast_wire::Endpoint;
+use listcast_wire::{Endpoint, Time};
 use rustc_hash::FxHashSet;
 
 enum Outage {
@@ -17,7 +17,7 @@ enum Outage {
 }
 
 /// Scans every peer and shard, which takes a few milliseconds for 150,000 peers.
-pub(super) fn create_status(directory: &Directory, shards: &ShardTable, replica: &Replica) -> ClusterStatus {
+pub(super) fn create_status(now: Time, directory: &Directory, shards: &ShardTable, replica: &Replica) -> ClusterStatus {
     let mut status = ClusterStatus {
         directory_version: directory.version(),
         live_peer_count: directory.live_peer_count(),
@@ -35,16 +35,20 @@ pub(super) fn create_status(directory: &Directory, shards: &ShardTable, replica:
     status.live_peers_by_site =
         site_names.map(str::to_owned).zip(peer_counts).filter(|&(_, count)| count > 0).collect();
     let expected_member_count = storage_hosts.len().min(directory.settings().replica_count.into());
+    let mut outages = Vec::new();
     for (shard, _) in directory.iter_shards() {
         let assignment = shards.assignments.get(&shard).map(|assignment| &**assignment);
         let live_count = assignment.map_or(0, |assignment| count_live_members(directory, assignment));
         status.under_replicated_shard_count += usize::from(live_count < expected_member_count);
         status.moving_shard_count += usize::from(assignment.is_some_and(|assignment| !is_settled(assignment)));
         let Some(outage) = find_outage(directory, shards, assignment, storage_hosts.len()) else { continue };
-        status.unavailable_shard_count += 1;
-        if status.unavailable_shards.len() < ClusterStatus::MAX_LISTED_SHARDS {
-            status.unavailable_shards.push(describe_outage(directory, shards, shard, &outage, storage_hosts.len()));
-        }
+        outages.push((shard, outage, shards.find_recoverable_epoch(now, directory, shard)));
+    }
+    status.unavailable_shard_count = outages.len();
+    outages.sort_by_key(|(.., recoverable_epoch)| recoverable_epoch.is_none());
+    for (shard, outage, recoverable_epoch) in outages.into_iter().take(ClusterStatus::MAX_LISTED_SHARDS) {
+        let description = describe_outage(directory, shards, shard, &outage, storage_hosts.len());
+        status.unavailable_shards.push(UnavailableShard { recoverable_epoch, ..description });
     }
     status
 }
@@ -65,7 +69,8 @@ fn count_live_members(directory: &Directory, assignment: &Assignment) -> usize {
 }
 
 fn get_missing_replicas(shards: &ShardTable, shard: ShardId) -> Option<&[Endpoint]> {
-    shards.watches.get(&shard)?.missing_replicas.as_deref().filter(|replicas| !replicas.is_empty())
+    let blockage = shards.watches.get(&shard)?.blockage.as_ref()?;
+    Some(&blockage.missing_replicas[..]).filter(|replicas| !replicas.is_empty())
 }
 
 fn find_outage(
@@ -110,5 +115,10 @@ fn describe_outage(
         Outage::Recovering => "its new primary is recovering".to_owned(),
     };
     let awaited_peers = awaited.iter().filter_map(|replica| directory.get_peer(replica.index));
-    UnavailableShard { shard, awaited_peers: awaited_peers.map(|peer| peer.peer_id).collect(), reason }
+    UnavailableShard {
+        shard,
+        awaited_peers: awaited_peers.map(|peer| peer.peer_id).collect(),
+        reason,
+        recoverable_epoch: None,
+    }
 }

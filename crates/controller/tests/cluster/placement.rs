@@ -101,13 +101,48 @@ fn a_primary_that_does_not_activate_is_rotated_unless_it_is_blocked() {
     );
     for _ in 0..10 {
         cluster.run_for(Duration::from_secs(1));
-        let report = ShardReport::Blocked { shard, epoch: epoch + 1, missing_replicas: vec![target[2]] };
+        let report =
+            ShardReport::Blocked { shard, epoch: epoch + 1, missing_replicas: vec![target[2]], best_holder: None };
         cluster.send_request(successor, ToController::Shards(vec![report]));
     }
     assert_eq!(cluster.assignments[&shard].primary, target[1]);
     let awaited_peer = cluster.directory.get_peer(target[2].index).unwrap().peer_id;
     assert_eq!(cluster.query_status().unwrap().unavailable_shards[0].awaited_peers, [awaited_peer]);
     cluster.wait_until(|cluster| cluster.assignments[&shard].primary != target[1]);
+}
+
+#[test]
+fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
+    let mut cluster = Cluster::start_settled(5, 5, 1);
+    let (Assignment { shard, epoch, target, .. }, primary) = get_first_shard(&cluster);
+    let [successor, holder] =
+        [1, 2].map(|index| cluster.find_nodes(|process| process.endpoint == Some(target[index]))[0]);
+    cluster.get_process(successor).is_shard_role_stuck = true;
+    cluster.get_process(holder).is_shard_role_stuck = true;
+    let mut send_request = |node, request| {
+        cluster.send_request(node, request);
+        cluster.run_for(Duration::from_millis(200));
+        cluster.assignments[&shard].clone()
+    };
+    let report = ShardReport::Resign { shard, epoch, successor: Some(target[1]) };
+    let blocked = send_request(primary, ToController::Shards(vec![report]));
+    let epoch = blocked.epoch;
+    let create_report = |best_holder| {
+        let missing_replicas = vec![target[0], target[1], target[4]];
+        ToController::Shards(vec![ShardReport::Blocked { shard, epoch, missing_replicas, best_holder }])
+    };
+    let request = ToController::ForceRecovery { shard, epoch };
+    assert_eq!(send_request(primary, request.clone()), blocked);
+    send_request(successor, create_report(None));
+    assert_eq!(send_request(primary, request.clone()), blocked);
+    send_request(successor, create_report(Some(target[2])));
+    assert_eq!(send_request(primary, ToController::ForceRecovery { shard, epoch: epoch - 1 }), blocked);
+
+    let recovered = send_request(primary, request.clone());
+    assert_eq!(send_request(primary, request), recovered);
+    assert_eq!((recovered.epoch, recovered.primary), (epoch + 1, target[2]));
+    let members = recovered.active.unwrap().members;
+    assert!(members.len() == 2 && members.contains(&target[2]) && members.contains(&target[3]), "{members:?}");
 }
 
 #[test]

@@ -1,11 +1,11 @@
-//! Operators' calls: status, revocation and traces.
+//! Operators' calls: status, revocation, forced recovery and traces.
 
 use super::Peer;
 use super::application::get_serving_context;
 use super::drain::DrainPhase;
 use crate::{ClusterStatus, PeerRoles, PeerStatus};
 use listcast_cluster::QueryError;
-use listcast_directory::{Context, Directory};
+use listcast_directory::{Context, Directory, Epoch, ShardId};
 use listcast_forward::{Forwarder, Trace, TraceId};
 use listcast_group::{ErrorCode, GroupName, OperationError};
 use listcast_storage::StorageHealth;
@@ -105,17 +105,25 @@ impl Peer {
         Some((token, result.map_err(|error| OperationError::refused(get_error_code(error), error.to_string()))))
     }
 
-    /// Bans an identity from the cluster. The result comes from [`Self::poll_revocation`] within 2 s.
+    /// Bans an identity from the cluster. The result comes from [`Self::poll_operator_result`] within 2 s.
     pub fn revoke_peer(&mut self, now: Time, token: u64, peer_id: PeerId) {
         self.cluster.revoke_peer(now, token, peer_id);
     }
 
-    /// Returns the result of a [`Self::revoke_peer`] call, with its token.
-    pub fn poll_revocation(&mut self) -> Option<(u64, Result<(), OperationError>)> {
-        let (token, result) = self.cluster.poll_revocation()?;
+    /// Recovers `shard`, which is blocked in `epoch`, at the risk of data loss. The result comes from
+    /// [`Self::poll_operator_result`] within 2 s.
+    pub fn force_recovery(&mut self, now: Time, token: u64, shard: ShardId, epoch: Epoch) {
+        self.cluster.force_recovery(now, token, shard, epoch);
+    }
+
+    /// Returns the result of a [`Self::revoke_peer`] or [`Self::force_recovery`] call, with its token.
+    pub fn poll_operator_result(&mut self) -> Option<(u64, Result<(), OperationError>)> {
+        let (token, result) = self.cluster.poll_operator_result()?;
         let convert_error = |error: QueryError| match error {
             QueryError::TooManyPending => OperationError::refused(get_error_code(error), error.to_string()),
-            QueryError::TimedOut => OperationError::unknown(get_error_code(error), error.to_string()),
+            QueryError::TimedOut | QueryError::Conflict => {
+                OperationError::unknown(get_error_code(error), error.to_string())
+            }
         };
         Some((token, result.map_err(convert_error)))
     }
@@ -152,7 +160,7 @@ impl Peer {
 fn get_error_code(error: QueryError) -> ErrorCode {
     match error {
         QueryError::TooManyPending => ErrorCode::Overloaded,
-        QueryError::TimedOut => ErrorCode::Unavailable,
+        QueryError::TimedOut | QueryError::Conflict => ErrorCode::Unavailable,
     }
 }
 

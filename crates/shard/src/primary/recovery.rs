@@ -64,11 +64,11 @@ impl Primary {
                     self.resignation = Some(Resignation { successor: Some(best.holder), deadline: context.now });
                 }
             }
-            _ => {
+            best => {
                 let is_missing = |member: &&Endpoint| logs.iter().all(|log| log.holder.index != member.index);
                 let missing_replicas = active.members.iter().filter(is_missing).copied().collect();
-                let report =
-                    ShardReport::Blocked { shard: self.assignment.shard, epoch: self.epoch(), missing_replicas };
+                let (shard, best_holder) = (self.assignment.shard, best.map(|log| log.holder));
+                let report = ShardReport::Blocked { shard, epoch: self.epoch(), missing_replicas, best_holder };
                 self.repeat_report(context.now, environment, BLOCKED_REPORT_INTERVAL, report);
             }
         }

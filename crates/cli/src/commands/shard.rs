@@ -1,0 +1,30 @@
+//! `listcast shard`.
+
+use crate::{connection::ConnectionArguments, output::Output};
+use reqwest::Method;
+use serde_json::Value;
+
+#[derive(clap::Subcommand)]
+pub enum ShardCommand {
+    /// Make a shard whose disks are permanently lost continue from its best intact log
+    Recover {
+        /// The shard's number, from `listcast status`
+        shard: u32,
+        /// Confirm that acknowledged operations may be lost, and their sequences assigned again
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+}
+
+pub async fn run_shard(command: ShardCommand, output: Output) -> anyhow::Result<()> {
+    let ShardCommand::Recover { shard, accept_data_loss, connection } = command;
+    let path = format!("/v1/shards/{shard}/recover?accept_data_loss={accept_data_loss}");
+    let result: Value = connection.call_route(Method::POST, &path).await?;
+    let text = format!(
+        "shard {shard} continues from its best intact log; a member whose cursor is above its group's last sequence \
+         must restart its node and lower that cursor, or it skips new messages"
+    );
+    Ok(output.print_result(&result, text)?)
+}

@@ -1,0 +1,68 @@
+//! Forcing the recovery of a shard whose disks are gone.
+
+use crate::{
+    parse_results, run_on_node,
+    support::{
+        HttpClient, JsonSocket, assert_failure, assert_refused, create_command, create_options, run_command, wait_until,
+    },
+};
+use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
+use serde_json::json;
+use std::fs;
+
+/// Returns 3 nodes with a write quorum of 2. Their only shard has one message, one erased disk and two restarted logs.
+async fn start_blocked_cluster() -> LocalCluster {
+    let cluster = LocalCluster::start(LocalClusterOptions { shard_count: Some(1), ..create_options(3) }).await.unwrap();
+    let http = HttpClient::new(&cluster, 0);
+    let members = json!({"members": [cluster.get_peer_id(0).await.unwrap()]});
+    http.call_ok("PUT /v1/groups/room", members.to_string()).await;
+    http.call_ok("POST /v1/groups/room/messages", "before").await;
+    let output = run_on_node(&cluster, 0, &["shard", "recover", "1", "--accept-data-loss"]).await;
+    assert_failure(&output, 3, "does not list shard 1 as unavailable");
+
+    (0..3).for_each(|index| cluster.pause_node(index).unwrap());
+    for index in 0..3 {
+        cluster.kill_node(index).await.unwrap();
+    }
+    let identity_file = cluster.get_data_directory(2).join("identity.key");
+    let saved_identity_file = cluster.directory().join("identity.key");
+    fs::rename(&identity_file, &saved_identity_file).unwrap();
+    cluster.erase_node(2).await.unwrap();
+    fs::create_dir(cluster.get_data_directory(2)).unwrap();
+    fs::rename(&saved_identity_file, &identity_file).unwrap();
+    (0..3).for_each(|index| cluster.spawn_node(index).unwrap());
+    for index in 0..3 {
+        cluster.wait_until_ready(index).await.unwrap();
+    }
+    cluster
+}
+
+#[tokio::test]
+async fn blocked_shard_serves_again_only_after_forced_recovery() {
+    let cluster = start_blocked_cluster().await;
+    let http = HttpClient::new(&cluster, 0);
+    let erased_peer = cluster.get_peer_id(2).await.unwrap();
+    wait_until(async || {
+        let outage = &http.call("GET /v1/cluster", "").await.1["unavailable_shards"][0];
+        outage["recoverable_epoch"].is_u64() && outage["awaited_peers"] == json!([erased_peer])
+    })
+    .await;
+    let status = run_command(create_command(&["status", "--data-dir"]).arg(cluster.get_data_directory(1))).await;
+    assert!(String::from_utf8_lossy(&status.stdout).contains("listcast shard recover 1 --accept-data-loss"));
+
+    assert_failure(&run_on_node(&cluster, 1, &["shard", "recover", "1"]).await, 2, "--accept-data-loss");
+    for path in ["1/recover", "0/recover?accept_data_loss=true", "2/recover?accept_data_loss=true"] {
+        assert_refused(&http.call(&format!("POST /v1/shards/{path}"), "").await.1, "invalid_request");
+    }
+    assert_refused(&http.call("GET /v1/groups/room?timeout_ms=1000", "").await.1, "unavailable");
+
+    parse_results(&run_on_node(&cluster, 1, &["shard", "recover", "1", "--accept-data-loss"]).await);
+    cluster.wait_until_settled().await.unwrap();
+    assert!(fs::read_to_string(cluster.get_log_file(1)).unwrap().contains("acknowledged operations may be lost"));
+    // The write quorum of the first message had two disks, of which at most one was erased.
+    assert_eq!(http.call_ok("POST /v1/groups/room/messages", "after").await, json!({"sequence": 2}));
+    let mut socket = JsonSocket::connect(&cluster, 0).await;
+    socket.call_ok(json!({"op": "subscribe"})).await;
+    assert_eq!(socket.read_message().await["payload"], "YmVmb3Jl");
+    assert_eq!(socket.read_message().await["payload"], "YWZ0ZXI=");
+}

@@ -1,0 +1,51 @@
+//! Shards that have no safe recovery, and the operator's override for them.
+
+use super::draft::Draft;
+use super::repair::appoint_primary;
+use super::shard_table::ShardTable;
+use listcast_directory::{Directory, Epoch, ShardId};
+use listcast_wire::{Endpoint, Time};
+use std::time::Duration;
+
+/// A `Blocked` report is repeated every second. An older one than this no longer describes the shard.
+const BLOCKED_REPORT_LIFETIME: Duration = Duration::from_secs(10);
+
+/// The last `Blocked` report of the primary of the current epoch.
+pub(super) struct Blockage {
+    pub missing_replicas: Vec<Endpoint>,
+    pub best_holder: Option<Endpoint>,
+    pub report_time: Time,
+}
+
+impl ShardTable {
+    pub fn find_blockage(&self, now: Time, shard: ShardId) -> Option<&Blockage> {
+        let blockage = self.watches.get(&shard)?.blockage.as_ref();
+        blockage.filter(|blockage| now - blockage.report_time < BLOCKED_REPORT_LIFETIME)
+    }
+
+    /// Returns the epoch in which `shard` is blocked, if a live process has an intact log to continue from.
+    pub fn find_recoverable_epoch(&self, now: Time, directory: &Directory, shard: ShardId) -> Option<Epoch> {
+        let best_holder = self.find_blockage(now, shard)?.best_holder?;
+        let assignment = self.assignments.get(&shard)?;
+        let is_candidate = self.rank_primary_candidates(directory, assignment).contains(&best_holder);
+        (is_candidate && directory.is_live(assignment.primary)).then_some(assignment.epoch)
+    }
+
+    /// Removes the members without an intact log from the active configuration, and appoints the holder of the best
+    /// log. Entries that only the removed members had are lost. Returns `None` unless `shard` is recoverable in `epoch`.
+    pub fn force_recovery(&mut self, draft: &Draft, shard: ShardId, epoch: Epoch) -> Option<()> {
+        self.find_recoverable_epoch(draft.now, &draft.directory, shard).filter(|&current| current == epoch)?;
+        let Blockage { missing_replicas, best_holder, .. } = self.find_blockage(draft.now, shard)?;
+        let primary = (*best_holder)?;
+        let mut assignment = self.copy_assignment(shard)?;
+        let members = &mut assignment.active.as_mut()?.members;
+        members.retain(|member| member.index == primary.index || !missing_replicas.contains(member));
+        let records = missing_replicas.iter().filter_map(|replica| draft.directory.get_peer(replica.index));
+        let dropped_peers: Vec<_> = records.map(|record| record.peer_id).collect();
+        tracing::error!(%shard, epoch, ?dropped_peers, "forcing a recovery: acknowledged operations may be lost");
+        assignment.activation_count += 1;
+        appoint_primary(&mut assignment, primary, true);
+        self.store_assignment(draft.now, assignment, true);
+        Some(())
+    }
+}

@@ -1,0 +1,30 @@
+# Recovering a shard whose disks are lost
+
+## Problem
+
+A shard with too few intact logs refuses until the missing ones return. With 3 replicas and a write quorum of 2, one erased
+disk and a restart of the others is enough, although the two remaining logs then hold every acknowledged entry. The shard
+cannot know that neither of them is an old image. The operator can, and had no way to say so.
+
+## Options
+
+1. Recover automatically after a timeout. A long partition would then lose data without anybody's decision.
+2. A flag in the assignment that makes the primary skip the recovery rule. It changes the controllers' stored format, and
+   adds a branch to the rule that the model check covers.
+3. **The controllers narrow the active configuration to the members with an intact log, and appoint a new epoch.** The
+   ordinary rule then passes. No stored format changes.
+
+## What narrowing alone gets wrong
+
+These came from reading the recovery rule, not from a failed run.
+
+- A narrower configuration has a smaller read quorum, so the new primary could adopt its own log while a better one is
+  slow to answer. The `Blocked` report therefore names the holder of the best log, and that process is appointed.
+- Requests to the controllers are repeated and may be delayed. One that named only the shard could hit a later outage, so
+  it names the blocked epoch too. A copy that arrives after the first has taken effect is answered as `unknown`.
+
+## Not done
+
+After a real loss, sequences are assigned again, and a member that is ahead skips the new messages. Advancing every
+group's sequence past the lost ones would need a new log entry and a new kind of gap notice, and the shard does not know
+how far to advance. The operations guide has the manual step.
