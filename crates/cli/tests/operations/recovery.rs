@@ -8,7 +8,7 @@ use crate::{
 };
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use serde_json::json;
-use std::fs;
+use std::{fs, os::unix::fs::PermissionsExt};
 
 /// Returns 3 nodes with a write quorum of 2. Their only shard has one message, one erased disk and two restarted logs.
 async fn start_blocked_cluster() -> LocalCluster {
@@ -59,6 +59,8 @@ async fn blocked_shard_serves_again_only_after_forced_recovery() {
     parse_results(&run_on_node(&cluster, 1, &["shard", "recover", "1", "--accept-data-loss"]).await);
     cluster.wait_until_settled().await.unwrap();
     assert!(fs::read_to_string(cluster.get_log_file(1)).unwrap().contains("acknowledged operations may be lost"));
+    let storage_directory = fs::metadata(cluster.get_data_directory(2).join("shards")).unwrap();
+    assert_eq!(storage_directory.permissions().mode() & 0o777, 0o700);
     // The write quorum of the first message had two disks, of which at most one was erased.
     assert_eq!(http.call_ok("POST /v1/groups/room/messages", "after").await, json!({"sequence": 2}));
     let mut socket = JsonSocket::connect(&cluster, 0).await;

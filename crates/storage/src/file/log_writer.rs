@@ -5,9 +5,10 @@ use super::log_format::{
     BLOCK_BYTES, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FileHeader, FrameHeader, LogPosition, get_file_index,
     get_frame_bytes, get_log_path,
 };
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Read};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -152,7 +153,8 @@ impl BlockOutput<'_> {
 fn create_directory(directory: &Path, disk: &dyn Disk, headers: &[FileHeader; 2]) -> io::Result<()> {
     let temporary_directory = directory.with_added_extension("new");
     remove_directory_if_present(&temporary_directory)?;
-    fs::create_dir(&temporary_directory)?;
+    // The data directory may have been created by the user, with a mode that lets others read the payloads.
+    DirBuilder::new().mode(0o700).create(&temporary_directory)?;
     for (file_index, header) in headers.iter().enumerate() {
         let file = File::create(get_log_path(&temporary_directory, file_index))?;
         let mut block = header.encode();
