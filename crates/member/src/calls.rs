@@ -168,7 +168,7 @@ impl Calls {
             && deadline <= context.now
             && let Some(PendingCall { token, request, was_transmitted, .. }) = self.remove_call(counter)
         {
-            let message = format!("the shard of group {:?} did not answer within {:?}", request.group, request.timeout);
+            let message = describe_timeout(context, &request);
             let error = create_local_error(&request, was_transmitted, ErrorCode::Unavailable, message);
             self.completions.extend(token.map(|token| (token, Err(error))));
             shortened_groups.push(request.group);
@@ -261,6 +261,13 @@ fn check_limits(settings: &ClusterSettings, operation: &Operation) -> Result<(),
     }
     let (low, high) = limits.into_inner();
     Err(OperationError::refused(code, format!("the {subject} must be {low} to {high}, got {value}")))
+}
+
+fn describe_timeout(context: &Context, Request { group, timeout, .. }: &Request) -> String {
+    let shard = context.directory.find_shard(group.get_hash());
+    let has_primary = context.directory.get_primary(shard).is_some();
+    let cause = if has_primary { "" } else { ": it has no primary; `listcast status` gives the reason" };
+    format!("shard {shard} of group {group:?} did not answer within {timeout:.1?}{cause}")
 }
 
 /// Creates the error of a call that its shard has not answered.

@@ -54,6 +54,7 @@ mod timer;
 pub use error::NodeError;
 pub use handle::Node;
 pub use init::{InitOutcome, init_cluster};
+pub use listcast_directory::control::UnavailableShard;
 pub use listcast_directory::{ClusterSettings, Directory, DirectoryCache, PeerRecord, PeerState, ShardId};
 pub use listcast_group::{
     ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError, Outcome,

@@ -42,6 +42,10 @@ pub fn run_init(arguments: InitArguments, output: Output) -> anyhow::Result<()> 
     let start_command =
         format!("listcast node --data-dir {data_directory:?} --secret-file {secret_file:?} --listen IP:PORT");
     let cluster = init_cluster(InitOptions { data_directory, secret_file, settings })?;
-    let text = format!("created cluster {}; start its first node with:\n  {start_command}", cluster.cluster_id);
+    let mut text = format!("created cluster {}; start its first node with:\n  {start_command}", cluster.cluster_id);
+    if replicas > 1 {
+        text += "\nit accepts operations once a node on a second host has joined with --seed; a cluster of one host \
+                 needs `init --replicas 1`";
+    }
     Ok(output.print_result(&cluster, text)?)
 }

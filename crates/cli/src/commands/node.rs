@@ -11,8 +11,12 @@ use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
+    time::Duration,
 };
 use tokio::net::TcpListener;
+
+const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
+const MAX_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -66,9 +70,22 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     tracing::info!(peer_id = %node.peer_id(), listen = %addresses.listen, api = %addresses.api, "serving the API");
     tokio::select! {
         _ = node.wait_until_stopped() => {}
+        () = log_admission_delay(&node) => {}
         () = stop_signal.wait() => {}
     }
     Ok(server.shutdown().await?)
+}
+
+/// Logs why the node is not ready, at growing intervals, until it first is. It never returns.
+async fn log_admission_delay(node: &Node) {
+    let mut interval = FIRST_WARNING_DELAY;
+    while tokio::time::timeout(interval, node.wait_until_ready()).await.is_err() {
+        if let Some(reason) = node.get_status().await.ok().and_then(|status| status.not_ready_reason) {
+            tracing::warn!(?reason, "the node is not ready");
+        }
+        interval = MAX_WARNING_INTERVAL.min(interval * 2);
+    }
+    std::future::pending().await
 }
 
 impl NodeArguments {

@@ -34,15 +34,14 @@ pub async fn run_peer(command: PeerCommand, output: Output) -> anyhow::Result<()
 }
 
 async fn list_peers(connection: &ConnectionArguments, output: Output) -> anyhow::Result<()> {
+    let mut page: PeerPageBody = connection.call_route(Method::GET, "/v1/peers").await?;
     output.print_progress(format!("{:<32}  {:<8}  {:<7}  {:<21}  SITE", "PEER ID", "STATE", "STORAGE", "ADDRESS"))?;
-    let mut path = "/v1/peers".to_owned();
     loop {
-        let page: PeerPageBody = connection.call_route(Method::GET, &path).await?;
         for peer in &page.peers {
             let PeerBody { peer_id, state, is_storage, address, site } = peer;
             output.print_result(peer, format!("{peer_id}  {state:<8}  {is_storage:<7}  {address:<21}  {site:?}"))?;
         }
         let Some(after) = page.next_after else { return Ok(()) };
-        path = format!("/v1/peers?after={after}");
+        page = connection.call_route(Method::GET, &format!("/v1/peers?after={after}")).await?;
     }
 }

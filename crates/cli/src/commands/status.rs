@@ -5,7 +5,7 @@ use crate::{
     output::{Output, escape_text},
 };
 use anyhow::Context;
-use listcast_node::{ClusterStatus, PeerStatus};
+use listcast_node::{ClusterStatus, PeerStatus, UnavailableShard};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -74,16 +74,21 @@ fn list_cluster_rows(cluster: &ClusterStatus) -> Vec<(&'static str, String)> {
         };
         ("controller", format!("{} ({role})", controller.peer_id))
     }));
-    for outage in &cluster.unavailable_shards {
-        let (shard, mut text) = (outage.shard, outage.reason.clone());
+    let has_same_cause = |first: &UnavailableShard, second: &UnavailableShard| {
+        let is_recoverable = first.recoverable_epoch.or(second.recoverable_epoch).is_some();
+        !is_recoverable && (&first.reason, &first.awaited_peers) == (&second.reason, &second.awaited_peers)
+    };
+    for outages in cluster.unavailable_shards.chunk_by(has_same_cause) {
+        let outage = &outages[0];
+        let (shards, mut text) = (join_items(outages.iter().map(|outage| outage.shard)), outage.reason.clone());
         if !outage.awaited_peers.is_empty() {
             text += &format!("; awaited peers: {}", join_items(&outage.awaited_peers));
         }
-        rows.push(("unavailable shard", format!("{shard}: {text}")));
+        rows.push(("unavailable shard", format!("{shards}: {text}")));
         if outage.recoverable_epoch.is_some() {
             rows.push((
                 "",
-                format!("if their disks are permanently lost: listcast shard recover {shard} --accept-data-loss"),
+                format!("if their disks are permanently lost: listcast shard recover {shards} --accept-data-loss"),
             ));
         }
     }

@@ -107,7 +107,8 @@ fn describe_outage(
     let awaited = get_missing_replicas(shards, shard).map_or_else(|| down_members.copied().collect(), <[_]>::to_vec);
     let reason = match outage {
         Outage::TooFewHosts => {
-            format!("needs {} storage hosts, has {host_count}", directory.settings().get_min_replica_count())
+            let min_host_count = directory.settings().get_min_replica_count();
+            format!("needs {min_host_count} storage hosts with different --host names, has {host_count}")
         }
         Outage::NoLiveReplica => "none of its replicas is live".to_owned(),
         Outage::Blocked => "too few intact logs for a safe recovery".to_owned(),

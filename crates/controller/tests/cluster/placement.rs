@@ -24,7 +24,7 @@ fn a_single_host_reports_what_it_lacks() {
     cluster.run_for(Duration::from_secs(5));
     let status = cluster.query_status().unwrap();
     assert_eq!(status.unavailable_shard_count, 8);
-    assert_eq!(status.unavailable_shards[0].reason, "needs 2 storage hosts, has 1");
+    assert_eq!(status.unavailable_shards[0].reason, "needs 2 storage hosts with different --host names, has 1");
     cluster.add_nodes(1);
     cluster.wait_until_settled();
 }
