@@ -24,7 +24,7 @@ two marked *:
 
 **Not changed.** With 3/2, "erase B, restart A, C lags" stops the shard for good: two intact logs, where three are needed. Counting the
 erased disk as the one tolerated fault, as the controllers do, would recover it, but would silently lose messages if A's disk were old too.
-The refusal stays, and the guarantees state it. An operator's override would be the remedy; there is none.
+The refusal stays, and the guarantees state it. The remedy is an [operator's override](forced-recovery.md).
 
 ## Planted bugs
 

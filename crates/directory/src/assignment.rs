@@ -40,7 +40,7 @@ pub struct Assignment {
     pub directory_version: DirectoryVersion,
     /// The epoch of `primary`'s appointment.
     pub epoch: Epoch,
-    /// The appointed primary. It serves once `active.start.epoch == epoch`.
+    /// The appointed primary. It serves once the record [is activated](Self::is_activated).
     pub primary: Endpoint,
     /// The last activated configuration, or `None` if the shard has never served.
     pub active: Option<Configuration>,
@@ -48,6 +48,18 @@ pub struct Assignment {
     pub activation_count: u64,
     /// Where the replicas should be: live storage peers on different hosts, the preferred primary first.
     pub target: Vec<Endpoint>,
+}
+
+impl Assignment {
+    /// Returns whether `primary` has had a configuration activated in its epoch, and so may serve.
+    pub fn is_activated(&self) -> bool {
+        self.active.as_ref().is_some_and(|active| active.start.epoch == self.epoch)
+    }
+
+    /// Returns the members of the active configuration. A shard that has never served has none.
+    pub fn get_members(&self) -> &[Endpoint] {
+        self.active.as_ref().map_or(&[], |active| &active.members)
+    }
 }
 
 /// A message from a shard replica to the controllers.

@@ -138,7 +138,7 @@ pub(crate) struct IncomingTransfer {
 }
 
 impl IncomingTransfer {
-    /// Returns `None` if the part is malformed or out of place.
+    /// Returns `None` if the part is malformed or out of order.
     pub fn handle_part(
         &mut self,
         context: &Context,

@@ -82,7 +82,7 @@ impl Cluster {
         peer
     }
 
-    /// Returns the peers that have not left for good.
+    /// Returns the peers that have not left permanently.
     pub fn list_current_peers(&self) -> Vec<PeerNumber> {
         (0..self.machines.len()).filter(|peer| !self.machines[*peer].is_retired).collect()
     }

@@ -41,7 +41,7 @@ pub enum FaultKind {
     TruncatedDisk,
     /// Reads fail until the next restart.
     UnreadableDisk,
-    /// A new peer joins and an old one leaves for good.
+    /// A new peer joins and an old one leaves permanently.
     Replacement,
     /// Every peer is replaced, one after another.
     FleetReplacement,

@@ -64,7 +64,7 @@ impl<'a> Injector<'a> {
     }
 
     /// Starts calls and lets them get part of the way, then returns a peer that they are likely to depend on.
-    fn prepare_victim(&mut self) -> Result<PeerNumber, Violation> {
+    fn prepare_target(&mut self) -> Result<PeerNumber, Violation> {
         let group = self.simulation.choose_group();
         for _ in 0..3 {
             self.simulation.start_random_calls(group);
@@ -94,7 +94,7 @@ impl<'a> Injector<'a> {
         if kind.is_destructive() {
             return self.inject_destructive_fault(kind);
         }
-        let peer = self.prepare_victim()?;
+        let peer = self.prepare_target()?;
         match kind {
             FaultKind::Drain => self.apply_temporarily(Fault::Drain(peer), Fault::Start(peer)),
             FaultKind::Pause => self.apply_temporarily(Fault::Pause(peer), Fault::Resume(peer)),
@@ -221,7 +221,7 @@ impl<'a> Injector<'a> {
         self.destroy_copy(kind, None)
     }
 
-    fn destroy_copy(&mut self, kind: FaultKind, victim: Option<PeerNumber>) -> Result<(), Violation> {
+    fn destroy_copy(&mut self, kind: FaultKind, target: Option<PeerNumber>) -> Result<(), Violation> {
         let overlaps = self.simulation.cluster.configuration.overlaps_destructive_faults;
         if overlaps {
             self.may_be_unrecoverable = true;
@@ -234,10 +234,10 @@ impl<'a> Injector<'a> {
         if kind == FaultKind::RolledBackDisk {
             // An image from within the current configuration is the one that a replica cannot recognize as old.
             self.back_up_disks()?;
-            self.prepare_victim()?;
+            self.prepare_target()?;
             self.simulation.advance_time(RECENT_IMAGE_AGE)?;
         }
-        let peer = victim.unwrap_or(self.prepare_victim()?);
+        let peer = target.unwrap_or(self.prepare_target()?);
         match kind {
             FaultKind::Replacement => self.replace_peer(peer)?,
             FaultKind::UnreadableDisk => self.simulation.apply_fault(Fault::FailReads(peer))?,
@@ -265,9 +265,9 @@ impl<'a> Injector<'a> {
     }
 
     /// Pauses a random minority, so that a recovery may hear only from the damaged replica.
-    fn pause_other_peers(&mut self, victim: PeerNumber) -> Result<(), Violation> {
+    fn pause_other_peers(&mut self, target: PeerNumber) -> Result<(), Violation> {
         let mut peers = self.simulation.cluster.list_current_peers();
-        peers.retain(|peer| *peer != victim);
+        peers.retain(|peer| *peer != target);
         peers.shuffle(&mut self.simulation.cluster.random);
         for &peer in &peers[..peers.len().div_ceil(3)] {
             let duration = self.draw_milliseconds(1500, 6000);

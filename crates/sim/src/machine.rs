@@ -29,7 +29,7 @@ pub struct Machine {
     pub site: usize,
     pub host: usize,
     pub is_storage: bool,
-    /// Whether the peer has left for good.
+    /// Whether the peer has left permanently.
     pub is_retired: bool,
     pub cluster_file: ClusterFile,
     pub volumes: [Volume; 2],

@@ -81,7 +81,7 @@ impl Simulation {
         }
     }
 
-    /// Returns a peer that has not left for good.
+    /// Returns a peer that has not left permanently.
     pub(crate) fn choose_peer(&mut self) -> PeerNumber {
         loop {
             let peer = self.cluster.random.random_range(0..self.cluster.machines.len());

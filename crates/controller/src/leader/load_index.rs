@@ -35,11 +35,7 @@ pub(super) struct LoadIndex {
 
 /// Iterates over the processes that `assignment` names, with repetitions.
 pub(super) fn iter_named_endpoints(assignment: &Assignment) -> impl Iterator<Item = Endpoint> {
-    get_members(assignment).iter().chain(&assignment.target).copied().chain([assignment.primary])
-}
-
-pub(super) fn get_members(assignment: &Assignment) -> &[Endpoint] {
-    assignment.active.as_ref().map_or(&[], |configuration| &configuration.members)
+    assignment.get_members().iter().chain(&assignment.target).copied().chain([assignment.primary])
 }
 
 fn get_sort_key(index: PeerIndex, load: &PeerLoad) -> (u32, u32, PeerIndex) {

@@ -2,8 +2,7 @@
 
 use super::MAX_BATCH_ITEM_COUNT;
 use super::draft::Draft;
-use super::load_index::get_members;
-use super::shard_table::{ShardTable, is_activated};
+use super::shard_table::ShardTable;
 use listcast_directory::{Assignment, Directory, Location, PeerState, ShardId};
 use listcast_wire::Endpoint;
 
@@ -16,7 +15,7 @@ pub(super) fn appoint_primary(assignment: &mut Assignment, primary: Endpoint, is
 }
 
 fn is_member_peer(assignment: &Assignment, location: &Location) -> bool {
-    get_members(assignment).iter().any(|member| member.index == location.endpoint.index)
+    assignment.get_members().iter().any(|member| member.index == location.endpoint.index)
 }
 
 impl ShardTable {
@@ -95,7 +94,7 @@ impl ShardTable {
     /// Adds the peers of the active configuration, which hold the data, where `target` has room. One that has restarted
     /// also displaces a substitute that has not joined yet.
     fn restore_members(&self, assignment: &Assignment, replica_count: usize, target: &mut Vec<Location>) {
-        for member in get_members(assignment) {
+        for member in assignment.get_members() {
             let Some(location) = self.loads.get_candidate(member.index) else { continue };
             let conflict = target.iter().position(|other| other.host == location.host);
             if conflict.is_none() && target.len() < replica_count {
@@ -116,7 +115,7 @@ impl ShardTable {
         let home_site = preferred.and_then(|endpoint| directory.get_peer(endpoint.index)).map(|peer| peer.site);
         let best_position = (0..target.len()).min_by_key(|&position| {
             let Location { endpoint, site, .. } = target[position];
-            let is_member = get_members(assignment).contains(&endpoint);
+            let is_member = assignment.get_members().contains(&endpoint);
             let primary_count = self.loads.get_primary_count(endpoint.index);
             (
                 Some(endpoint) != preferred,
@@ -133,7 +132,7 @@ impl ShardTable {
 
     /// Returns the live processes that can recover the shard, the best first.
     pub fn rank_primary_candidates(&self, directory: &Directory, assignment: &Assignment) -> Vec<Endpoint> {
-        let holders = if assignment.active.is_some() { get_members(assignment) } else { &assignment.target };
+        let holders = if assignment.active.is_some() { assignment.get_members() } else { &assignment.target };
         let records = holders.iter().filter_map(|holder| Some((holder, directory.get_peer(holder.index)?)));
         let mut records: Vec<_> = records.filter(|(_, record)| record.is_live() && record.is_storage).collect();
         records.sort_by_key(|(holder, record)| {
@@ -159,7 +158,7 @@ impl ShardTable {
             let has_enough_targets = assignment.target.len() >= draft.directory.settings().get_min_replica_count();
             let mut candidates = self.rank_primary_candidates(&draft.directory, &assignment);
             candidates.retain(|&candidate| candidate != assignment.primary);
-            if !is_activated(&assignment) && !is_blocked && has_enough_targets && !candidates.is_empty() {
+            if !assignment.is_activated() && !is_blocked && has_enough_targets && !candidates.is_empty() {
                 appoint_primary(&mut assignment, candidates[(attempt_count - 1) % candidates.len()], true);
                 self.store_assignment(draft.now, assignment, true);
             }

@@ -2,9 +2,8 @@
 
 use super::blockage::Blockage;
 use super::draft::Draft;
-use super::load_index::get_members;
 use super::repair::appoint_primary;
-use super::shard_table::{ShardTable, is_activated};
+use super::shard_table::ShardTable;
 use listcast_directory::control::{FromController, Sender};
 use listcast_directory::{Assignment, Change, Configuration, Directory, ShardReport};
 use listcast_wire::Endpoint;
@@ -51,7 +50,7 @@ impl ShardTable {
                 self.mark_stalled(draft, replica.index);
                 self.dirty_shards.insert(shard);
             }
-            ShardReport::Oversized { .. } if is_activated(&assignment) => self.split_oversized_shard(draft, shard),
+            ShardReport::Oversized { .. } if assignment.is_activated() => self.split_oversized_shard(draft, shard),
             _ => {}
         }
     }
@@ -62,7 +61,7 @@ impl ShardTable {
         {
             return tracing::warn!(shard = ?assignment.shard, ?configuration, "refused an invalid configuration");
         }
-        if !is_activated(&assignment) {
+        if !assignment.is_activated() {
             draft.changes.push(Change::SetPrimary { shard: assignment.shard, primary: Some(assignment.primary.index) });
         }
         assignment.active = Some(configuration);
@@ -89,6 +88,6 @@ impl ShardTable {
 /// A new member must be in the directory, since a vacant index may be given to another peer.
 fn are_members_valid(directory: &Directory, assignment: &Assignment, configuration: &Configuration) -> bool {
     let is_known =
-        |member: &Endpoint| get_members(assignment).contains(member) || directory.get_peer(member.index).is_some();
+        |member: &Endpoint| assignment.get_members().contains(member) || directory.get_peer(member.index).is_some();
     (1..=MAX_ENDPOINT_COUNT).contains(&configuration.members.len()) && configuration.members.iter().all(is_known)
 }

@@ -2,7 +2,7 @@
 
 use super::blockage::Blockage;
 use super::draft::{Draft, find_recipient};
-use super::load_index::{LoadIndex, get_members, iter_named_endpoints};
+use super::load_index::{LoadIndex, iter_named_endpoints};
 use super::placement::Placement;
 use super::rebalance::RebalanceSchedule;
 use crate::state::{SiteDistances, State};
@@ -50,14 +50,10 @@ pub(super) struct ShardTable {
     directives: BTreeMap<PeerIndex, BTreeSet<ShardId>>,
 }
 
-pub(super) fn is_activated(assignment: &Assignment) -> bool {
-    assignment.active.as_ref().is_some_and(|configuration| configuration.start.epoch == assignment.epoch)
-}
-
 /// Returns whether the shard serves with exactly its target and its preferred primary.
 pub(super) fn is_settled(assignment: &Assignment) -> bool {
-    let members = get_members(assignment);
-    is_activated(assignment)
+    let members = assignment.get_members();
+    assignment.is_activated()
         && assignment.target.first() == Some(&assignment.primary)
         && members.len() == assignment.target.len()
         && members.iter().all(|member| assignment.target.contains(member))
@@ -108,7 +104,8 @@ impl ShardTable {
     }
 
     pub fn set_storage_full(&mut self, draft: &mut Draft, index: PeerIndex, is_full: bool) {
-        if if is_full { self.full_peers.insert(index) } else { self.full_peers.remove(&index) } {
+        let is_changed = if is_full { self.full_peers.insert(index) } else { self.full_peers.remove(&index) };
+        if is_changed {
             draft.batch.storage_changes.push((index, is_full));
             self.handle_peer_change(&draft.directory, index);
         }
@@ -155,7 +152,7 @@ impl ShardTable {
                 self.send_assignment(endpoint.index, shard);
             }
             if let Some(watch) = self.watches.get_mut(&shard) {
-                watch.blockage.take_if(|_| previous.epoch != assignment.epoch || is_activated(&assignment));
+                watch.blockage.take_if(|_| previous.epoch != assignment.epoch || assignment.is_activated());
                 if previous.activation_count != assignment.activation_count {
                     watch.attempt_count = 0;
                 }

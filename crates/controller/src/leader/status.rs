@@ -1,7 +1,6 @@
 //! The leader's answer to a status query.
 
-use super::load_index::get_members;
-use super::shard_table::{ShardTable, is_activated, is_settled};
+use super::shard_table::{ShardTable, is_settled};
 use crate::consensus::Replica;
 use listcast_directory::control::{ClusterStatus, ControllerStatus, UnavailableShard};
 use listcast_directory::{Assignment, Directory, PeerState, ShardId};
@@ -65,7 +64,7 @@ fn list_controllers(replica: &Replica) -> Vec<ControllerStatus> {
 }
 
 fn count_live_members(directory: &Directory, assignment: &Assignment) -> usize {
-    get_members(assignment).iter().filter(|&&member| directory.is_live(member)).count()
+    assignment.get_members().iter().filter(|&&member| directory.is_live(member)).count()
 }
 
 fn get_missing_replicas(shards: &ShardTable, shard: ShardId) -> Option<&[Endpoint]> {
@@ -80,9 +79,9 @@ fn find_outage(
     host_count: usize,
 ) -> Option<Outage> {
     let Some(assignment) = assignment else { return Some(Outage::TooFewHosts) };
-    let write_quorum = directory.settings().get_write_quorum(get_members(assignment).len());
+    let write_quorum = directory.settings().get_write_quorum(assignment.get_members().len());
     let is_primary_live = directory.is_live(assignment.primary);
-    if is_activated(assignment) && is_primary_live && count_live_members(directory, assignment) >= write_quorum {
+    if assignment.is_activated() && is_primary_live && count_live_members(directory, assignment) >= write_quorum {
         None
     } else if host_count < directory.settings().get_min_replica_count() {
         Some(Outage::TooFewHosts)
@@ -91,7 +90,7 @@ fn find_outage(
     } else if get_missing_replicas(shards, assignment.shard).is_some() {
         Some(Outage::Blocked)
     } else {
-        Some(if is_activated(assignment) { Outage::NoQuorum } else { Outage::Recovering })
+        Some(if assignment.is_activated() { Outage::NoQuorum } else { Outage::Recovering })
     }
 }
 
@@ -102,7 +101,7 @@ fn describe_outage(
     outage: &Outage,
     host_count: usize,
 ) -> UnavailableShard {
-    let members = shards.assignments.get(&shard).map_or(&[][..], |assignment| get_members(assignment));
+    let members = shards.assignments.get(&shard).map_or(&[][..], |assignment| assignment.get_members());
     let down_members = members.iter().filter(|member| directory.get_live_endpoint(member.index).is_none());
     let awaited = get_missing_replicas(shards, shard).map_or_else(|| down_members.copied().collect(), <[_]>::to_vec);
     let reason = match outage {

@@ -57,13 +57,13 @@ fn shards_of_a_killed_leader_are_activated_within_a_second() {
 fn a_whole_cluster_restarts_with_one_old_or_empty_disk() {
     for (node_count, seed) in (2..=9).flat_map(|node_count| (0..6).map(move |seed| (node_count, seed))) {
         let mut cluster = Cluster::start_settled(seed, node_count, 1);
-        let victim = seed as usize / 2 % node_count;
-        let old_image = cluster.get_process(victim).disk.capture_image(CrashOutcome::default());
+        let target = seed as usize / 2 % node_count;
+        let old_image = cluster.get_process(target).disk.capture_image(CrashOutcome::default());
         cluster.kill_node(node_count - 1);
         cluster.start_node(node_count - 1);
         cluster.wait_until_settled();
         (0..node_count).for_each(|node| cluster.kill_node(node));
-        cluster.nodes[victim].image = if seed % 2 == 0 { old_image } else { DiskImage::default() };
+        cluster.nodes[target].image = if seed % 2 == 0 { old_image } else { DiskImage::default() };
         (0..node_count).for_each(|node| cluster.start_node(node));
         cluster.wait_until_settled();
     }

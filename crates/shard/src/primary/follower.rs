@@ -146,7 +146,7 @@ impl Follower {
     }
 
     /// Starts a new round if the follower's position has become known, or if it can no longer be served in this one.
-    pub fn synchronize(
+    pub fn advance_mode(
         &mut self,
         now: Time,
         environment: &mut Environment,

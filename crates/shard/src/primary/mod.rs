@@ -114,14 +114,14 @@ impl Primary {
     }
 
     fn is_activated(&self) -> bool {
-        self.assignment.active.as_ref().is_some_and(|active| active.start.epoch == self.epoch())
+        self.assignment.is_activated()
     }
 
     pub fn is_serving(&self) -> bool {
         self.is_activated() && self.resignation.is_none()
     }
 
-    fn lead<'a>(
+    fn create_leader<'a>(
         &'a mut self,
         context: &'a Context<'a>,
         environment: &'a mut Environment,
@@ -152,7 +152,7 @@ impl Primary {
         self.update_followers(context, environment);
         if !was_activated
             && self.is_activated()
-            && let Some(mut leader) = self.lead(context, environment, copy)
+            && let Some(mut leader) = self.create_leader(context, environment, copy)
         {
             tracing::debug!(assignment = ?leader.primary.assignment, "serving");
             leader.watch_all_groups();
@@ -175,7 +175,7 @@ impl Primary {
             environment.send_report(ShardReport::Query { shards: vec![shard] });
         }
         if self.is_serving()
-            && let Some(mut leader) = self.lead(context, environment, copy)
+            && let Some(mut leader) = self.create_leader(context, environment, copy)
         {
             let result = leader.notify_after_update(update);
             leader.check_read(result);
@@ -191,7 +191,7 @@ impl Primary {
         (from, from_id): (Endpoint, PeerId),
         message: ToShard,
     ) {
-        let Some(mut leader) = self.lead(context, environment, copy) else { return };
+        let Some(mut leader) = self.create_leader(context, environment, copy) else { return };
         let result = match message {
             ToShard::Call(call) => leader.handle_call(from, from_id, call),
             ToShard::Fetch { group, after, max_bytes } => leader.handle_fetch(from, from_id, group, after, max_bytes),
@@ -212,13 +212,13 @@ impl Primary {
     pub fn flush(&mut self, context: &Context, environment: &mut Environment, copy: &mut Option<ShardCopy>) -> bool {
         self.review_deadline = None;
         if self.start_index.is_none() && self.resignation.is_none() {
-            self.recover(context, environment, copy);
+            self.recover_log(context, environment, copy);
         }
-        if let Some(mut leader) = self.lead(context, environment, copy) {
+        if let Some(mut leader) = self.create_leader(context, environment, copy) {
             let result = leader.flush();
             leader.check_read(result);
         }
-        let is_leading = self.lead(context, environment, copy).is_some();
+        let is_leading = self.create_leader(context, environment, copy).is_some();
         if !is_leading && self.start_index.is_some() {
             // The copy is damaged. Nothing more can be sent or committed.
             self.resignation.get_or_insert(Resignation { successor: None, deadline: context.now }).deadline =
@@ -270,8 +270,8 @@ impl Leader<'_> {
             self.run_pushes();
             self.run_tick()?;
         }
-        self.replicate()?;
-        self.reconfigure();
+        self.replicate_entries()?;
+        self.advance_reconfiguration();
         Ok(())
     }
 

@@ -23,13 +23,9 @@ impl Primary {
         self.followers.iter().find(|follower| follower.endpoint == endpoint)
     }
 
-    fn get_active_members(&self) -> &[Endpoint] {
-        self.assignment.active.as_ref().map_or(&[], |active| &active.members)
-    }
-
     fn iter_named_replicas(&self) -> impl Iterator<Item = Endpoint> {
         let proposed = self.proposal.iter().flat_map(|proposal| &proposal.members);
-        self.assignment.target.iter().chain(self.get_active_members()).chain(proposed).copied()
+        self.assignment.target.iter().chain(self.assignment.get_members()).chain(proposed).copied()
     }
 
     /// Returns the processes that need the log. Until activation, that includes the restarted members.
@@ -93,7 +89,7 @@ fn is_up(context: &Context, endpoint: Endpoint) -> bool {
 }
 
 impl Leader<'_> {
-    pub(super) fn reconfigure(&mut self) {
+    pub(super) fn advance_reconfiguration(&mut self) {
         let now = self.context.now;
         let stall_deadline = self.primary.local_waiting_since.map(|since| since + STALL_TIMEOUT);
         let is_disk_stalled = stall_deadline.is_some_and(|deadline| deadline <= now);
@@ -121,10 +117,10 @@ impl Leader<'_> {
         } else if let Some(report) = self.create_target_report() {
             self.primary.repeat_report(now, self.environment, SLOW_REPORT_INTERVAL, report);
         } else {
-            let is_member = |follower: &Follower| self.primary.get_active_members().contains(&follower.endpoint);
+            let is_member = |follower: &Follower| self.primary.assignment.get_members().contains(&follower.endpoint);
             self.primary.is_settled = self.primary.is_activated()
                 && self.primary.assignment.target.first() == Some(&self.context.local)
-                && self.primary.followers.len() + 1 == self.primary.get_active_members().len()
+                && self.primary.followers.len() + 1 == self.primary.assignment.get_members().len()
                 && self.primary.followers.iter().all(|follower| is_member(follower) && self.is_ready(follower));
         }
     }
@@ -134,7 +130,7 @@ impl Leader<'_> {
         let lag_bytes = self.copy.log.get_bytes_between(follower.durable_index, self.primary.commit_index);
         !follower.is_stalled
             && Some(follower.durable_index) >= self.primary.start_index
-            && (lag_bytes <= MAX_JOIN_LAG_BYTES || self.primary.get_active_members().contains(&follower.endpoint))
+            && (lag_bytes <= MAX_JOIN_LAG_BYTES || self.primary.assignment.get_members().contains(&follower.endpoint))
     }
 
     /// Returns the ready replicas in the order of preference: the targets, then the other members.
@@ -165,7 +161,7 @@ impl Leader<'_> {
     fn propose_configuration(&mut self) {
         let members = self.choose_members();
         let primary = &*self.primary;
-        let active_members = primary.get_active_members();
+        let active_members = primary.assignment.get_members();
         let is_unchanged =
             members.len() == active_members.len() && members.iter().all(|next| active_members.contains(next));
         let start_index = members.iter().map(|&member| self.get_durable_index(member)).min();
@@ -200,7 +196,7 @@ impl Leader<'_> {
             // The preferred primary may share a host with this one, and then cannot join until this one has left.
             let is_detour = !target.contains(&self.context.local) && target.contains(endpoint) && self.blocks_target();
             (must_leave || is_preferred || is_detour)
-                && self.primary.get_active_members().contains(endpoint)
+                && self.primary.assignment.get_members().contains(endpoint)
                 && is_up(self.context, *endpoint)
         };
         self.iter_ready_followers().find(is_acceptable).filter(|_| self.primary.is_activated() || must_leave)

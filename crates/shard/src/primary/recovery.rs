@@ -33,7 +33,12 @@ fn is_recovery_safe(settings: &ClusterSettings, active: &Configuration, logs: &[
 }
 
 impl Primary {
-    pub(super) fn recover(&mut self, context: &Context, environment: &mut Environment, copy: &mut Option<ShardCopy>) {
+    pub(super) fn recover_log(
+        &mut self,
+        context: &Context,
+        environment: &mut Environment,
+        copy: &mut Option<ShardCopy>,
+    ) {
         for follower in &mut self.followers {
             follower.send_probe(context.now, environment, &self.assignment);
         }
@@ -89,7 +94,7 @@ impl Primary {
         self.start_index = Some(adopted.log.get_last_index() + 1);
         self.phase_start = context.now;
         let epoch = self.epoch();
-        if let Some(mut leader) = self.lead(context, environment, copy) {
+        if let Some(mut leader) = self.create_leader(context, environment, copy) {
             leader.append_entry(Entry::StartEpoch(epoch));
         }
     }

@@ -72,7 +72,7 @@ impl Leader<'_> {
             || self.copy.log.get_bytes_between(self.primary.commit_index, u64::MAX) >= MAX_UNCOMMITTED_BYTES
     }
 
-    pub(super) fn replicate(&mut self) -> Result<(), StorageError> {
+    pub(super) fn replicate_entries(&mut self) -> Result<(), StorageError> {
         self.release_entries();
         self.advance_commit();
         let Self { primary, copy, context, environment } = self;
@@ -85,7 +85,7 @@ impl Leader<'_> {
         copy.log.trim_through(trim_index);
         for follower in &mut primary.followers {
             let was_fit = (follower.is_stalled, follower.durable_index > 0);
-            follower.synchronize(context.now, environment, copy, &mut primary.round_count);
+            follower.advance_mode(context.now, environment, copy, &mut primary.round_count);
             follower.send_probe(context.now, environment, &primary.assignment);
             follower.send_log(
                 context.now,
