@@ -10,6 +10,13 @@ use std::time::Duration;
 /// After this time without a confirmation the process exits anyway, and is detected as failed.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A process that is marked down again within this time of its return waits before it asks to be marked up, because
+/// every peer has to apply both changes. The wait is per peer of the cluster, and doubles with each repetition.
+const FLAP_WINDOW: Duration = Duration::from_secs(60);
+const FLAP_DELAY_PER_PEER: Duration = Duration::from_micros(250);
+const MAX_FLAP_DOUBLINGS: u32 = 5;
+const MAX_FLAP_DELAY: Duration = Duration::from_secs(30);
+
 /// The fields of [`ToController::Alive`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Condition {
@@ -42,6 +49,9 @@ pub(crate) struct ConditionReporter {
     confirmed_version: DirectoryVersion,
     phase: Phase,
     retry: Retry,
+    was_marked_down: bool,
+    /// The number of times in a row that the process has been marked down, and when it last asked to be marked up.
+    flaps: Option<(u32, Time)>,
 }
 
 impl ConditionReporter {
@@ -94,6 +104,9 @@ impl ConditionReporter {
             self.phase = Phase::Exited;
         }
         let is_marked_down = !directory.is_live(local) && directory.version() >= self.confirmed_version;
+        if !std::mem::replace(&mut self.was_marked_down, is_marked_down) && is_marked_down && self.is_running() {
+            self.retry = Retry::new(self.record_flap(now, directory.live_peer_count()));
+        }
         let message = match self.phase {
             Phase::Running if self.is_unconfirmed || is_marked_down => self.condition.into(),
             Phase::Exiting { .. } => ToController::Exit,
@@ -108,10 +121,34 @@ impl ConditionReporter {
         Some((self.retry.poll_attempt(now, random)?, message))
     }
 
+    /// Returns when the process may ask to be marked up.
+    fn record_flap(&mut self, now: Time, peer_count: usize) -> Time {
+        let flap_count = self.flaps.filter(|(_, time)| now - *time < FLAP_WINDOW).map_or(0, |(count, _)| count + 1);
+        let delay = FLAP_DELAY_PER_PEER * peer_count as u32 * ((1 << flap_count.min(MAX_FLAP_DOUBLINGS)) - 1);
+        self.flaps.insert((flap_count, now + delay.min(MAX_FLAP_DELAY))).1
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         match self.phase {
             Phase::Exiting { deadline } => self.retry.deadline().map(|retry_time| retry_time.min(deadline)),
             Phase::Running | Phase::Exited => self.retry.deadline(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flapping_process_waits_longer_each_time() {
+        let (mut reporter, mut now) = (ConditionReporter::default(), Time(0));
+        let delays = [(); 6].map(|()| {
+            let start = now;
+            now = reporter.record_flap(now, 16_000);
+            (now - start).as_secs()
+        });
+        assert_eq!(delays, [0, 4, 12, 28, 30, 30]);
+        assert_eq!(reporter.record_flap(now + FLAP_WINDOW, 16_000), now + FLAP_WINDOW);
     }
 }
