@@ -27,4 +27,5 @@ These came from reading the recovery rule, not from a failed run.
 
 After a real loss, sequences are assigned again, and a member that is ahead skips the new messages. Advancing every
 group's sequence past the lost ones would need a new log entry and a new kind of gap notice, and the shard does not know
-how far to advance. The operations guide has the manual step.
+how far to advance. The operations guide has the manual step. Measured with real processes: after two messages were lost, a
+member that kept running skipped the next two, and one whose node was restarted first received them.
