@@ -1,0 +1,113 @@
+//! The two Rust interfaces: the embedded node, and the client with its binary WebSocket.
+
+use super::{Answer, Call, ListedMember};
+use crate::fixture::PIPELINE_DEPTH;
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, future::Either, stream};
+use listcast_client::{Client, ClientOptions};
+use listcast_group::{Event, GroupName, Request, Response, Sequence, SubscribeOptions};
+use listcast_node::Node;
+use listcast_wire::PeerId;
+use std::path::Path;
+
+const BATCH_EVENT_COUNT: usize = 512;
+
+pub enum NativeInterface {
+    Library(Node, Option<listcast_node::Subscription>),
+    Binary(Client, Option<listcast_client::Subscription>),
+}
+
+impl NativeInterface {
+    pub fn from_node(node: Node) -> Self {
+        Self::Library(node, None)
+    }
+
+    pub async fn connect(data_directory: &Path) -> Result<Self> {
+        Ok(Self::Binary(Client::connect(ClientOptions::from_data_directory(data_directory)).await?, None))
+    }
+
+    pub async fn abort_embedded_node(&self) -> Result<()> {
+        if let Self::Library(node, _) = self {
+            node.abort().await?;
+        }
+        Ok(())
+    }
+
+    pub fn peer_id(&self) -> PeerId {
+        match self {
+            Self::Library(node, _) => node.peer_id(),
+            Self::Binary(client, _) => client.peer_id(),
+        }
+    }
+
+    pub fn ack_message(&self, group: &GroupName, sequence: Sequence) {
+        match self {
+            Self::Library(node, _) => node.ack(group, sequence),
+            Self::Binary(client, _) => client.ack(group, sequence),
+        }
+    }
+
+    pub async fn run_calls(&self, calls: Vec<Call>) -> Result<Vec<Answer>> {
+        let results = stream::iter(calls).map(|(group, operation)| match self {
+            Self::Library(node, _) => Either::Left(node.submit(Request::new(group, operation))),
+            Self::Binary(client, _) => Either::Right(client.submit(group, operation)),
+        });
+        Ok(results.buffered(PIPELINE_DEPTH).map_ok(convert_response).try_collect().await?)
+    }
+
+    pub async fn subscribe(&mut self) -> Result<()> {
+        let options = SubscribeOptions { takeover: true, ..SubscribeOptions::default() };
+        match self {
+            Self::Library(node, subscription) => *subscription = Some(node.subscribe(options).await?),
+            Self::Binary(client, subscription) => *subscription = Some(client.subscribe(options).await?),
+        }
+        Ok(())
+    }
+
+    /// Returns once the node has answered a later request, and so has ended the subscription.
+    pub async fn unsubscribe(&mut self) -> Result<()> {
+        match self {
+            Self::Library(node, subscription) => {
+                *subscription = None;
+                node.get_status().await?;
+            }
+            Self::Binary(client, subscription) => {
+                *subscription = None;
+                client.get_status().await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn receive_events(&mut self, events: &mut Vec<Event>) -> Result<()> {
+        match self {
+            Self::Library(_, subscription) => {
+                subscription.as_mut().context("no subscription")?.recv_many(events, BATCH_EVENT_COUNT).await?;
+            }
+            Self::Binary(_, subscription) => {
+                subscription.as_mut().context("no subscription")?.recv_many(events, BATCH_EVENT_COUNT).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn convert_response(response: Response) -> Answer {
+    match response {
+        Response::Created { first_sequence: sequence }
+        | Response::Joined { first_sequence: sequence }
+        | Response::Deleted { last_sequence: sequence }
+        | Response::Left { last_sequence: sequence }
+        | Response::Sent { sequence }
+        | Response::Acked { sequence } => Answer { sequence, ..Answer::default() },
+        Response::AdminSet => Answer::default(),
+        Response::Group(group) => {
+            Answer { sequence: group.last_sequence, member_count: group.member_count as usize, ..Answer::default() }
+        }
+        Response::Members(page) => Answer {
+            members: page.members.iter().map(|member| ListedMember { peer_id: member.peer_id }).collect(),
+            next_after: page.next_after,
+            ..Answer::default()
+        },
+    }
+}
