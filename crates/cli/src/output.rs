@@ -21,10 +21,15 @@ pub struct Output {
 impl Output {
     /// Prints `value` as one line of JSON, or else `text`, in which users' text must be escaped.
     pub fn print_result(self, value: &impl Serialize, text: impl Display) -> io::Result<()> {
+        self.write_result(&mut io::stdout(), value, text)
+    }
+
+    /// Like [`Self::print_result`], but writes to `writer`.
+    pub fn write_result(self, writer: &mut impl Write, value: &impl Serialize, text: impl Display) -> io::Result<()> {
         if self.is_json {
-            writeln!(io::stdout(), "{}", escape_json(&serde_json::to_string(value)?))
+            writeln!(writer, "{}", escape_json(serde_json::to_string(value)?))
         } else {
-            writeln!(io::stdout(), "{text}")
+            writeln!(writer, "{text}")
         }
     }
 
@@ -49,7 +54,7 @@ impl Output {
             None => (json!({ "code": "failed", "message": message }), "error".to_owned(), ExitCode::FAILURE),
         };
         let text = if self.is_json {
-            escape_json(&body.to_string())
+            escape_json(body.to_string())
         } else {
             format!("{label}: {}", message.lines().map(escape_text).collect::<Vec<_>>().join("\n"))
         };
@@ -77,7 +82,11 @@ pub fn escape_bytes(bytes: &[u8]) -> String {
 }
 
 /// Escapes DEL and the C1 controls, which JSON allows in strings and terminals interpret.
-pub fn escape_json(json: &str) -> String {
+pub fn escape_json(json: String) -> String {
+    // Every escaped character is below U+0020 or above U+007E. A fold without an early exit is vectorized.
+    if json.bytes().fold(true, |is_plain, byte| is_plain & matches!(byte, b' '..=b'~')) {
+        return json;
+    }
     let mut escaped = String::with_capacity(json.len());
     for character in json.chars() {
         if character.is_control() {
@@ -97,6 +106,6 @@ mod tests {
     fn control_characters_are_escaped_and_other_text_is_kept() {
         assert_eq!(escape_text("it's \"caf\u{e9}\" \u{1b}[2J\n\u{202e}"), "it's \"caf\u{e9}\" \\u{1b}[2J\\n\\u{202e}");
         assert_eq!(escape_bytes(b"a\xff\x07"), "a\\xff\\u{7}");
-        assert_eq!(escape_json("\"\u{9b}\""), "\"\\u009b\"");
+        assert_eq!(escape_json("\"\u{9b}\"".into()), "\"\\u009b\"");
     }
 }

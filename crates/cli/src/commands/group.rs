@@ -5,7 +5,11 @@ use clap::builder::FalseyValueParser;
 use listcast_client::{Client, GroupName, Operation, OperationError, PeerId, Response};
 use listcast_frames::json::{MemberBody, ResponseBody, parse_peer};
 use listcast_group::MAX_PAGE_MEMBERS;
-use std::{path::PathBuf, str::FromStr};
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+    str::FromStr,
+};
 
 #[derive(clap::Subcommand)]
 pub enum GroupCommand {
@@ -108,11 +112,13 @@ async fn print_members(client: &Client, group: &GroupName, output: Output) -> an
     let mut after = None;
     loop {
         let page = client.list_members(group, after, MAX_PAGE_MEMBERS).await?;
-        for member in page.members {
-            let text =
-                format!("{}  first sequence {}  cursor {}", member.peer_id, member.first_sequence, member.cursor);
-            output.print_result(&MemberBody::from(member), text)?;
+        let mut lines = Vec::new();
+        for member in page.members.into_iter().map(MemberBody::from) {
+            let MemberBody { peer_id, first_sequence, cursor } = member;
+            let text = format_args!("{peer_id}  first sequence {first_sequence}  cursor {cursor}");
+            output.write_result(&mut lines, &member, text)?;
         }
+        io::stdout().write_all(&lines)?;
         after = page.next_after;
         if after.is_none() {
             return Ok(());

@@ -62,7 +62,7 @@ async fn print_events(
         subscription.recv_many(&mut events, remaining_count.min(BATCH_EVENT_COUNT)).await?;
         events.retain(|event| arguments.groups.is_empty() || arguments.groups.contains(event.group()));
         remaining_count -= events.iter().filter(|event| matches!(event, Event::Message { .. })).count();
-        let text: String = events.iter().map(|event| format_event(event, output) + "\n").collect();
+        let text = events.iter().fold(String::new(), |text, event| text + &format_event(event, output) + "\n");
         stdout.write_all(text.as_bytes()).await?;
         stdout.flush().await?;
         // A message is acknowledged only once it has been written.
@@ -77,7 +77,7 @@ async fn print_events(
 
 fn format_event(event: &Event, output: Output) -> String {
     match event {
-        _ if output.is_json => escape_json(&encode_event(event)),
+        _ if output.is_json => escape_json(encode_event(event)),
         Event::Message { group, sequence, sender, payload } => {
             format!("{group:?} {sequence} from {sender}: {}", escape_bytes(payload))
         }

@@ -1,8 +1,7 @@
 //! Decodes text frames into commands.
 
-use super::JsonId;
+use super::{JsonId, payload::decode_payload};
 use crate::{Command, MalformedCommand, refuse_invalid, validate_timeout};
-use base64::{Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
 use listcast_group::{
     DEFAULT_TIMEOUT, GroupName, Operation, OperationError, Request, Sequence, SessionId, SessionTag, SubscribeOptions,
 };
@@ -152,8 +151,7 @@ impl Fields {
     }
 
     fn take_send(&mut self) -> Result<Operation, OperationError> {
-        let payload = STANDARD_PAD_INDIFFERENT
-            .decode(take_field(&mut self.payload, "payload")?)
+        let payload = decode_payload(&take_field(&mut self.payload, "payload")?)
             .map_err(|error| refuse_invalid(format!("the field \"payload\" must be standard base64: {error}")))?;
         Ok(Operation::Send { payload: payload.into(), idempotency_key: self.idempotency_key.take() })
     }

@@ -1,17 +1,19 @@
 //! Encodes server items as text frames.
 
-use super::{EmptyBody, ErrorBody, JsonId, ResponseBody};
+use super::{EmptyBody, ErrorBody, JsonId, ResponseBody, payload::append_payload};
 use crate::{Reply, ServerItem};
-use base64::{Engine, engine::general_purpose::STANDARD};
 use listcast_group::{Event, GapReason, GroupName, Sequence};
 use listcast_wire::PeerId;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
+/// Room for the fields of a message other than its group name and payload.
+const MESSAGE_OVERHEAD_BYTES: usize = 136;
+
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 enum EventFrame<'a> {
-    Message { group: &'a GroupName, sequence: Sequence, sender: PeerId, payload: String },
+    Message { group: &'a GroupName, sequence: Sequence, sender: PeerId },
     Gap { group: &'a GroupName, first_sequence: Sequence, last_sequence: Sequence, reason: GapReason },
     Joined { group: &'a GroupName, first_sequence: Sequence },
     Left { group: &'a GroupName, last_sequence: Sequence },
@@ -49,7 +51,7 @@ pub fn encode_server_item(item: ServerItem<JsonId>) -> String {
 pub fn encode_event(event: &Event) -> String {
     encode_frame(&match *event {
         Event::Message { ref group, sequence, sender, ref payload } => {
-            EventFrame::Message { group, sequence, sender, payload: STANDARD.encode(payload) }
+            return encode_message(&EventFrame::Message { group, sequence, sender }, group, payload);
         }
         Event::Gap { ref group, first_sequence, last_sequence, reason } => {
             EventFrame::Gap { group, first_sequence, last_sequence, reason }
@@ -57,6 +59,18 @@ pub fn encode_event(event: &Event) -> String {
         Event::Joined { ref group, first_sequence } => EventFrame::Joined { group, first_sequence },
         Event::Left { ref group, last_sequence } => EventFrame::Left { group, last_sequence },
     })
+}
+
+/// Appends `payload` as the last field of `frame`. The serializer would copy it and scan it for characters to escape.
+fn encode_message(frame: &EventFrame, group: &GroupName, payload: &[u8]) -> String {
+    let mut bytes = Vec::with_capacity(MESSAGE_OVERHEAD_BYTES + group.as_str().len() + payload.len().div_ceil(3) * 4);
+    serde_json::to_writer(&mut bytes, frame).expect("every frame is an object with string keys");
+    let mut text = String::from_utf8(bytes).expect("JSON is UTF-8");
+    text.pop();
+    text.push_str(r#","payload":""#);
+    append_payload(payload, &mut text);
+    text.push_str(r#""}"#);
+    text
 }
 
 fn encode_answer(r#type: &'static str, id: JsonId, body: impl Serialize) -> String {

@@ -4,6 +4,7 @@ mod body;
 mod decode;
 mod encode;
 mod operator;
+mod payload;
 mod trace;
 
 pub use body::{
