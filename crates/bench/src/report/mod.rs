@@ -13,8 +13,7 @@ pub use summary::{PhaseSummary, Report};
 
 /// Prints and writes `report`. Fails afterwards if it is not correct.
 pub fn publish_report(report: &Report, output: &OutputArguments) -> Result<()> {
-    let text =
-        if output.json { serde_json::to_string_pretty(report)? } else { table::format_report(report, output.timeline) };
+    let text = if output.json { serde_json::to_string(report)? } else { table::format_report(report, output.timeline) };
     writeln!(std::io::stdout(), "{text}")?;
     if let Some(directory) = &output.report_dir {
         write_report(report, directory)
