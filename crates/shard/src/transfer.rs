@@ -4,6 +4,7 @@
 
 use crate::disk::Disk;
 use crate::message::TransferPart;
+use crate::state::blocks::read_messages;
 use crate::state::copy::ShardCopy;
 use crate::state::rows::{self, Table};
 use bytes::Bytes;
@@ -112,7 +113,7 @@ impl OutgoingTransfer {
         let Some(group) = copy.groups.get(&name) else { return Ok(Vec::new()) };
         let mut overlaps = group.retained.iter().map(|range| (range.0.max(first), range.1.min(last)));
         let Some(range) = overlaps.find(|(first, last)| first <= last) else { return Ok(Vec::new()) };
-        let messages = rows::read_messages(&*disk.storage, copy.id, (&name, group), range, max_bytes)?;
+        let messages = read_messages(&*disk.storage, copy.id, (&name, group), range, max_bytes)?;
         self.ranges.push((name.clone(), range.0 + messages.len() as u64, last));
         let get_key = |sequence: Sequence| rows::get_message_key(copy.id, &name, sequence).into();
         Ok(messages.iter().map(|stored| (get_key(stored.message.sequence), encode(stored))).collect())

@@ -24,3 +24,10 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     Ok(postcard::from_bytes(bytes)?)
 }
+
+/// Decodes a value from the start of `bytes`, and advances `bytes` past it.
+pub fn take_decoded<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeError> {
+    let (value, rest) = postcard::take_from_bytes(bytes)?;
+    *bytes = rest;
+    Ok(value)
+}

@@ -7,7 +7,7 @@ mod rice_code;
 mod time;
 mod timers;
 
-pub use codec::{DecodeError, decode, encode, encode_into};
+pub use codec::{DecodeError, decode, encode, encode_into, take_decoded};
 pub use destination_set::DestinationSet;
 pub use identifiers::{DirectoryVersion, Endpoint, Incarnation, Lane, ParsePeerIdError, PeerId, PeerIndex};
 pub use time::Time;

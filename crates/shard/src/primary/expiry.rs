@@ -1,9 +1,9 @@
 //! Advances the shard's clock while anything can expire, and expires the messages of stalled members.
 
 use super::Leader;
+use crate::state::blocks::read_messages;
 use crate::state::entry::{ClockMillis, Entry, get_tick_interval};
 use crate::state::group::Group;
-use crate::state::rows::read_messages;
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::StorageError;
 use listcast_wire::Time;

@@ -3,9 +3,9 @@
 use super::Leader;
 use super::replication::MAX_HELD_MESSAGE_BYTES;
 use crate::outbox::ShardOutput;
+use crate::state::blocks::read_messages;
 use crate::state::entry::{Entry, get_tick_interval};
 use crate::state::group::{Group, Recipient};
-use crate::state::rows::read_messages;
 use listcast_group::protocol::{CursorReport, GroupStatus, Message, ToMember};
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::StorageError;

@@ -5,7 +5,7 @@
 use super::Leader;
 use super::fetch::create_status;
 use crate::outbox::ShardOutput;
-use crate::state::rows::read_messages;
+use crate::state::blocks::read_messages;
 use listcast_directory::DirectoryUpdate;
 use listcast_group::protocol::{Broadcast, GroupStatus, SizeClass, ToMember, get_report_period};
 use listcast_group::{GroupName, Sequence};

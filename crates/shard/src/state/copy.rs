@@ -1,5 +1,6 @@
 //! One replica's copy of a shard, and the application of log entries to it.
 
+use super::blocks::delete_messages;
 use super::call_history::CallHistory;
 use super::entry::{CallEntry, ClockMillis, Entry, MAX_COUNTER};
 use super::group::{Group, StoredMessage};
@@ -298,8 +299,7 @@ impl ShardCopy {
 pub(super) fn trim_group(disk: &mut Disk, copy_id: CopyId, name: &GroupName, group: &mut Group) {
     let (freed_bytes, obsolete) = group.trim_messages();
     disk.unstored_bytes -= freed_bytes;
-    for (first, last) in obsolete {
-        let get_key = |sequence: Sequence| rows::get_message_key(copy_id, name, sequence);
-        disk.storage.delete_rows(&get_key(first), &get_key(last));
+    for range in obsolete {
+        delete_messages(&mut *disk.storage, copy_id, (name, &group.retained), range);
     }
 }

@@ -1,5 +1,6 @@
 //! The replicated state of a shard, the entries that change it, and its layout on disk.
 
+pub(crate) mod blocks;
 pub(crate) mod call_history;
 pub(crate) mod copy;
 pub(crate) mod entry;

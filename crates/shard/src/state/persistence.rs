@@ -1,5 +1,6 @@
 //! Writes a copy's state to rows at a checkpoint, loads it at start, and encodes it for a transfer.
 
+use super::blocks::put_messages;
 use super::copy::{ShardCopy, SharedState, trim_group};
 use super::group::Group;
 use super::log::LogTail;
@@ -36,10 +37,8 @@ impl ShardCopy {
         for name in std::mem::take(&mut self.dirty_groups) {
             let Some(group) = self.groups.get_mut(&name) else { continue };
             trim_group(disk, self.id, &name, group);
-            for stored in std::mem::take(&mut group.unstored) {
-                disk.unstored_bytes -= stored.message.get_size();
-                disk.storage.put_row(&rows::get_message_key(self.id, &name, stored.message.sequence), encode(&stored));
-            }
+            disk.unstored_bytes -= group.unstored.iter().map(|stored| stored.message.get_size()).sum::<usize>();
+            put_messages(&mut *disk.storage, self.id, &name, std::mem::take(&mut group.unstored));
             disk.storage.put_row(&Table::GROUPS.get_key(self.id, &name, &[]), encode(group));
             group.is_dirty = false;
         }

@@ -3,7 +3,6 @@
 //! A key is the table's byte, the copy ID, the group's hash, its name with a length byte, and a suffix. The rows of a
 //! shard are therefore one key range per table, and a split moves nothing.
 
-use super::group::{Group, StoredMessage};
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::{Storage, StorageError};
@@ -24,7 +23,7 @@ impl Table {
     /// One row per copy, at the first hash of its shard.
     pub const HEADERS: Self = Self(b'h');
     pub const GROUPS: Self = Self(b'g');
-    /// The suffix is the sequence.
+    /// Blocks of consecutive messages. The suffix is the last sequence.
     pub const MESSAGES: Self = Self(b'm');
     /// Deleted groups that are no longer in memory. The suffix is the last sequence, which is also the value.
     pub const TOMBSTONES: Self = Self(b't');
@@ -101,32 +100,4 @@ pub(crate) fn read_sequence(
     last_key: &[u8],
 ) -> Result<Option<Sequence>, StorageError> {
     storage.scan_rows(first_key, last_key, usize::MAX)?.last().map(|(_, value)| decode_row(value)).transpose()
-}
-
-/// Returns a non-empty prefix of the retained messages `first..=last`, of about `max_bytes`.
-pub(crate) fn read_messages(
-    storage: &dyn Storage,
-    copy_id: CopyId,
-    (name, group): (&GroupName, &Group),
-    (first, last): (Sequence, Sequence),
-    max_bytes: usize,
-) -> Result<Vec<StoredMessage>, StorageError> {
-    let first_unstored = group.unstored.front().map_or(Sequence::MAX, |stored| stored.message.sequence);
-    let messages: Vec<StoredMessage> = if first < first_unstored {
-        let last_key = get_message_key(copy_id, name, last.min(first_unstored - 1));
-        let rows = storage.scan_rows(&get_message_key(copy_id, name, first), &last_key, max_bytes)?;
-        rows.iter().map(|(_, value)| decode_row(value)).collect::<Result<_, _>>()?
-    } else {
-        let mut total_bytes = 0;
-        let has_room = |stored: &&StoredMessage| {
-            total_bytes += stored.message.get_size();
-            total_bytes - stored.message.get_size() < max_bytes && stored.message.sequence <= last
-        };
-        group.unstored.range(group.search_unstored(first)..).take_while(has_room).cloned().collect()
-    };
-    if messages.is_empty() || messages.iter().zip(first..).any(|(stored, expected)| stored.message.sequence != expected)
-    {
-        return Err(StorageError(format!("a message in {first}..={last} of group {name:?} is missing")));
-    }
-    Ok(messages)
 }
