@@ -1,15 +1,20 @@
-//! Schedules the fetches of groups that are behind, with a bound on the fetches in flight.
+//! Schedules the fetches of groups that are behind, with a bound on the size of the answers in flight.
 
+use listcast_directory::Context;
+use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::{Time, Timers};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-const MAX_IN_FLIGHT_COUNT: usize = 32;
 /// The answers in flight share this size.
 const WINDOW_BYTES: usize = 1 << 20;
 const MAX_ANSWER_BYTES: usize = 256 << 10;
+/// However many groups wait, one with a long backlog gets this much of the window.
+const MIN_SHARE_BYTES: usize = 32 << 10;
+/// A group with a short backlog gets at least this much, so at most 256 fetches are in flight.
+const MIN_ANSWER_BYTES: usize = 4 << 10;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -17,7 +22,8 @@ enum Phase {
     /// The messages up to this sequence may still arrive by multicast, or a retry is backing off.
     Delayed(Sequence),
     Queued,
-    InFlight,
+    /// Holds the size limit of the answer.
+    InFlight(u32),
 }
 
 #[derive(Default)]
@@ -27,6 +33,9 @@ pub(crate) struct FetchQueue {
     queue: VecDeque<GroupName>,
     timers: Timers<GroupName>,
     in_flight_count: usize,
+    in_flight_bytes: usize,
+    /// The mean size of the messages of the latest answer that had any.
+    message_bytes: Option<usize>,
 }
 
 impl FetchQueue {
@@ -51,8 +60,17 @@ impl FetchQueue {
     pub fn cancel_fetch(&mut self, group: &GroupName) -> bool {
         let Some(phase) = self.phases.remove(group) else { return false };
         self.timers.cancel(group);
-        self.in_flight_count -= usize::from(phase == Phase::InFlight);
-        phase == Phase::InFlight
+        let Phase::InFlight(max_bytes) = phase else { return false };
+        self.in_flight_count -= 1;
+        self.in_flight_bytes -= max_bytes as usize;
+        true
+    }
+
+    /// Ends the fetch of `group`, which `messages` have answered.
+    pub fn finish_fetch(&mut self, group: &GroupName, messages: &[Message]) {
+        self.cancel_fetch(group);
+        let total_bytes: usize = messages.iter().map(Message::get_size).sum();
+        self.message_bytes = total_bytes.checked_div(messages.len()).or(self.message_bytes);
     }
 
     /// Returns a group whose delay or fetch has timed out, with the sequence that it should have reached.
@@ -64,19 +82,37 @@ impl FetchQueue {
         Some((group, awaited))
     }
 
-    /// Returns the next group to fetch and the size limit of the answer.
-    pub fn start_fetch(&mut self, now: Time) -> Option<(GroupName, u32)> {
-        while self.in_flight_count < MAX_IN_FLIGHT_COUNT {
+    /// Returns the next group to fetch and the size limit of the answer. `count_missing` returns the number of messages
+    /// that a group is known to lack.
+    pub fn start_fetch(
+        &mut self,
+        context: &Context,
+        count_missing: impl Fn(&GroupName) -> u64,
+    ) -> Option<(GroupName, u32)> {
+        while self.in_flight_bytes < WINDOW_BYTES {
             let group = self.queue.pop_front()?;
-            if let Some(phase @ Phase::Queued) = self.phases.get_mut(&group) {
-                *phase = Phase::InFlight;
+            if self.phases.get(&group) == Some(&Phase::Queued) {
+                let max_payload_bytes = context.directory.settings().max_payload_bytes as usize;
+                let max_bytes = self.choose_answer_bytes(count_missing(&group), max_payload_bytes);
+                self.phases.insert(group.clone(), Phase::InFlight(max_bytes as u32));
                 self.in_flight_count += 1;
-                self.timers.set(group.clone(), now + ANSWER_TIMEOUT);
-                let share_count = (self.in_flight_count + self.queue.len()).min(MAX_IN_FLIGHT_COUNT);
-                return Some((group, (WINDOW_BYTES / share_count).min(MAX_ANSWER_BYTES) as u32));
+                self.in_flight_bytes += max_bytes;
+                self.timers.set(group.clone(), context.now + ANSWER_TIMEOUT);
+                return Some((group, max_bytes as u32));
             }
         }
         None
+    }
+
+    /// Returns an equal share of the window, or less if many groups wait and this one is expected to need less.
+    /// An estimate that is too low costs another round trip.
+    fn choose_answer_bytes(&self, missing_count: u64, max_payload_bytes: usize) -> usize {
+        let share_bytes = WINDOW_BYTES / (self.in_flight_count + self.queue.len() + 1);
+        let message_bytes = self.message_bytes.unwrap_or(MIN_SHARE_BYTES);
+        let expected_bytes = (missing_count.min(MIN_SHARE_BYTES as u64) as usize).saturating_mul(message_bytes);
+        // An answer has at least one message, whatever its limit.
+        let needed_bytes = expected_bytes.max(max_payload_bytes).clamp(MIN_ANSWER_BYTES, MIN_SHARE_BYTES);
+        share_bytes.clamp(needed_bytes, MAX_ANSWER_BYTES)
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -171,7 +171,7 @@ impl Inbox {
             self.settled_groups.push_back((context.now + SETTLED_LIFETIME, group.clone()));
         }
         if let (Some(subscription), Some(messages)) = (&mut self.subscription, fetched) {
-            subscription.fetches.cancel_fetch(&group);
+            subscription.fetches.finish_fetch(&group, &messages);
             messages.into_iter().for_each(|message| subscription.buffer_message(&group, position, message));
             subscription.release_events(&group, position, &mut None);
             // An answer without progress comes from a deposed primary, so the retry must not spin.
@@ -266,8 +266,11 @@ impl Inbox {
                 subscription.fetches.delay_fetch(&group, position.head, get_deadline);
             }
         }
+        let count_missing = |group: &GroupName| {
+            self.positions.get(group).map_or(0, |position| position.head.saturating_sub(position.delivered))
+        };
         while subscription.has_room_for_fetch()
-            && let Some((group, max_bytes)) = subscription.fetches.start_fetch(context.now)
+            && let Some((group, max_bytes)) = subscription.fetches.start_fetch(context, count_missing)
         {
             match (self.positions.get(&group), outbox.find_primary(context, &group)) {
                 (Some(position), Some(primary)) if !subscription.blocked.contains(&group) => {
