@@ -216,8 +216,7 @@ fn describe_group(group: &Group) -> GroupInfo {
 }
 
 fn list_members(group: &Group, after: Option<PeerId>, limit: u32) -> MemberPage {
-    let first_index = group.recipients.partition_point(|recipient| Some(recipient.peer) <= after);
-    let mut members = group.recipients[first_index..].iter().filter_map(|recipient| {
+    let mut members = group.recipients.iter_after(after).filter_map(|recipient| {
         let first_sequence = recipient.get_open_interval()?.first_sequence;
         Some(MemberInfo { peer_id: recipient.peer, first_sequence, cursor: recipient.cursor })
     });

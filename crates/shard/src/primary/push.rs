@@ -48,7 +48,7 @@ impl Leader<'_> {
         let Some(group) = self.copy.groups.get(name) else { return Vec::new() };
         let get_status =
             |recipient| create_status(name, self.copy.log.get_last_index(), group.last_sequence, Some(recipient));
-        let common_status = group.recipients.get(group.recipients.len() / 2).map(get_status);
+        let common_status = group.recipients.iter().nth(group.recipients.len() / 2).map(get_status);
         let Some(status) = common_status.filter(|_| group.recipients.len() > BATCH_LENGTH) else {
             return group.recipients.iter().map(|recipient| recipient.peer).collect();
         };

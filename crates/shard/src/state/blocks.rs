@@ -100,3 +100,71 @@ pub(crate) fn read_messages(
     }
     Ok(messages)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Disk;
+    use crate::state::copy::trim_group;
+    use listcast_group::protocol::{CursorReport, Message};
+    use listcast_storage::MemoryStorage;
+    use listcast_wire::PeerId;
+    use proptest::prelude::*;
+
+    const COPY_ID: CopyId = 1;
+
+    /// One message in five is large, so that blocks end both at their size limit and at the end of a span.
+    fn create_message(sequence: Sequence) -> Message {
+        let payload = vec![sequence as u8; if sequence.is_multiple_of(5) { 4096 } else { 1 }].into();
+        Message { sequence, sender: PeerId::default(), payload }
+    }
+
+    fn check_retained_messages(disk: &Disk, name: &GroupName, group: &Group, max_bytes: usize) {
+        for &(mut first, last) in &group.retained {
+            while first <= last {
+                let messages = read_messages(&*disk.storage, COPY_ID, (name, group), (first, last), max_bytes).unwrap();
+                for stored in messages {
+                    assert!(first <= last && stored.message.payload == create_message(first).payload);
+                    first += 1;
+                }
+            }
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn retained_messages_stay_readable_and_no_block_outlives_them(
+            steps in prop::collection::vec((0..6u8, 0..3u8, 1..50u64), 0..60),
+            max_bytes in 1..100_000usize,
+        ) {
+            let storage = MemoryStorage::open_automatic(Default::default());
+            let (mut disk, mut group) = (Disk::new(Box::new(storage)), Group::default());
+            let name: GroupName = "room".parse().unwrap();
+            let final_acks = (0..3).map(|number| (2, number, u32::MAX.into()));
+            for (log_index, (action, number, count)) in (1..).zip(steps.into_iter().chain(final_acks)) {
+                let peer = PeerId([number; 16]);
+                match action {
+                    0 => group.add_member(peer, log_index, 0),
+                    1 => group.remove_member(peer, log_index),
+                    2 => {
+                        let cursor = group.find_recipient(peer).map_or(0, |recipient| recipient.cursor) + count;
+                        let report =
+                            CursorReport { group: name.clone(), cursor, confirmed_leave_index: 0, is_progressing: false };
+                        group.apply_report(peer, &report, 0);
+                    }
+                    3 => put_messages(&mut *disk.storage, COPY_ID, &name, std::mem::take(&mut group.unstored)),
+                    _ => for _ in 0..count {
+                        let message = create_message(group.last_sequence + 1);
+                        disk.unstored_bytes += group.add_message(StoredMessage { clock: 0, message });
+                    },
+                }
+                trim_group(&mut disk, COPY_ID, &name, &mut group);
+                disk.storage.start_checkpoint();
+                check_retained_messages(&disk, &name, &group, max_bytes);
+            }
+            prop_assert_eq!(disk.storage.scan_rows(&[0], &[0xff], 1).unwrap(), []);
+        }
+    }
+}

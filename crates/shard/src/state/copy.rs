@@ -150,19 +150,15 @@ impl ShardCopy {
                 (group.exists, group.is_open, group.admins) = (true, is_open, [caller].into());
                 group.last_sequence = sequence.saturating_sub(1);
                 members.sort_unstable();
-                group.recipients.reserve_exact(members.len());
                 members.into_iter().for_each(|peer| group.add_member(peer, log_index, clock));
+                group.recipients.shrink_to_fit();
             }
             Operation::Delete => {
                 (group.exists, group.admins) = (false, Default::default());
-                (0..group.recipients.len()).for_each(|index| group.remove_member(index, log_index));
+                group.remove_all_members(log_index);
             }
             Operation::Join { peer } => group.add_member(peer.unwrap_or(caller), log_index, clock),
-            Operation::Leave { peer } => {
-                if let Ok(index) = group.search_recipients(peer.unwrap_or(caller)) {
-                    group.remove_member(index, log_index);
-                }
-            }
+            Operation::Leave { peer } => group.remove_member(peer.unwrap_or(caller), log_index),
             Operation::SetAdmin { peer, is_admin } => {
                 group.admins.retain(|admin| *admin != peer);
                 group.admins.extend(is_admin.then_some(peer));

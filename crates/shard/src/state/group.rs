@@ -1,6 +1,7 @@
 //! One group: its membership, what each peer is owed, and the messages that are not yet in rows.
 
 use super::entry::{ClockMillis, MAX_COUNTER};
+use super::recipients::Recipients;
 use listcast_group::protocol::{CursorReport, Interval, Intervals, Message};
 use listcast_group::{MAX_UNCONFIRMED_MEMBERSHIPS, Sequence};
 use listcast_wire::PeerId;
@@ -84,8 +85,7 @@ pub(crate) struct Group {
     pub admins: SmallVec<[PeerId; 1]>,
     pub last_sequence: Sequence,
     pub member_count: usize,
-    /// In peer order.
-    pub recipients: Vec<Recipient>,
+    pub recipients: Recipients,
     /// The messages that this copy holds: all that are owed, and after [`Group::trim_messages`] no others.
     pub retained: SequenceRanges,
     /// The retained messages that have no row yet. They are newer than those that have one.
@@ -113,11 +113,7 @@ impl Group {
     }
 
     pub fn find_recipient(&self, peer: PeerId) -> Option<&Recipient> {
-        self.search_recipients(peer).ok().map(|index| &self.recipients[index])
-    }
-
-    pub fn search_recipients(&self, peer: PeerId) -> Result<usize, usize> {
-        self.recipients.binary_search_by_key(&u128::from_be_bytes(peer.0), |next| u128::from_be_bytes(next.peer.0))
+        self.recipients.get(peer)
     }
 
     pub fn is_member(&self, peer: PeerId) -> bool {
@@ -133,13 +129,7 @@ impl Group {
     }
 
     pub fn add_member(&mut self, peer: PeerId, log_index: u64, clock: ClockMillis) {
-        let index = self.search_recipients(peer).unwrap_or_else(|index| {
-            let recipient =
-                Recipient { peer, cursor: 0, expired_through: 0, progress_clock: 0, intervals: SmallVec::new() };
-            self.recipients.insert(index, recipient);
-            index
-        });
-        let recipient = &mut self.recipients[index];
+        let recipient = self.recipients.get_or_insert(peer);
         if recipient.intervals.is_empty() {
             (recipient.cursor, recipient.progress_clock) = (self.last_sequence, clock);
         }
@@ -152,12 +142,20 @@ impl Group {
         }
     }
 
-    /// Closes the interval of the recipient at `index`, if it is open.
-    pub fn remove_member(&mut self, index: usize, log_index: u64) {
-        if let Some(interval) = self.recipients[index].intervals.last_mut().filter(|interval| interval.is_open()) {
+    pub fn remove_member(&mut self, peer: PeerId, log_index: u64) {
+        let interval = self.recipients.get_mut(peer).and_then(|recipient| recipient.intervals.last_mut());
+        if let Some(interval) = interval.filter(|interval| interval.is_open()) {
             interval.close(self.last_sequence, log_index);
             self.member_count -= 1;
         }
+    }
+
+    pub fn remove_all_members(&mut self, log_index: u64) {
+        let intervals = self.recipients.iter_mut().filter_map(|recipient| recipient.intervals.last_mut());
+        for interval in intervals.filter(|interval| interval.is_open()) {
+            interval.close(self.last_sequence, log_index);
+        }
+        self.member_count = 0;
     }
 
     /// Appends the next message, and returns the memory that it takes.
@@ -174,8 +172,7 @@ impl Group {
 
     /// Applies `report`, and returns whether the group is due to be trimmed.
     pub fn apply_report(&mut self, peer: PeerId, report: &CursorReport, clock: ClockMillis) -> bool {
-        let Ok(index) = self.search_recipients(peer) else { return false };
-        let recipient = &mut self.recipients[index];
+        let Some(recipient) = self.recipients.get_mut(peer) else { return false };
         let Some(last_interval) = recipient.intervals.last() else { return false };
         let cursor = report.cursor.min(self.last_sequence).min(last_interval.get_last_sequence()).max(recipient.cursor);
         recipient.intervals.retain(|interval| !interval.is_settled(cursor, report.confirmed_leave_index));
@@ -298,13 +295,13 @@ mod tests {
         let (mut group, peer) = (Group::default(), PeerId([1; 16]));
         group.add_member(peer, 1, 0);
         add_next_message(&mut group);
-        group.remove_member(0, 3);
+        group.remove_member(peer, 3);
         group.apply_report(peer, &create_report(0, 3), 0);
-        assert!(group.recipients[0].is_owed(1));
+        assert!(group.find_recipient(peer).unwrap().is_owed(1));
         group.apply_report(peer, &create_report(1, 0), 0);
-        assert!(group.recipients[0].is_behind(1));
+        assert!(group.find_recipient(peer).unwrap().is_behind(1));
         group.apply_report(peer, &create_report(1, 3), 0);
-        assert!(group.recipients[0].intervals.is_empty());
+        assert!(group.find_recipient(peer).unwrap().intervals.is_empty());
     }
 
     proptest! {
@@ -321,7 +318,7 @@ mod tests {
                         group.add_member(peer, log_index, 0);
                         members.insert(peer);
                     }
-                    1 if members.remove(&peer) => group.remove_member(group.search_recipients(peer).unwrap(), log_index),
+                    1 if members.remove(&peer) => group.remove_member(peer, log_index),
                     2 => {
                         group.apply_report(peer, &create_report(cursor, log_index), 0);
                         owed.retain(|&(sequence, owner)| owner != peer || sequence > cursor);

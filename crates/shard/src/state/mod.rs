@@ -7,4 +7,5 @@ pub(crate) mod entry;
 pub(crate) mod group;
 pub(crate) mod log;
 pub(crate) mod persistence;
+pub(crate) mod recipients;
 pub(crate) mod rows;
