@@ -64,6 +64,7 @@ pub(crate) struct Calls {
     last_counter: u64,
     pending: BTreeMap<u64, PendingCall>,
     pending_bytes: usize,
+    detached_count: usize,
     queues: FxHashMap<GroupName, GroupQueue>,
     deadlines: BTreeSet<(Time, u64)>,
     retries: Timers<GroupName>,
@@ -81,6 +82,7 @@ impl Calls {
         self.pending_bytes += get_request_size(&request);
         self.pending.insert(counter, PendingCall { token, request, deadline, was_transmitted: false });
         self.deadlines.insert((deadline, counter));
+        self.detached_count += usize::from(token.is_none());
         let queue = self.queues.entry(group.clone()).or_default();
         queue.counters.push_back(counter);
         if queue.counters.len() == 1 {
@@ -188,6 +190,7 @@ impl Calls {
         let call = self.pending.remove(&counter)?;
         self.pending_bytes -= get_request_size(&call.request);
         self.deadlines.remove(&(call.deadline, counter));
+        self.detached_count -= usize::from(call.token.is_none());
         let group = &call.request.group;
         if let Some(queue) = self.queues.get_mut(group)
             && let Ok(index) = queue.counters.binary_search(&counter)
@@ -207,6 +210,11 @@ impl Calls {
 
     pub fn get_pending_count(&self) -> usize {
         self.pending.len()
+    }
+
+    /// Returns the number of unresolved calls whose result no caller waits for.
+    pub fn get_detached_count(&self) -> usize {
+        self.detached_count
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

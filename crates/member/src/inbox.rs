@@ -91,6 +91,10 @@ impl Inbox {
         self.positions.len()
     }
 
+    pub fn is_sequence_known(&self, group: &GroupName, sequence: Sequence) -> bool {
+        self.positions.get(group).is_some_and(|position| sequence <= position.head)
+    }
+
     /// Records an ack for a later report. Returns false if only the shard can tell whether `sequence` exists.
     pub fn record_ack(&mut self, context: &Context, group: &GroupName, sequence: Sequence) -> bool {
         let Some(position) = self.positions.get_mut(group) else { return false };

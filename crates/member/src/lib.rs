@@ -7,6 +7,7 @@
 //! - Within a subscription, a group's position only moves forward, and passes a sequence only if the message was
 //!   delivered, was reported in a gap, was acknowledged earlier, or was not owed.
 
+mod ack_queue;
 mod calls;
 mod fetch_queue;
 mod inbox;

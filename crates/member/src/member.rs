@@ -1,5 +1,6 @@
 //! The member state machine's inputs and outputs.
 
+use crate::ack_queue::AckQueue;
 use crate::calls::{Calls, describe_error};
 use crate::inbox::Inbox;
 use crate::outbox::{MemberOutput, Outbox};
@@ -40,6 +41,7 @@ pub struct MemberStatistics {
 /// [`Member::poll_timeout`] and after taking events; then drain the `poll_*` methods.
 pub struct Member {
     calls: Calls,
+    acks: AckQueue,
     inbox: Inbox,
     outbox: Outbox,
     session_count: u64,
@@ -54,6 +56,7 @@ impl Member {
     pub fn new(random_seed: u64) -> Self {
         Self {
             calls: Calls::default(),
+            acks: AckQueue::default(),
             inbox: Inbox::new(random_seed),
             outbox: Outbox::default(),
             session_count: 0,
@@ -88,8 +91,8 @@ impl Member {
     /// Advances the cursor of `group`, and replicates it later.
     pub fn ack(&mut self, context: &Context, group: &GroupName, sequence: Sequence) {
         if !self.inbox.record_ack(context, group, sequence) {
-            let request = Request::new(group.clone(), Operation::Ack { sequence });
-            self.calls.submit_request(context, &mut self.outbox, None, request);
+            self.acks.push_ack(context, group.clone(), sequence);
+            self.acks.submit_acks(context, &mut self.inbox, &mut self.calls, &mut self.outbox);
         }
     }
 
@@ -156,6 +159,7 @@ impl Member {
     /// Runs due timers and the work that earlier inputs have made possible.
     pub fn flush(&mut self, context: &Context) {
         self.calls.run_timers(context, &mut self.outbox);
+        self.acks.submit_acks(context, &mut self.inbox, &mut self.calls, &mut self.outbox);
         self.inbox.flush(context, &mut self.outbox, self.is_draining);
         while let Some((_, token, group)) = self.destination_requests.pop_front_if(|request| request.0 <= context.now) {
             let message = format!("the shard of group {group:?} did not answer within {DESTINATIONS_TIMEOUT:?}");

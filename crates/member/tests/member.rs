@@ -154,3 +154,45 @@ fn message_that_overtakes_the_status_of_a_rejoin_follows_the_joined_event() {
     let events: Vec<Event> = std::iter::from_fn(|| harness.member.poll_event()).collect();
     assert!(matches!(events[..], [Event::Joined { first_sequence: 1, .. }, Event::Message { sequence: 1, .. }]));
 }
+
+#[test]
+fn short_backlogs_are_fetched_in_few_round_trips() {
+    const GROUP_COUNT: usize = 2000;
+    let create_backlog_status = |group| create_status(group, 1, 1, &[Interval::open(1, 1)]);
+    let mut harness = Harness::new();
+    harness.deliver_message(ToMember::Statuses((0..GROUP_COUNT).map(get_group).map(create_backlog_status).collect()));
+    let mut taken_count = 0;
+    for _ in 0..10 {
+        for message in harness.take_shard_messages() {
+            let ToShard::Fetch { group, .. } = message else { continue };
+            let messages = vec![create_message(1)];
+            harness.deliver_message(ToMember::Messages { status: create_backlog_status(group), messages });
+            let events = std::iter::from_fn(|| harness.member.poll_event());
+            taken_count += events.filter(|event| matches!(event, Event::Message { .. })).count();
+        }
+    }
+    assert_eq!(taken_count, GROUP_COUNT);
+}
+
+#[test]
+fn acks_that_precede_their_statuses_cause_few_calls_and_are_all_replicated() {
+    const GROUP_COUNT: usize = 200_000;
+    let mut harness = Harness::new();
+    harness.call_member(|member, context| (0..GROUP_COUNT).for_each(|index| member.ack(context, &get_group(index), 1)));
+    harness.submit_send();
+    assert!(harness.member.poll_completion().is_none(), "the send was refused");
+    let create_backlog_status = |group| create_status(group, 1, 1, &[Interval::open(1, 1)]);
+    harness.call_member(|member, _| member.unsubscribe());
+    harness.deliver_message(ToMember::Statuses((0..GROUP_COUNT).map(get_group).map(create_backlog_status).collect()));
+    let mut ack_calls = harness.take_calls();
+    ack_calls.retain(|call| call.operation == Operation::Ack { sequence: 1 });
+    assert!(ack_calls.len() < 1000, "{} acks became calls", ack_calls.len());
+    for &Call { counter, .. } in &ack_calls {
+        let result = Ok(Response::Acked { sequence: 1 });
+        harness.deliver_message(ToMember::Reply { counter, result, destinations: None });
+    }
+    harness.advance_time(Duration::from_secs(5));
+    let count_reports = |message| if let ToShard::Report(reports) = message { reports.len() } else { 0 };
+    let report_count: usize = harness.take_shard_messages().into_iter().map(count_reports).sum();
+    assert_eq!(ack_calls.len() + report_count, GROUP_COUNT);
+}
