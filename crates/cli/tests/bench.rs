@@ -25,6 +25,7 @@ fn get_report(directory: &Path, arguments: &str) -> Value {
     let output = run_bench(directory, &format!("{arguments} --json"));
     let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     let report: Value = serde_json::from_str(&stdout).unwrap_or_else(|error| panic!("{error}: {stderr}"));
+    assert_eq!(stdout.lines().count(), 1, "expected one line of JSON");
     assert!(output.status.success() && report["is_correct"] == true, "{}\n{stderr}", report["verdict"]);
     assert!(report["verdict"]["audited_count"].as_u64() > Some(0), "{}", report["verdict"]);
     report

@@ -7,7 +7,7 @@ use std::{
     fs,
     process::{Output, Stdio},
 };
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 async fn run_on_node(cluster: &LocalCluster, arguments: &[&str]) -> Output {
     run_command(create_command(arguments).env("LISTCAST_DATA_DIR", cluster.get_data_directory(0))).await
@@ -50,7 +50,7 @@ async fn commands_create_send_and_listen() {
 
 #[tokio::test]
 async fn exit_code_tells_refused_from_unknown() {
-    let cluster = start_cluster(2).await;
+    let cluster = start_cluster(1).await;
     run_json(&cluster, &["group", "create", "room"]).await;
     assert_failure(&run_on_node(&cluster, &["send", "absent", "a"]).await, 3, "group_not_found");
     assert_failure(&run_on_node(&cluster, &["send", "room", &"x".repeat(4097)]).await, 3, "payload_too_large");
@@ -58,11 +58,22 @@ async fn exit_code_tells_refused_from_unknown() {
     let api = cluster.get_node(0).unwrap().api_address.to_string();
     assert_failure(&run_on_node(&cluster, &["status", "--api", &api, "--token", "wrong"]).await, 3, "unauthorized");
 
-    // The write quorum needs both nodes, and the paused one may hold the message.
-    cluster.pause_node(1).unwrap();
-    let output = run_on_node(&cluster, &["send", "room", "a", "--timeout", "1s", "--json"]).await;
-    let error: Value = serde_json::from_slice(&output.stderr).unwrap();
-    assert_failure(&output, if error["outcome"] == "unknown" { 4 } else { 3 }, "unavailable");
+    // The command has been answered once, so it writes its second line to a node that is connected but paused.
+    let mut command = create_command(&["send", "room", "--lines", "--timeout", "5s"]);
+    command.env("LISTCAST_DATA_DIR", cluster.get_data_directory(0));
+    let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut input, mut lines) =
+        (process.stdin.take().unwrap(), BufReader::new(process.stdout.take().unwrap()).lines());
+    input.write_all(b"first\n").await.unwrap();
+    assert_eq!(await_in_time(lines.next_line()).await.unwrap().unwrap(), "saved in \"room\" as sequence 1");
+    cluster.pause_node(0).unwrap();
+    input.write_all(b"second\n").await.unwrap();
+    drop(input);
+    assert_failure(
+        &await_in_time(process.wait_with_output()).await.unwrap(),
+        4,
+        "outcome unknown (unavailable): line 2",
+    );
 
     cluster.kill_node(0).await.unwrap();
     assert_failure(&run_on_node(&cluster, &["send", "room", "a"]).await, 3, "cannot connect");
