@@ -29,7 +29,8 @@ struct State {
     queue: VecDeque<FileOperation>,
 }
 
-/// One thread at a time may write, while others read. No lock is held during a write or a sync.
+/// One thread at a time commits, while others read. A reader also writes when redb evicts a buffered page. No lock
+/// is held during a write or a sync.
 #[derive(Debug)]
 pub(super) struct DeferredFile {
     file: File,
@@ -51,8 +52,7 @@ impl DeferredFile {
     /// Performs the queued operations. The outer error means that there is no space, and the call may be repeated.
     /// The inner error is final: a failed sync may have dropped written pages, so a second one would prove nothing.
     pub(super) fn apply_queue(&self) -> io::Result<io::Result<()>> {
-        loop {
-            let Some(operation) = self.state.read().queue.front().cloned() else { break };
+        while let Some(operation) = self.peek_or_stop_deferring() {
             let result = match &operation {
                 FileOperation::Write { offset, bytes } => self.disk.write_at(&self.file, bytes, *offset),
                 FileOperation::SetLength(length) => self.file.set_len(*length),
@@ -64,10 +64,17 @@ impl DeferredFile {
                 Ok(()) => drop(self.state.write().queue.pop_front()),
             }
         }
-        let mut state = self.state.write();
-        state.is_deferring = false;
-        state.queue.shrink_to_fit();
         Ok(Ok(()))
+    }
+
+    /// Both happen under one lock, so that a concurrent write cannot stay in the queue while later ones bypass it.
+    fn peek_or_stop_deferring(&self) -> Option<FileOperation> {
+        let mut state = self.state.write();
+        if state.queue.is_empty() {
+            state.is_deferring = false;
+            state.queue.shrink_to_fit();
+        }
+        state.queue.front().cloned()
     }
 
     /// Wraps the error, so that not even ENOSPC leads to a second attempt.
