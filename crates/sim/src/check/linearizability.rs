@@ -7,7 +7,7 @@ use std::fmt::Write;
 
 use fixedbitset::FixedBitSet;
 use listcast_group::{ErrorCode, Response, Sequence};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::group_model::GroupModel;
 use super::messages::GroupLog;
@@ -31,11 +31,33 @@ struct Step<'a> {
     superseded: FixedBitSet,
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone)]
 struct State {
     /// The steps that have taken effect or no longer can.
     decided: FixedBitSet,
     model: GroupModel,
+}
+
+/// The expanded states: the sets of decided steps, by their required steps and their model.
+#[derive(Default)]
+struct Visited {
+    decided_sets: FxHashMap<(FixedBitSet, GroupModel), Vec<FixedBitSet>>,
+    state_count: usize,
+}
+
+impl Visited {
+    /// Adds `state`, unless an expanded one differs only in having fewer unknown calls decided. No step needs an unknown
+    /// call as its predecessor, so every order that continues from `state` also continues from that one.
+    fn insert_state(&mut self, state: &State, required: &FixedBitSet) -> bool {
+        let decided_sets = self.decided_sets.entry((&state.decided & required, state.model.clone())).or_default();
+        if decided_sets.iter().any(|decided| decided.is_subset(&state.decided)) {
+            return false;
+        }
+        decided_sets.retain(|decided| !state.decided.is_subset(decided));
+        decided_sets.push(state.decided.clone());
+        self.state_count += 1;
+        true
+    }
 }
 
 struct Search<'a> {
@@ -167,22 +189,21 @@ impl Search<'_> {
         let initial = State { decided: FixedBitSet::with_capacity(self.steps.len()), model: GroupModel::default() };
         let get_depth = |state: &State| (state.decided.intersection_count(&self.required), state.model.last_sequence);
         let mut deepest = initial.clone();
-        let mut visited = FxHashSet::default();
+        let mut visited = Visited::default();
         let mut stack = vec![initial];
         while let Some(state) = stack.pop() {
             if self.required.is_subset(&state.decided) && state.model.last_sequence >= self.final_sequence {
                 return Ok(());
             }
-            if visited.len() > MAX_STATE_COUNT {
+            if visited.state_count > MAX_STATE_COUNT {
                 let dead_end = self.describe_dead_end(&deepest);
                 return Promise::Linearizable.fail(format!("undecided after {MAX_STATE_COUNT} states; {dead_end}"));
             }
             if get_depth(&state) > get_depth(&deepest) {
                 deepest = state.clone();
             }
-            if !visited.contains(&state) {
+            if visited.insert_state(&state, &self.required) {
                 stack.extend(self.list_successors(&state));
-                visited.insert(state);
             }
         }
         Promise::Linearizable.fail(self.describe_dead_end(&deepest))
