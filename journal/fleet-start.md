@@ -46,6 +46,13 @@ Together: 10,000 peers started over 3 s are ready after 3.6 s under one leader, 
 | The first peers spent their time in `handle_directory_update` | A replica that had been released still followed the splits, so a founder ended with one empty replica per shard of the fleet | Empty replicas split only when a message needs it. One simulated second of growth at 150,000 went from 27 s to 7 s (measured, on a shared machine) |
 | A site loss of 3,300 peers cost the leader 435,000 datagrams | It pinged and probed every suspect itself, with retransmissions, and chose new witnesses for each | With 128 investigations open it contacts no suspect and reuses 256 witnesses: 143,000 datagrams. The last peer is marked down after 6.3 s instead of 4.8 s, and the last shard serves after 6.4 s instead of 7.4 s |
 
+**A site loss at 150,000 peers never ended.** The new leader dropped about 450,000 datagrams a second and marked nobody down
+in the 11 s that the run was given. The cause was inferred, not traced: the survivors' suspicion reports were retransmitted
+into its full link. Four changes went in together, beside a new per-peer report budget: above 4,096 peers the reports are
+unreliable and more ordinary peers are asked for deltas before a controller, the interval between reports grows with the
+fleet, and a busy leader draws 512 witnesses up front instead of learning them from answers. Recovery now takes 13.7 s with
+265 drops a second. The failing run had 10,000 sends/s and the passing one 3,000, so the comparison is not exact.
+
 **A wrong guess.** The slow founders were first blamed on splits outrunning moves, and splits now wait while a peer has 64
 replicas more than the mean. That changed nothing in the run: the replicas were the empty ones. The limit stays as a bound.
 
