@@ -7,10 +7,10 @@ use std::time::Duration;
 /// A batch is sent early when it has this many changes, so that in a burst few peers need to ask the leader for them.
 const MAX_BATCH_CHANGES: usize = 512;
 
-/// Returns the shortest time between two batches: 10 ms up to 16 peers, 78 ms at 1,000 and 970 ms at 150,000. Every
+/// Returns the shortest time between two batches: 10 ms up to 16 peers, 100 ms at 1,000 and 1 s from 10,000. Every
 /// batch wakes every peer, so a large fleet, whose directory changes all the time, trades latency for idle CPU.
 pub(crate) fn get_spread_interval(peer_count: usize) -> Duration {
-    Duration::from_micros((2500 * peer_count.isqrt() as u64).clamp(10_000, 1_000_000))
+    Duration::from_micros(((2500 * peer_count.isqrt()).max(100 * peer_count) as u64).clamp(10_000, 1_000_000))
 }
 
 /// The committed deltas that have not been spread. The first one after a quiet interval does not wait.

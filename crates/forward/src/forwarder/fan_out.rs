@@ -10,6 +10,9 @@ use listcast_wire::{DestinationSet, Endpoint, Lane};
 use std::cell::OnceCell;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// From this size on, the acknowledgments of a multicast to all peers cost more than its rare repairs.
+const MIN_RECOVERABLE_RANGE_PEER_COUNT: usize = 1024;
+
 /// What all branches of one frame have in common.
 pub(super) struct Payload<'a> {
     header: Header,
@@ -104,9 +107,15 @@ impl Forwarder {
         } else {
             self.retry_budget.record_regular_frame(&self.options, frame.len());
         }
-        // The loss of a frame that carries no list costs one receiver a repair, and nobody else anything.
-        let is_leaf =
-            matches!(route, Route::Direct) && payload.header.lane == Lane::Data && payload.header.trace.is_none();
+        // The loss of a frame that goes no further costs one receiver a repair, and nobody else anything.
+        let is_leaf = match *route {
+            Route::Direct => payload.header.lane == Lane::Data && payload.header.trace.is_none(),
+            Route::Range(range) => {
+                context.directory.live_peer_count() >= MIN_RECOVERABLE_RANGE_PEER_COUNT
+                    && iter_range_peers(context.directory, range, 0).nth(1).is_none()
+            }
+            Route::List(_) => false,
+        };
         self.emit_frame(context, next_hop, if is_leaf { Lane::Recoverable } else { payload.header.lane }, frame);
     }
 
