@@ -4,7 +4,7 @@ use crate::commands::Callers;
 use crate::handle::Lifecycle;
 use crate::hints::HintWriter;
 use crate::inbox::{Command, StopMode};
-use crate::moderation::Moderation;
+use crate::moderation;
 use crate::supervisor::{PeerInstance, Supervisor};
 use listcast_peer::{FatalError, PeerStatus};
 use listcast_wire::Time;
@@ -16,7 +16,6 @@ use tokio::task::JoinSet;
 const MAX_BATCH_DATAGRAMS: usize = 512;
 const MAX_BATCH_COMMANDS: usize = 1024;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
-const REGISTRATION_RETRY_DELAY: Duration = Duration::from_millis(1);
 const SEED_RESOLVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Why the event loop returned.
@@ -45,7 +44,6 @@ pub(crate) struct EventLoop<'a> {
     transmit_buffer: Vec<u8>,
     drain_deadline: Option<Time>,
     is_ready: bool,
-    moderation: Moderation,
     counters: Counters,
 }
 
@@ -61,7 +59,6 @@ impl<'a> EventLoop<'a> {
             transmit_buffer: Vec::new(),
             drain_deadline: None,
             is_ready: false,
-            moderation: Moderation::default(),
             counters: Counters::default(),
         }
     }
@@ -83,10 +80,13 @@ impl<'a> EventLoop<'a> {
         self.counters.iteration_count += 1;
         let now = self.supervisor.timer.get_time();
         let peer = &mut self.instance.peer;
-        let arrivals = self.supervisor.socket.receive_datagrams(MAX_BATCH_DATAGRAMS, |from, datagram| {
+        let datagram_count = self.supervisor.socket.receive_datagrams(MAX_BATCH_DATAGRAMS, |from, datagram| {
             peer.handle_datagram(now, from, datagram);
         });
-        match self.apply_commands(now) {
+        let stop_mode = self.supervisor.inbox.take_commands(&mut self.command_batch, MAX_BATCH_COMMANDS);
+        moderation::record_inputs(datagram_count + self.command_batch.len(), peer.get_shard_activity(now));
+        self.apply_commands(now);
+        match stop_mode {
             Some(StopMode::Abort) => return Some(Exit::Stopped),
             Some(StopMode::Drain) if self.drain_deadline.is_none() => {
                 tracing::info!("handing over the roles before stopping");
@@ -98,33 +98,17 @@ impl<'a> EventLoop<'a> {
         self.flush_outputs(now);
         self.update_readiness();
         let hint_deadline = self.hint_writer.save_if_due(&self.instance.peer, now);
-        let deadlines = [
-            self.instance.peer.poll_timeout(),
-            self.drain_deadline,
-            hint_deadline,
-            self.moderate_wake_ups(now, arrivals),
-        ];
+        let deadlines = [self.instance.peer.poll_timeout(), self.drain_deadline, hint_deadline];
         self.supervisor.timer.set_deadline(deadlines.into_iter().flatten().min());
         self.check_exit(now)
     }
 
-    /// Returns when to poll the socket, if its datagrams are not to wake the loop.
-    fn moderate_wake_ups(&mut self, now: Time, arrivals: (usize, Option<Duration>)) -> Option<Time> {
-        let is_on_write_path = self.instance.peer.is_on_write_path(now);
-        let deadline = self.moderation.choose_poll_deadline(now, arrivals, is_on_write_path);
-        let deadline = deadline.filter(|_| arrivals.0 < MAX_BATCH_DATAGRAMS);
-        match self.supervisor.socket.set_wake_ups(deadline.is_none()) {
-            Ok(()) => deadline,
-            Err(_) => Some(now + REGISTRATION_RETRY_DELAY),
-        }
-    }
-
-    fn apply_commands(&mut self, now: Time) -> Option<StopMode> {
-        let stop_mode = self.supervisor.inbox.take_commands(&mut self.command_batch, MAX_BATCH_COMMANDS);
+    fn apply_commands(&mut self, now: Time) {
         let PeerInstance { peer, monitors } = &mut *self.instance;
         let add_counters = |mut status: PeerStatus| {
             let node_counters = [
                 ("node_iteration_count", self.counters.iteration_count),
+                ("node_pause_microseconds", moderation::get_pause_microseconds()),
                 ("node_send_error_count", self.counters.send_error_count),
                 ("node_restart_count", self.supervisor.restart_count),
             ];
@@ -136,7 +120,6 @@ impl<'a> EventLoop<'a> {
         for command in self.command_batch.drain(..) {
             self.callers.apply_command(peer, now, command, &mut self.supervisor.secrets, add_counters);
         }
-        stop_mode
     }
 
     fn flush_outputs(&mut self, now: Time) {

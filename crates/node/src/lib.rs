@@ -62,6 +62,7 @@ pub use listcast_group::{
 };
 pub use listcast_peer::{ClusterStatus, FatalError, PeerRoles, PeerStatus, Trace, TraceHop};
 pub use listcast_wire::PeerId;
+pub use moderation::moderate_wake_ups;
 pub use operations::OperationFuture;
 pub use options::{DEFAULT_SITE, InitOptions, NodeOptions};
 pub use pipeline::{MAX_PIPELINE_REQUESTS, RequestSender, ResultReceiver, TaggedResult};

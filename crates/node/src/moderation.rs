@@ -1,62 +1,159 @@
-//! Wake-up moderation: while the machine is short of CPU, polls the socket instead of waking for each datagram.
+//! Wake-up moderation: while the machine is short of CPU, a thread wakes at an interval instead of for each input.
 //!
 //! A wake-up costs several times as much as a datagram. When many nodes share few cores, waking for each one fills the
-//! run queues, and every step of every send then waits behind them. A pause in proportion to the measured scheduling
-//! delay frees that CPU, and is zero on a machine with an idle core. See `journal/wake-up-moderation.md`.
+//! run queues, and every step of every send then waits behind them. The interval follows the time that this thread waits
+//! in the run queue, so it is zero on a machine with an idle core. See `journal/wake-up-moderation.md`.
 
-use listcast_wire::Time;
-use std::time::Duration;
+use listcast_peer::ShardActivity;
+use std::cell::RefCell;
+use std::fs::File;
+use std::io::{Read, Seek};
+use std::time::{Duration, Instant};
 
-/// The pause is this multiple of the mean scheduling delay, within the limits.
+/// Waking an idle core of a virtual machine can take this long, so only the run-queue delay beyond it counts.
+const IDLE_DELAY: Duration = Duration::from_micros(150);
+/// The interval is this multiple of the mean run-queue delay.
 const DELAY_MULTIPLE: u32 = 64;
-const MIN_PAUSE: Duration = Duration::from_millis(8);
-const MAX_PAUSE: Duration = Duration::from_millis(24);
-/// A node that other peers' sends wait for pauses for this fraction of the time.
-const WRITE_PATH_DIVISOR: u32 = 24;
-/// A pause must be expected to collect this many datagrams.
-const MIN_BATCH_COUNT: u32 = 3;
-/// Bounds the effect of one stall of the process, or of a step of the wall clock.
-const MAX_DELAY_SAMPLE: Duration = Duration::from_micros(1500);
+/// A send waits for three intervals: at the sender for the request and for the reply, and at the receiver.
+const MAX_INTERVAL: Duration = Duration::from_millis(10);
+/// Other peers' sends wait for a replica twice, so it uses this fraction of the interval.
+const PRIMARY_DIVISOR: u32 = 4;
+const BACKUP_DIVISOR: u32 = 8;
+/// A pause that collects nothing adds a wake-up, so an interval must be expected to collect this many inputs.
+const MIN_INPUT_COUNT: u32 = 2;
+/// A sample spans at least this time and this many wake-ups.
+const SAMPLE_DURATION: Duration = Duration::from_millis(40);
+const SAMPLE_WAKE_UP_COUNT: u32 = 8;
+/// Bounds the effect of one stall of the machine.
+const MAX_DELAY_SAMPLE: Duration = Duration::from_micros(800);
 
-#[derive(Default)]
-pub(crate) struct Moderation {
-    mean_delay: Duration,
-    /// The mean interval between datagrams.
-    mean_interval: Duration,
-    last_arrival: Time,
-    poll_deadline: Option<Time>,
+thread_local! {
+    static MODERATOR: RefCell<Option<Moderator>> = const { RefCell::new(None) };
 }
 
-impl Moderation {
-    /// Records a pass of the event loop that received `datagram_count` datagrams, the first of which had been queued
-    /// for `queue_time`. Returns the time of the next poll, or `None` to wake for the next datagram.
-    pub(crate) fn choose_poll_deadline(
-        &mut self,
-        now: Time,
-        (datagram_count, queue_time): (usize, Option<Duration>),
-        is_on_write_path: bool,
-    ) -> Option<Time> {
-        let delay = match self.poll_deadline {
-            Some(deadline) => (now >= deadline).then(|| now - deadline),
-            None => queue_time,
-        };
-        if let Some(delay) = delay {
-            self.mean_delay = (self.mean_delay * 15 + delay.min(MAX_DELAY_SAMPLE)) / 16;
+/// Makes a current-thread runtime batch its wake-ups while the machine is short of CPU. This has no effect outside Linux.
+///
+/// Every task of the runtime may then be delayed by up to 10 ms, so use it only for a runtime that is dedicated to one
+/// node and its API, on a machine that runs more nodes than it has cores.
+pub fn moderate_wake_ups(builder: &mut tokio::runtime::Builder) -> &mut tokio::runtime::Builder {
+    let pause_thread = || {
+        let pause = MODERATOR.with_borrow_mut(|moderator| moderator.get_or_insert_with(Moderator::new).choose_pause());
+        if !pause.is_zero() {
+            std::thread::sleep(pause);
         }
-        if datagram_count > 0 {
-            let interval = (now - std::mem::replace(&mut self.last_arrival, now)) / datagram_count as u32;
-            self.mean_interval = (self.mean_interval * 7 + interval.min(2 * MAX_PAUSE)) / 8;
+    };
+    let record_wake_up = || update_moderator(|moderator| moderator.wake_up_time = Instant::now());
+    builder.on_thread_park(pause_thread).on_thread_unpark(record_wake_up)
+}
+
+/// Records a pass of an event loop on this thread, which took `input_count` datagrams and commands.
+pub(crate) fn record_inputs(input_count: usize, activity: ShardActivity) {
+    update_moderator(|moderator| {
+        moderator.input_count = moderator.input_count.saturating_add(input_count as u32);
+        moderator.activity = activity;
+    });
+}
+
+/// Returns for how many microseconds this thread has paused.
+pub(crate) fn get_pause_microseconds() -> u64 {
+    MODERATOR
+        .with_borrow(|moderator| moderator.as_ref().map_or(0, |moderator| moderator.total_pause.as_micros() as u64))
+}
+
+fn update_moderator(update: impl FnOnce(&mut Moderator)) {
+    MODERATOR.with_borrow_mut(|moderator| moderator.as_mut().map(update));
+}
+
+struct Moderator {
+    scheduler: Option<SchedulerStatistics>,
+    load: LoadEstimate,
+    activity: ShardActivity,
+    wake_up_time: Instant,
+    total_pause: Duration,
+    /// The start of the current sample, and the counts since then.
+    sample_time: Instant,
+    wake_up_count: u32,
+    input_count: u32,
+}
+
+impl Moderator {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self {
+            scheduler: SchedulerStatistics::open(),
+            load: LoadEstimate::default(),
+            activity: ShardActivity::Idle,
+            wake_up_time: now,
+            total_pause: Duration::ZERO,
+            sample_time: now,
+            wake_up_count: 0,
+            input_count: 0,
         }
-        let pause = (self.mean_delay * DELAY_MULTIPLE).min(MAX_PAUSE);
-        let divisor = if is_on_write_path { WRITE_PATH_DIVISOR } else { 1 };
-        let is_worthwhile = pause >= MIN_PAUSE && pause / divisor >= self.mean_interval * MIN_BATCH_COUNT;
-        let pause = pause / divisor;
-        self.poll_deadline = match self.poll_deadline.filter(|&deadline| now < deadline) {
-            _ if !is_worthwhile => None,
-            Some(deadline) => Some(deadline.min(now + pause)),
-            None => (datagram_count > 0).then_some(now + pause),
+    }
+
+    /// Returns the remainder of the interval that began with the latest wake-up.
+    fn choose_pause(&mut self) -> Duration {
+        let now = Instant::now();
+        self.wake_up_count += 1;
+        if self.wake_up_count >= SAMPLE_WAKE_UP_COUNT && now - self.sample_time >= SAMPLE_DURATION {
+            let delay = self.scheduler.as_mut().and_then(SchedulerStatistics::read_mean_delay);
+            self.load.add_sample(delay.unwrap_or_default(), (now - self.sample_time) / self.input_count.max(1));
+            (self.sample_time, self.wake_up_count, self.input_count) = (now, 0, 0);
+        }
+        let pause = self.load.get_interval(self.activity).saturating_sub(now - self.wake_up_time);
+        self.total_pause += pause;
+        pause
+    }
+}
+
+#[derive(Default)]
+struct LoadEstimate {
+    mean_delay: Duration,
+    /// The mean time between inputs in the latest sample.
+    input_spacing: Duration,
+}
+
+impl LoadEstimate {
+    fn add_sample(&mut self, delay: Duration, input_spacing: Duration) {
+        self.mean_delay = (self.mean_delay * 7 + delay.min(MAX_DELAY_SAMPLE)) / 8;
+        self.input_spacing = input_spacing;
+    }
+
+    fn get_interval(&self, activity: ShardActivity) -> Duration {
+        let divisor = match activity {
+            ShardActivity::Idle => 1,
+            ShardActivity::Backup => BACKUP_DIVISOR,
+            ShardActivity::Primary => PRIMARY_DIVISOR,
         };
-        self.poll_deadline
+        let interval = (self.mean_delay.saturating_sub(IDLE_DELAY) * DELAY_MULTIPLE).min(MAX_INTERVAL) / divisor;
+        if interval >= self.input_spacing * MIN_INPUT_COUNT { interval } else { Duration::ZERO }
+    }
+}
+
+/// The kernel's account of this thread's time in the run queue.
+struct SchedulerStatistics {
+    file: File,
+    wait_nanoseconds: u64,
+    timeslice_count: u64,
+}
+
+impl SchedulerStatistics {
+    fn open() -> Option<Self> {
+        let file = File::open("/proc/thread-self/schedstat").ok()?;
+        Some(Self { file, wait_nanoseconds: 0, timeslice_count: 0 })
+    }
+
+    /// Returns the mean wait for a core since the previous call.
+    fn read_mean_delay(&mut self) -> Option<Duration> {
+        let mut buffer = [0; 64];
+        let length = self.file.rewind().and_then(|()| self.file.read(&mut buffer)).ok()?;
+        let mut fields = str::from_utf8(&buffer[..length]).ok()?.split_whitespace().skip(1);
+        let mut read_increase = |previous: &mut u64| {
+            let value: u64 = fields.next()?.parse().ok()?;
+            value.checked_sub(std::mem::replace(previous, value))
+        };
+        let wait_nanoseconds = read_increase(&mut self.wait_nanoseconds)?;
+        wait_nanoseconds.checked_div(read_increase(&mut self.timeslice_count)?).map(Duration::from_nanos)
     }
 }
 
@@ -64,32 +161,29 @@ impl Moderation {
 mod tests {
     use super::*;
 
-    /// Feeds 100 datagrams, one per wake-up, and returns the first pause.
-    fn find_pause(interval_micros: u64, delay_micros: u64, is_on_write_path: bool) -> Option<Duration> {
-        let mut moderation = Moderation { mean_interval: Duration::from_micros(interval_micros), ..Default::default() };
-        let arrival = (1, Some(Duration::from_micros(delay_micros)));
-        (1..100).map(|index| Time(index * interval_micros)).find_map(|now| {
-            moderation.choose_poll_deadline(now, arrival, is_on_write_path).map(|deadline| deadline - now)
-        })
+    fn add_samples(load: &mut LoadEstimate, count: usize, delay_micros: u64, spacing_micros: u64) {
+        for _ in 0..count {
+            load.add_sample(Duration::from_micros(delay_micros), Duration::from_micros(spacing_micros));
+        }
     }
 
     #[test]
-    fn pauses_only_if_the_machine_is_busy_and_datagrams_are_frequent() {
-        assert!(find_pause(1000, 1000, false).is_some_and(|pause| pause >= MIN_PAUSE));
-        assert_eq!(find_pause(1000, 50, false), None);
-        assert_eq!(find_pause(20_000, 1000, false), None);
+    fn pauses_only_while_the_machine_is_busy_and_inputs_are_frequent() {
+        let mut load = LoadEstimate::default();
+        add_samples(&mut load, 50, 2000, 100);
+        assert_eq!(load.get_interval(ShardActivity::Idle), MAX_INTERVAL);
+        assert_eq!(load.get_interval(ShardActivity::Backup), MAX_INTERVAL / BACKUP_DIVISOR);
+        add_samples(&mut load, 1, 2000, 20_000);
+        assert_eq!(load.get_interval(ShardActivity::Idle), Duration::ZERO);
+        add_samples(&mut load, 50, 50, 100);
+        assert_eq!(load.get_interval(ShardActivity::Idle), Duration::ZERO);
     }
 
     #[test]
-    fn write_path_pauses_briefly() {
-        assert_eq!(find_pause(1000, 1000, true), None);
-        assert!(find_pause(100, 1000, true).is_some_and(|pause| pause <= MAX_PAUSE / WRITE_PATH_DIVISOR));
-    }
-
-    #[test]
-    fn empty_poll_restores_wake_ups() {
-        let mut moderation = Moderation { mean_delay: MAX_DELAY_SAMPLE, ..Default::default() };
-        let deadline = moderation.choose_poll_deadline(Time(1), (1, None), false).unwrap();
-        assert_eq!(moderation.choose_poll_deadline(deadline, (0, None), false), None);
+    fn one_stall_of_an_idle_machine_causes_no_pause() {
+        let mut load = LoadEstimate::default();
+        add_samples(&mut load, 50, 30, 100);
+        add_samples(&mut load, 1, 1_000_000, 100);
+        assert_eq!(load.get_interval(ShardActivity::Idle), Duration::ZERO);
     }
 }

@@ -5,8 +5,6 @@ use quinn_udp::{RecvMeta, UdpSocketState};
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -22,10 +20,8 @@ thread_local! {
 }
 
 pub(crate) struct Socket {
-    socket: Arc<UdpSocket>,
-    /// Only for reading: with write interest, every sent datagram would cause an epoll event. `None` while the caller
-    /// polls, so that a datagram does not wake the thread.
-    registration: Option<AsyncFd<Arc<UdpSocket>>>,
+    /// Registered only for reading: with write interest, every sent datagram would cause an epoll event.
+    socket: AsyncFd<UdpSocket>,
     state: UdpSocketState,
     pub(crate) local_address: SocketAddr,
 }
@@ -37,6 +33,7 @@ impl Socket {
             .map_err(|cause| NodeError::Bind { address, cause: cause.into() })
     }
 
+    #[allow(deprecated, reason = "the replacement is unsafe; a UdpSocket owns one descriptor, as both require")]
     fn configure(socket: UdpSocket) -> io::Result<Self> {
         let state = UdpSocketState::new((&socket).into())?;
         let resized = state
@@ -46,47 +43,23 @@ impl Socket {
             tracing::warn!(%error, "cannot enlarge the socket buffers");
         }
         let local_address = socket.local_addr()?;
-        let mut socket = Self { socket: Arc::new(socket), registration: None, state, local_address };
-        socket.set_wake_ups(true)?;
-        Ok(socket)
-    }
-
-    /// Sets whether a datagram ends [`Self::wait_until_readable`].
-    #[allow(deprecated, reason = "the replacement is unsafe; a UdpSocket owns one descriptor, as both require")]
-    pub(crate) fn set_wake_ups(&mut self, is_enabled: bool) -> io::Result<()> {
-        if !is_enabled {
-            self.registration = None;
-        } else if self.registration.is_none() {
-            self.registration = Some(AsyncFd::with_interest(self.socket.clone(), Interest::READABLE)?);
-        }
-        Ok(())
+        Ok(Self { socket: AsyncFd::with_interest(socket, Interest::READABLE)?, state, local_address })
     }
 
     pub(crate) async fn wait_until_readable(&self) {
-        match &self.registration {
-            // An error means that the runtime is shutting down, which also drops the calling task.
-            Some(registration) => drop(registration.readable().await),
-            None => std::future::pending().await,
-        }
+        // An error means that the runtime is shutting down, which also drops the calling task.
+        drop(self.socket.readable().await);
     }
 
-    /// Passes queued datagrams to `visit` until none is left or it has passed at least `limit`. Returns their number,
-    /// and for how long the first one had been queued.
-    pub(crate) fn receive_datagrams(
-        &self,
-        limit: usize,
-        mut visit: impl FnMut(SocketAddr, &mut [u8]),
-    ) -> (usize, Option<Duration>) {
-        let (mut datagram_count, mut queue_time) = (0, None);
+    /// Passes queued datagrams to `visit` until none is left or it has passed at least `limit`. Returns their number.
+    pub(crate) fn receive_datagrams(&self, limit: usize, mut visit: impl FnMut(SocketAddr, &mut [u8])) -> usize {
+        let mut datagram_count = 0;
         let mut receive = |socket: &UdpSocket, buffer: &mut [u8]| {
             while datagram_count < limit {
                 let mut chunks = buffer.chunks_mut(SLOT_BYTES);
                 let mut slots = [(); SLOT_COUNT].map(|()| IoSliceMut::new(chunks.next().unwrap_or_default()));
                 let mut metadata = [RecvMeta::default(); SLOT_COUNT];
                 let message_count = self.state.recv(socket.into(), &mut slots, &mut metadata)?;
-                if let Some(timestamp) = metadata[0].timestamp.filter(|_| datagram_count == 0) {
-                    queue_time = SystemTime::now().duration_since(UNIX_EPOCH + timestamp).ok();
-                }
                 for (slot, meta) in slots.iter_mut().zip(&metadata).take(message_count) {
                     let from = SocketAddr::new(meta.addr.ip().to_canonical(), meta.addr.port());
                     slot[..meta.len].chunks_mut(meta.stride.max(1)).for_each(|datagram| visit(from, datagram));
@@ -99,14 +72,12 @@ impl Socket {
             }
             Ok(())
         };
-        let result = RECEIVE_BUFFER.with_borrow_mut(|buffer| match &self.registration {
-            Some(registration) => registration.try_io(Interest::READABLE, |socket| receive(socket, buffer)),
-            None => receive(&self.socket, buffer),
-        });
+        let result = RECEIVE_BUFFER
+            .with_borrow_mut(|buffer| self.socket.try_io(Interest::READABLE, |socket| receive(socket, buffer)));
         if let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::WouldBlock) {
             tracing::debug!(%error, "cannot receive a datagram");
         }
-        (datagram_count, queue_time)
+        datagram_count
     }
 
     /// Sends `contents` as datagrams of `segment_size` bytes. A datagram that the kernel rejects, because its buffer is
@@ -128,7 +99,7 @@ impl Socket {
         contents.chunks(segment_count * segment_size).try_for_each(|contents| {
             let segment_size = Some(segment_size);
             let transmit = quinn_udp::Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-            self.state.try_send((&*self.socket).into(), &transmit)
+            self.state.try_send(self.socket.get_ref().into(), &transmit)
         })
     }
 }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
 
+const ACTIVITY_DURATION: Duration = Duration::from_millis(50);
 /// A checkpoint starts when the write-ahead log, the messages in memory or the staged rows reach these sizes.
 const CHECKPOINT_LOG_BYTES: u64 = 8 << 20;
 const CHECKPOINT_UNSTORED_BYTES: usize = 4 << 20;
@@ -24,6 +25,17 @@ const CHECKPOINT_STAGED_BYTES: u64 = 1 << 20;
 const FULL_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The entries of each shard that a restart keeps for followers.
 const REPLAYED_TAIL_COUNT: u64 = 512;
+
+/// The role in which a [`ShardHost`] has recently received messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShardActivity {
+    /// It has received none.
+    Idle,
+    /// Only other replicas have sent some.
+    Backup,
+    /// Members have sent some.
+    Primary,
+}
 
 /// Counters since the host started, and its current sizes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +84,9 @@ pub struct ShardHost {
     /// When a full disk is due for a checkpoint.
     checkpoint_deadline: Option<Time>,
     is_drained: bool,
-    last_input_time: Option<Time>,
+    /// Until when this host counts as an active primary, and as an active replica of any kind.
+    primary_active_until: Time,
+    replica_active_until: Time,
 }
 
 impl ShardHost {
@@ -111,13 +125,14 @@ impl ShardHost {
             last_checkpoint_time: Time::default(),
             checkpoint_deadline: None,
             is_drained: false,
-            last_input_time: None,
+            primary_active_until: Time::default(),
+            replica_active_until: Time::default(),
         })
     }
 
     /// Handles a message from the member `from`, whose peer ID the transport has authenticated.
     pub fn handle_member_message(&mut self, context: &Context, from: Endpoint, from_id: PeerId, mut message: ToShard) {
-        self.last_input_time = Some(context.now);
+        self.primary_active_until = context.now + ACTIVITY_DURATION;
         while let Some(group) = get_routing_group(&message) {
             let Some(replica) = self.table.find_by_hash(group.get_hash()) else {
                 return redirect_message(context, &mut self.environment, from, &message, None);
@@ -136,7 +151,7 @@ impl ShardHost {
 
     /// Handles a message from another replica.
     pub fn handle_replica_message(&mut self, context: &Context, from: Endpoint, message: ReplicaMessage) {
-        self.last_input_time = Some(context.now);
+        self.replica_active_until = context.now + ACTIVITY_DURATION;
         let ReplicaMessage { shard, epoch, body } = message;
         self.split_ancestor(context, shard);
         let replica = match body {
@@ -261,9 +276,13 @@ impl ShardHost {
         self.timers.get_earliest().into_iter().chain(self.checkpoint_deadline).min()
     }
 
-    /// Returns when a member or another replica last sent this host a message.
-    pub fn last_input_time(&self) -> Option<Time> {
-        self.last_input_time
+    /// Returns the role in which this host has recently received messages.
+    pub fn get_activity(&self, now: Time) -> ShardActivity {
+        match now {
+            _ if now < self.primary_active_until => ShardActivity::Primary,
+            _ if now < self.replica_active_until => ShardActivity::Backup,
+            _ => ShardActivity::Idle,
+        }
     }
 
     /// Starts handing every primary role to another replica.

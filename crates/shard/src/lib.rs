@@ -21,6 +21,6 @@ mod replica_table;
 mod state;
 mod transfer;
 
-pub use host::{ShardHost, ShardStatistics};
+pub use host::{ShardActivity, ShardHost, ShardStatistics};
 pub use message::ReplicaMessage;
 pub use outbox::ShardOutput;

@@ -18,16 +18,13 @@ use listcast_directory::{ClusterSettings, Directory, DirectoryCache};
 use listcast_forward::Forwarder;
 use listcast_group::OperationError;
 use listcast_member::Member;
-use listcast_shard::ShardHost;
+use listcast_shard::{ShardActivity, ShardHost};
 use listcast_storage::{Storage, StorageError};
 use listcast_transport::{ClusterSecret, Identity, Transmit, Transport};
 use listcast_wire::{PeerId, Time};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
-
-const BUSY_SHARD_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Writes the state of a new cluster, whose only controller is the peer of `identity_seed`. The driver must make it
 /// durable before that peer starts.
@@ -132,11 +129,9 @@ impl Peer {
         self.cluster.is_ready()
     }
 
-    /// Returns whether a send is likely to be waiting for this peer's next datagram: it has a call in flight, or is a
-    /// replica of a busy shard.
-    pub fn is_on_write_path(&self, now: Time) -> bool {
-        self.member.has_pending_calls()
-            || self.shards.last_input_time().is_some_and(|time| now - time < BUSY_SHARD_INTERVAL)
+    /// Returns whether other peers' sends have recently waited for this peer.
+    pub fn get_shard_activity(&self, now: Time) -> ShardActivity {
+        self.shards.get_activity(now)
     }
 
     /// Returns why the process must exit, if it must.
