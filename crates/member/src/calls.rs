@@ -1,7 +1,8 @@
 //! The calls in flight: numbering, retransmission across failover, timeouts and the sender's fan-out.
 
+use crate::admission::AdmissionControl;
 use crate::outbox::{MemberOutput, Outbox};
-use listcast_directory::{ClusterSettings, Context};
+use listcast_directory::{ClusterSettings, Context, ShardId};
 use listcast_group::protocol::{Broadcast, Call, Message, SizeClass, ToShard};
 use listcast_group::{
     ErrorCode, GroupName, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PAGE_MEMBERS, MAX_UNCONFIRMED_MEMBERSHIPS,
@@ -28,6 +29,9 @@ struct PendingCall {
     token: Option<u64>,
     request: Request,
     deadline: Time,
+    /// The call's gate in admission control, and when it has passed it.
+    gate: ShardId,
+    release_time: Time,
     was_transmitted: bool,
 }
 
@@ -68,21 +72,42 @@ pub(crate) struct Calls {
     queues: FxHashMap<GroupName, GroupQueue>,
     deadlines: BTreeSet<(Time, u64)>,
     retries: Timers<GroupName>,
+    admission: AdmissionControl,
     pub completions: VecDeque<(u64, Result<Response, OperationError>)>,
 }
 
 impl Calls {
     pub fn submit_request(&mut self, context: &Context, outbox: &mut Outbox, token: Option<u64>, request: Request) {
-        if let Err(error) = self.check_request(context.directory.settings(), &request) {
+        let gate = self.admission.find_gate(context.directory.find_shard(request.group.get_hash()));
+        if let Err(error) = self.check_request(context, gate, &request) {
             self.completions.extend(token.map(|token| (token, Err(error))));
             return;
         }
         self.last_counter += 1;
-        let (counter, group, deadline) = (self.last_counter, request.group.clone(), context.now + request.timeout);
+        let (counter, deadline) = (self.last_counter, context.now + request.timeout);
         self.pending_bytes += get_request_size(&request);
-        self.pending.insert(counter, PendingCall { token, request, deadline, was_transmitted: false });
+        self.pending.insert(
+            counter,
+            PendingCall { token, request, deadline, gate, release_time: context.now, was_transmitted: false },
+        );
         self.deadlines.insert((deadline, counter));
         self.detached_count += usize::from(token.is_none());
+        if self.admission.add_call(gate, counter, context.directory.live_peer_count()) {
+            self.enqueue_call(context, outbox, counter);
+        }
+    }
+
+    fn release_calls(&mut self, context: &Context, outbox: &mut Outbox, gate: ShardId) {
+        while let Some(counter) = self.admission.release_call(gate) {
+            self.enqueue_call(context, outbox, counter);
+        }
+    }
+
+    /// Appends a call that admission control has released to its group's queue.
+    fn enqueue_call(&mut self, context: &Context, outbox: &mut Outbox, counter: u64) {
+        let Some(call) = self.pending.get_mut(&counter) else { return };
+        call.release_time = context.now;
+        let group = call.request.group.clone();
         let queue = self.queues.entry(group.clone()).or_default();
         queue.counters.push_back(counter);
         if queue.counters.len() == 1 {
@@ -92,11 +117,18 @@ impl Calls {
         }
     }
 
-    fn check_request(&self, settings: &ClusterSettings, request: &Request) -> Result<(), OperationError> {
-        check_limits(settings, &request.operation)?;
+    fn check_request(&mut self, context: &Context, gate: ShardId, request: &Request) -> Result<(), OperationError> {
+        check_limits(context.directory.settings(), &request.operation)?;
         if self.pending_bytes > MAX_PENDING_BYTES {
             let message = format!("this peer has more than {MAX_PENDING_BYTES} bytes of unresolved operations");
             return Err(create_local_error(request, false, ErrorCode::Overloaded, message));
+        }
+        // Other operations are rare or reduce the load, and a retry could not be reported as refused.
+        let is_new_load = matches!(request.operation, Operation::Send { .. } | Operation::Create { .. })
+            && request.session.is_none_or(|tag| !tag.is_retry);
+        if is_new_load && self.admission.refuse_call(context.now, gate) {
+            let message = format!("the shard of group {:?} receives more operations than it can answer", request.group);
+            return Err(OperationError::refused(ErrorCode::Overloaded, message));
         }
         Ok(())
     }
@@ -120,7 +152,10 @@ impl Calls {
         result: Result<Response, ErrorCode>,
         destinations: Option<DestinationSet>,
     ) -> Option<GroupName> {
-        let PendingCall { token, request: Request { group, operation, .. }, .. } = self.remove_call(counter)?;
+        let &PendingCall { gate, release_time, .. } = self.pending.get(&counter)?;
+        self.admission.record_reply(context.now, gate, context.now - release_time);
+        let PendingCall { token, request: Request { group, operation, .. }, .. } =
+            self.remove_call(context.now, counter)?;
         if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.primary.is_some()) {
             (queue.redirect_count, queue.timeout_count) = (0, 0);
             // An earlier call that is still unresolved has lost its reply, so its timer keeps running.
@@ -129,6 +164,7 @@ impl Calls {
             }
             queue.fill_window(&mut self.pending, outbox);
         }
+        self.release_calls(context, outbox, gate);
         let result = result.map_err(|code| describe_error(code, &group, &operation));
         if let (Ok(Response::Sent { sequence }), Operation::Send { payload, .. }, Some(destinations)) =
             (&result, operation, destinations)
@@ -168,15 +204,17 @@ impl Calls {
         let mut shortened_groups = Vec::new();
         while let Some(&(deadline, counter)) = self.deadlines.first()
             && deadline <= context.now
-            && let Some(PendingCall { token, request, was_transmitted, .. }) = self.remove_call(counter)
+            && let Some(PendingCall { token, request, was_transmitted, gate, .. }) =
+                self.remove_call(context.now, counter)
         {
             let message = describe_timeout(context, &request);
             let error = create_local_error(&request, was_transmitted, ErrorCode::Unavailable, message);
             self.completions.extend(token.map(|token| (token, Err(error))));
-            shortened_groups.push(request.group);
+            shortened_groups.push((request.group, gate));
         }
-        for group in shortened_groups {
+        for (group, gate) in shortened_groups {
             self.queues.get_mut(&group).into_iter().for_each(|queue| queue.fill_window(&mut self.pending, outbox));
+            self.release_calls(context, outbox, gate);
         }
         while let Some(group) = self.retries.pop_due(context.now) {
             if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.primary.is_some()) {
@@ -186,11 +224,12 @@ impl Calls {
         }
     }
 
-    fn remove_call(&mut self, counter: u64) -> Option<PendingCall> {
+    fn remove_call(&mut self, now: Time, counter: u64) -> Option<PendingCall> {
         let call = self.pending.remove(&counter)?;
         self.pending_bytes -= get_request_size(&call.request);
         self.deadlines.remove(&(call.deadline, counter));
         self.detached_count -= usize::from(call.token.is_none());
+        self.admission.remove_call(now, call.gate, counter);
         let group = &call.request.group;
         if let Some(queue) = self.queues.get_mut(group)
             && let Ok(index) = queue.counters.binary_search(&counter)

@@ -8,6 +8,7 @@
 //!   delivered, was reported in a gap, was acknowledged earlier, or was not owed.
 
 mod ack_queue;
+mod admission;
 mod calls;
 mod fetch_queue;
 mod inbox;
