@@ -4,7 +4,7 @@ use crate::outbox::Outbox;
 use listcast_directory::Context;
 use listcast_group::GroupName;
 use listcast_group::protocol::{CursorReport, SizeClass, ToShard, get_report_period};
-use listcast_wire::{Endpoint, Lane, TimerBatches};
+use listcast_wire::{Endpoint, Lane, Time, TimerBatches};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use std::collections::BTreeMap;
@@ -17,6 +17,8 @@ const REPORT_BYTES: usize = 24;
 #[derive(Default)]
 pub(crate) struct ReportSchedule {
     pub batches: TimerBatches<GroupName>,
+    /// From this time on, no earlier batch determines the phase of the next.
+    idle_time: Time,
 }
 
 impl ReportSchedule {
@@ -25,7 +27,9 @@ impl ReportSchedule {
         let retention = context.directory.settings().retention;
         let period = get_report_period(context.directory.live_peer_count(), retention);
         let earliest = context.now + size_class.get_report_spread(retention).mul_f32(rng.random());
-        self.batches.insert(group, earliest, period);
+        // Peers whose traffic starts together would otherwise keep reporting together, which stalls the primaries.
+        let is_first = context.now >= std::mem::replace(&mut self.idle_time, context.now + 2 * period);
+        self.batches.insert(group, earliest, if is_first { period.mul_f32(rng.random()) } else { period });
     }
 }
 
