@@ -10,13 +10,17 @@ use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The window aims at replies that take this much longer than the fastest one, which counts as at most `MAX_BASE_LATENCY`.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// The window aims at replies that take a target delay longer than the fastest one. The target grows with the cluster,
+/// whose smallest window falls, so that jitter alone does not throttle a busy sender.
+const TARGET_DELAY_PER_PEER: Duration = Duration::from_micros(250);
+const MIN_TARGET_DELAY: Duration = Duration::from_millis(60);
+const MAX_TARGET_DELAY: Duration = Duration::from_millis(500);
+/// The fastest reply counts as at most this.
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
 /// The smallest windows of all peers add up to this, within the limits below.
-const SHARD_CALL_BUDGET: usize = 1024;
+const SHARD_CALL_BUDGET: usize = 512;
 const MIN_WINDOW: usize = 2;
-const INITIAL_WINDOW: usize = 32;
+const INITIAL_WINDOW: usize = 16;
 /// Overload is this many rises of the queue's length by a quarter, each at least `RISE_INTERVAL` after the previous one.
 const OVERLOAD_RISE_COUNT: u32 = 4;
 const RISE_INTERVAL: Duration = Duration::from_millis(150);
@@ -42,6 +46,7 @@ struct Gate {
     /// The counters of the calls that wait for the window, in ascending order.
     waiting: VecDeque<u64>,
     base_latency: Duration,
+    target_delay: Duration,
     growth: Option<Growth>,
     overloaded_until: Time,
 }
@@ -80,19 +85,22 @@ impl AdmissionControl {
     }
 
     /// Adapts the window to a reply that came `latency` after the release of its call, which must not be removed yet.
-    pub fn record_reply(&mut self, now: Time, key: ShardId, latency: Duration) {
-        let Some(gate) = self.gates.get_mut(&key) else { return };
+    /// If the reply proves overload, returns the waiting calls that would have been refused, from the newest.
+    pub fn record_reply(&mut self, now: Time, key: ShardId, latency: Duration) -> Vec<u64> {
+        let Some(gate) = self.gates.get_mut(&key) else { return Vec::new() };
         gate.base_latency = gate.base_latency.min(latency);
         // Over one round trip, these steps scale the window by the target latency over the actual one, or by at most 2.
-        let step = ((gate.base_latency + TARGET_QUEUE_DELAY).div_duration_f32(latency) - 1.0).min(1.0);
+        let step = ((gate.base_latency + gate.target_delay).div_duration_f32(latency) - 1.0).min(1.0);
         if !gate.waiting.is_empty() {
             gate.window = (gate.window + step).max(gate.min_window);
         } else if step < 0.0 {
             gate.window = (gate.window.min(gate.released_count as f32) + step).max(gate.min_window);
         }
-        if latency > gate.base_latency + TARGET_QUEUE_DELAY / 2 {
-            gate.measure_growth(now);
+        if latency > gate.base_latency + gate.target_delay / 2 && gate.detect_overload(now) {
+            (gate.overloaded_until, gate.growth) = (now + OVERLOAD_LIFETIME, None);
+            return gate.waiting.iter().skip(gate.window as usize).rev().copied().collect();
         }
+        Vec::new()
     }
 
     /// Removes a resolved call, released or not.
@@ -129,6 +137,7 @@ impl Gate {
             released_count: 0,
             waiting: VecDeque::new(),
             base_latency: MAX_BASE_LATENCY,
+            target_delay: (TARGET_DELAY_PER_PEER * peer_count as u32).clamp(MIN_TARGET_DELAY, MAX_TARGET_DELAY),
             growth: None,
             overloaded_until: Time::default(),
         }
@@ -138,19 +147,16 @@ impl Gate {
         self.released_count < self.window as usize
     }
 
-    fn measure_growth(&mut self, now: Time) {
+    fn detect_overload(&mut self, now: Time) -> bool {
         let length = self.waiting.len();
         let (start_time, rise_count) = match &self.growth {
             None => (now, 0),
-            Some(growth) if now < growth.next_rise_time || length < growth.next_rise_length => return,
+            Some(growth) if now < growth.next_rise_time || length < growth.next_rise_length => return false,
             Some(growth) => (growth.start_time, growth.rise_count + 1),
         };
         let (next_rise_time, next_rise_length) = (now + RISE_INTERVAL, length + length / 4 + 1);
         self.growth = Some(Growth { start_time, rise_count, next_rise_time, next_rise_length });
-        if rise_count >= OVERLOAD_RISE_COUNT && (length < PIPELINE_CALL_COUNT || now - start_time >= PIPELINE_DURATION)
-        {
-            (self.overloaded_until, self.growth) = (now + OVERLOAD_LIFETIME, None);
-        }
+        rise_count >= OVERLOAD_RISE_COUNT && (length < PIPELINE_CALL_COUNT || now - start_time >= PIPELINE_DURATION)
     }
 }
 
@@ -176,7 +182,10 @@ mod tests {
             for time_ms in 0..30_000 {
                 let (now, mut released) = (Time(time_ms * 1000), Vec::new());
                 while let Some((counter, release_time, _)) = queue.pop_front_if(|call| call.2 <= now) {
-                    control.record_reply(now, SHARD, now - release_time);
+                    for excess in control.record_reply(now, SHARD, now - release_time) {
+                        control.remove_call(now, SHARD, excess);
+                        refusals.push(time_ms);
+                    }
                     control.remove_call(now, SHARD, counter);
                     released.extend(std::iter::from_fn(|| control.release_call(SHARD)));
                     replies.push(time_ms);

@@ -123,12 +123,8 @@ impl Calls {
             let message = format!("this peer has more than {MAX_PENDING_BYTES} bytes of unresolved operations");
             return Err(create_local_error(request, false, ErrorCode::Overloaded, message));
         }
-        // Other operations are rare or reduce the load, and a retry could not be reported as refused.
-        let is_new_load = matches!(request.operation, Operation::Send { .. } | Operation::Create { .. })
-            && request.session.is_none_or(|tag| !tag.is_retry);
-        if is_new_load && self.admission.refuse_call(context.now, gate) {
-            let message = format!("the shard of group {:?} receives more operations than it can answer", request.group);
-            return Err(OperationError::refused(ErrorCode::Overloaded, message));
+        if is_new_load(request) && self.admission.refuse_call(context.now, gate) {
+            return Err(create_overload_error(&request.group));
         }
         Ok(())
     }
@@ -153,7 +149,9 @@ impl Calls {
         destinations: Option<DestinationSet>,
     ) -> Option<GroupName> {
         let &PendingCall { gate, release_time, .. } = self.pending.get(&counter)?;
-        self.admission.record_reply(context.now, gate, context.now - release_time);
+        for excess_counter in self.admission.record_reply(context.now, gate, context.now - release_time) {
+            self.refuse_waiting_call(context.now, excess_counter);
+        }
         let PendingCall { token, request: Request { group, operation, .. }, .. } =
             self.remove_call(context.now, counter)?;
         if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.primary.is_some()) {
@@ -178,6 +176,14 @@ impl Calls {
         }
         self.completions.extend(token.map(|token| (token, result)));
         Some(group)
+    }
+
+    fn refuse_waiting_call(&mut self, now: Time, counter: u64) {
+        if self.pending.get(&counter).is_some_and(|call| is_new_load(&call.request))
+            && let Some(PendingCall { token, request, .. }) = self.remove_call(now, counter)
+        {
+            self.completions.extend(token.map(|token| (token, Err(create_overload_error(&request.group)))));
+        }
     }
 
     pub fn handle_redirect(&mut self, context: &Context, group: &GroupName) {
@@ -277,6 +283,18 @@ fn transmit_call(
     let message = ToShard::Call(Call { counter, previous, floor, session, group, operation });
     outbox.send_to_shard(primary, Lane::Data, message);
     get_request_size(&call.request)
+}
+
+/// Returns whether overload may refuse `request`. Other operations are rare or reduce the load, and a retry could not be
+/// reported as refused.
+fn is_new_load(request: &Request) -> bool {
+    matches!(request.operation, Operation::Send { .. } | Operation::Create { .. })
+        && request.session.is_none_or(|tag| !tag.is_retry)
+}
+
+fn create_overload_error(group: &GroupName) -> OperationError {
+    let message = format!("the shard of group {group:?} receives more operations than it can answer");
+    OperationError::refused(ErrorCode::Overloaded, message)
 }
 
 fn get_request_size(request: &Request) -> usize {

@@ -12,7 +12,7 @@ const MAX_GROUP_COUNT: usize = 8192;
 /// A backlog of this many messages of the usual size is copied within tens of seconds.
 const MAX_BACKLOG_COUNT: u64 = 500_000;
 /// A shard splits when each half would get this many calls per window.
-const BUSY_HALF_CALL_COUNT: u32 = 8000;
+const BUSY_HALF_CALL_COUNT: u32 = 16_000;
 /// Beyond this many shards per peer, a split for load finds no idle peer to move to.
 const MAX_BUSY_SHARDS_PER_PEER: usize = 1;
 
