@@ -5,6 +5,7 @@ use crate::message::{Body, ReplicaMessage};
 use crate::outbox::{Environment, ShardOutput};
 use crate::replica::{Replica, Role, get_routing_group, redirect_message};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_replica_key};
+use crate::staging::Staging;
 use crate::state::persistence::load_copies;
 use crate::state::rows::decode_row;
 use bytes::Bytes;
@@ -83,6 +84,7 @@ pub struct ShardHost {
     last_checkpoint_time: Time,
     /// When a full disk is due for a checkpoint.
     checkpoint_deadline: Option<Time>,
+    staging: Option<Staging>,
     is_drained: bool,
     /// Until when this host counts as an active primary, and as an active replica of any kind.
     primary_active_until: Time,
@@ -124,6 +126,7 @@ impl ShardHost {
             timers: Timers::default(),
             last_checkpoint_time: Time::default(),
             checkpoint_deadline: None,
+            staging: None,
             is_drained: false,
             primary_active_until: Time::default(),
             replica_active_until: Time::default(),
@@ -252,15 +255,22 @@ impl ShardHost {
         let is_full = disk.storage.get_health() == StorageHealth::Full;
         let can_free_space = is_full && staged_bytes > 0 && !disk.storage.is_checkpoint_running();
         self.checkpoint_deadline = can_free_space.then(|| self.last_checkpoint_time + FULL_CHECKPOINT_INTERVAL);
-        let is_due = disk.needs_checkpoint
-            || log_bytes >= CHECKPOINT_LOG_BYTES
+        if disk.storage.is_checkpoint_running() {
+            return;
+        }
+        if log_bytes >= CHECKPOINT_LOG_BYTES
             || staged_bytes >= CHECKPOINT_STAGED_BYTES
             || disk.unstored_bytes >= CHECKPOINT_UNSTORED_BYTES
-            || self.checkpoint_deadline.take_if(|deadline| *deadline <= now).is_some();
-        if is_due && !disk.storage.is_checkpoint_running() {
+        {
+            self.staging.get_or_insert_with(|| Staging::new(now, &self.table));
+        }
+        let is_due = disk.needs_checkpoint
+            || self.checkpoint_deadline.take_if(|deadline| *deadline <= now).is_some()
+            || self.staging.as_mut().is_some_and(|staging| staging.run_step(now, &mut self.table, disk));
+        if is_due {
             self.table.replicas.values_mut().for_each(|replica| replica.stage_checkpoint(disk));
             disk.start_checkpoint();
-            (self.last_checkpoint_time, self.checkpoint_deadline) = (now, None);
+            (self.last_checkpoint_time, self.checkpoint_deadline, self.staging) = (now, None, None);
             self.environment.statistics.checkpoint_count += 1;
             self.touched.append(&mut self.waiting);
         }
@@ -273,7 +283,8 @@ impl ShardHost {
 
     /// Returns when [`ShardHost::flush`] must run next.
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.timers.get_earliest().into_iter().chain(self.checkpoint_deadline).min()
+        let step_time = self.staging.as_ref().map(|staging| staging.next_step_time);
+        [self.timers.get_earliest(), self.checkpoint_deadline, step_time].into_iter().flatten().min()
     }
 
     /// Returns the role in which this host has recently received messages.

@@ -18,6 +18,7 @@ mod outbox;
 mod primary;
 mod replica;
 mod replica_table;
+mod staging;
 mod state;
 mod transfer;
 

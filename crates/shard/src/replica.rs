@@ -223,7 +223,7 @@ impl Replica {
     }
 
     pub fn stage_checkpoint(&mut self, disk: &mut Disk) {
-        self.iter_copies().for_each(|copy| copy.stage_groups(disk));
+        self.iter_copies().for_each(|copy| _ = copy.stage_groups(disk, usize::MAX));
         self.copy.iter_mut().for_each(|copy| copy.stage_header(disk));
     }
 }

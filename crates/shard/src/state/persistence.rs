@@ -32,9 +32,11 @@ struct TransferredState<'a> {
 }
 
 impl ShardCopy {
-    /// Stages the changed groups and the messages that are still owed.
-    pub fn stage_groups(&mut self, disk: &mut Disk) {
-        for name in std::mem::take(&mut self.dirty_groups) {
+    /// Stages the first `max_count` changed groups and their messages that are still owed. Returns their number.
+    pub fn stage_groups(&mut self, disk: &mut Disk, max_count: usize) -> usize {
+        let count = max_count.min(self.dirty_groups.len());
+        let remainder = self.dirty_groups.split_off(count);
+        for name in std::mem::replace(&mut self.dirty_groups, remainder) {
             let Some(group) = self.groups.get_mut(&name) else { continue };
             trim_group(disk, self.id, &name, group);
             disk.unstored_bytes -= group.unstored.iter().map(|stored| stored.message.get_size()).sum::<usize>();
@@ -42,6 +44,7 @@ impl ShardCopy {
             disk.storage.put_row(&Table::GROUPS.get_key(self.id, &name, &[]), encode(group));
             group.is_dirty = false;
         }
+        count
     }
 
     /// Stages the header, without which the other rows are discarded at the next start.
@@ -193,7 +196,7 @@ mod tests {
             bytes.splice(offset..=offset, encode(&value));
             if let Some(mut copy) = ShardCopy::decode_state(ShardId::ROOT, 2, &bytes) {
                 apply_calls(&mut copy, disk, &sequences);
-                copy.stage_groups(disk);
+                copy.stage_groups(disk, usize::MAX);
                 prop_assert!(copy.is_valid());
             }
         }
