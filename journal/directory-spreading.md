@@ -21,6 +21,9 @@ None but the last was built. The costs are extrapolated from the wake-up cost.
 - The leader multicasts its committed deltas at most once per 2.5 ms × √peers, from 10 ms to 1 s. The first delta after a
   quiet interval does not wait. The first plan was linear in the fleet size, which gives 10 ms at 1,000 peers: while they
   start, that is 100,000 deliveries/s. The square root gives 78 ms there and the same 1 s at 150,000.
+  On real machines that was still too often at 14,550 peers: three batches a second and their acknowledgments raised the
+  datagrams per delivery from 3.6 to 6.7 (measured). The interval is now also at least 0.1 ms per peer, and the last hop
+  goes unacknowledged.
 - A peer that needs a version now does not wait for the batch. A held datagram, multicast frame, shard directive or
   redirect names a version and a peer that has it, and the deltas are fetched from that peer.
 - Pings carry versions, which repairs a lost last batch. A neighbor that is ahead is asked only after one batch interval.
