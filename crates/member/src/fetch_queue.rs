@@ -36,6 +36,7 @@ pub(crate) struct FetchQueue {
     in_flight_bytes: usize,
     /// The mean size of the messages of the latest answer that had any.
     message_bytes: Option<usize>,
+    last_answer_bytes: usize,
 }
 
 impl FetchQueue {
@@ -71,6 +72,13 @@ impl FetchQueue {
         self.cancel_fetch(group);
         let total_bytes: usize = messages.iter().map(Message::get_size).sum();
         self.message_bytes = total_bytes.checked_div(messages.len()).or(self.message_bytes);
+        self.last_answer_bytes = total_bytes;
+    }
+
+    /// Returns whether the window, and not the traffic of the groups, limits the fetches in flight.
+    pub fn is_window_limited(&self) -> bool {
+        (self.in_flight_bytes >= WINDOW_BYTES && !self.queue.is_empty())
+            || (self.in_flight_count > 0 && self.last_answer_bytes >= MAX_ANSWER_BYTES)
     }
 
     /// Returns a group whose delay or fetch has timed out, with the sequence that it should have reached.

@@ -87,6 +87,10 @@ impl Inbox {
         self.subscription.is_some()
     }
 
+    pub fn is_catching_up(&self) -> bool {
+        self.subscription.as_ref().is_some_and(|subscription| subscription.fetches.is_window_limited())
+    }
+
     pub fn get_group_count(&self) -> usize {
         self.positions.len()
     }

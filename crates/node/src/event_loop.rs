@@ -96,6 +96,7 @@ impl<'a> EventLoop<'a> {
             _ => {}
         }
         self.flush_outputs(now);
+        moderation::set_catching_up(self.instance.peer.is_catching_up());
         self.update_readiness();
         let hint_deadline = self.hint_writer.save_if_due(&self.instance.peer, now);
         let deadlines = [self.instance.peer.poll_timeout(), self.drain_deadline, hint_deadline];

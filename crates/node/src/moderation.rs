@@ -54,6 +54,11 @@ pub(crate) fn record_inputs(input_count: usize, activity: ShardActivity) {
     });
 }
 
+/// Suspends the pauses of this thread during a catch-up, which advances by only one window of fetches per wake-up.
+pub(crate) fn set_catching_up(is_catching_up: bool) {
+    update_moderator(|moderator| moderator.is_catching_up = is_catching_up);
+}
+
 /// Returns for how many microseconds this thread has paused.
 pub(crate) fn get_pause_microseconds() -> u64 {
     MODERATOR
@@ -68,6 +73,7 @@ struct Moderator {
     scheduler: Option<SchedulerStatistics>,
     load: LoadEstimate,
     activity: ShardActivity,
+    is_catching_up: bool,
     wake_up_time: Instant,
     total_pause: Duration,
     /// The start of the current sample, and the counts since then.
@@ -83,6 +89,7 @@ impl Moderator {
             scheduler: SchedulerStatistics::open(),
             load: LoadEstimate::default(),
             activity: ShardActivity::Idle,
+            is_catching_up: false,
             wake_up_time: now,
             total_pause: Duration::ZERO,
             sample_time: now,
@@ -99,6 +106,9 @@ impl Moderator {
             let delay = self.scheduler.as_mut().and_then(SchedulerStatistics::read_mean_delay);
             self.load.add_sample(delay.unwrap_or_default(), (now - self.sample_time) / self.input_count.max(1));
             (self.sample_time, self.wake_up_count, self.input_count) = (now, 0, 0);
+        }
+        if self.is_catching_up {
+            return Duration::ZERO;
         }
         let pause = self.load.get_interval(self.activity).saturating_sub(now - self.wake_up_time);
         self.total_pause += pause;

@@ -134,6 +134,11 @@ impl Peer {
         self.shards.get_activity(now)
     }
 
+    /// Returns whether this peer is fetching a backlog at a rate that the round-trip time limits.
+    pub fn is_catching_up(&self) -> bool {
+        self.member.is_catching_up()
+    }
+
     /// Returns why the process must exit, if it must.
     pub fn get_fatal_error(&self) -> Option<&FatalError> {
         self.cluster.get_fatal_error()
