@@ -27,6 +27,9 @@ const RISE_INTERVAL: Duration = Duration::from_millis(150);
 /// A queue of this length may be one client's pipeline, so it must have grown for `PIPELINE_DURATION`.
 const PIPELINE_CALL_COUNT: usize = 512;
 const PIPELINE_DURATION: Duration = Duration::from_secs(2);
+/// No pipeline shrinks its own window to this. Such a queue need not grow, because the API stops reading at its limit.
+const STARVED_WINDOW: f32 = 6.0;
+const STARVED_DURATION: Duration = Duration::from_millis(500);
 /// Overload ends after this time without a refusal.
 const OVERLOAD_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -48,6 +51,8 @@ struct Gate {
     base_latency: Duration,
     target_delay: Duration,
     growth: Option<Growth>,
+    /// Since when a pipeline has waited behind a starved window.
+    starved_since: Option<Time>,
     overloaded_until: Time,
 }
 
@@ -96,7 +101,8 @@ impl AdmissionControl {
         } else if step < 0.0 {
             gate.window = (gate.window.min(gate.released_count as f32) + step).max(gate.min_window);
         }
-        if latency > gate.base_latency + gate.target_delay / 2 && gate.detect_overload(now) {
+        let is_late = latency > gate.base_latency + gate.target_delay / 2;
+        if gate.detect_starvation(now) || (is_late && gate.detect_growth(now)) {
             (gate.overloaded_until, gate.growth) = (now + OVERLOAD_LIFETIME, None);
             return gate.waiting.iter().skip(gate.window as usize).rev().copied().collect();
         }
@@ -139,6 +145,7 @@ impl Gate {
             base_latency: MAX_BASE_LATENCY,
             target_delay: (TARGET_DELAY_PER_PEER * peer_count as u32).clamp(MIN_TARGET_DELAY, MAX_TARGET_DELAY),
             growth: None,
+            starved_since: None,
             overloaded_until: Time::default(),
         }
     }
@@ -147,7 +154,13 @@ impl Gate {
         self.released_count < self.window as usize
     }
 
-    fn detect_overload(&mut self, now: Time) -> bool {
+    fn detect_starvation(&mut self, now: Time) -> bool {
+        let is_starved = self.window <= STARVED_WINDOW && self.waiting.len() >= PIPELINE_CALL_COUNT;
+        self.starved_since = is_starved.then(|| self.starved_since.unwrap_or(now));
+        self.starved_since.is_some_and(|time| now - time >= STARVED_DURATION)
+    }
+
+    fn detect_growth(&mut self, now: Time) -> bool {
         let length = self.waiting.len();
         let (start_time, rise_count) = match &self.growth {
             None => (now, 0),
@@ -237,6 +250,21 @@ mod tests {
         assert!(scenario.run(|time_ms, _| if time_ms % 10_000 == 0 { 8000 } else { 0 }).0.is_empty());
         assert!(scenario.run(|time_ms, _| if time_ms < 1000 { 8 } else { 0 }).0.is_empty());
         assert!(scenario.run(|_, unresolved_count| 4096 - unresolved_count).0.is_empty());
+    }
+
+    #[test]
+    fn pipeline_of_constant_length_is_refused_if_other_peers_keep_the_shard_late() {
+        let mut control = AdmissionControl::default();
+        (1..=4096).for_each(|counter| _ = control.add_call(SHARD, counter, 256));
+        let refusal_step = (1..100).find(|&step| {
+            let (now, latency) = (Time(step * 50_000), Duration::from_millis(if step == 1 { 10 } else { 200 }));
+            let excess = control.record_reply(now, SHARD, latency);
+            control.remove_call(now, SHARD, step);
+            while control.release_call(SHARD).is_some() {}
+            control.add_call(SHARD, 4096 + step, 256);
+            !excess.is_empty()
+        });
+        assert!(refusal_step.is_some());
     }
 
     #[test]
