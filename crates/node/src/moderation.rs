@@ -11,9 +11,9 @@ use std::io::{Read, Seek};
 use std::time::{Duration, Instant};
 
 /// Waking an idle core of a virtual machine can take this long, so only the run-queue delay beyond it counts.
-const IDLE_DELAY: Duration = Duration::from_micros(150);
+const IDLE_DELAY: Duration = Duration::from_micros(130);
 /// The interval is this multiple of the mean run-queue delay.
-const DELAY_MULTIPLE: u32 = 64;
+const DELAY_MULTIPLE: u32 = 160;
 /// A send waits for three intervals: at the sender for the request and for the reply, and at the receiver.
 const MAX_INTERVAL: Duration = Duration::from_millis(10);
 /// Other peers' sends wait for a replica twice, so it uses this fraction of the interval.
