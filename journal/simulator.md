@@ -38,3 +38,6 @@ The last is only mitigated: such a process restarts once it hears from the real 
   another rule a deposed primary then overwrites a newer log. The rule is that a log implies a promise to its last entry's epoch; the model now has it.
 - The search can explode. Seed 21848, with overlapping disk losses and many unknown membership changes, is undecided after 2 million states.
   Neither a limit of 40 million (stopped after 80 s) nor trying the fewest unknown changes first (stopped after 60 s) decided it.
+  The seed has since shifted, and three older commits do not reproduce it. The search now skips a state that differs from an expanded one
+  only in more decided unknown calls. Pruning can fail a valid history, but cannot pass an invalid one. With both searches on 22,000 seeds,
+  every verdict agreed, and the largest search fell from 39,625 states to 18,172. That is too little to promise that such a history is now decided.
