@@ -38,3 +38,40 @@ it had not acknowledged. Each now has a sentence in `docs/api.md`, and the check
 
 A build of the node with two planted bugs (a session retry is applied again; a leave drops what is still owed) failed a run
 of 30 s with `Idempotency`, `Delivery` and five other promises (measured, once, both bugs in one build).
+
+## Independent review
+
+Someone who wrote neither the checks nor the nodes reviewed the three relaxations and the simulator's pruning.
+
+1. **An ack ahead of the subscription: strict enough.** It excuses only sequences up to an ack that the peer had already
+   called. That includes an unanswered ack from before the subscription, which may still be in flight. An answered one
+   excuses nothing.
+2. **A membership that has ended: was too lax, and is corrected.** A leave or deletion of unknown outcome counted as ending
+   at an unlimited sequence, so one of them disabled the check for `acknowledged` gaps in that group for the rest of the
+   run. It now ends before the first send that follows its last possible effect. A planted history covers this, and the
+   nine histories in `docs/testing.md` give the same verdicts under the stricter check. Neither version could hide the loss
+   of a message above the application's own acks and cursors. `docs/guarantees.md` lacked the exception, and now states it.
+3. **A repeated leave that returns 0: strict enough.** It widens only the set that a peer may receive, up to the next send
+   after that leave, and only if a deletion or a retention period can lie between the join and the leave. The required set
+   is unchanged, so a current member that is wrongly answered 0 and dropped fails `Delivery` at the next message.
+4. **Pruning of dominated states in the linearizability search: sound and complete.** It only removes states, and a pass
+   still needs a whole order, so it cannot accept a bad history. It rejects no good one either: `predecessors` and the goal
+   contain only calls with a definite result, so deciding fewer unknown calls disables no step.
+
+Staged checkpoints and message blocks were read for crash safety, and no defect was found. Staged rows stay in memory until
+one atomic checkpoint, a group that changes after its step is staged again, and a deletion spares every block that may hold
+a retained message. A one-off client confirmed it on 7 nodes (measured): 33,142 messages in 600 groups, with two offline
+members joined and removed at random, partial acks, four SIGKILLs of all running nodes and one empty disk. Each member received
+exactly its ranges, and nothing stayed retained. Admin rules, size limits, idempotency keys, and the paged list of a group of
+40,000 members after 6,199 joins and leaves were also right.
+
+## Open: sustained overload
+
+Run 71508 in `docs/testing.md` failed `Recovery`, and was not repeated. Twenty nodes shared one core with other programs, and
+their clients offered 4,000 actions a second to two groups. Live peers were marked down 13 times, and the controllers
+changed members repeatedly. 38,650 messages were saved, but only 10,893 calls of any kind were acknowledged: 232,115 ended
+unknown, and only 806 were refused as `overloaded` (measured). Every safety check passed.
+
+A likely cause, from reading `crates/member/src/admission.rs` and not confirmed by a run: each client stops at 512 concurrent
+actions, so its queue stops growing and gives no evidence of overload. The rule for a queue of constant length needs a window
+of at most 6, but the smallest window is 512 divided by the number of peers, so that rule cannot apply below 74 peers.

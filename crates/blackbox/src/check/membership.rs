@@ -130,7 +130,8 @@ impl<'a> Membership<'a> {
             );
             let required = member.find_required_sequences(model, order);
             let allowed = member.find_allowed_sequences(model, order);
-            let ends = member.clearers.iter().map(|call| (call.call_time, call.get_result().unwrap_or(u64::MAX)));
+            let get_end = |call: &Call| call.get_result().unwrap_or_else(|| order.get_sequence_after(call));
+            let ends = member.clearers.iter().map(|call| (call.call_time, get_end(call)));
             let entitlement = Entitlement { required, allowed, membership_ends: PrefixMaximum::new(ends) };
             check_denials(model, group, peer, &member, report);
             check_membership_events(model, group, order, peer, &member, report);

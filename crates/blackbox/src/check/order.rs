@@ -61,7 +61,7 @@ impl<'a> Order<'a> {
 
     /// Returns an upper bound of the group's last sequence when `call` returned.
     pub fn get_sequence_after(&self, call: &Call) -> u64 {
-        let next = self.later_sends.find_maximum_below(Reverse(call.return_time + self.clock_error));
+        let next = self.later_sends.find_maximum_below(Reverse(call.effect_deadline + self.clock_error));
         next.map_or(u64::MAX, |Reverse(sequence)| sequence.saturating_sub(1))
     }
 

@@ -321,6 +321,21 @@ fn requires_a_gap_notice_for_an_old_cursor_of_the_current_membership() {
 }
 
 #[test]
+fn requires_a_gap_notice_for_sequences_after_the_last_effect_of_an_unknown_leave() {
+    let mut history = History::new();
+    history.leave(create_unknown());
+    history.join(1);
+    history.call("b", create_send(1), Outcome::Acknowledged(2));
+    history.add_event(Event::Message { sequence: 2, sender: "b".into(), message: 1, digest: 7 });
+    history.join(1);
+    history.send_and_deliver(3);
+    history.acknowledge(3);
+    history.subscribe(Some(2));
+    history.send_and_deliver(4);
+    history.recover_and_assert(&[Promise::Delivery]);
+}
+
+#[test]
 fn catches_a_repeat_within_a_subscription_and_at_its_cursor() {
     for has_resubscribed in [false, true] {
         let mut history = History::new();
