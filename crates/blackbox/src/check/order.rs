@@ -59,7 +59,7 @@ impl<'a> Order<'a> {
         self.observations.find_maximum_below(call.call_time - self.clock_error).unwrap_or(0)
     }
 
-    /// Returns an upper bound of the group's last sequence when `call` returned.
+    /// Returns an upper bound of the group's last sequence when `call` took effect.
     pub fn get_sequence_after(&self, call: &Call) -> u64 {
         let next = self.later_sends.find_maximum_below(Reverse(call.effect_deadline + self.clock_error));
         next.map_or(u64::MAX, |Reverse(sequence)| sequence.saturating_sub(1))
