@@ -1,6 +1,6 @@
 # The baseline
 
-Commit c2a8405, tagged `baseline`, is the first that was shown to do the main job: 64 node processes with 10,000 groups
+Commit c2a8405, tagged `baseline`, is the first working version that was measured on an idle machine: 64 node processes with 10,000 groups
 carried 2,000 sends/s for a minute, with one node killed midway. Later versions are measured against it.
 
 ```sh
@@ -19,5 +19,5 @@ Measured once, on an 8-core AMD EPYC virtual machine, with the default replicati
 | Per send | 25.4 datagrams, 3.9 fsyncs, 36 context switches |
 | Largest node | 16.5 MiB |
 
-Fewer than 0.1% of the sends, at least one, were not acknowledged and count as an infinite latency. A commit a few minutes
-older, 07b9ad4, passed the same run later, on a loaded machine.
+Fewer than 0.1% of the sends, at least one, were not acknowledged and count as an infinite latency. Commit 07b9ad4, which
+added the benchmark a few commits earlier, passes the same check.

@@ -14,6 +14,8 @@ use tempfile::TempDir;
 use tokio::time::{Instant, sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The controllers scan every peer to answer, and every machine of a fleet asks.
+const POLL_INTERVAL_PER_PEER: Duration = Duration::from_micros(50);
 const CACHED_DIRECTORY_COUNT: usize = 256;
 
 pub struct EmbeddedBackend {
@@ -101,7 +103,9 @@ impl Backend for EmbeddedBackend {
             }
             loop {
                 match self.check_settled(&nodes, peer_count).await {
-                    Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                    Err(_) if Instant::now() < deadline => {
+                        sleep(POLL_INTERVAL + POLL_INTERVAL_PER_PEER * peer_count as u32).await
+                    }
                     result => return result.context("the cluster did not settle"),
                 }
             }
