@@ -69,4 +69,7 @@ pub(crate) enum ToPrimary {
     TransferAck { part_count: u64 },
     /// The sender holds a copy and does not know whether it is needed.
     Inquire,
+    /// The rejection of a message of an earlier epoch. It says nothing about the log: its receiver may have been
+    /// appointed again, in the epoch that it names.
+    Superseded,
 }

@@ -112,7 +112,7 @@ impl Replica {
         let promised_epoch = self.get_promised_epoch();
         match body {
             Body::ToBackup { round, .. } if epoch < promised_epoch => {
-                let body = Body::ToPrimary { round, message: ToPrimary::Position(None) };
+                let body = Body::ToPrimary { round, message: ToPrimary::Superseded };
                 environment.send_to_replica(from, Lane::Control, self.shard, promised_epoch, body);
             }
             Body::ToBackup { round, message } => {

@@ -20,6 +20,15 @@ fn fixed_seeds_keep_every_promise() {
     assert!(!totals.contains(&0), "expected deliveries, unknown calls, gap notices and splits, got {totals:?}");
 }
 
+/// Seeds that once failed: a rejection of an earlier epoch that was taken for an empty log, and two controllers whose
+/// logs were cut back to when they were the only voters.
+#[test]
+fn regression_seeds_keep_every_promise() {
+    for seed in [1_038_454, 1_028_663] {
+        assert_eq!(run_seed(seed).violation, None, "seed {seed}");
+    }
+}
+
 #[test]
 fn equal_seeds_give_equal_runs() {
     for seed in 1000..1020 {

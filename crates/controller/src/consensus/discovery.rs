@@ -32,6 +32,8 @@ pub(super) struct Discovery {
     /// The addresses of this round that have not answered.
     unanswered: BTreeSet<SocketAddr>,
     is_rolled_back: bool,
+    /// The highest directory version that another peer has announced. Every published version is committed.
+    announced_version: DirectoryVersion,
 }
 
 impl Discovery {
@@ -43,6 +45,7 @@ impl Discovery {
             contacted: BTreeSet::new(),
             unanswered: BTreeSet::new(),
             is_rolled_back: false,
+            announced_version: 0,
         }
     }
 }
@@ -91,6 +94,7 @@ impl Replica {
     ) {
         self.discovery.unanswered.remove(&sender.address);
         if has_joined {
+            self.discovery.announced_version = self.discovery.announced_version.max(announcement.directory_version);
             self.check_for_rollback(announcement.commit_index.max(INITIAL_INDEX + 1), announcement.directory_version);
         }
         if self.get_discovery_deadline().is_some() {
@@ -137,11 +141,23 @@ impl Replica {
 
     /// Compares what another peer knows to be committed with the log of a sole voter, which must contain all of it.
     pub(super) fn check_for_rollback(&mut self, commit_index: u64, directory_version: DirectoryVersion) {
-        let Some(state) = self.get_state().filter(|_| !self.is_current && self.is_sole_voter()) else { return };
-        let batches = self.node.store().get_unapplied_entries().iter().filter_map(|entry| decode_batch(entry).ok());
-        let last_version = state.directory.version() + batches.map(|batch| batch.deltas.len() as u64).sum::<u64>();
+        let Some(last_version) = self.get_last_version().filter(|_| !self.is_current && self.is_sole_voter()) else {
+            return;
+        };
         self.discovery.is_rolled_back |=
             commit_index > self.node.store().get_last_index() || directory_version > last_version;
+    }
+
+    /// Returns the directory version at the end of the log.
+    fn get_last_version(&self) -> Option<DirectoryVersion> {
+        let batches = self.node.store().get_unapplied_entries().iter().filter_map(|entry| decode_batch(entry).ok());
+        Some(self.get_state()?.directory.version() + batches.map(|batch| batch.deltas.len() as u64).sum::<u64>())
+    }
+
+    /// Returns whether some peer has a directory version that this log lacks. Such a log must not lead, even if other
+    /// old logs would elect it.
+    pub(super) fn lacks_announced_version(&self) -> bool {
+        self.get_last_version().is_some_and(|version| version < self.discovery.announced_version)
     }
 
     /// Returns whether the log is known to lack committed entries although it names no other voter.

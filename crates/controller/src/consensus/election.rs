@@ -150,7 +150,8 @@ impl Replica {
         if self.node.raft.state != StateRole::Follower && self.election.backoff_exponent < max_exponent {
             self.election.backoff_exponent += 1;
         }
-        if self.is_voter() && is_log_durable && !self.is_awaiting_rollback_check(now) {
+        if self.is_voter() && is_log_durable && !self.is_awaiting_rollback_check(now) && !self.lacks_announced_version()
+        {
             self.election.withheld_votes.clear();
             if let Err(error) = self.node.campaign() {
                 tracing::debug!(%error, "could not start an election");
