@@ -21,3 +21,48 @@ The pause is a multiple of the measured scheduling delay, and shorter on nodes t
 A timid pause gains nothing: it has to be long before the run queues have grown, so that they never do. A later repeat of
 the last row, in a slow period of the machine, gave a p99 of 250 ms, so the table overstates how sure the choice is. A
 fixed pause was rejected on paper, because it would add its length to every delivery on an idle machine.
+
+## The first design failed on an idle machine
+
+Everything below is measured with 256 nodes on 16 cores of an idle 32-core virtual machine, one run of 2 to 6 s each.
+Repeats of one variant differ by up to 30% in p99 and 3% in CPU.
+
+The design above (commit 150e316) polled only the UDP socket. It had two faults. Socket timestamps include the time to wake
+an idle core, so it paused at 1,000 sends/s. And it exempted every node with a call in flight, which at a high rate is
+every node, while each API request still woke the thread.
+
+The present design sleeps in the runtime's park hook, so one wake-up serves the socket, the API, the timers and the disk.
+Its signal is the kernel's own account of the run-queue delay.
+
+| Variant | p99 at 1,000 sends/s, ms | Highest rate with p99 under 50 ms | p99 at 20,000 sends/s, ms |
+|---|---|---|---|
+| No moderation, default scheduling policy | 4.5 | under 10,000 | 606 |
+| Polling the socket | 26 | 10,000 | 2,425 |
+| Sleeping in the park hook, fixed at 8 ms | not run | 30,000 | 28 |
+| **The same, by run-queue delay** | **3.8** | **30,000** | **24** |
+
+## Further changes, each by itself
+
+| Change | Sends/s | p99 before, ms | After | Kept |
+|---|---|---|---|---|
+| A random phase for cursor reports | 40,000 | 62 | 54 | Yes, though within the noise |
+| Staging a checkpoint in steps | 42,000 | 72; 62 | 60; 47 | Yes: its last step takes 3 ms instead of 20 |
+| Delay multiple 160 instead of 64, with a fan-out limit of 128 | 42,000 | 60; 47 | 52; 52 | The multiple only |
+| Fat link-time optimization | 42,000 | 37.6 µs per delivery | 36.3 µs | Yes |
+| Four times larger checkpoints on a busy shard | 42,000 | 51 | 66 | No. Runs of 6 s had shown a gain, but held no checkpoint |
+| Default scheduling policy for the log thread, or for all | 45,000 | 119 to 135 | | No: not distinguishable from the other variants |
+| Primaries' interval 1/2 or 1/8 instead of 1/4 | 45,000 | 109 to 121 | | No: the same |
+| 32 shards instead of 8 | 40,000 | 54 | 80 | No |
+| A larger glibc thread cache | 42,000 | 60; 47 | 62; 47 | No |
+| 17 cores for nodes and 3 for the driver | 42,000 | 60; 47 | 86; 84 | No: the driver falls behind |
+| Splitting at 65,536 groups instead of 8,192, with a million | 25,000 | 1,376 | 59 | No: a copy encodes a shard in one piece. The first figure includes rebalancing |
+
+## The primary as the multicast source
+
+The experiment held a multicast in `answer_call` instead of returning the destinations; it is not in the repository. At
+45,000 sends/s it needed 8.1 datagrams per send instead of 10.7, 33.4 µs per delivery instead of about 35.5, and p50 was
+18 ms instead of 25. The busiest node went from 0.34 to 0.61 cores. The sender stays the source: the gain is small, and
+the cost falls on the process that limits a shard.
+
+Not built: backups that acknowledge to the sender, and other acknowledgment or cursor delays. The fan-out limit was varied
+only as above, not by payload size.
