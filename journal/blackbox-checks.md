@@ -75,3 +75,10 @@ unknown, and only 806 were refused as `overloaded` (measured). Every safety chec
 A likely cause, from reading `crates/member/src/admission.rs` and not confirmed by a run: each client stops at 512 concurrent
 actions, so its queue stops growing and gives no evidence of overload. The rule for a queue of constant length needs a window
 of at most 6, but the smallest window is 512 divided by the number of peers, so that rule cannot apply below 74 peers.
+
+## A clock bound that was too small
+
+The nine-machine run first failed with 109 `Integrity` and 109 `RealTime` reports at `--clock-error 100ms`, each a delivery just over
+100 ms before its send. The bound was a guess. The fastest delivery from one machine to another took 106.5 ms by their clocks, and the
+fastest in the other direction -102.2 ms: a round trip of 4.3 ms and an offset of 104 ms. All 36 pairs had a positive round trip, and
+every delivered message had a send record. The history passes at 120 ms. Measure the offsets before a run.

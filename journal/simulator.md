@@ -41,3 +41,9 @@ The last is only mitigated: such a process restarts once it hears from the real 
   The seed has since shifted, and three older commits do not reproduce it. The search now skips a state that differs from an expanded one
   only in more decided unknown calls. Pruning can fail a valid history, but cannot pass an invalid one. With both searches on 22,000 seeds,
   every verdict agreed, and the largest search fell from 39,625 states to 18,172. That is too little to promise that such a history is now decided.
+
+## A second range of seeds
+
+One clean range of 100,000 seeds did not exhaust the bugs. After the speed work, 97,856 seeds from 1,000,000 found two more, both now
+in `crates/sim/tests/seeds.rs`: in 1038454 a shard stayed blocked, and in 1028663 two rolled-back controllers elected a leader. Seeds
+1087560 and 1011051 were undecided. The range was repeated after the fixes; `docs/testing.md` has the result.
