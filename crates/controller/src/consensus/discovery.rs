@@ -141,9 +141,10 @@ impl Replica {
 
     /// Compares what another peer knows to be committed with the log of a sole voter, which must contain all of it.
     pub(super) fn check_for_rollback(&mut self, commit_index: u64, directory_version: DirectoryVersion) {
-        let Some(last_version) = self.get_last_version().filter(|_| !self.is_current && self.is_sole_voter()) else {
+        if self.is_current || !self.is_sole_voter() {
             return;
-        };
+        }
+        let Some(last_version) = self.get_last_version() else { return };
         self.discovery.is_rolled_back |=
             commit_index > self.node.store().get_last_index() || directory_version > last_version;
     }
