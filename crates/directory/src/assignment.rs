@@ -51,6 +51,20 @@ pub struct Assignment {
 }
 
 impl Assignment {
+    /// Creates the first record of `shard`, which has no live primary and no target.
+    pub fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            revision: 0,
+            directory_version: 0,
+            epoch: 0,
+            primary: Endpoint::default(),
+            active: None,
+            activation_count: 0,
+            target: Vec::new(),
+        }
+    }
+
     /// Returns whether `primary` has had a configuration activated in its epoch, and so may serve.
     pub fn is_activated(&self) -> bool {
         self.active.as_ref().is_some_and(|active| active.start.epoch == self.epoch)

@@ -49,16 +49,7 @@ impl ShardTable {
 
     /// Returns a first record, whose primary is not live, if there is a peer to hold the shard.
     fn create_assignment(&self, directory: &Directory, shard: ShardId) -> Option<Assignment> {
-        (directory.has_shard(shard) && self.loads.candidate_count() > 0).then(|| Assignment {
-            shard,
-            revision: 0,
-            directory_version: 0,
-            epoch: 0,
-            primary: Endpoint::default(),
-            active: None,
-            activation_count: 0,
-            target: Vec::new(),
-        })
+        (directory.has_shard(shard) && self.loads.candidate_count() > 0).then(|| Assignment::new(shard))
     }
 
     /// Keeps as much of the current target as possible.
