@@ -52,11 +52,6 @@ impl RequestSender {
         self.node.push_command(Command::Submit(request, Responder::Pipeline(tag, self.results.clone())));
         Ok(())
     }
-
-    /// Returns the number of submitted requests whose results have not been received.
-    pub fn get_outstanding_count(&self) -> usize {
-        self.outstanding_count.load(Ordering::Relaxed)
-    }
 }
 
 impl ResultReceiver {
