@@ -1,36 +1,27 @@
-//! The storage peers ordered by load, and the shards that name each peer.
+//! The storage peers with their loads, and the shards that name each peer.
 
+use super::load_tree::LoadTree;
 use listcast_directory::{Assignment, HostId, Location, ShardId, SiteId};
 use listcast_wire::{Endpoint, PeerIndex};
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-#[derive(Default)]
-struct PeerLoad {
-    /// The shards that name the peer as primary, member or target.
-    shards: BTreeSet<ShardId>,
-    /// The number of targets that include it.
-    replica_count: u32,
-    /// The number of targets that prefer it as primary.
-    primary_count: u32,
-    /// Present while it may receive replicas.
-    location: Option<Location>,
-}
-
-#[derive(Default)]
-struct SiteLoad {
-    /// The replica count, a scrambled index that spreads equal peers over hosts, and the index.
-    peers: BTreeSet<(u32, u32, PeerIndex)>,
-    peer_counts_by_host: BTreeMap<HostId, u32>,
-    replica_count: u64,
-}
+/// From this number of candidates on, there are enough other peers to keep the shards off the controllers.
+const MIN_DEDICATED_CONTROLLER_PEER_COUNT: usize = 128;
 
 #[derive(Default)]
 pub(super) struct LoadIndex {
-    peers: FxHashMap<PeerIndex, PeerLoad>,
-    sites: BTreeMap<SiteId, SiteLoad>,
-    peers_by_primary_count: BTreeSet<(u32, PeerIndex)>,
-    peer_counts_by_host: BTreeMap<HostId, u32>,
+    /// By index, the location of each peer that may receive replicas.
+    candidates: Vec<Option<Location>>,
+    /// The shards that name each peer as primary, member or target.
+    named_shards: BTreeSet<(PeerIndex, ShardId)>,
+    /// For each peer, the number of targets that include it.
+    pub replicas: LoadTree,
+    /// For each peer, the number of targets that prefer it as primary.
+    pub primaries: LoadTree,
+    candidate_counts_by_host: FxHashMap<HostId, u32>,
+    /// Each of these counts as one more replica and primary.
+    dedicated_controllers: Vec<PeerIndex>,
 }
 
 /// Iterates over the processes that `assignment` names, with repetitions.
@@ -38,82 +29,63 @@ pub(super) fn iter_named_endpoints(assignment: &Assignment) -> impl Iterator<Ite
     assignment.get_members().iter().chain(&assignment.target).copied().chain([assignment.primary])
 }
 
-fn get_sort_key(index: PeerIndex, load: &PeerLoad) -> (u32, u32, PeerIndex) {
-    (load.replica_count, index.0.wrapping_mul(0x9E37_79B9), index)
-}
-
-fn adjust_count(counts: &mut BTreeMap<HostId, u32>, host: HostId, change: i32) {
-    let count = counts.entry(host).or_default();
-    *count = count.saturating_add_signed(change);
-    if *count == 0 {
-        counts.remove(&host);
-    }
-}
-
 impl LoadIndex {
-    fn update_peer(&mut self, index: PeerIndex, update: impl FnOnce(&mut PeerLoad)) {
-        let load = self.peers.entry(index).or_default();
-        let old_location = load.location;
-        if let Some(site) = old_location.and_then(|location| self.sites.get_mut(&location.site)) {
-            site.peers.remove(&get_sort_key(index, load));
-            site.replica_count -= u64::from(load.replica_count);
-            self.peers_by_primary_count.remove(&(load.primary_count, index));
-        }
-        update(load);
-        let new_location = load.location;
-        if let Some(location) = new_location {
-            let site = self.sites.entry(location.site).or_default();
-            site.peers.insert(get_sort_key(index, load));
-            site.replica_count += u64::from(load.replica_count);
-            self.peers_by_primary_count.insert((load.primary_count, index));
-        } else if load.shards.is_empty() {
-            self.peers.remove(&index);
-        }
-        if old_location != new_location {
-            self.count_host(new_location, 1);
-            self.count_host(old_location, -1);
-        }
-    }
-
-    fn count_host(&mut self, location: Option<Location>, change: i32) {
-        let Some(location) = location else { return };
-        let site = self.sites.entry(location.site).or_default();
-        adjust_count(&mut site.peer_counts_by_host, location.host, change);
-        adjust_count(&mut self.peer_counts_by_host, location.host, change);
-        if site.peers.is_empty() {
-            self.sites.remove(&location.site);
-        }
-    }
-
     /// Makes the peer a candidate for replicas, or with `None` stops that.
     pub fn set_candidate(&mut self, index: PeerIndex, location: Option<Location>) {
-        self.update_peer(index, |load| load.location = location);
-    }
-
-    pub fn add_assignment(&mut self, assignment: &Assignment) {
-        for endpoint in iter_named_endpoints(assignment) {
-            self.peers.entry(endpoint.index).or_default().shards.insert(assignment.shard);
+        self.candidates.resize(self.candidates.len().max(index.0 as usize + 1), None);
+        let old_location = std::mem::replace(&mut self.candidates[index.0 as usize], location);
+        let get_failure_domains = |location: Location| (location.site, location.host);
+        if old_location.map(get_failure_domains) == location.map(get_failure_domains) {
+            return;
         }
-        self.count_target(assignment, 1);
+        if let Some(old_location) = old_location {
+            self.replicas.remove_candidate(&old_location);
+            self.primaries.remove_candidate(&old_location);
+            let count = self.candidate_counts_by_host.remove(&old_location.host).unwrap_or(0);
+            self.candidate_counts_by_host.extend((count > 1).then(|| (old_location.host, count - 1)));
+        }
+        if let Some(location) = location {
+            self.replicas.insert_candidate(&location);
+            self.primaries.insert_candidate(&location);
+            *self.candidate_counts_by_host.entry(location.host).or_default() += 1;
+        }
     }
 
-    pub fn remove_assignment(&mut self, assignment: &Assignment) {
-        self.count_target(assignment, -1);
-        for Endpoint { index, .. } in iter_named_endpoints(assignment) {
-            let Some(load) = self.peers.get_mut(&index) else { continue };
-            load.shards.remove(&assignment.shard);
-            if load.shards.is_empty() && load.location.is_none() {
-                self.peers.remove(&index);
+    /// Counts the role of `controllers` as load, if the cluster is large.
+    pub fn set_controllers(&mut self, controllers: &[PeerIndex]) {
+        let is_large = self.candidate_count() >= MIN_DEDICATED_CONTROLLER_PEER_COUNT;
+        let controllers = if is_large { controllers } else { &[] };
+        if controllers != self.dedicated_controllers {
+            for index in std::mem::replace(&mut self.dedicated_controllers, controllers.to_vec()) {
+                self.add_load(index, true, -1);
             }
+            controllers.iter().for_each(|&index| self.add_load(index, true, 1));
         }
     }
 
-    fn count_target(&mut self, assignment: &Assignment, change: i32) {
-        for (position, endpoint) in assignment.target.iter().enumerate() {
-            self.update_peer(endpoint.index, |load| {
-                load.replica_count = load.replica_count.saturating_add_signed(change);
-                load.primary_count = load.primary_count.saturating_add_signed(if position == 0 { change } else { 0 });
-            });
+    fn add_load(&mut self, index: PeerIndex, is_primary: bool, change: i32) {
+        let candidate = self.get_candidate(index);
+        self.replicas.add_load(index, candidate.as_ref(), change);
+        if is_primary {
+            self.primaries.add_load(index, candidate.as_ref(), change);
+        }
+    }
+
+    /// Replaces one shard's record. `None` stands for a shard that does not exist.
+    pub fn replace_assignment(&mut self, old: Option<&Assignment>, new: Option<&Assignment>) {
+        if let Some(old) = old {
+            iter_named_endpoints(old).for_each(|named| _ = self.named_shards.remove(&(named.index, old.shard)));
+        }
+        if let Some(new) = new {
+            self.named_shards.extend(iter_named_endpoints(new).map(|named| (named.index, new.shard)));
+        }
+        let [old_target, new_target] = [old, new].map(|record| record.map_or(&[][..], |record| &record.target));
+        for (target, other_target, change) in [(old_target, new_target, -1), (new_target, old_target, 1)] {
+            for (position, endpoint) in target.iter().enumerate() {
+                if other_target.get(position) != Some(endpoint) {
+                    self.add_load(endpoint.index, position == 0, change);
+                }
+            }
         }
     }
 
@@ -122,68 +94,50 @@ impl LoadIndex {
     }
 
     pub fn iter_shards(&self, index: PeerIndex) -> impl Iterator<Item = ShardId> {
-        self.peers.get(&index).into_iter().flat_map(|load| load.shards.iter().copied())
+        let entries = self.named_shards.range((index, ShardId::ROOT)..);
+        entries.take_while(move |(named_index, _)| *named_index == index).map(|&(_, shard)| shard)
     }
 
     pub fn get_candidate(&self, index: PeerIndex) -> Option<Location> {
-        self.peers.get(&index)?.location
-    }
-
-    pub fn get_replica_count(&self, index: PeerIndex) -> u32 {
-        self.peers.get(&index).map_or(0, |load| load.replica_count)
-    }
-
-    pub fn get_primary_count(&self, index: PeerIndex) -> u32 {
-        self.peers.get(&index).map_or(0, |load| load.primary_count)
+        *self.candidates.get(index.0 as usize)?
     }
 
     pub fn candidate_count(&self) -> usize {
-        self.peers_by_primary_count.len()
+        self.replicas.candidate_count()
     }
 
     pub fn host_count(&self) -> usize {
-        self.peer_counts_by_host.len()
+        self.candidate_counts_by_host.len()
     }
 
     pub fn site_count(&self) -> usize {
-        self.sites.len()
+        self.replicas.iter_sites().len()
     }
 
     pub fn iter_sites(&self) -> impl Iterator<Item = SiteId> {
-        self.sites.keys().copied()
+        self.replicas.iter_sites()
     }
 
-    /// Returns the mean replica count of the candidates, rounded up.
-    pub fn get_mean_replica_count(&self) -> u32 {
-        let replica_count: u64 = self.sites.values().map(|site| site.replica_count).sum();
-        replica_count.div_ceil(self.candidate_count().max(1) as u64) as u32
-    }
-
+    /// Returns the acceptable candidate of `site` to which a replica is cheapest to add.
     pub fn find_least_loaded(
         &self,
         site: SiteId,
         excluded_hosts: &[HostId],
         is_acceptable: impl Fn(&Location) -> bool,
     ) -> Option<Location> {
-        let site = self.sites.get(&site)?;
-        site.peer_counts_by_host.keys().find(|host| !excluded_hosts.contains(host))?;
-        let mut candidates = site.peers.iter().filter_map(|&(_, _, index)| self.get_candidate(index));
-        candidates.find(|candidate| !excluded_hosts.contains(&candidate.host) && is_acceptable(candidate))
+        let indexes = self.replicas.iter_recipients(site, excluded_hosts);
+        indexes.filter_map(|index| self.get_candidate(index)).find(is_acceptable)
     }
 
-    /// Returns up to `limit` peers of each site that have more replicas than the mean of the site or of the cluster.
-    pub fn find_replica_donors(&self, limit: usize) -> Vec<PeerIndex> {
-        let cluster_mean = u64::from(self.get_mean_replica_count());
-        let donors = self.sites.values().flat_map(|site| {
-            let mean = cluster_mean.min(site.replica_count.div_ceil(site.peers.len() as u64));
-            site.peers.iter().rev().take_while(move |key| u64::from(key.0) > mean).take(limit)
-        });
-        donors.map(|&(_, _, index)| index).collect()
-    }
-
-    /// Returns up to `limit` peers that are the preferred primary of more than `mean` shards.
-    pub fn find_primary_donors(&self, mean: u32, limit: usize) -> Vec<PeerIndex> {
-        let donors = self.peers_by_primary_count.iter().rev().take_while(|&&(count, _)| count > mean);
-        donors.take(limit).map(|&(_, index)| index).collect()
+    /// Returns for each site the candidate to which a primary is cheapest to add.
+    pub fn iter_primary_recipients(&self, excluded_hosts: &[HostId]) -> impl Iterator<Item = Location> {
+        /// This many peers are compared by their replicas, since those without a primary are all equal otherwise.
+        const SAMPLE_COUNT: usize = 16;
+        self.iter_sites().filter_map(move |site| {
+            let indexes = self.primaries.iter_recipients(site, excluded_hosts).take(SAMPLE_COUNT);
+            indexes.filter_map(|index| self.get_candidate(index)).min_by_key(|location| {
+                (self.primaries.get_addition_cost(location), self.replicas.get_load(location.endpoint.index))
+            })
+        })
     }
 }

@@ -9,6 +9,8 @@ mod detector;
 mod draft;
 mod group;
 mod load_index;
+mod load_tree;
+mod moves;
 mod placement;
 mod rebalance;
 mod repair;

@@ -54,7 +54,7 @@ impl Placement<'_> {
 
     /// Returns whether `candidate` holds so many replicas that balance matters more than the layout, as in a tiny site.
     pub fn is_overloaded(&self, candidate: &Location) -> bool {
-        self.loads.get_replica_count(candidate.endpoint.index) > 3 * self.loads.get_mean_replica_count() + 8
+        self.loads.replicas.get_load(candidate.endpoint.index) > 3 * self.loads.replicas.get_mean_load() + 8
     }
 
     /// Returns the best peer to add to `target`, on a host that it does not use.
@@ -64,8 +64,18 @@ impl Placement<'_> {
         let candidates = sites.filter_map(|site| self.loads.find_least_loaded(site, &used_hosts, &is_acceptable));
         candidates.min_by_key(|candidate| {
             let cost = self.get_cost(target.iter().chain([candidate]));
-            (self.is_overloaded(candidate), cost, self.loads.get_replica_count(candidate.endpoint.index))
+            (self.is_overloaded(candidate), cost, self.loads.replicas.get_addition_cost(candidate))
         })
+    }
+
+    /// Returns the best target of `replica_count` peers for a shard that has none, if there are that many hosts.
+    pub fn choose_new_target(&self, replica_count: usize) -> Option<Vec<Location>> {
+        let primaries = self.loads.iter_primary_recipients(&[]);
+        let mut target = vec![primaries.min_by_key(|location| self.loads.primaries.get_addition_cost(location))?];
+        while target.len() < replica_count {
+            target.push(self.choose_addition(&target, |_| true)?);
+        }
+        Some(target)
     }
 
     /// Returns the best substitute for the replica at `position`, and `target` without that replica.

@@ -1,12 +1,11 @@
-//! Voluntary changes: splits, better layouts and an even load. They touch only settled shards, one replica at a time.
-//!
-//! Each move lowers, in this order of precedence, the imbalance of primaries, a layout's cost, or the imbalance of
-//! replicas, and raises nothing earlier in that order. So rebalancing ends.
+//! Voluntary changes: splits, better layouts and an even load. They touch only settled shards.
 
 use super::MAX_BATCH_ITEM_COUNT;
 use super::draft::Draft;
+use super::moves::{find_layout_move, find_primary_move, find_replica_move};
+use super::placement::Placement;
 use super::shard_table::{ShardTable, is_settled};
-use listcast_directory::{Assignment, Change, Directory, Location, ShardId};
+use listcast_directory::{Assignment, Change, Location, ShardId};
 use listcast_wire::{PeerIndex, Time};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -17,7 +16,7 @@ const BASE_MOVE_LIMIT: usize = 32;
 /// A move that has timed out this many times no longer counts toward the limit.
 const MAX_MOVE_ATTEMPT_COUNT: usize = 4;
 /// The limit on the donors of a site that one round examines is this number plus the moves of the previous round.
-const BASE_DONOR_COUNT: usize = 64;
+const BASE_DONOR_COUNT: usize = 16;
 /// The limit on the shards of a donor that one round fails to move.
 const MAX_DONOR_SHARD_COUNT: usize = 16;
 /// Imperfect shards are reviewed again after this time for each of them, which bounds the share of the leader's time.
@@ -32,7 +31,7 @@ const REQUESTED_SPLIT_WINDOW: Duration = Duration::from_secs(10);
 const MAX_REQUESTED_SPLIT_COUNT: usize = 64;
 
 /// Returns a new target that relieves the given donor, if there is one.
-type MoveFinder = fn(&ShardTable, &Directory, PeerIndex, &[Location]) -> Option<Vec<Location>>;
+type MoveFinder = fn(&Placement, PeerIndex, &[Location]) -> Option<Vec<Location>>;
 
 #[derive(Default)]
 pub(super) struct RebalanceSchedule {
@@ -78,16 +77,16 @@ impl ShardTable {
             schedule.next_review_time = draft.now + REVIEW_TIME_PER_SHARD * self.imperfect_shards.len() as u32;
             schedule.review_queue.extend(&self.imperfect_shards);
         }
+        self.loads.set_controllers(draft.directory.controllers());
         self.review_shards(draft);
         self.split_for_fleet_size(draft);
         let (donor_limit, moving_count) =
             (BASE_DONOR_COUNT + self.schedule.last_move_count, self.schedule.moving_shards.len());
-        for donor in self.loads.find_replica_donors(donor_limit) {
-            self.move_from_donor(draft, donor, Self::find_replica_move);
+        for donor in self.loads.primaries.find_donors(donor_limit) {
+            self.move_from_donor(draft, donor, find_primary_move);
         }
-        let mean = self.assignments.len().div_ceil(self.loads.candidate_count().max(1)) as u32;
-        for donor in self.loads.find_primary_donors(mean, donor_limit) {
-            self.move_from_donor(draft, donor, Self::find_primary_move);
+        for donor in self.loads.replicas.find_donors(donor_limit) {
+            self.move_from_donor(draft, donor, find_replica_move);
         }
         let move_count = self.schedule.moving_shards.len().saturating_sub(moving_count);
         self.schedule.last_move_count = move_count.min(MAX_BATCH_ITEM_COUNT / 2);
@@ -123,7 +122,7 @@ impl ShardTable {
             self.repair_shard(draft, shard);
             let movable = self.imperfect_shards.contains(&shard).then(|| self.get_movable_shard(shard));
             let Some((assignment, target)) = movable.flatten() else { continue };
-            match self.find_layout_move(&draft.directory, &target) {
+            match find_layout_move(&self.get_placement(&draft.directory), &target) {
                 Some(_) if self.get_move_budget() == 0 => postponed_shards.push(shard),
                 Some(new_target) => self.start_move(draft, assignment, &new_target),
                 None => {}
@@ -131,18 +130,6 @@ impl ShardTable {
         }
         self.schedule.is_review_due = !self.schedule.review_queue.is_empty() && postponed_shards.is_empty();
         self.schedule.review_queue.extend(postponed_shards);
-    }
-
-    fn find_layout_move(&self, directory: &Directory, target: &[Location]) -> Option<Vec<Location>> {
-        let placement = self.get_placement(directory);
-        let alternatives = (1..target.len()).filter_map(|position| {
-            let (substitute, mut new_target) = placement.choose_substitute(target, position)?;
-            new_target.push(substitute);
-            let replaced_load = self.loads.get_replica_count(target[position].endpoint.index);
-            (!placement.is_overloaded(&substitute)).then_some((new_target, replaced_load))
-        });
-        let best = alternatives.min_by_key(|(target, load)| (placement.get_cost(target), std::cmp::Reverse(*load)))?.0;
-        (placement.get_cost(&best) < placement.get_cost(target)).then_some(best)
     }
 
     fn move_from_donor(&mut self, draft: &Draft, donor: PeerIndex, find_move: MoveFinder) {
@@ -160,43 +147,11 @@ impl ShardTable {
                 return;
             }
             let Some((assignment, target)) = self.get_movable_shard(shard) else { continue };
-            match find_move(self, &draft.directory, donor, &target) {
+            match find_move(&self.get_placement(&draft.directory), donor, &target) {
                 Some(new_target) => self.start_move(draft, assignment, &new_target),
                 None => failure_count += 1,
             }
         }
-    }
-
-    fn find_replica_move(&self, directory: &Directory, donor: PeerIndex, target: &[Location]) -> Option<Vec<Location>> {
-        let placement = self.get_placement(directory);
-        let position = target.iter().position(|location| location.endpoint.index == donor)?;
-        let (substitute, mut new_target) = placement.choose_substitute(target, position)?;
-        if self.loads.get_replica_count(substitute.endpoint.index) + 2 > self.loads.get_replica_count(donor) {
-            return None;
-        }
-        new_target.push(substitute);
-        if position == 0 {
-            let get_primary_count = |location: &Location| self.loads.get_primary_count(location.endpoint.index);
-            let successor = (0..new_target.len())
-                .filter(|&position| get_primary_count(&new_target[position]) < get_primary_count(&target[0]))
-                .min_by_key(|&position| {
-                    (new_target[position].site != target[0].site, get_primary_count(&new_target[position]))
-                })?;
-            new_target[..=successor].rotate_right(1);
-        }
-        (placement.get_cost(&new_target) <= placement.get_cost(target)).then_some(new_target)
-    }
-
-    fn find_primary_move(&self, _: &Directory, donor: PeerIndex, target: &[Location]) -> Option<Vec<Location>> {
-        let get_primary_count = |position: usize| self.loads.get_primary_count(target[position].endpoint.index);
-        target.first().filter(|primary| primary.endpoint.index == donor)?;
-        let successor =
-            (1..target.len())
-                .filter(|&position| get_primary_count(position) + 2 <= get_primary_count(0))
-                .min_by_key(|&position| (target[position].site != target[0].site, get_primary_count(position)))?;
-        let mut new_target = target.to_vec();
-        new_target[..=successor].rotate_right(1);
-        Some(new_target)
     }
 
     fn split_for_fleet_size(&mut self, draft: &mut Draft) {
@@ -207,16 +162,28 @@ impl ShardTable {
         let large_shards =
             self.assignments.keys().copied().take_while(|&shard| (u32::from(shard) as usize) < shard_count);
         // Splits are cheaper than moves. Unchecked, they leave thousands of shards on the first few peers.
-        let replica_limit = MAX_SPLIT_REPLICA_SURPLUS + self.loads.get_mean_replica_count();
+        let replica_limit = MAX_SPLIT_REPLICA_SURPLUS + self.loads.replicas.get_mean_load();
         let can_split = |shard: &ShardId| {
             !self.watches.contains_key(shard)
                 && self.assignments[shard]
                     .target
                     .iter()
-                    .all(|peer| self.loads.get_replica_count(peer.index) <= replica_limit)
+                    .all(|peer| self.loads.replicas.get_load(peer.index) <= replica_limit)
         };
         let shards: Vec<_> = large_shards.filter(can_split).take(split_count).collect();
-        shards.into_iter().for_each(|shard| self.split_shard(draft, shard));
+        for shard in shards {
+            if let Some([_, second_half]) = self.split_shard(draft, shard) {
+                self.move_whole_shard(draft, second_half);
+            }
+        }
+    }
+
+    /// Replaces all replicas in one move, which takes a fifth of the Raft entries of replacing them one at a time.
+    fn move_whole_shard(&mut self, draft: &Draft, shard: ShardId) {
+        let Some(assignment) = self.copy_assignment(shard) else { return };
+        if let Some(target) = self.get_placement(&draft.directory).choose_new_target(assignment.target.len()) {
+            self.start_move(draft, assignment, &target);
+        }
     }
 
     pub fn split_oversized_shard(&mut self, draft: &mut Draft, shard: ShardId) {
@@ -229,12 +196,13 @@ impl ShardTable {
         }
     }
 
-    fn split_shard(&mut self, draft: &mut Draft, shard: ShardId) {
+    /// Returns the halves, unless the shard cannot split now.
+    fn split_shard(&mut self, draft: &mut Draft, shard: ShardId) -> Option<[ShardId; 2]> {
         // A primary must see its activation before the split that builds on it.
         if self.is_changed(shard) {
-            return;
+            return None;
         }
-        let Some((parent, children)) = self.copy_assignment(shard).zip(shard.get_children()) else { return };
+        let (parent, children) = self.copy_assignment(shard).zip(shard.get_children())?;
         self.remove_assignment(shard);
         draft.changes.push(Change::Split { shard });
         let is_dirty = self.dirty_shards.remove(&shard);
@@ -247,5 +215,6 @@ impl ShardTable {
                 true,
             );
         }
+        Some(children)
     }
 }

@@ -107,7 +107,7 @@ impl ShardTable {
         let best_position = (0..target.len()).min_by_key(|&position| {
             let Location { endpoint, site, .. } = target[position];
             let is_member = assignment.get_members().contains(&endpoint);
-            let primary_count = self.loads.get_primary_count(endpoint.index);
+            let primary_count = self.loads.primaries.get_load(endpoint.index);
             (
                 Some(endpoint) != preferred,
                 endpoint != assignment.primary,

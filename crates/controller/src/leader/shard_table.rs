@@ -69,7 +69,7 @@ impl ShardTable {
             ..Self::default()
         };
         for assignment in state.tables.assignments.values() {
-            table.loads.add_assignment(assignment);
+            table.loads.replace_assignment(None, Some(assignment));
             if !is_settled(assignment) {
                 // The previous leader may have failed between committing a change and sending it.
                 table.send_assignment(assignment.primary.index, assignment.shard);
@@ -142,13 +142,13 @@ impl ShardTable {
     /// whether the receivers must know the peers' current states to act on it.
     pub fn store_assignment(&mut self, now: Time, mut assignment: Assignment, needs_directory: bool) {
         let shard = assignment.shard;
-        if let Some(previous) = self.assignments.get(&shard).cloned() {
-            if *previous == assignment {
+        let previous = self.assignments.get(&shard).cloned();
+        if let Some(previous) = &previous {
+            if **previous == assignment {
                 return;
             }
-            self.loads.remove_assignment(&previous);
             let is_dropped = |old: &Endpoint| iter_named_endpoints(&assignment).all(|new| new.index != old.index);
-            for endpoint in iter_named_endpoints(&previous).filter(is_dropped).chain([previous.primary]) {
+            for endpoint in iter_named_endpoints(previous).filter(is_dropped).chain([previous.primary]) {
                 self.send_assignment(endpoint.index, shard);
             }
             if let Some(watch) = self.watches.get_mut(&shard) {
@@ -159,7 +159,7 @@ impl ShardTable {
             }
         }
         assignment.revision += 1;
-        self.loads.add_assignment(&assignment);
+        self.loads.replace_assignment(previous.as_deref(), Some(&assignment));
         self.send_assignment(assignment.primary.index, shard);
         *self.changed_shards.entry(shard).or_default() |= needs_directory;
         if is_settled(&assignment) {
@@ -173,9 +173,7 @@ impl ShardTable {
 
     /// Forgets a shard that is being split.
     pub fn remove_assignment(&mut self, shard: ShardId) {
-        if let Some(assignment) = self.assignments.remove(&shard) {
-            self.loads.remove_assignment(&assignment);
-        }
+        self.loads.replace_assignment(self.assignments.remove(&shard).as_deref(), None);
         self.remove_watch(shard);
         self.changed_shards.remove(&shard);
         self.imperfect_shards.remove(&shard);

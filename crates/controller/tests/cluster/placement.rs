@@ -3,7 +3,7 @@
 use crate::harness::Cluster;
 use listcast_directory::control::ToController;
 use listcast_directory::{Assignment, ClusterSettings, ShardReport};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 fn get_first_shard(cluster: &Cluster) -> (Assignment, usize) {
@@ -55,6 +55,37 @@ fn shards_split_and_spread_as_the_fleet_grows() {
         cluster.run_for(Duration::from_secs(10));
         assert_eq!(cluster.directory.version(), version, "rebalancing did not end");
     }
+}
+
+#[test]
+fn hosts_that_start_one_after_another_get_equal_shares() {
+    const HOST_COUNT: usize = 24;
+    const PEERS_PER_HOST: usize = 40;
+    let mut cluster = Cluster::new(9, 3, ClusterSettings { peers_per_shard: 8, ..Default::default() });
+    // The founder's site starts first.
+    for host in (0..3).flat_map(|site| (site..HOST_COUNT).step_by(3)) {
+        (0..PEERS_PER_HOST).for_each(|_| cluster.add_node(host));
+        cluster.run_for(Duration::from_millis(300));
+    }
+    let duration = cluster.wait_until_settled();
+    let hosts: BTreeMap<_, _> = (0..cluster.nodes.len())
+        .map(|node| (cluster.get_endpoint(node).unwrap().index, cluster.nodes[node].host))
+        .collect();
+    let (mut primary_counts, mut replica_counts) = ([0; HOST_COUNT], [0; HOST_COUNT]);
+    for assignment in cluster.iter_assignments() {
+        primary_counts[hosts[&assignment.primary.index]] += 1;
+        assignment.target.iter().for_each(|target| replica_counts[hosts[&target.index]] += 1);
+        let controllers = cluster.directory.controllers();
+        assert!(assignment.target.iter().all(|target| !controllers.contains(&target.index)), "{assignment:?}");
+    }
+    println!("{duration:?}: primaries {primary_counts:?}, replicas {replica_counts:?}");
+    assert!(primary_counts.iter().all(|count| (4..=6).contains(count)), "{primary_counts:?}");
+    // The layouts give the three sites their replicas in the ratio 6 : 5 : 4.
+    for (host, count) in replica_counts.into_iter().enumerate() {
+        assert!([30_u32, 25, 20][host % 3].abs_diff(count) <= 2, "{replica_counts:?}");
+    }
+    let controller_hosts: BTreeSet<_> = cluster.directory.controllers().iter().map(|index| hosts[index]).collect();
+    assert_eq!(controller_hosts.len(), 7);
 }
 
 #[test]

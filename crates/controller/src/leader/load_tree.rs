@@ -1,0 +1,181 @@
+//! One kind of load, replicas or primaries, summed over peers, hosts and sites.
+//!
+//! The imbalance is the sum of `load² / peer_count` over all peers, hosts and sites. It is least when each of them has a
+//! share in proportion to its peers. A *marginal cost* is the part of the imbalance that one unit of load accounts for.
+
+use listcast_directory::{HostId, Location, SiteId};
+use listcast_wire::PeerIndex;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The fixed-point unit of marginal costs.
+const COST_SCALE: i64 = 1 << 24;
+/// A site has many more peers than a host. Without this weight, its term would stay below [`LoadTree::get_min_gain`].
+const SITE_WEIGHT: i64 = 16;
+/// The limit on the donors of one host in one round, so that peers whose shards cannot move hide no other host.
+const MAX_HOST_DONOR_COUNT: usize = 4;
+
+/// Returns the marginal cost of unit number `load` among `peer_count` peers.
+fn get_unit_cost(load: u32, peer_count: usize) -> i64 {
+    (2 * i64::from(load) - 1) * COST_SCALE / peer_count.max(1) as i64
+}
+
+#[derive(Default)]
+struct Host {
+    peers: BTreeSet<(u32, PeerIndex)>,
+    load: u32,
+}
+
+impl Host {
+    fn get_cost(&self, added_load: u32) -> i64 {
+        get_unit_cost(self.load + added_load, self.peers.len())
+    }
+
+    /// Returns the marginal costs, without the site's term, of the cheapest addition and of the dearest present unit.
+    fn get_sort_keys(&self) -> Option<(i64, i64)> {
+        let (&(min_load, _), &(max_load, _)) = self.peers.first().zip(self.peers.last())?;
+        Some((get_unit_cost(min_load + 1, 1) + self.get_cost(1), get_unit_cost(max_load, 1) + self.get_cost(0)))
+    }
+}
+
+#[derive(Default)]
+struct Site {
+    hosts: BTreeMap<HostId, Host>,
+    hosts_by_addition_cost: BTreeSet<(i64, HostId)>,
+    hosts_by_removal_cost: BTreeSet<(i64, HostId)>,
+    peer_count: usize,
+    load: u32,
+}
+
+impl Site {
+    fn get_cost(&self, added_load: u32) -> i64 {
+        SITE_WEIGHT * get_unit_cost(self.load + added_load, self.peer_count)
+    }
+
+    fn get_min_addition_cost(&self) -> i64 {
+        self.hosts_by_addition_cost.first().map_or(i64::MAX, |&(cost, _)| cost)
+    }
+}
+
+/// The load of every peer, and the candidates among them in order of their marginal costs.
+#[derive(Default)]
+pub(super) struct LoadTree {
+    loads: Vec<u32>,
+    sites: BTreeMap<SiteId, Site>,
+}
+
+impl LoadTree {
+    pub fn get_load(&self, index: PeerIndex) -> u32 {
+        self.loads.get(index.0 as usize).copied().unwrap_or(0)
+    }
+
+    /// Changes the load of `index`. `candidate` is its location if it is a candidate.
+    pub fn add_load(&mut self, index: PeerIndex, candidate: Option<&Location>, change: i32) {
+        let old_load = self.get_load(index);
+        let new_load = old_load.saturating_add_signed(change);
+        self.loads.resize(self.loads.len().max(index.0 as usize + 1), 0);
+        self.loads[index.0 as usize] = new_load;
+        if let Some(location) = candidate {
+            self.replace_entry(location, Some(old_load), Some(new_load));
+        }
+    }
+
+    pub fn insert_candidate(&mut self, location: &Location) {
+        self.replace_entry(location, None, Some(self.get_load(location.endpoint.index)));
+    }
+
+    pub fn remove_candidate(&mut self, location: &Location) {
+        self.replace_entry(location, Some(self.get_load(location.endpoint.index)), None);
+    }
+
+    fn replace_entry(&mut self, location: &Location, old_load: Option<u32>, new_load: Option<u32>) {
+        let site = self.sites.entry(location.site).or_default();
+        let host = site.hosts.entry(location.host).or_default();
+        if let Some((addition_cost, removal_cost)) = host.get_sort_keys() {
+            site.hosts_by_addition_cost.remove(&(addition_cost, location.host));
+            site.hosts_by_removal_cost.remove(&(removal_cost, location.host));
+        }
+        if let Some(load) = old_load {
+            host.peers.remove(&(load, location.endpoint.index));
+            (host.load, site.load, site.peer_count) = (host.load - load, site.load - load, site.peer_count - 1);
+        }
+        if let Some(load) = new_load {
+            host.peers.insert((load, location.endpoint.index));
+            (host.load, site.load, site.peer_count) = (host.load + load, site.load + load, site.peer_count + 1);
+        }
+        if let Some((addition_cost, removal_cost)) = host.get_sort_keys() {
+            site.hosts_by_addition_cost.insert((addition_cost, location.host));
+            site.hosts_by_removal_cost.insert((removal_cost, location.host));
+        } else if site.peer_count > 0 {
+            site.hosts.remove(&location.host);
+        } else {
+            self.sites.remove(&location.site);
+        }
+    }
+
+    pub fn candidate_count(&self) -> usize {
+        self.sites.values().map(|site| site.peer_count).sum()
+    }
+
+    pub fn iter_sites(&self) -> impl ExactSizeIterator<Item = SiteId> {
+        self.sites.keys().copied()
+    }
+
+    /// Returns the mean load of the candidates, rounded up.
+    pub fn get_mean_load(&self) -> u32 {
+        self.sites.values().map(|site| site.load).sum::<u32>().div_ceil(self.candidate_count().max(1) as u32)
+    }
+
+    fn find_host(&self, location: &Location) -> Option<(&Site, &Host)> {
+        let site = self.sites.get(&location.site)?;
+        Some((site, site.hosts.get(&location.host)?))
+    }
+
+    /// Returns the peer's, the host's and the site's term of the marginal cost at the present load plus `added_load`.
+    fn get_cost_terms(&self, location: &Location, added_load: u32) -> [i64; 3] {
+        let get_shared_terms = |(site, host): (&Site, &Host)| (host.get_cost(added_load), site.get_cost(added_load));
+        let (host_cost, site_cost) = self.find_host(location).map(get_shared_terms).unwrap_or_default();
+        [get_unit_cost(self.get_load(location.endpoint.index) + added_load, 1), host_cost, site_cost]
+    }
+
+    pub fn get_addition_cost(&self, location: &Location) -> i64 {
+        self.get_cost_terms(location, 1).iter().sum()
+    }
+
+    /// Returns how much the imbalance falls if one unit moves between two different peers.
+    pub fn get_move_gain(&self, from: &Location, to: &Location) -> i64 {
+        let level_count = if from.site != to.site { 3 } else { 1 + usize::from(from.host != to.host) };
+        let terms = self.get_cost_terms(from, 0).into_iter().zip(self.get_cost_terms(to, 1));
+        terms.take(level_count).map(|(removal_cost, addition_cost)| removal_cost - addition_cost).sum()
+    }
+
+    /// Returns the least gain that is worth a move away from `from`: half of what one unit changes in its host's term.
+    /// A host that only loses or gains a few of its peers stays below it.
+    pub fn get_min_gain(&self, from: &Location) -> i64 {
+        get_unit_cost(1, self.find_host(from).map_or(1, |(_, host)| host.peers.len()))
+    }
+
+    /// Iterates over the candidates of `site`, host by host, with the cheapest addition first.
+    pub fn iter_recipients(&self, site: SiteId, excluded_hosts: &[HostId]) -> impl Iterator<Item = PeerIndex> {
+        self.sites.get(&site).into_iter().flat_map(move |site| {
+            let hosts = site.hosts_by_addition_cost.iter().filter(|(_, host)| !excluded_hosts.contains(host));
+            hosts.flat_map(|(_, host)| site.hosts[host].peers.iter().map(|&(_, index)| index))
+        })
+    }
+
+    /// Returns up to `limit` candidates of each site from which a move could gain enough, the most loaded first.
+    pub fn find_donors(&self, limit: usize) -> Vec<PeerIndex> {
+        let addition_costs = self.sites.values().map(|site| site.get_min_addition_cost() + site.get_cost(1));
+        let Some(cluster_cost) = addition_costs.min() else { return Vec::new() };
+        let donors = self.sites.values().flat_map(|site| {
+            let min_cost = site.get_min_addition_cost().min(cluster_cost - site.get_cost(0));
+            let hosts = site.hosts_by_removal_cost.iter().rev().take_while(move |&&(cost, _)| cost > min_cost);
+            let donors = hosts.take(limit).map(|(_, host)| &site.hosts[host]).flat_map(move |host| {
+                let min_peer_cost = (min_cost - host.get_cost(0)).max(0);
+                let peers = host.peers.iter().rev().take(MAX_HOST_DONOR_COUNT);
+                peers.take_while(move |&&(load, _)| get_unit_cost(load, 1) > min_peer_cost)
+            });
+            donors.take(limit)
+        });
+        donors.map(|&(_, index)| index).collect()
+    }
+}
