@@ -43,6 +43,8 @@ enum Scenario {
     Churn(ChurnOptions),
     /// Growth from three peers, and a restart of the whole fleet.
     Growth(GrowthOptions),
+    /// The splitting and spreading of a shard that has all the traffic.
+    HotShard(HotShardOptions),
 }
 
 fn main() -> Result<()> {
@@ -58,6 +60,7 @@ fn main() -> Result<()> {
         Scenario::Series(options) => run_series(&fleet, options),
         Scenario::Churn(options) => run_churn(&fleet, options),
         Scenario::Growth(options) => run_growth(&fleet, options),
+        Scenario::HotShard(options) => run_hot_shard(&fleet, options),
     })?;
     print!("{report}");
     if let Some(path) = plot {

@@ -28,6 +28,11 @@ impl FleetOptions {
 
     /// Returns the site of `peer`.
     pub fn get_site(&self, peer: u32) -> u32 {
-        peer % self.get_host_count() % self.site_count
+        self.get_host(peer) % self.site_count
+    }
+
+    /// Returns the host of `peer`.
+    pub fn get_host(&self, peer: u32) -> u32 {
+        peer % self.get_host_count()
     }
 }

@@ -62,11 +62,23 @@ fn growth_splits_shards_and_costs_the_leader_a_few_datagrams_per_peer() {
     let options = GrowthOptions { start_seconds: 1, offer_directory: false, skip_restart: false };
     let report = run_growth(&create_fleet(600, 1), &options).unwrap();
     assert_figure(&report, "growth: shards", 18.0..=18.0);
+    assert_figure(&report, "primaries per host: most", 2.0..=3.0);
     assert_figure(&report, "growth: acknowledged, %", 100.0..=100.0);
     for label in ["growth", "restart"] {
         assert_figure(&report, &format!("{label}: controller_leadership_count"), 1.0..=1.0);
         assert_figure(&report, &format!("{label}: leader datagrams received per peer"), 1.0..=60.0);
     }
+}
+
+#[test]
+fn hot_shard_splits_and_its_halves_get_primaries_on_different_hosts() {
+    let fleet = FleetOptions { send_rate: 2500.0, group_count: 800, ..create_fleet(150, 1) };
+    let report = run_hot_shard(&fleet, &HotShardOptions { second_count: 7 }).unwrap();
+    assert_figure(&report, "first second: primaries", 1.0..=1.0);
+    assert_figure(&report, "last second: their hosts", 2.0..=2.0);
+    let first_kilobytes = report.get_figure("first second: kB from the busiest");
+    assert_figure(&report, "last second: kB from the busiest", 1.0..=0.7 * first_kilobytes);
+    assert_figure(&report, "hot shard: acknowledged, %", 100.0..=100.0);
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Machine {
             secret: b"the secret of a simulated fleet".to_vec(),
             advertised_address: get_address(number),
             site: format!("site{}", fleet.get_site(number)),
-            host: format!("host{}", number % fleet.get_host_count()),
+            host: format!("host{}", fleet.get_host(number)),
             is_storage: !self.is_storage_disabled,
             seeds: seeds.iter().copied().map(get_address).chain(self.remembered_addresses.clone()).collect(),
             expected_cluster_id: self.cluster_id,

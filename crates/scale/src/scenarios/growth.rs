@@ -6,6 +6,7 @@ use crate::{FleetOptions, Report};
 use anyhow::Result;
 use listcast_wire::Time;
 use listcast_workload::Workload;
+use rand::RngExt;
 use std::time::Duration;
 
 const FIRST_PEER_COUNT: u32 = 3;
@@ -14,7 +15,7 @@ const IDLE_DURATION: Duration = Duration::from_secs(3);
 /// Options of [`run_growth`].
 #[derive(Clone, Debug, clap::Args)]
 pub struct GrowthOptions {
-    /// The time over which the peers start.
+    /// The time over which the hosts start, one after another and site by site.
     #[arg(long, default_value_t = 1)]
     pub start_seconds: u64,
     /// Gives the peers the directory from the simulator, which is needed above about 30,000 peers.
@@ -37,8 +38,9 @@ pub fn run_growth(fleet_options: &FleetOptions, options: &GrowthOptions) -> Resu
     experiment.create_groups(0..experiment.workload.group_count())?;
     let phase = experiment.begin_phase();
     experiment.start_traffic()?;
-    experiment.start_peers(FIRST_PEER_COUNT..peer_count, start_duration);
+    start_hosts(&mut experiment, start_duration);
     measure_start(&mut experiment, &mut report, "growth")?;
+    measure_balance(&experiment, &mut report);
     experiment.check_deliveries()?;
     report.add_phase("growth", experiment.take_phase(phase));
 
@@ -55,6 +57,31 @@ pub fn run_growth(fleet_options: &FleetOptions, options: &GrowthOptions) -> Resu
         experiment.check_deliveries()?;
     }
     Ok(report)
+}
+
+/// The earliest hosts and their site hold all shards at first, which is the hardest order for the placement.
+fn start_hosts(experiment: &mut Experiment, duration: Duration) {
+    let Experiment { fleet, options, random, .. } = experiment;
+    let mut peers: Vec<_> = (FIRST_PEER_COUNT..options.peer_count).collect();
+    peers.sort_by_key(|&peer| (options.get_site(peer), options.get_host(peer)));
+    for (position, peer) in (0..).zip(peers) {
+        let share = (f64::from(position) + random.random::<f64>()) / f64::from(options.peer_count);
+        fleet.schedule_action(fleet.now() + duration.mul_f64(share), peer, Action::Start { seeds: vec![0, 1, 2] });
+    }
+}
+
+fn measure_balance(experiment: &Experiment, report: &mut Report) {
+    let Experiment { fleet, options, .. } = experiment;
+    let mut site_counts = vec![0; options.site_count as usize];
+    let mut host_counts = vec![0; options.get_host_count() as usize];
+    for peer in fleet.directory().iter_shards().filter_map(|(_, primary)| fleet.find_number(primary?)) {
+        site_counts[options.get_site(peer) as usize] += 1;
+        host_counts[options.get_host(peer) as usize] += 1;
+    }
+    for (name, counts) in [("site", site_counts), ("host", host_counts)] {
+        report.add_figure(format!("primaries per {name}: fewest"), counts.iter().copied().min().unwrap_or(0).into());
+        report.add_figure(format!("primaries per {name}: most"), counts.iter().copied().max().unwrap_or(0).into());
+    }
 }
 
 fn get_leader_state(experiment: &Experiment) -> (Time, Usage) {

@@ -13,6 +13,9 @@ const MAX_GROUP_COUNT: usize = 8192;
 const MAX_BACKLOG_COUNT: u64 = 500_000;
 /// A shard splits when each half would get this many calls per window.
 const BUSY_HALF_CALL_COUNT: u32 = 16_000;
+/// The same while most peers hold no replica. The shard then fills a third of a 100 Mbit/s uplink at the usual size.
+const SPARSE_BUSY_HALF_CALL_COUNT: u32 = 2000;
+const MIN_SPARSE_PEERS_PER_SHARD: usize = 10;
 /// Beyond this many shards per peer, a split for load finds no idle peer to move to.
 const MAX_BUSY_SHARDS_PER_PEER: usize = 1;
 
@@ -28,7 +31,9 @@ impl Leader<'_> {
         let (meter, directory) = (&mut self.primary.load, self.context.directory);
         meter.call_counts[half_index] += 1;
         if self.context.now >= meter.window_end {
-            let is_busy = meter.call_counts.iter().all(|&count| count >= BUSY_HALF_CALL_COUNT)
+            let is_sparse = MIN_SPARSE_PEERS_PER_SHARD * directory.shard_count() < directory.live_peer_count();
+            let busy_count = if is_sparse { SPARSE_BUSY_HALF_CALL_COUNT } else { BUSY_HALF_CALL_COUNT };
+            let is_busy = meter.call_counts.iter().all(|&count| count >= busy_count)
                 && directory.shard_count() < MAX_BUSY_SHARDS_PER_PEER * directory.live_peer_count();
             *meter = LoadMeter { window_end: self.context.now + WINDOW, call_counts: [0; 2] };
             if is_busy || self.copy.groups.len() > MAX_GROUP_COUNT {
