@@ -3,7 +3,8 @@
 #[path = "../../crates/peer/tests/rogue/harness.rs"]
 pub mod harness;
 
-use listcast_directory::{Change, ClusterSettings, Context, Delta, Directory, HostId, ShardId};
+use listcast_directory::testing::create_admission;
+use listcast_directory::{Change, ClusterSettings, Context, Delta, Directory, ShardId};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
 use std::sync::LazyLock;
 
@@ -12,15 +13,7 @@ const SEPARATOR: u8 = 0xfe;
 
 /// Eight peers on two sites, and one shard whose primary is peer 0.
 static DIRECTORY: LazyLock<Directory> = LazyLock::new(|| {
-    let admit_peer = |number: u8| Change::Admit {
-        index: PeerIndex(number.into()),
-        peer_id: PeerId([number; 16]),
-        address: harness::get_address(number),
-        site_name: format!("site-{}", number % 2),
-        host: HostId(u32::from(number) / 2),
-        exchange_key: [number; 32],
-        is_storage: true,
-    };
+    let admit_peer = |number: u8| create_admission(number, &format!("site-{}", number % 2), number / 2);
     let set_primary = Change::SetPrimary { shard: ShardId::ROOT, primary: Some(PeerIndex(0)) };
     let settings = ClusterSettings { replica_count: 1, write_quorum: 1, initial_shard_count: 1, ..Default::default() };
     let mut directory = Directory::new([0; 16], settings);

@@ -6,13 +6,9 @@ use crate::{
     connect::open_first_socket,
     driver::{Shared, run_driver},
 };
-use bytes::Bytes;
 use futures_util::FutureExt;
 use listcast_frames::{Command, Reply, json::TraceBody, validate_timeout};
-use listcast_group::{
-    ErrorCode, GroupInfo, GroupName, MemberPage, Operation, OperationError, Request, Response, Sequence,
-    SubscribeOptions,
-};
+use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response, Sequence, SubscribeOptions};
 use listcast_wire::PeerId;
 use std::{fmt, sync::Arc, time::Duration};
 use tokio::{
@@ -36,15 +32,7 @@ impl Drop for Handle {
     }
 }
 
-/// Submits an operation and maps its expected response to a value.
-macro_rules! submit_typed {
-    ($client:expr, $group:expr, $operation:expr, $response:pat => $value:expr) => {
-        $client.submit($group.clone(), $operation).map(|result| match result? {
-            $response => Ok($value),
-            other => Err(create_mismatch_error(other)),
-        })
-    };
-}
+listcast_group::implement_operation_methods!(Client, submit);
 
 impl Client {
     /// Connects to the node and starts the client's task on the current tokio runtime. The node need not be admitted
@@ -84,76 +72,6 @@ impl Client {
         })
     }
 
-    /// Sends a message and returns its sequence once it is saved.
-    pub fn send<P: Into<Bytes>>(
-        &self,
-        group: &GroupName,
-        payload: P,
-    ) -> impl Future<Output = Result<Sequence, OperationError>> + use<P> {
-        let operation = Operation::Send { payload: payload.into(), idempotency_key: None };
-        submit_typed!(self, group, operation, Response::Sent { sequence } => sequence)
-    }
-
-    /// Sends a message that takes effect at most once per `idempotency_key`, also across restarts of the application.
-    pub fn send_with_key<P: Into<Bytes>>(
-        &self,
-        group: &GroupName,
-        payload: P,
-        idempotency_key: &str,
-    ) -> impl Future<Output = Result<Sequence, OperationError>> + use<P> {
-        let operation = Operation::Send { payload: payload.into(), idempotency_key: Some(idempotency_key.to_owned()) };
-        submit_typed!(self, group, operation, Response::Sent { sequence } => sequence)
-    }
-
-    /// Creates a group and returns the sequence of its first message. This peer is a member only if it is listed.
-    pub fn create_group(
-        &self,
-        group: &GroupName,
-        members: Vec<PeerId>,
-        is_open: bool,
-    ) -> impl Future<Output = Result<Sequence, OperationError>> + use<> {
-        let operation = Operation::Create { members, is_open };
-        submit_typed!(self, group, operation, Response::Created { first_sequence } => first_sequence)
-    }
-
-    /// Deletes a group and returns the sequence of its last message.
-    pub fn delete_group(&self, group: &GroupName) -> impl Future<Output = Result<Sequence, OperationError>> + use<> {
-        submit_typed!(self, group, Operation::Delete, Response::Deleted { last_sequence } => last_sequence)
-    }
-
-    /// Adds `peer`, or this peer for `None`, and returns the first sequence that it receives.
-    pub fn join(
-        &self,
-        group: &GroupName,
-        peer: Option<PeerId>,
-    ) -> impl Future<Output = Result<Sequence, OperationError>> + use<> {
-        submit_typed!(self, group, Operation::Join { peer }, Response::Joined { first_sequence } => first_sequence)
-    }
-
-    /// Removes `peer`, or this peer for `None`, and returns the last sequence that it receives.
-    pub fn leave(
-        &self,
-        group: &GroupName,
-        peer: Option<PeerId>,
-    ) -> impl Future<Output = Result<Sequence, OperationError>> + use<> {
-        submit_typed!(self, group, Operation::Leave { peer }, Response::Left { last_sequence } => last_sequence)
-    }
-
-    /// Reads a group's summary.
-    pub fn describe_group(&self, group: &GroupName) -> impl Future<Output = Result<GroupInfo, OperationError>> + use<> {
-        submit_typed!(self, group, Operation::Describe, Response::Group(info) => *info)
-    }
-
-    /// Reads up to `limit` members whose peer IDs follow `after`.
-    pub fn list_members(
-        &self,
-        group: &GroupName,
-        after: Option<PeerId>,
-        limit: u32,
-    ) -> impl Future<Output = Result<MemberPage, OperationError>> + use<> {
-        submit_typed!(self, group, Operation::ListMembers { after, limit }, Response::Members(page) => *page)
-    }
-
     /// Starts the peer's subscription.
     pub async fn subscribe(&self, options: SubscribeOptions) -> Result<Subscription, OperationError> {
         Subscription::start(self.clone(), options).await
@@ -165,15 +83,6 @@ impl Client {
         if self.shared().lock_state().record_ack(group, sequence) {
             self.shared().writer_signal.notify_one();
         }
-    }
-
-    /// Acknowledges like [`Self::ack`], and completes once the cursor is replicated.
-    pub fn ack_durably(
-        &self,
-        group: &GroupName,
-        sequence: Sequence,
-    ) -> impl Future<Output = Result<(), OperationError>> + use<> {
-        submit_typed!(self, group, Operation::Ack { sequence }, Response::Acked { .. } => ())
     }
 
     /// Reads the object of `GET /v1/status`.

@@ -19,6 +19,8 @@ mod settings;
 mod shard_id;
 mod shard_table;
 mod snapshot;
+#[doc(hidden)]
+pub mod testing;
 
 pub use assignment::{Assignment, Configuration, Epoch, LogPosition, ShardDirective, ShardReport};
 pub use cache::DirectoryCache;

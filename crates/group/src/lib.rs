@@ -2,12 +2,14 @@
 
 mod error;
 mod event;
+mod methods;
 mod name;
 mod operation;
 pub mod protocol;
 
 pub use error::{ErrorCode, OperationError, Outcome};
 pub use event::{Event, GapReason, SubscribeOptions};
+pub use methods::{OperationFuture, extract_value};
 pub use name::GroupName;
 pub use operation::{
     DEFAULT_TIMEOUT, GroupInfo, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PAGE_MEMBERS,

@@ -1,6 +1,7 @@
 //! One member against a scripted primary.
 
-use listcast_directory::{Change, ClusterSettings, Context, Delta, Directory, HostId, ShardId};
+use listcast_directory::testing::create_admission;
+use listcast_directory::{Change, ClusterSettings, Context, Delta, Directory, ShardId};
 use listcast_group::protocol::{Broadcast, Call, GroupStatus, Interval, Message, SizeClass, ToMember, ToShard};
 use listcast_group::{Event, GroupName, Operation, Request, Response, Sequence, SubscribeOptions};
 use listcast_member::{Member, MemberOutput};
@@ -20,15 +21,7 @@ struct Harness {
 impl Harness {
     /// Creates a subscribed member of a cluster with one shard.
     fn new() -> Self {
-        let admit_peer = |number: u8| Change::Admit {
-            index: PeerIndex(number.into()),
-            peer_id: PeerId([number; 16]),
-            address: ([192, 0, 2, number], 7000).into(),
-            site_name: "main".into(),
-            host: HostId(number.into()),
-            exchange_key: [number; 32],
-            is_storage: true,
-        };
+        let admit_peer = |number: u8| create_admission(number, "main", number);
         let set_primary = Change::SetPrimary { shard: ShardId::ROOT, primary: Some(PRIMARY.index) };
         let mut directory = Directory::new([1; 16], ClusterSettings { initial_shard_count: 1, ..Default::default() });
         directory.apply_delta(&Delta { version: 1, changes: vec![admit_peer(0), admit_peer(1), set_primary] }).unwrap();

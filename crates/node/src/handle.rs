@@ -6,7 +6,7 @@ use crate::rotation::{SecretFingerprints, Secrets};
 use crate::supervisor::{Supervisor, run_blocking};
 use crate::{NodeError, NodeOptions, OperationFuture};
 use listcast_directory::{Directory, ShardId};
-use listcast_group::{ErrorCode, GroupName, OperationError, Request, Response, Sequence, SessionId};
+use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId};
 use listcast_peer::{ClusterStatus, PeerStatus, Trace};
 use listcast_wire::PeerId;
 use std::fmt;
@@ -47,6 +47,8 @@ impl fmt::Debug for Node {
         write!(formatter, "Node({} at {})", self.0.peer_id, self.0.local_address)
     }
 }
+
+listcast_group::implement_operation_methods!(Node, submit_operation);
 
 impl Node {
     /// Locks the data directory, binds the socket, recovers the stored state and spawns the node's task. It returns
@@ -127,6 +129,10 @@ impl Node {
         let (sender, receiver) = oneshot::channel();
         self.push_command(Command::Submit(request, Responder::Future(sender)));
         async { receiver.await.unwrap_or_else(|_| Err(create_interrupted_error())) }
+    }
+
+    fn submit_operation(&self, group: GroupName, operation: Operation) -> impl OperationFuture<Response> + use<> {
+        self.submit(Request::new(group, operation))
     }
 
     /// Reports that the application has processed `group` up to `sequence`. An ack that is lost in a crash or under

@@ -40,7 +40,6 @@ mod hints;
 mod inbox;
 mod init;
 mod moderation;
-mod operations;
 mod options;
 mod pipeline;
 mod responder;
@@ -57,13 +56,12 @@ pub use init::{InitOutcome, init_cluster};
 pub use listcast_directory::control::UnavailableShard;
 pub use listcast_directory::{ClusterSettings, Directory, DirectoryCache, PeerRecord, PeerState, ShardId};
 pub use listcast_group::{
-    ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError, Outcome,
-    Request, Response, Sequence, SessionId, SubscribeOptions,
+    ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError,
+    OperationFuture, Outcome, Request, Response, Sequence, SessionId, SubscribeOptions,
 };
 pub use listcast_peer::{ClusterStatus, FatalError, PeerRoles, PeerStatus, Trace, TraceHop};
 pub use listcast_wire::PeerId;
 pub use moderation::moderate_wake_ups;
-pub use operations::OperationFuture;
 pub use options::{DEFAULT_SITE, InitOptions, NodeOptions};
 pub use pipeline::{MAX_PIPELINE_REQUESTS, RequestSender, ResultReceiver, TaggedResult};
 pub use rotation::SecretFingerprints;

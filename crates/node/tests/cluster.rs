@@ -60,6 +60,24 @@ async fn subscription_is_exclusive_until_taken_over_or_dropped() {
 }
 
 #[tokio::test]
+async fn send_with_a_repeated_key_takes_effect_once_across_a_restart() {
+    let mut cluster = TestCluster::start(3).await;
+    let group = cluster.create_group("room").await;
+    assert_eq!(cluster.nodes[0].send_with_key(&group, "1", "key").await, Ok(1));
+    assert_eq!(cluster.nodes[0].send_with_key(&group, "repeated", "key").await, Ok(1));
+    // A key belongs to its sender.
+    assert_eq!(cluster.nodes[1].send_with_key(&group, "2", "key").await, Ok(2));
+
+    cluster.nodes[0].abort().await.unwrap();
+    cluster.restart_node(0).await;
+    cluster.wait_until_replicated().await;
+    assert_eq!(cluster.nodes[0].send_with_key(&group, "repeated", "key").await, Ok(1));
+    assert_eq!(cluster.nodes[0].send_with_key(&group, "3", "other key").await, Ok(3));
+    expect_messages(&mut cluster.nodes[2].subscribe(SubscribeOptions::default()).await.unwrap(), &group, 1..=3).await;
+    cluster.abort_nodes().await;
+}
+
+#[tokio::test]
 async fn sends_continue_while_each_node_stops_and_returns() {
     let mut cluster = TestCluster::start(4).await;
     let group = cluster.create_group("room").await;

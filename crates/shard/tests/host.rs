@@ -1,7 +1,8 @@
 //! The only replica of a shard against scripted members and controllers.
 
+use listcast_directory::testing::create_admission;
 use listcast_directory::{
-    Assignment, Change, ClusterSettings, Context, Delta, Directory, HostId, ShardDirective, ShardId, ShardReport,
+    Assignment, Change, ClusterSettings, Context, Delta, Directory, ShardDirective, ShardId, ShardReport,
 };
 use listcast_group::protocol::{Broadcast, Call, ToMember, ToShard};
 use listcast_group::{ErrorCode, GroupName, Operation, Response, SessionId, SessionTag};
@@ -68,15 +69,7 @@ impl Harness {
     }
 
     fn admit_peer(&mut self, number: u8) {
-        self.apply_change(Change::Admit {
-            index: PeerIndex(number.into()),
-            peer_id: PeerId([number; 16]),
-            address: ([192, 0, 2, number], 7000).into(),
-            site_name: "main".into(),
-            host: HostId(number.into()),
-            exchange_key: [number; 32],
-            is_storage: true,
-        });
+        self.apply_change(create_admission(number, "main", number));
     }
 
     fn get_endpoint(&self, number: u8) -> Endpoint {

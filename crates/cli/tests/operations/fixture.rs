@@ -6,7 +6,7 @@ use crate::{
     support::{await_in_time, create_options, run_command, wait_until},
 };
 use futures_util::future::try_join_all;
-use listcast_client::{Client, ErrorCode, Event, GroupName, Operation, PeerId, Sequence, SubscribeOptions};
+use listcast_client::{Client, ErrorCode, Event, GroupName, PeerId, Sequence, SubscribeOptions};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use std::{
     collections::BTreeMap,
@@ -63,7 +63,7 @@ async fn write_groups([sender, member, admin]: &[Client; PEER_COUNT], phase: &st
     }
     let [acked, deleted, left] = groups;
     member.ack_durably(&acked, ACKED_SEQUENCE).await.unwrap();
-    sender.submit(acked, Operation::SetAdmin { peer: admin.peer_id(), is_admin: true }).await.unwrap();
+    sender.set_admin(&acked, admin.peer_id(), true).await.unwrap();
     sender.delete_group(&deleted).await.unwrap();
     member.leave(&left, None).await.unwrap();
     send_range(sender, &left, MESSAGE_COUNT + 1..=MESSAGE_COUNT + 1).await;

@@ -97,7 +97,7 @@ fn start_group_command(client: &Client, command: Command) -> anyhow::Result<Answ
         ("leave", ..) => box_answer(client.leave(&group, command.peer)),
         ("set_admin", ..) => {
             let peer = command.peer.context("the field \"peer\" is missing")?;
-            box_answer(client.submit(group, Operation::SetAdmin { peer, is_admin: command.admin }).map_ok(drop))
+            box_answer(client.set_admin(&group, peer, command.admin))
         }
         ("show", ..) => {
             box_answer(client.describe_group(&group).map_ok(|info| ResponseBody::from(Response::Group(info.into()))))
