@@ -2,7 +2,7 @@
 
 use crate::{ChildProcess, LocalClusterOptions, ProcessGroup, Signal};
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use listcast_frames::{NodeAddresses, TOKEN_FILE_NAME};
 use std::{
     env, fs, io,
     net::{Ipv4Addr, SocketAddr},
@@ -14,7 +14,6 @@ use tempfile::TempDir;
 
 /// The number of local nodes that a starting node gets as seeds.
 const LOCAL_SEED_COUNT: usize = 3;
-const ADDRESSES_FILE: &str = "addresses.json";
 
 /// How to reach one node.
 #[derive(Clone, Debug)]
@@ -27,15 +26,9 @@ pub struct NodeInfo {
     pub api_token: String,
 }
 
-#[derive(Clone, Copy, Deserialize)]
-struct Addresses {
-    listen: SocketAddr,
-    api: SocketAddr,
-}
-
 #[derive(Default)]
 struct NodeState {
-    addresses: Option<Addresses>,
+    addresses: Option<NodeAddresses>,
     /// `None` while the node is stopped on purpose.
     process: Option<ChildProcess>,
     is_paused: bool,
@@ -160,7 +153,7 @@ impl LocalCluster {
     /// Returns the addresses and the token of a node that has started at least once.
     pub fn get_node(&self, index: usize) -> Result<NodeInfo> {
         let addresses = self.lock_nodes()[index].addresses.with_context(|| format!("node {index} has no address"))?;
-        let token_file = self.get_data_directory(index).join("api.token");
+        let token_file = self.get_data_directory(index).join(TOKEN_FILE_NAME);
         let token = fs::read_to_string(&token_file).with_context(|| format!("cannot read {}", token_file.display()))?;
         Ok(NodeInfo { listen_address: addresses.listen, api_address: addresses.api, api_token: token.trim().into() })
     }
@@ -216,7 +209,7 @@ impl LocalCluster {
     /// Starts a stopped node and returns at once. Call [`Self::wait_until_ready`] before its next start.
     pub fn spawn_node(&self, index: usize) -> Result<()> {
         ensure!(self.get_process_id(index).is_none(), "node {index} is running already");
-        let Addresses { listen, api } = self.choose_addresses(index)?;
+        let NodeAddresses { listen, api } = self.choose_addresses(index)?;
         let mut command = self.create_command("node", index);
         command.args([format!("--listen={listen}"), format!("--api={api}")]);
         command
@@ -225,7 +218,7 @@ impl LocalCluster {
         command.args(self.options.get_site(index).map(|site| format!("--site={site}")));
         command.args(self.list_seeds(index).iter().map(|seed| format!("--seed={seed}")));
         command.args(&self.options.node_arguments);
-        match fs::remove_file(self.get_data_directory(index).join(ADDRESSES_FILE)) {
+        match fs::remove_file(self.get_data_directory(index).join(NodeAddresses::FILE_NAME)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
             _ => {}
         }
@@ -267,7 +260,7 @@ impl LocalCluster {
         command
     }
 
-    fn choose_addresses(&self, index: usize) -> Result<Addresses> {
+    fn choose_addresses(&self, index: usize) -> Result<NodeAddresses> {
         let (listen_port, api_port) = match (self.options.base_port, self.lock_nodes()[index].addresses) {
             (Some(base_port), _) => {
                 let api_port = u16::try_from(usize::from(base_port) + 2 * index + 1);
@@ -278,7 +271,7 @@ impl LocalCluster {
             (None, Some(addresses)) => (addresses.listen.port(), addresses.api.port()),
             (None, None) => (0, 0),
         };
-        Ok(Addresses {
+        Ok(NodeAddresses {
             listen: (self.options.listen_ip, listen_port).into(),
             api: (Ipv4Addr::LOCALHOST, api_port).into(),
         })
@@ -293,8 +286,8 @@ impl LocalCluster {
         addresses.map(|addresses| SocketAddr::new(ip, addresses.listen.port()).to_string()).chain(others).collect()
     }
 
-    fn read_addresses(&self, index: usize) -> Result<Addresses> {
-        let path = self.get_data_directory(index).join(ADDRESSES_FILE);
+    fn read_addresses(&self, index: usize) -> Result<NodeAddresses> {
+        let path = self.get_data_directory(index).join(NodeAddresses::FILE_NAME);
         Ok(serde_json::from_slice(&fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?)?)
     }
 
