@@ -3,7 +3,7 @@
 //! The controllers decide who leads a shard and where its replicas should be. The primary moves the data and proposes
 //! each configuration. Every message may be lost, repeated or reordered; the replica side repeats its requests.
 
-use crate::ShardId;
+use crate::{ClusterSettings, ShardId};
 use listcast_wire::{DirectoryVersion, Endpoint};
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,16 @@ impl Assignment {
         self.active.as_ref().is_some_and(|active| active.start.epoch == self.epoch)
     }
 
+    /// Returns whether the target has a peer beyond the replica count, as granted for a [`ShardReport::Backlog`].
+    pub fn has_extra_replica(&self, settings: &ClusterSettings) -> bool {
+        self.target.len() > settings.replica_count.into()
+    }
+
+    /// Returns the number of replicas that the shard should have.
+    pub fn get_replica_count(&self, settings: &ClusterSettings) -> usize {
+        usize::from(settings.replica_count) + usize::from(self.has_extra_replica(settings))
+    }
+
     /// Returns the members of the active configuration. A shard that has never served has none.
     pub fn get_members(&self) -> &[Endpoint] {
         self.active.as_ref().map_or(&[], |active| &active.members)
@@ -131,6 +141,16 @@ pub enum ShardReport {
         shard: ShardId,
         /// The sender's epoch.
         epoch: Epoch,
+    },
+    /// The backlog has grown so large that the target needs an extra replica, or has shrunk again. Repeated until the
+    /// target has the matching length.
+    Backlog {
+        /// The shard.
+        shard: ShardId,
+        /// The sender's epoch.
+        epoch: Epoch,
+        /// Whether the target should have one peer more than the cluster's replica count.
+        needs_extra_replica: bool,
     },
 }
 

@@ -41,7 +41,7 @@ impl ClusterSettings {
     }
 
     /// Returns the write quorum of a configuration of `member_count` replicas. A replica beyond `replica_count`, which
-    /// exists only while a shard moves, raises the quorum, so the recovery quorum does not grow.
+    /// a shard has for a large backlog or a move, raises the quorum, so the recovery quorum does not grow.
     pub fn get_write_quorum(&self, member_count: usize) -> usize {
         member_count.min(self.write_quorum.into()) + member_count.saturating_sub(self.replica_count.into())
     }

@@ -24,6 +24,8 @@ pub struct LocalClusterOptions {
     pub retention: Option<Duration>,
     /// `init --shards`.
     pub shard_count: Option<u32>,
+    /// `init --max-payload-bytes`.
+    pub max_payload_bytes: Option<u32>,
     /// The number of consecutive nodes that share a `--host` name.
     pub nodes_per_host: usize,
     /// The start of each `--host` name, which the host's index completes.
@@ -61,6 +63,7 @@ impl LocalClusterOptions {
             write_quorum: None,
             retention: None,
             shard_count: None,
+            max_payload_bytes: None,
             nodes_per_host: 1,
             host_prefix: "host-".into(),
             sites: Vec::new(),
@@ -81,6 +84,7 @@ impl LocalClusterOptions {
             self.replica_count.map(|count| format!("--replicas={count}")),
             self.write_quorum.map(|count| format!("--write-quorum={count}")),
             self.retention.map(|retention| format!("--retention={}ms", retention.as_millis())),
+            self.max_payload_bytes.map(|bytes| format!("--max-payload-bytes={bytes}")),
             self.shard_count.map(|count| format!("--shards={count}")),
         ];
         arguments.into_iter().flatten()

@@ -95,7 +95,8 @@ fn idle_peer_sends_few_datagrams_and_results_do_not_depend_on_the_thread_count()
 }
 
 #[test]
-fn backlog_survives_its_primary() {
+fn backlog_survives_its_primary_and_the_loss_rate_is_below_one_shard_in_ten_years() {
     let options = DurabilityOptions { trial_count: 2, backlog_megabytes: 2, member_count: 50 };
-    run_durability(&create_fleet(60, 1), &options).unwrap();
+    let report = run_durability(&create_fleet(60, 1), &options).unwrap();
+    assert_figure(&report, "shards lost per year: 1 of a day retained, with the extra replica", 0.0..=0.1);
 }

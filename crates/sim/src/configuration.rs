@@ -177,7 +177,12 @@ impl RunConfiguration {
                 initial_shard_count,
                 // Small clusters split too.
                 peers_per_shard: 2,
-                ..ClusterSettings::default()
+                // The limit sets the backlog that gets an extra replica: two messages, or a million by default.
+                max_payload_bytes: if seed.is_multiple_of(4) {
+                    1 << 31
+                } else {
+                    ClusterSettings::default().max_payload_bytes
+                },
             },
             topology: Topology {
                 storage_peer_count: host_count * peers_per_host,

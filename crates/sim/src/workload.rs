@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use listcast_directory::ClusterSettings;
 use listcast_group::DEFAULT_TIMEOUT;
 use listcast_wire::Time;
 use rand::RngExt;
@@ -154,7 +155,8 @@ impl Simulation {
 
     fn draw_send(&mut self, sender: PeerNumber) -> Action {
         let (configuration, random) = (&self.cluster.configuration, &mut self.cluster.random);
-        let max_bytes = configuration.settings.max_payload_bytes as usize;
+        let max_bytes =
+            configuration.settings.max_payload_bytes.min(ClusterSettings::default().max_payload_bytes) as usize;
         let byte_count = match random.random_bool(configuration.large_payload_probability) {
             true => random.random_range(max_bytes / 4..=max_bytes + 200).min(max_bytes),
             false => random.random_range(4..200),

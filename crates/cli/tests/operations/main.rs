@@ -1,6 +1,7 @@
 //! The procedures of docs/operations.md, on real node processes.
 
 mod configuration;
+mod extra_replica;
 mod fixture;
 mod load;
 mod monitoring;

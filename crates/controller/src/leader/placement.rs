@@ -11,7 +11,8 @@ const SPREAD_SITE_COUNT: usize = 3;
 /// least cost is two replicas in the primary's site, two in the nearest and one in the third.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct LayoutCost {
-    /// The number of replicas beyond an even share of their site.
+    /// The number of replicas beyond an even share of their site. An extra replica does not count, so that it
+    /// can be near the primary: it raises the write quorum, which would otherwise reach into the farthest site.
     excess_count: usize,
     /// The round trip from the preferred primary to its write quorum.
     quorum_distance_ms: u32,
@@ -37,9 +38,10 @@ impl Placement<'_> {
             |position: usize| sites[..position].iter().filter(|&&site| site == sites[position]).count() >= site_limit;
         let mut distances: Vec<_> = sites.iter().map(|&site| self.get_distance(sites[0], site)).collect();
         distances.sort_unstable();
-        distances.truncate(self.settings.write_quorum.into());
+        distances.truncate(self.settings.get_write_quorum(sites.len()));
+        let extra_count = sites.len().saturating_sub(self.settings.replica_count.into());
         LayoutCost {
-            excess_count: (0..sites.len()).filter(|&position| is_excess(position)).count(),
+            excess_count: (0..sites.len()).filter(|&position| is_excess(position)).count().saturating_sub(extra_count),
             quorum_distance_ms: distances.last().copied().unwrap_or(0),
         }
     }

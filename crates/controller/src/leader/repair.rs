@@ -55,7 +55,7 @@ impl ShardTable {
     /// Keeps as much of the current target as possible.
     fn choose_target(&self, directory: &Directory, assignment: &Assignment) -> Vec<Location> {
         let placement = self.get_placement(directory);
-        let replica_count = usize::from(directory.settings().replica_count);
+        let replica_count = assignment.get_replica_count(directory.settings());
         let mut target: Vec<Location> = Vec::new();
         for &Endpoint { index, .. } in &assignment.target {
             let is_eligible =

@@ -25,6 +25,7 @@ impl ShardTable {
             | ShardReport::Resign { shard, epoch, .. }
             | ShardReport::Blocked { shard, epoch, .. }
             | ShardReport::Stalled { shard, epoch, .. }
+            | ShardReport::Backlog { shard, epoch, .. }
             | ShardReport::Oversized { shard, epoch } => (shard, epoch),
         };
         let Some(assignment) =
@@ -51,6 +52,9 @@ impl ShardTable {
                 self.dirty_shards.insert(shard);
             }
             ShardReport::Oversized { .. } if assignment.is_activated() => self.split_oversized_shard(draft, shard),
+            ShardReport::Backlog { needs_extra_replica, .. } => {
+                self.set_extra_replica(draft, assignment, needs_extra_replica);
+            }
             _ => {}
         }
     }

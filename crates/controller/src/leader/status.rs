@@ -33,12 +33,13 @@ pub(super) fn create_status(now: Time, directory: &Directory, shards: &ShardTabl
     let site_names = (0..).map_while(|site| directory.get_site_name(listcast_directory::SiteId(site)));
     status.live_peers_by_site =
         site_names.map(str::to_owned).zip(peer_counts).filter(|&(_, count)| count > 0).collect();
-    let expected_member_count = storage_hosts.len().min(directory.settings().replica_count.into());
     let mut outages = Vec::new();
     for (shard, _) in directory.iter_shards() {
         let assignment = shards.assignments.get(&shard).map(|assignment| &**assignment);
         let live_count = assignment.map_or(0, |assignment| count_live_members(directory, assignment));
-        status.under_replicated_shard_count += usize::from(live_count < expected_member_count);
+        let replica_count = assignment.map(|assignment| assignment.get_replica_count(directory.settings()));
+        let expected_count = replica_count.unwrap_or(directory.settings().replica_count.into());
+        status.under_replicated_shard_count += usize::from(live_count < expected_count.min(storage_hosts.len()));
         status.moving_shard_count += usize::from(assignment.is_some_and(|assignment| !is_settled(assignment)));
         let Some(outage) = find_outage(directory, shards, assignment, storage_hosts.len()) else { continue };
         outages.push((shard, outage, shards.find_recoverable_epoch(now, directory, shard)));

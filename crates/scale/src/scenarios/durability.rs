@@ -48,9 +48,11 @@ pub fn run_durability(fleet_options: &FleetOptions, options: &DurabilityOptions)
     experiment.check_deliveries()?;
     let tail_losses = model::SHARD_COUNT * model::get_losses_per_year(5, 4, windows.failover);
     report.add_figure("shards lost per year: log tail", tail_losses);
-    for (replica_count, retained_share) in [(5, 0.2), (5, 1.0), (6, 1.0)] {
-        let name = format!("shards lost per year: {replica_count} replicas, {retained_share} of a day retained");
-        report.add_figure(name, model::sum_backlog_losses(replica_count, retained_share, windows.repair, copy_rate));
+    for (label, extra_count) in [("with", 1), ("without", 0)] {
+        for retained_share in [0.2, 1.0] {
+            let name = format!("shards lost per year: {retained_share} of a day retained, {label} the extra replica");
+            report.add_figure(name, model::sum_backlog_losses(extra_count, retained_share, windows.repair, copy_rate));
+        }
     }
     Ok(report)
 }
@@ -115,6 +117,8 @@ mod model {
     const GROUP_COUNT: u32 = 3_000_000;
     const DISK_LOSSES_PER_SECOND: f64 = 0.1 * 0.01 / 60.0;
     const SECONDS_PER_DAY: f64 = 86_400.0;
+    /// From this backlog on, a shard with the default payload limit has an extra replica.
+    const LARGE_MESSAGE_COUNT: f64 = 1_048_576.0;
     const RECORD_BYTES: f64 = 500.0;
     /// The rates `min(500, ZIPF_SCALE / rank)` add up to 500,000 sends per second.
     const ZIPF_SCALE: f64 = 43_700.0;
@@ -129,12 +133,13 @@ mod model {
     }
 
     /// Adds up all shards. Each holds one of the busiest groups and an equal share of the others.
-    pub fn sum_backlog_losses(replica_count: i32, retained_share: f64, base_seconds: f64, copy_rate: f64) -> f64 {
+    pub fn sum_backlog_losses(extra_count: i32, retained_share: f64, base_seconds: f64, copy_rate: f64) -> f64 {
         let get_send_rate = |rank: u32| (ZIPF_SCALE / f64::from(rank)).min(500.0);
         let shared_rate = (SHARD_COUNT as u32 + 1..=GROUP_COUNT).map(get_send_rate).sum::<f64>() / SHARD_COUNT;
         let get_losses = |rank| {
-            let backlog_bytes = (get_send_rate(rank) + shared_rate) * RECORD_BYTES * SECONDS_PER_DAY * retained_share;
-            get_losses_per_year(replica_count, replica_count, base_seconds + backlog_bytes / copy_rate)
+            let message_count = (get_send_rate(rank) + shared_rate) * SECONDS_PER_DAY * retained_share;
+            let replica_count = 5 + if message_count >= LARGE_MESSAGE_COUNT { extra_count } else { 0 };
+            get_losses_per_year(replica_count, replica_count, base_seconds + message_count * RECORD_BYTES / copy_rate)
         };
         (1..=SHARD_COUNT as u32).map(get_losses).sum()
     }

@@ -47,9 +47,11 @@ impl Leader<'_> {
         self.primary.tick.log_index = self.copy.log.get_last_index();
         self.expire_messages(clock.saturating_sub(retention_millis + SLACK_TICK_COUNT * interval.as_millis() as u64))?;
         self.report_backlog_size();
+        self.review_replica_count();
         let shared = &self.copy.shared;
         let can_expire = |group: &Group| !group.retained.is_empty() || group.has_tombstone();
-        if shared.key_generation < shared.key_expiry_generation || self.copy.groups.values().any(can_expire) {
+        let has_keys = shared.key_generation < shared.key_expiry_generation;
+        if has_keys || self.has_extra_replica() || self.copy.groups.values().any(can_expire) {
             self.arm_tick();
         }
         Ok(())

@@ -24,6 +24,8 @@ enum Mode {
     Probing,
     /// The answer to the probe, until the primary has adopted a log to compare it with.
     Probed(Option<LogPosition>),
+    /// It needs a whole copy, and waits until that of another follower has ended.
+    Queued,
     Streaming,
     /// With the time of the last acknowledged part.
     Transferring(Box<OutgoingTransfer>, Time),
@@ -69,6 +71,15 @@ impl Follower {
     /// Returns the index after which this follower needs the log, or `None` if it is not being streamed to.
     pub fn get_needed_index(&self) -> Option<u64> {
         matches!(self.mode, Mode::Streaming | Mode::Transferring(..)).then_some(self.received_index)
+    }
+
+    pub fn is_queued(&self) -> bool {
+        matches!(self.mode, Mode::Queued)
+    }
+
+    /// Returns whether a whole copy to this follower is making progress.
+    pub fn is_copying(&self) -> bool {
+        matches!(self.mode, Mode::Transferring(..)) && !self.is_stalled
     }
 
     pub fn get_waiting_time(&self, now: Time) -> Duration {
@@ -152,6 +163,7 @@ impl Follower {
         environment: &mut Environment,
         copy: &mut ShardCopy,
         round_count: &mut u64,
+        may_start_copy: bool,
     ) {
         let is_tail_available = copy.log.get_position(self.sent_index).is_some();
         (self.mode, self.sent_index) = match self.mode {
@@ -164,8 +176,12 @@ impl Follower {
             Mode::Probed(Some(position)) if copy.log.get_position(position.index) == Some(position) => {
                 (Mode::Streaming, position.index)
             }
-            Mode::Probed(_) => {
+            Mode::Probed(_) | Mode::Queued => {
                 self.durable_index = 0;
+                if !may_start_copy {
+                    (self.mode, self.waiting_since, self.is_stalled) = (Mode::Queued, None, false);
+                    return;
+                }
                 environment.statistics.sent_copy_count += 1;
                 let transfer = Box::new(OutgoingTransfer::new(copy, &mut environment.disk));
                 (Mode::Transferring(transfer, now), copy.log.get_last_index())
@@ -191,7 +207,7 @@ impl Follower {
             self.send_message(environment, assignment, Lane::Bulk, ToBackup::Transfer { number, part });
         }
         let can_append = match &self.mode {
-            Mode::Probing | Mode::Probed(_) => return Ok(()),
+            Mode::Probing | Mode::Probed(_) | Mode::Queued => return Ok(()),
             Mode::Transferring(transfer, _) => transfer.is_state_received(),
             Mode::Streaming if self.durable_index >= released_index => {
                 (self.waiting_since, self.is_stalled) = (None, false);

@@ -1,4 +1,4 @@
-//! Asks the controllers to split a shard that has grown too large or too busy.
+//! Asks the controllers to split a shard that has grown too large or too busy, and for an extra replica.
 
 use super::Leader;
 use listcast_directory::ShardReport;
@@ -18,6 +18,9 @@ const SPARSE_BUSY_HALF_CALL_COUNT: u32 = 2000;
 const MIN_SPARSE_PEERS_PER_SHARD: usize = 10;
 /// Beyond this many shards per peer, a split for load finds no idle peer to move to.
 const MAX_BUSY_SHARDS_PER_PEER: usize = 1;
+/// A backlog gets an extra replica once its messages could have this size, which takes minutes to copy. It loses the
+/// replica below half of that. See journal/extra-replica.md.
+const EXTRA_REPLICA_BACKLOG_BYTES: u64 = 4 << 30;
 
 #[derive(Default)]
 pub(super) struct LoadMeter {
@@ -39,6 +42,24 @@ impl Leader<'_> {
             if is_busy || self.copy.groups.len() > MAX_GROUP_COUNT {
                 self.report_oversized();
             }
+            self.review_replica_count();
+        }
+    }
+
+    pub(super) fn has_extra_replica(&self) -> bool {
+        self.primary.assignment.has_extra_replica(self.context.directory.settings())
+    }
+
+    /// Asks for an extra replica while the backlog is large. A cluster without replication gets none.
+    pub(super) fn review_replica_count(&mut self) {
+        let settings = self.context.directory.settings();
+        let message_count: u64 = self.copy.groups.values().map(|group| group.get_retained_count()).sum();
+        let threshold = EXTRA_REPLICA_BACKLOG_BYTES >> u32::from(self.has_extra_replica());
+        let needs_extra_replica =
+            settings.replica_count > 1 && message_count.saturating_mul(settings.max_payload_bytes.into()) >= threshold;
+        if needs_extra_replica != self.has_extra_replica() {
+            let (shard, epoch) = (self.copy.shard, self.primary.epoch());
+            self.environment.send_report(ShardReport::Backlog { shard, epoch, needs_extra_replica });
         }
     }
 

@@ -144,7 +144,8 @@ impl Leader<'_> {
     fn choose_members(&self) -> Vec<Endpoint> {
         let Context { directory, local, .. } = *self.context;
         let is_leaving = !self.primary.assignment.target.contains(&local);
-        let max_count = usize::from(directory.settings().replica_count).max(if is_leaving { 2 } else { 1 });
+        let max_count =
+            self.primary.assignment.get_replica_count(directory.settings()).max(if is_leaving { 2 } else { 1 });
         let get_host = |endpoint: Endpoint| directory.get_peer(endpoint.index).map(|record| record.host);
         let mut members = vec![local];
         for endpoint in self.iter_ready_followers() {

@@ -1,6 +1,7 @@
 //! Appends entries, replicates them in batches, and releases the outputs that a commit makes true.
 
 use super::Leader;
+use super::follower::Follower;
 use crate::outbox::ShardOutput;
 use crate::state::entry::{Entry, get_tick_interval};
 use listcast_directory::Configuration;
@@ -78,14 +79,18 @@ impl Leader<'_> {
         let Self { primary, copy, context, environment } = self;
         let needed_indexes = primary.followers.iter().map(|follower| match follower.get_needed_index() {
             Some(index) => index,
-            None if follower.is_stalled => u64::MAX,
+            None if follower.is_stalled || follower.is_queued() => u64::MAX,
             None => 0,
         });
         let trim_index = needed_indexes.fold(primary.commit_index, u64::min);
         copy.log.trim_through(trim_index);
+        // Copies share the uplink. In sequence, the first one protects a large backlog several times sooner.
+        let is_sequential = primary.assignment.has_extra_replica(context.directory.settings());
+        let mut is_copy_running = is_sequential && primary.followers.iter().any(Follower::is_copying);
         for follower in &mut primary.followers {
             let was_fit = (follower.is_stalled, follower.durable_index > 0);
-            follower.advance_mode(context.now, environment, copy, &mut primary.round_count);
+            follower.advance_mode(context.now, environment, copy, &mut primary.round_count, !is_copy_running);
+            is_copy_running |= is_sequential && follower.is_copying();
             follower.send_probe(context.now, environment, &primary.assignment);
             follower.send_log(
                 context.now,

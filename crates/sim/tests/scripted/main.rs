@@ -1,5 +1,6 @@
 //! Scripted histories, which `docs/testing.md` maps to the failures that they model.
 
+mod extra_replica;
 mod protocol_hazards;
 mod public_failures;
 mod support;
