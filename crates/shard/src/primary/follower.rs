@@ -35,14 +35,17 @@ pub(super) struct Follower {
     pub endpoint: Endpoint,
     mode: Mode,
     round: u64,
-    sent_index: u64,
+    pub sent_index: u64,
     received_index: u64,
     pub durable_index: u64,
     /// Since when an answer has been outstanding without progress.
-    waiting_since: Option<Time>,
+    pub waiting_since: Option<Time>,
     retry_deadline: Time,
     retry_count: u32,
-    ack_latency: Duration,
+    /// The last index and the time of the append whose latency is being measured.
+    timed_append: Option<(u64, Time)>,
+    /// The smoothed time from an append to its durable ack.
+    pub ack_latency: Duration,
     pub is_stalled: bool,
 }
 
@@ -58,6 +61,7 @@ impl Follower {
             waiting_since: Some(now),
             retry_deadline: now,
             retry_count: 0,
+            timed_append: None,
             ack_latency: Duration::from_millis(30),
             is_stalled: false,
         }
@@ -106,10 +110,12 @@ impl Follower {
                 }
             }
             (ToPrimary::Ack { durable_index, received_index }, Mode::Streaming | Mode::Transferring(..)) => {
+                if let Some((_, sent_time)) = self.timed_append.take_if(|(index, _)| *index <= received_index)
+                    && self.retry_count <= 1
+                {
+                    self.ack_latency = (self.ack_latency * 3 + (now - sent_time)) / 4;
+                }
                 if durable_index > self.durable_index || received_index > self.received_index {
-                    if self.retry_count <= 1 {
-                        self.ack_latency = (self.ack_latency * 3 + self.get_waiting_time(now)) / 4;
-                    }
                     self.record_progress(now);
                 }
                 // After a rewind, the follower may have received more than has been sent in this round.
@@ -190,6 +196,7 @@ impl Follower {
         *round_count += 1;
         (self.round, self.received_index) = (*round_count, self.sent_index);
         (self.waiting_since, self.retry_deadline, self.retry_count) = (Some(now), now, 0);
+        self.timed_append = None;
     }
 
     /// Sends the parts and the entries up to `released_index` that the windows allow.
@@ -227,6 +234,9 @@ impl Follower {
             }
             let entries = copy.log.get_entries(self.sent_index, through, MAX_APPEND_BYTES);
             self.sent_index += entries.len() as u64;
+            if !entries.is_empty() {
+                self.timed_append.get_or_insert((self.sent_index, now));
+            }
             needs_ack = false;
             self.send_message(environment, assignment, Lane::Data, ToBackup::Append { previous, entries, trim_index });
         }

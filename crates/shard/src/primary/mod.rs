@@ -10,6 +10,7 @@ mod push;
 mod reconfiguration;
 mod recovery;
 mod replication;
+mod spares;
 
 use crate::message::ToPrimary;
 use crate::outbox::{Environment, ShardOutput};
@@ -46,6 +47,9 @@ pub(crate) struct Primary {
     released_index: u64,
     /// When the unreleased entries must be released.
     release_deadline: Option<Time>,
+    /// Until when the next release waits for the commit of the previous one.
+    batch_deadline: Time,
+    spares: spares::Spares,
     commit_index: u64,
     local_durable_index: u64,
     /// Since when the local disk has made no progress with released entries.
@@ -89,6 +93,8 @@ impl Primary {
             round_count: 0,
             released_index: 0,
             release_deadline: None,
+            batch_deadline: context.now,
+            spares: spares::Spares::default(),
             commit_index: 0,
             local_durable_index: 0,
             local_waiting_since: None,
@@ -226,6 +232,7 @@ impl Primary {
         }
         if !is_leading && self.resignation.is_some() {
             self.followers.clear();
+            self.spares = spares::Spares::default();
             (self.release_deadline, self.local_waiting_since) = (None, None);
         }
         self.continue_resignation(context, environment);
@@ -235,8 +242,9 @@ impl Primary {
     pub fn poll_timeout(&self) -> Option<Time> {
         let service_timeouts =
             self.is_serving().then(|| [self.watches.poll_timeout(), self.pushes.poll_timeout(), self.tick.deadline]);
-        let timeouts =
-            [self.release_deadline, self.review_deadline].into_iter().chain(service_timeouts.into_iter().flatten());
+        let timeouts = [self.get_release_time(), self.get_spare_release_time(), self.review_deadline]
+            .into_iter()
+            .chain(service_timeouts.into_iter().flatten());
         timeouts.chain(self.followers.iter().map(Follower::poll_timeout)).flatten().min()
     }
 

@@ -1,20 +1,22 @@
 //! Appends entries, replicates them in batches, and releases the outputs that a commit makes true.
 
-use super::Leader;
 use super::follower::Follower;
+use super::{Leader, Primary};
 use crate::outbox::ShardOutput;
 use crate::state::entry::{Entry, get_tick_interval};
 use listcast_directory::Configuration;
 use listcast_group::GroupName;
 use listcast_group::protocol::{Message, ToMember};
 use listcast_storage::StorageError;
-use listcast_wire::{Endpoint, Lane, encode};
+use listcast_wire::{Endpoint, Lane, Time, encode};
 use smallvec::SmallVec;
 use std::time::Duration;
 
 /// The longest that an entry which nobody waits for is kept back, to share the datagrams and fsyncs of a later one.
 const MAX_LAZY_DELAY: Duration = Duration::from_secs(1);
 const MAX_LAZY_BYTES: u64 = 32 << 10;
+/// The longest that a batch waits for the commit of the previous one, whose fsyncs it would otherwise queue behind.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(4);
 /// Past any of these bounds, members are told to try again.
 const MAX_UNCOMMITTED_BYTES: u64 = 4 << 20;
 const MAX_HELD_OUTPUT_COUNT: usize = 16_384;
@@ -25,6 +27,18 @@ pub(super) const MAX_HELD_MESSAGE_BYTES: usize = 8 << 20;
 fn get_fetched_bytes(output: &ShardOutput) -> usize {
     let ShardOutput::ToMember { message: ToMember::Messages { messages, .. }, .. } = output else { return 0 };
     messages.iter().map(Message::get_size).sum()
+}
+
+impl Primary {
+    /// Returns whether no replica is joining, leaving or taking over.
+    pub(super) fn is_steady(&self) -> bool {
+        self.is_settled && self.resignation.is_none()
+    }
+
+    pub(super) fn get_release_time(&self) -> Option<Time> {
+        let is_committing = self.is_steady() && self.commit_index < self.released_index;
+        self.release_deadline.map(|deadline| if is_committing { deadline.max(self.batch_deadline) } else { deadline })
+    }
 }
 
 impl Leader<'_> {
@@ -74,8 +88,18 @@ impl Leader<'_> {
     }
 
     pub(super) fn replicate_entries(&mut self) -> Result<(), StorageError> {
-        self.release_entries();
         self.advance_commit();
+        let unreleased_bytes = self.copy.log.get_bytes_between(self.primary.released_index, u64::MAX);
+        if self
+            .primary
+            .get_release_time()
+            .is_some_and(|time| time <= self.context.now || unreleased_bytes >= MAX_LAZY_BYTES)
+        {
+            self.release_entries();
+            // Another shard's sync may have made the entries durable already.
+            self.advance_commit();
+        }
+        self.update_spares();
         let Self { primary, copy, context, environment } = self;
         let needed_indexes = primary.followers.iter().map(|follower| match follower.get_needed_index() {
             Some(index) => index,
@@ -87,39 +111,31 @@ impl Leader<'_> {
         // Copies share the uplink. In sequence, the first one protects a large backlog several times sooner.
         let is_sequential = primary.assignment.has_extra_replica(context.directory.settings());
         let mut is_copy_running = is_sequential && primary.followers.iter().any(Follower::is_copying);
-        for follower in &mut primary.followers {
+        let mut is_state_sent = false;
+        for (rank, follower) in primary.followers.iter_mut().enumerate() {
             let was_fit = (follower.is_stalled, follower.durable_index > 0);
             follower.advance_mode(context.now, environment, copy, &mut primary.round_count, !is_copy_running);
             is_copy_running |= is_sequential && follower.is_copying();
             follower.send_probe(context.now, environment, &primary.assignment);
-            follower.send_log(
-                context.now,
-                environment,
-                &primary.assignment,
-                copy,
-                (primary.released_index, trim_index),
-            )?;
+            let released_index = primary.spares.get_released_index(rank, follower).unwrap_or(primary.released_index);
+            follower.send_log(context.now, environment, &primary.assignment, copy, (released_index, trim_index))?;
             primary.is_settled &= was_fit == (follower.is_stalled, follower.durable_index > 0);
-            // A transfer's state includes the unreleased entries, which then cannot serve as a barrier.
-            if follower.get_needed_index() > Some(primary.released_index) {
-                primary.release_deadline = Some(context.now);
-            }
+            is_state_sent |= follower.get_needed_index() > Some(primary.released_index);
         }
-        self.release_entries();
+        // A transfer's state includes the unreleased entries, which then cannot serve as a barrier.
+        if is_state_sent {
+            self.release_entries();
+        }
         Ok(())
     }
 
     fn release_entries(&mut self) {
         let primary = &mut *self.primary;
-        if let Some(deadline) = primary.release_deadline
-            && (deadline <= self.context.now
-                || self.copy.log.get_bytes_between(primary.released_index, u64::MAX) >= MAX_LAZY_BYTES)
-        {
-            primary.release_deadline = None;
-            primary.released_index = self.copy.log.get_last_index();
-            primary.local_waiting_since.get_or_insert(self.context.now);
-            self.environment.disk.needs_sync = true;
-        }
+        primary.release_deadline = None;
+        primary.batch_deadline = self.context.now + MAX_BATCH_DELAY;
+        primary.released_index = self.copy.log.get_last_index();
+        primary.local_waiting_since.get_or_insert(self.context.now);
+        self.environment.disk.needs_sync = true;
     }
 
     fn advance_commit(&mut self) {

@@ -3,4 +3,5 @@
 mod extra_replica;
 mod protocol_hazards;
 mod public_failures;
+mod replication;
 mod support;

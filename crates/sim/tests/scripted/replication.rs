@@ -1,0 +1,43 @@
+//! The cost of replication, and the fallback to the replica that a write quorum does not need.
+
+use listcast_sim::{Fault, Simulation};
+
+use crate::support::*;
+
+const SEND_COUNT: u64 = 100;
+
+fn start_busy_cluster() -> Result<Simulation, listcast_sim::check::Violation> {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    (0..SEND_COUNT).try_for_each(|_| save_message(&mut simulation))?;
+    Ok(simulation)
+}
+
+#[test]
+fn most_sends_reach_only_a_write_quorum_at_once() -> TestResult {
+    let mut simulation = start_busy_cluster()?;
+    let primary = list_replicas(&simulation)[0];
+    let initial_count = simulation.get_counter(primary, "transport_frames_sent");
+    (0..SEND_COUNT).try_for_each(|_| save_message(&mut simulation))?;
+    // Three appends and the reply.
+    let frame_count = simulation.get_counter(primary, "transport_frames_sent") - initial_count;
+    assert!((4 * SEND_COUNT..9 * SEND_COUNT / 2).contains(&frame_count), "{frame_count} frames");
+    simulation.check_convergence()
+}
+
+#[test]
+fn loss_of_any_backup_stalls_sends_for_less_than_50_simulated_milliseconds() -> TestResult {
+    for backup_index in 1..STORAGE_PEERS.len() {
+        let mut simulation = start_busy_cluster()?;
+        simulation.apply_fault(Fault::Kill(list_replicas(&simulation)[backup_index]))?;
+        let end_time = simulation.get_time() + 3 * SECOND;
+        while simulation.get_time() < end_time {
+            let start_time = simulation.get_time();
+            save_message(&mut simulation)?;
+            let stall = simulation.get_time() - start_time;
+            assert!(stall < 50 * MILLISECOND, "backup {backup_index}: {stall:?}");
+            simulation.advance_time(10 * MILLISECOND)?;
+        }
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
