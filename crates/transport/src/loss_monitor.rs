@@ -12,8 +12,10 @@ const MIN_PEER_COUNT: usize = 32;
 /// loss rate, this leaves at most about 0.1% of the recoverable frames to the protocol's own repair.
 const INITIAL_PROBATION_COUNT: u32 = 200;
 const PROBATION_COUNT: u32 = 2000;
-/// One in this many recoverable frames is acknowledged regardless, so that losses keep being observed.
+/// At least one in this many frames is acknowledged, so that losses keep being observed. Frames of the reliable lanes
+/// count, and are usually enough: their acknowledgments ride on their answers.
 const SAMPLE_INTERVAL: u32 = 16;
+const MAX_SKIP_CREDIT: u32 = 256;
 /// A link sends at most this much unacknowledged per window. The rest is under congestion control.
 const LINK_BUDGET_BYTES: u16 = 4096;
 const LINK_BUDGET_WINDOW: Duration = Duration::from_millis(25);
@@ -28,12 +30,13 @@ pub(crate) struct UnacknowledgedBudget {
 pub(crate) struct LossMonitor {
     /// The loss-free acknowledgments that are still needed.
     probation_count: u32,
-    frame_count: u32,
+    /// The acknowledgments that may be skipped before another frame must be acknowledged.
+    skip_credit: u32,
 }
 
 impl Default for LossMonitor {
     fn default() -> Self {
-        Self { probation_count: INITIAL_PROBATION_COUNT, frame_count: 0 }
+        Self { probation_count: INITIAL_PROBATION_COUNT, skip_credit: 0 }
     }
 }
 
@@ -41,6 +44,11 @@ impl LossMonitor {
     /// Records an acknowledgment. `is_repair` says that it covers a segment whose first transmission never arrived.
     pub fn record_ack(&mut self, is_repair: bool) {
         self.probation_count = if is_repair { PROBATION_COUNT } else { self.probation_count.saturating_sub(1) };
+    }
+
+    /// Records a frame that will be acknowledged.
+    pub fn record_reliable_frame(&mut self) {
+        self.skip_credit = MAX_SKIP_CREDIT.min(self.skip_credit + SAMPLE_INTERVAL - 1);
     }
 
     /// Returns whether a frame of `size` bytes may go unacknowledged, and charges it to `budget` if so.
@@ -51,15 +59,16 @@ impl LossMonitor {
         budget: &mut UnacknowledgedBudget,
         size: usize,
     ) -> bool {
-        self.frame_count = (self.frame_count + 1) % SAMPLE_INTERVAL;
-        if self.probation_count > 0 || peer_count < MIN_PEER_COUNT || self.frame_count == 0 {
+        if self.probation_count > 0 || peer_count < MIN_PEER_COUNT || self.skip_credit == 0 {
             return false;
         }
         if now >= budget.window_end {
             *budget = UnacknowledgedBudget { window_end: now + LINK_BUDGET_WINDOW, used_bytes: 0 };
         }
         budget.used_bytes = budget.used_bytes.saturating_add(size.try_into().unwrap_or(u16::MAX));
-        budget.used_bytes <= LINK_BUDGET_BYTES
+        let is_within_budget = budget.used_bytes <= LINK_BUDGET_BYTES;
+        self.skip_credit -= u32::from(is_within_budget);
+        is_within_budget
     }
 }
 
@@ -68,6 +77,8 @@ mod tests {
     use super::*;
 
     fn count_skipped_acks(monitor: &mut LossMonitor, peer_count: usize) -> u32 {
+        monitor.skip_credit = 0;
+        monitor.record_reliable_frame();
         let mut can_skip_ack = || monitor.can_skip_ack(Time(0), peer_count, &mut UnacknowledgedBudget::default(), 300);
         (0..SAMPLE_INTERVAL).map(|_| u32::from(can_skip_ack())).sum()
     }
@@ -90,8 +101,17 @@ mod tests {
     }
 
     #[test]
+    fn reliable_frames_earn_a_bounded_number_of_skipped_acknowledgments() {
+        let mut monitor = create_trusting_monitor();
+        (0..1000).for_each(|_| monitor.record_reliable_frame());
+        let can_skip_ack = |_: &u32| monitor.can_skip_ack(Time(0), 100, &mut UnacknowledgedBudget::default(), 300);
+        assert_eq!((0..1000).filter(can_skip_ack).count(), MAX_SKIP_CREDIT as usize);
+    }
+
+    #[test]
     fn burst_on_one_link_is_acknowledged() {
         let (mut monitor, mut budget) = (create_trusting_monitor(), UnacknowledgedBudget::default());
+        monitor.record_reliable_frame();
         assert_eq!((0..100).filter(|_| monitor.can_skip_ack(Time(0), 100, &mut budget, 1000)).count(), 4);
     }
 }

@@ -54,10 +54,15 @@ pub(crate) struct SendQueue {
     lanes: [LaneQueue; 4],
 }
 
+/// Returns whether `frame` needs no fragmentation.
+pub(crate) fn fits_in_packet(frame: &[u8]) -> bool {
+    CHUNK_HEADER_SIZE + frame.len() <= CHUNK_CAPACITY
+}
+
 impl SendQueue {
     /// Queues `frame`. A recoverable frame, or an unreliable one that needs fragmentation, moves to the data lane.
     pub fn push_frame(&mut self, lane: Lane, frame: Bytes, total_bytes: &mut usize) -> Result<(), QueueFull> {
-        let is_oversized = lane == Lane::Unreliable && CHUNK_HEADER_SIZE + frame.len() > CHUNK_CAPACITY;
+        let is_oversized = lane == Lane::Unreliable && !fits_in_packet(&frame);
         let lane = if is_oversized || lane == Lane::Recoverable { Lane::Data } else { lane } as usize;
         let charge = frame.len() + FRAME_OVERHEAD;
         let queue = &mut self.lanes[lane];

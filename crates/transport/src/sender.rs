@@ -65,6 +65,8 @@ pub(crate) struct Sender {
     pub rtt: RttEstimator,
     /// The node-wide estimate of how late an acknowledgment may be. No timeout is shorter.
     pub late_ack_delay: Duration,
+    /// Whether the segment that empties the queue asks for an immediate acknowledgment.
+    pub is_ack_urgent: bool,
     /// The segments from `base_sequence` on.
     segments: VecDeque<Segment>,
     base_sequence: u64,
@@ -83,6 +85,7 @@ impl Sender {
             queue: SendQueue::default(),
             rtt,
             late_ack_delay: Duration::ZERO,
+            is_ack_urgent: false,
             segments: VecDeque::new(),
             base_sequence: first_sequence,
             pending_count: 0,
@@ -132,6 +135,7 @@ impl Sender {
             self.restart_timers(now);
         }
         let is_window_limited = self.is_window_limited();
+        let is_ack_urgent = !self.queue.has_reliable_frames() && std::mem::take(&mut self.is_ack_urgent);
         let segment = &mut self.segments[index];
         segment.transmission_count += 1;
         (segment.packet_number, segment.sent_at) = (packet_number, now);
@@ -139,7 +143,7 @@ impl Sender {
             sequence: self.base_sequence + index as u64,
             base_sequence: self.base_sequence,
             timestamp: now.0 as u32,
-            is_urgent: is_window_limited || segment.transmission_count > 1,
+            is_urgent: is_ack_urgent || is_window_limited || segment.transmission_count > 1,
         };
         Some((header, segment))
     }

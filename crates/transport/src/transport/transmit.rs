@@ -4,16 +4,21 @@ use super::{Transport, find_record};
 use crate::detour::Path;
 use crate::link_table::LinkId;
 use crate::payload::PayloadHeader;
+use crate::send_queue::fits_in_packet;
 use crate::{Destination, MAX_FRAME_SIZE, QueueFull, Source, Transmit};
 use bytes::Bytes;
 use listcast_directory::Directory;
 use listcast_wire::{Endpoint, Lane, Time};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// The most datagrams in one [`Transmit`].
 pub const MAX_BATCH_DATAGRAMS: usize = 32;
 /// At the limit, further hellos, probes and relayed datagrams are dropped.
 const MAX_OUTGOING_DATAGRAMS: usize = 1024;
+/// A neighbor that has been silent for this long is unlikely to send a frame that could carry the acknowledgment of a
+/// recoverable one. It acknowledges at once, which saves it a wake-up.
+const QUIET_LINK_DURATION: Duration = Duration::from_millis(250);
 
 impl Transport {
     /// Queues `frame`.
@@ -62,7 +67,13 @@ impl Transport {
                 let (link, peer_count) = (&mut self.links[id], directory.map_or(0, Directory::live_peer_count));
                 let can_skip_ack = lane == Lane::Recoverable
                     && link.path.current == Path::Direct
+                    && fits_in_packet(&frame)
                     && self.loss_monitor.can_skip_ack(now, peer_count, &mut link.unacknowledged_budget, frame.len());
+                if !can_skip_ack && lane != Lane::Unreliable {
+                    self.loss_monitor.record_reliable_frame();
+                }
+                let is_quiet = link.last_heard_at.is_none_or(|time| now - time >= QUIET_LINK_DURATION);
+                link.sender.is_ack_urgent |= lane == Lane::Recoverable && is_quiet && !can_skip_ack;
                 self.push_frame(now, id, if can_skip_ack { Lane::Unreliable } else { lane }, frame)
             }
             None => {
