@@ -139,6 +139,10 @@ pub enum Observation {
     Message { group: GroupNumber, sequence: Sequence, message: Option<MessageNumber> },
     /// A gap notice arrived.
     Gap { group: GroupNumber, first_sequence: Sequence, last_sequence: Sequence, reason: GapReason },
+    /// The start of a membership was announced.
+    Joined { group: GroupNumber, first_sequence: Sequence },
+    /// The end of a membership was announced.
+    Left { group: GroupNumber, last_sequence: Sequence },
 }
 
 /// An [`Observation`] with its peer and stamp.

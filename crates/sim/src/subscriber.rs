@@ -68,15 +68,14 @@ impl Subscriber {
             && let Some(event) = process.peer.poll_event()
         {
             has_input = true;
-            if let Some(observation) = self.process_event(event, messages) {
-                tracing::debug!(?observation, "received");
-                history.record_observation(now, peer, observation);
-            }
+            let observation = self.process_event(event, messages);
+            tracing::debug!(?observation, "received");
+            history.record_observation(now, peer, observation);
         }
         (!self.delays_acks && self.send_acks(now, peer, process, history)) || has_input
     }
 
-    fn process_event(&mut self, event: Event, messages: &MessageTable) -> Option<Observation> {
+    fn process_event(&mut self, event: Event, messages: &MessageTable) -> Observation {
         let (group, sequence, observation) = match event {
             Event::Message { group, sequence, sender, payload } => {
                 let (group, message) = (parse_group_name(&group), messages.find_message(sender, &payload));
@@ -86,14 +85,16 @@ impl Subscriber {
                 let group = parse_group_name(&group);
                 (group, last_sequence, Observation::Gap { group, first_sequence, last_sequence, reason })
             }
-            Event::Joined { .. } | Event::Left { .. } => {
-                tracing::debug!(?event, "received");
-                return None;
+            Event::Joined { group, first_sequence } => {
+                return Observation::Joined { group: parse_group_name(&group), first_sequence };
+            }
+            Event::Left { group, last_sequence } => {
+                return Observation::Left { group: parse_group_name(&group), last_sequence };
             }
         };
         raise_sequence(&mut self.cursors, group, sequence);
         raise_sequence(&mut self.pending_acks, group, sequence);
-        Some(observation)
+        observation
     }
 
     /// Returns what has been processed and not acknowledged.

@@ -6,7 +6,7 @@ use super::subscriptions::Coverage;
 use super::{Promise, Violation};
 use crate::history::{Action, Call, GroupNumber, History, PeerNumber};
 
-fn get_added_peers(call: &Call) -> &[PeerNumber] {
+pub(super) fn get_added_peers(call: &Call) -> &[PeerNumber] {
     match &call.action {
         Action::Create { members, .. } => members,
         Action::Join { peer } => std::slice::from_ref(peer),
@@ -14,25 +14,25 @@ fn get_added_peers(call: &Call) -> &[PeerNumber] {
     }
 }
 
-fn is_removal(call: &Call, peer: PeerNumber) -> bool {
+pub(super) fn is_removal(call: &Call, peer: PeerNumber) -> bool {
     !call.is_refused() && (call.action == Action::Delete || call.action == Action::Leave { peer })
 }
 
-fn get_first_sequence(call: &Call) -> Option<Sequence> {
+pub(super) fn get_first_sequence(call: &Call) -> Option<Sequence> {
     match call.get_response()? {
         Response::Created { first_sequence } | Response::Joined { first_sequence } => Some(*first_sequence),
         _ => None,
     }
 }
 
-fn get_last_sequence(call: &Call) -> Option<Sequence> {
+pub(super) fn get_last_sequence(call: &Call) -> Option<Sequence> {
     match call.get_response()? {
         Response::Deleted { last_sequence } | Response::Left { last_sequence } => Some(*last_sequence),
         _ => None,
     }
 }
 
-fn is_before(first: &Call, second: &Call) -> bool {
+pub(super) fn is_before(first: &Call, second: &Call) -> bool {
     first.get_end().is_some_and(|end| end < second.get_start())
 }
 

@@ -8,6 +8,7 @@ mod calls;
 mod group_model;
 mod linearizability;
 mod membership;
+mod membership_events;
 mod messages;
 mod subscriptions;
 #[cfg(test)]
@@ -38,6 +39,8 @@ pub enum Promise {
     SavedIsDelivered,
     /// A peer receives nothing from before its join or after its leave.
     MembershipBoundaries,
+    /// Each `Joined` and `Left` event has a call that causes it, and each change of membership is announced.
+    MembershipEvents,
     /// One order of each group's calls explains all results and deliveries: denials and reads are not stale, and an
     /// unknown send reaches every member or none.
     Linearizable,
@@ -86,6 +89,10 @@ pub fn check_history(history: &History, complete_peers: &[PeerNumber]) -> Result
         membership::check_saved_is_delivered(history, group, &coverage)?;
         membership::check_boundaries(history, group, &coverage)?;
         linearizability::check_group(history, group, log, &coverage)?;
+        for &peer in complete_peers {
+            membership_events::check_event_arrival(history, group, peer)?;
+            membership_events::check_last_event(history, group, peer)?;
+        }
     }
-    Ok(())
+    membership_events::check_event_causes(history)
 }

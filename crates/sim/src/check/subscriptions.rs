@@ -128,6 +128,7 @@ pub(super) fn check_subscriptions(history: &History, complete_peers: &[PeerNumbe
                 }
                 stream.receive_range(first_sequence, last_sequence, record)?;
             }
+            Observation::Joined { .. } | Observation::Left { .. } => {}
         }
     }
     Ok(Coverage { streams, complete_peers: complete_peers.iter().copied().collect() })

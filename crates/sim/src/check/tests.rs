@@ -22,6 +22,7 @@ impl Builder {
         let mut builder = Self { history: History { retention: RETENTION, ..History::default() }, now: Time(0) };
         let create = Action::Create { members: vec![0, 1], is_open: true };
         builder.acknowledge_call(0, create, Response::Created { first_sequence: 1 });
+        builder.announce_join(&[0, 1], 1);
         builder
     }
 
@@ -68,6 +69,17 @@ impl Builder {
             peer,
             Observation::Gap { group: 0, first_sequence: sequence, last_sequence: sequence, reason },
         )
+    }
+
+    fn announce_join(&mut self, peers: &[PeerNumber], first_sequence: Sequence) -> &mut Self {
+        for &peer in peers {
+            self.record_observation(peer, Observation::Joined { group: 0, first_sequence });
+        }
+        self
+    }
+
+    fn announce_leave(&mut self, peer: PeerNumber, last_sequence: Sequence) -> &mut Self {
+        self.record_observation(peer, Observation::Left { group: 0, last_sequence })
     }
 
     fn restart_subscriber(&mut self, peer: PeerNumber, cursor: Option<Sequence>) -> &mut Self {
@@ -190,8 +202,29 @@ fn delivery_outside_membership_is_rejected() {
     builder.acknowledge_call(2, Action::Join { peer: 2 }, Response::Joined { first_sequence: 2 });
     builder.clone().deliver_message(&[2], 7, 1).assert_broken(Promise::MembershipBoundaries);
     builder.acknowledge_call(1, Action::Leave { peer: 1 }, Response::Left { last_sequence: 1 });
+    builder.announce_join(&[2], 2).announce_leave(1, 1);
     builder.save_message(8, 2).deliver_message(&[0, 2], 8, 2).assert_valid();
     builder.deliver_message(&[1], 8, 2).assert_broken(Promise::MembershipBoundaries);
+}
+
+#[test]
+fn missing_membership_event_is_rejected() {
+    let mut builder = Builder::new();
+    builder.acknowledge_call(2, Action::Join { peer: 2 }, Response::Joined { first_sequence: 1 }).assert_valid();
+    builder.save_message(7, 1).deliver_message(&[0, 1, 2], 7, 1).assert_broken(Promise::MembershipEvents);
+    builder.announce_join(&[2], 1).assert_valid();
+    builder.acknowledge_call(0, Action::Delete, Response::Deleted { last_sequence: 1 });
+    builder.announce_leave(0, 1).announce_leave(1, 1).assert_broken(Promise::MembershipEvents);
+    builder.announce_leave(2, 1).assert_valid();
+    builder.announce_join(&[2], 1).assert_broken(Promise::MembershipEvents);
+}
+
+#[test]
+fn membership_event_without_a_cause_is_rejected() {
+    Builder::new().announce_join(&[2], 1).assert_broken(Promise::MembershipEvents);
+    Builder::new().announce_join(&[1], 2).assert_broken(Promise::MembershipEvents);
+    Builder::new().announce_leave(1, 0).assert_broken(Promise::MembershipEvents);
+    Builder::new().record_call(1, Action::Leave { peer: 1 }, CallResult::Unknown).announce_leave(1, 0).assert_valid();
 }
 
 #[test]
