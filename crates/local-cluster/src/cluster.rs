@@ -109,6 +109,11 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Returns the number of nodes that an earlier cluster has left in `directory`.
+    pub fn count_existing_nodes(directory: &Path) -> usize {
+        (0..).take_while(|&index| join_node_directory(directory, index).exists()).count()
+    }
+
     /// Returns the number of nodes, stopped ones included.
     pub fn node_count(&self) -> usize {
         self.lock_nodes().len()
@@ -126,7 +131,7 @@ impl LocalCluster {
 
     /// Returns a node's `--data-dir`.
     pub fn get_data_directory(&self, index: usize) -> PathBuf {
-        self.directory.join(format!("node-{index}"))
+        join_node_directory(&self.directory, index)
     }
 
     /// Returns the file that receives a node's output.
@@ -294,4 +299,8 @@ impl LocalCluster {
     fn lock_nodes(&self) -> MutexGuard<'_, Vec<NodeState>> {
         self.nodes.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn join_node_directory(cluster_directory: &Path, index: usize) -> PathBuf {
+    cluster_directory.join(format!("node-{index}"))
 }

@@ -1,10 +1,17 @@
 //! `listcast cluster`.
 
 use crate::{output::Output, signal::StopSignal};
-use anyhow::Context;
+use anyhow::{Context, bail};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use serde_json::json;
-use std::{env, fmt::Write, path::PathBuf};
+use std::{
+    env,
+    fmt::Write,
+    fs::{self, File, TryLockError},
+    path::{Path, PathBuf},
+};
+
+const DEFAULT_NODE_COUNT: usize = 5;
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
@@ -14,9 +21,9 @@ pub enum ClusterCommand {
 
 #[derive(clap::Args)]
 pub struct UpArguments {
-    /// The number of nodes
-    #[arg(long, env = "LISTCAST_NODES", default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..))]
-    nodes: u16,
+    /// The number of nodes [default: those of the cluster in --dir, or else 5]
+    #[arg(long, env = "LISTCAST_NODES", value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
     /// The directory of the nodes' data and logs; a cluster that exists there is started again [default: temporary]
     #[arg(long = "dir", env = "LISTCAST_DIR", value_name = "DIR")]
     directory: Option<PathBuf>,
@@ -30,13 +37,17 @@ pub struct UpArguments {
 
 pub async fn run_cluster(ClusterCommand::Up(arguments): ClusterCommand, output: Output) -> anyhow::Result<()> {
     let mut stop_signal = StopSignal::install()?;
+    let _directory_lock = arguments.directory.as_deref().map(lock_directory).transpose()?;
+    let existing_count = arguments.directory.as_deref().map(LocalCluster::count_existing_nodes);
+    let default_count = existing_count.filter(|&count| count > 0).unwrap_or(DEFAULT_NODE_COUNT);
+    let node_count = arguments.nodes.map_or(default_count, usize::from);
     let options = LocalClusterOptions {
         directory: arguments.directory,
         base_port: arguments.base_port,
         sites: arguments.sites,
         // With more replicas, a shard accepts no write on a single host.
-        replica_count: (arguments.nodes == 1).then_some(1),
-        ..create_cluster_options(arguments.nodes.into())?
+        replica_count: (node_count == 1).then_some(1),
+        ..create_cluster_options(node_count)?
     };
     let cluster = tokio::select! {
         cluster = LocalCluster::start(options) => cluster?,
@@ -46,6 +57,16 @@ pub async fn run_cluster(ClusterCommand::Up(arguments): ClusterCommand, output: 
     // Dropping the cluster kills all nodes at once: there is no peer left to hand roles to, and saved data is on disk.
     stop_signal.wait().await;
     Ok(())
+}
+
+/// Excludes a second `cluster up`, which would delete the running nodes' address files before its own nodes fail.
+fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    let file = fs::create_dir_all(directory).and_then(|()| File::open(directory));
+    let file = file.with_context(|| format!("cannot open --dir {directory:?}"))?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("a cluster is already running in --dir {directory:?}"),
+        result => result.map(|()| file).with_context(|| format!("cannot lock --dir {directory:?}")),
+    }
 }
 
 /// Returns the options of a temporary cluster of processes of this executable.

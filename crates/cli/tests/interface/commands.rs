@@ -5,9 +5,13 @@ use listcast_local_cluster::LocalCluster;
 use serde_json::{Value, json};
 use std::{
     fs,
+    path::Path,
     process::{Output, Stdio},
 };
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    process::{Child, Command},
+};
 
 async fn run_on_node(cluster: &LocalCluster, arguments: &[&str]) -> Output {
     run_command(create_command(arguments).env("LISTCAST_DATA_DIR", cluster.get_data_directory(0))).await
@@ -91,15 +95,31 @@ async fn trace_shows_each_remote_member_once() {
     assert_failure(&run_on_node(&cluster, &["trace", "absent"]).await, 3, "group_not_found");
 }
 
-#[tokio::test]
-async fn cluster_up_prints_usable_nodes() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut command = create_command(&["cluster", "up", "--nodes", "2", "--json", "--dir"]);
-    let mut process = command.arg(directory.path()).stdout(Stdio::piped()).spawn().unwrap();
+/// Starts `cluster up` in `directory`, and returns its process and its nodes.
+async fn start_cluster_up(directory: &Path, arguments: &[&str]) -> (Child, Vec<Value>) {
+    let mut command = create_command(&["cluster", "up", "--json", "--dir"]);
+    let mut process = command.arg(directory).args(arguments).stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
     let cluster: Value = serde_json::from_str(&await_in_time(lines.next_line()).await.unwrap().unwrap()).unwrap();
-    let data_directory = cluster["nodes"][1]["data_directory"].as_str().unwrap();
+    (process, cluster["nodes"].as_array().unwrap().clone())
+}
+
+#[tokio::test]
+async fn cluster_up_owns_its_directory_and_restarts_all_of_its_nodes() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut process, nodes) = start_cluster_up(directory.path(), &["--nodes", "2"]).await;
+    let second_output = run_command(create_command(&["cluster", "up", "--dir"]).arg(directory.path())).await;
+    assert_failure(&second_output, 1, "already running");
+    let data_directory = nodes[0]["data_directory"].as_str().unwrap();
     get_stdout(run_command(&mut create_command(&["group", "create", "room", "--data-dir", data_directory])).await);
+
+    let process_id = process.id().unwrap().to_string();
+    get_stdout(run_command(Command::new("sh").args(["-c", "kill $0", &process_id])).await);
+    assert!(await_in_time(process.wait()).await.unwrap().success());
+    let (_process, restarted_nodes) = start_cluster_up(directory.path(), &[]).await;
+    let list_peer_ids = |nodes: &[Value]| Vec::from_iter(nodes.iter().map(|node| node["peer_id"].clone()));
+    assert_eq!(list_peer_ids(&restarted_nodes), list_peer_ids(&nodes));
+    get_stdout(run_command(&mut create_command(&["group", "show", "room", "--data-dir", data_directory])).await);
 }
 
 #[tokio::test]
