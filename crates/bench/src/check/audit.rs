@@ -200,10 +200,14 @@ impl GroupLog {
         for (message, change) in self.messages.iter().zip(&self.undelivered_changes) {
             undelivered_count += change;
             let statistics = measurements.get_phase(message.phase);
+            let completions = find_records(completions, message.sequence, |record| record.sequence);
+            if let Some(last) = completions.iter().rfind(|record| record.is_undisturbed) {
+                statistics.last_undisturbed_latency.record_duration(last.latency_us);
+            }
             if undelivered_count > 0 {
                 statistics.get_delivery_latency(class).record_infinite(undelivered_count as u64);
                 statistics.last_member_latency.record_infinite((class == SizeClass::LARGE).into());
-            } else if let Some(last) = find_records(completions, message.sequence, |record| record.sequence).last() {
+            } else if let Some(last) = completions.last() {
                 statistics.last_member_latency.record_duration(last.latency_us);
             }
         }

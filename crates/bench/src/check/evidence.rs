@@ -54,6 +54,8 @@ pub struct Receipt {
 pub struct Completion {
     pub group: u32,
     pub sequence: Sequence,
+    /// Whether the members' nodes have never been stopped.
+    pub is_undisturbed: bool,
     pub latency_us: u64,
 }
 

@@ -246,14 +246,16 @@ impl Application {
         }
         let latency_us = now_us.saturating_sub(header.scheduled_us);
         statistics.get_delivery_latency(delivery.class).record_duration(latency_us);
-        if !self.has_been_offline.load(Relaxed) {
+        let is_undisturbed = !self.has_been_offline.load(Relaxed);
+        if is_undisturbed {
             statistics.undisturbed_latency.record_duration(latency_us);
         }
         let second = recorder.measurements.get_second(header.scheduled_us);
         second.max_delivery_latency_us = second.max_delivery_latency_us.max(latency_us);
         second.late_count += u64::from(latency_us > self.shared.latency_limit_us);
         if delivery.class == SizeClass::LARGE {
-            let max_latency_us = recorder.completions.entry((delivery.group, delivery.sequence)).or_default();
+            let max_latency_us =
+                recorder.completions.entry((delivery.group, delivery.sequence, is_undisturbed)).or_default();
             *max_latency_us = latency_us.max(*max_latency_us);
         }
     }

@@ -12,13 +12,18 @@ use tokio::{runtime, sync::oneshot};
 #[derive(Debug, Default)]
 pub struct Recorder {
     pub measurements: Measurements,
-    /// The highest latency of each message of a large group, by group and sequence.
-    pub completions: FxHashMap<(u32, Sequence), u64>,
+    /// The highest latency of each message of a large group, by group, sequence and [`Completion::is_undisturbed`].
+    pub completions: FxHashMap<(u32, Sequence, bool), u64>,
 }
 
 impl Recorder {
     pub fn iter_completions(&self) -> impl Iterator<Item = Completion> {
-        self.completions.iter().map(|(&(group, sequence), &latency_us)| Completion { group, sequence, latency_us })
+        self.completions.iter().map(|(&(group, sequence, is_undisturbed), &latency_us)| Completion {
+            group,
+            sequence,
+            is_undisturbed,
+            latency_us,
+        })
     }
 }
 

@@ -34,6 +34,8 @@ pub struct PhaseStatistics {
     pub undisturbed_latency: Histogram,
     /// Scheduled send to a large group to its last delivery at a member that stayed online.
     pub last_member_latency: Histogram,
+    /// The same, only at members whose node has never been stopped, and without infinite samples.
+    pub last_undisturbed_latency: Histogram,
     pub acknowledgment_latency: Histogram,
     /// Scheduled join or leave to its acknowledgment.
     pub membership_latency: Histogram,
@@ -64,6 +66,7 @@ impl PhaseStatistics {
         self.delivery_latency.iter_mut().zip(&other.delivery_latency).for_each(|(total, other)| total.merge(other));
         self.undisturbed_latency.merge(&other.undisturbed_latency);
         self.last_member_latency.merge(&other.last_member_latency);
+        self.last_undisturbed_latency.merge(&other.last_undisturbed_latency);
         self.acknowledgment_latency.merge(&other.acknowledgment_latency);
         self.membership_latency.merge(&other.membership_latency);
         self.catch_up_time.merge(&other.catch_up_time);

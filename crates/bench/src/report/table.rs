@@ -101,6 +101,10 @@ fn format_latencies(summary: &PhaseSummary) -> Vec<String> {
     let other_rows = [
         ("  last member, large groups", summary.delivery_to_last_member),
         ("  undisturbed members", summary.delivery_to_undisturbed_members.filter(|_| summary.phase.has_faults())),
+        (
+            "  last undisturbed member",
+            summary.delivery_to_last_undisturbed_member.filter(|_| summary.phase.has_faults()),
+        ),
         ("acknowledgment", summary.acknowledgment),
         ("join or leave", summary.membership_change),
         ("catch-up after a return", summary.catch_up),
