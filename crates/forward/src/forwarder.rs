@@ -3,6 +3,7 @@
 mod fan_out;
 mod reroute;
 
+use crate::arrivals::Arrivals;
 use crate::frame::{
     DataFrame, Frame, Header, IndexRange, MAX_HOP_COUNT, Route, TraceReport, TraceTag, decode_frame, encode_report,
 };
@@ -26,6 +27,7 @@ pub struct Forwarder {
     outputs: VecDeque<ForwardOutput>,
     held_frames: HeldFrames,
     suspects: Suspects,
+    arrivals: Arrivals,
     retry_budget: RetryBudget,
     traces: TraceCollector,
     statistics: ForwardStatistics,
@@ -46,6 +48,7 @@ impl Forwarder {
             outputs: VecDeque::new(),
             held_frames: HeldFrames::default(),
             suspects: Suspects::default(),
+            arrivals: Arrivals::default(),
             retry_budget: RetryBudget::default(),
             traces: TraceCollector::default(),
             statistics: ForwardStatistics::default(),
@@ -111,6 +114,7 @@ impl Forwarder {
     /// Forwards the held frames that the directory is now new enough for. Call it after every directory change.
     pub fn handle_directory_update(&mut self, context: &Context) {
         let version = context.directory.version();
+        self.arrivals.record_version(context.now, version);
         for frame in self.held_frames.take_frames(|frame| frame.destinations.version() <= version) {
             self.forward_or_hold(context, None, frame.header, &frame.destinations, frame.body);
         }
@@ -164,6 +168,7 @@ impl Forwarder {
                     self.fan_out_range(context, &payload, range);
                 }
                 self.statistics.delivered_count += 1;
+                self.statistics.cluster_wide_count += 1;
                 return self.outputs.push_back(ForwardOutput::DeliverClusterWide { from, body });
             }
         }

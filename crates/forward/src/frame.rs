@@ -19,7 +19,7 @@ use listcast_wire::{DestinationSet, Endpoint, Lane, encode_into};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const FORMAT_SHIFT: u32 = 6;
 const KIND_MASK: u8 = 0b11;
 const KIND_DIRECT: u8 = 0;

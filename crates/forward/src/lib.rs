@@ -14,6 +14,7 @@
 //! unacknowledged frames to [`Forwarder::handle_unresponsive`] and [`Forwarder::handle_undelivered`], and drains
 //! [`Forwarder::poll_output`] after each batch of calls.
 
+mod arrivals;
 mod forwarder;
 mod frame;
 mod held_frames;

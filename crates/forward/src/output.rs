@@ -49,6 +49,8 @@ pub struct ForwardStatistics {
     pub received_frame_count: u64,
     /// Bodies delivered locally.
     pub delivered_count: u64,
+    /// Those that were sent to all peers.
+    pub cluster_wide_count: u64,
     /// Frames passed to the transport.
     pub sent_frame_count: u64,
     /// Their total length.

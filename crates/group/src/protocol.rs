@@ -37,6 +37,15 @@ pub struct CursorReport {
     pub is_progressing: bool,
 }
 
+/// The messages that a member lacks, if they are all that it needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissingRange {
+    /// The highest missing sequence that the member knows of.
+    pub last_sequence: Sequence,
+    /// Whether the member is one of the few whose timers fire first. Each stands for many that lack the same messages.
+    pub is_sample: bool,
+}
+
 /// A message to a group's primary.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToShard {
@@ -44,7 +53,7 @@ pub enum ToShard {
     Call(Call),
     /// Not answered. The primary solicits a lost report with [`Broadcast::Head`].
     Report(Vec<CursorReport>),
-    /// Answered by [`ToMember::Messages`].
+    /// Answered by [`ToMember::Messages`] or, if `missing` is given, by [`Broadcast::Repair`].
     Fetch {
         /// The group.
         group: GroupName,
@@ -52,6 +61,8 @@ pub enum ToShard {
         after: Option<Sequence>,
         /// The size at which the answer ends.
         max_bytes: u32,
+        /// The messages after `after` that a multicast may bring instead of an answer.
+        missing: Option<MissingRange>,
     },
     /// Asks for the live members of the group. Answered by [`ToMember::Destinations`].
     GetDestinations {
@@ -208,6 +219,15 @@ pub enum Broadcast {
     },
     /// The status of every destination, after the creation or deletion of a large group.
     Status(Box<GroupStatus>),
+    /// Saved messages that many members of a large group lack.
+    Repair {
+        /// The group.
+        group: GroupName,
+        /// The size of the group.
+        size_class: SizeClass,
+        /// Consecutive messages.
+        messages: Vec<Message>,
+    },
 }
 
 /// The binary logarithm of a group's size. Report and fetch timers scale with it, to protect the primary.
@@ -223,6 +243,11 @@ impl SizeClass {
     /// Returns the logarithm.
     pub fn get_bit_count(self) -> u32 {
         u32::from(self.0).min(20)
+    }
+
+    /// Returns whether the group has at least 64 members, so that its fetches may be answered by multicast.
+    pub fn is_large(self) -> bool {
+        self.0 >= 6
     }
 
     /// Returns the time over which the members spread their cursor reports: about 1 ms per member.

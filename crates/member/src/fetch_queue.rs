@@ -40,11 +40,13 @@ pub(crate) struct FetchQueue {
 }
 
 impl FetchQueue {
-    /// Fetches after `deadline`, unless the group reaches `awaited` first or already has a fetch scheduled.
-    pub fn delay_fetch(&mut self, group: &GroupName, awaited: Sequence, get_deadline: impl FnOnce() -> Time) {
+    /// Fetches at the deadline that `get_schedule` returns, unless the group reaches the returned sequence first or
+    /// already has a fetch scheduled.
+    pub fn delay_fetch(&mut self, group: &GroupName, get_schedule: impl FnOnce() -> (Sequence, Time)) {
         if !self.phases.contains_key(group) {
+            let (awaited, deadline) = get_schedule();
             self.phases.insert(group.clone(), Phase::Delayed(awaited));
-            self.timers.set(group.clone(), get_deadline());
+            self.timers.set(group.clone(), deadline);
         }
     }
 

@@ -1,15 +1,16 @@
 //! The receiving side: reorders arrivals, repairs holes and queues events for the subscriber.
 
 use crate::fetch_queue::FetchQueue;
+use crate::holes::Holes;
 use crate::outbox::Outbox;
 use crate::position::Position;
 use crate::reports::{ReportSchedule, send_reports};
 use listcast_directory::Context;
-use listcast_group::protocol::{Broadcast, CursorReport, GroupStatus, Message, SizeClass, ToShard};
+use listcast_group::protocol::{Broadcast, CursorReport, GroupStatus, Message, MissingRange, SizeClass, ToShard};
 use listcast_group::{DEFAULT_TIMEOUT, Event, GroupName, Sequence};
 use listcast_wire::{Lane, Time};
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{RngExt, SeedableRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -20,8 +21,6 @@ const MAX_READY_BYTES: usize = 1 << 20;
 const MAX_BUFFERED_BYTES: usize = 2 << 20;
 /// A group that is further behind than this fetches its messages and buffers none.
 const MAX_REORDER_DISTANCE: Sequence = 8192;
-/// Longer than the skew between the fan-outs of two senders in different sites.
-const HOLE_DELAY: Duration = Duration::from_millis(150);
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The time for which a group that was left is remembered, so that a delayed duplicate is recognized.
 const SETTLED_LIFETIME: Duration = Duration::from_secs(600);
@@ -37,6 +36,7 @@ struct Subscription {
     blocked_queue: VecDeque<GroupName>,
     blocked: FxHashSet<GroupName>,
     fetches: FetchQueue,
+    holes: Holes,
     has_taken_event: bool,
     last_take_time: Time,
     last_ack_time: Option<Time>,
@@ -135,32 +135,51 @@ impl Inbox {
     }
 
     pub fn handle_broadcast(&mut self, context: &Context, broadcast: Broadcast) {
-        let (group, size_class, sequence, mut message) = match broadcast {
-            Broadcast::Message { group, size_class, message } => (group, size_class, message.sequence, Some(message)),
-            Broadcast::Head { group, size_class, sequence } => (group, size_class, sequence, None),
-            Broadcast::Status(status) => return self.handle_status(context, *status, None),
-        };
-        let needs_report = message.is_none();
+        match broadcast {
+            Broadcast::Message { group, size_class, message } => {
+                if let Some(subscription) = &mut self.subscription {
+                    subscription.holes.record_arrival(context.now, &group, message.sequence);
+                }
+                self.handle_sequence(context, &group, size_class, message.sequence, Some(message));
+            }
+            Broadcast::Repair { group, size_class, messages } => {
+                for message in messages {
+                    self.handle_sequence(context, &group, size_class, message.sequence, Some(message));
+                }
+            }
+            Broadcast::Head { group, size_class, sequence } => {
+                self.handle_sequence(context, &group, size_class, sequence, None);
+                self.schedule_report(context, &group);
+            }
+            Broadcast::Status(status) => self.handle_status(context, *status, None),
+        }
+    }
+
+    /// Handles a multicast that shows that `sequence` exists, and that may carry its `message`.
+    fn handle_sequence(
+        &mut self,
+        context: &Context,
+        group: &GroupName,
+        size_class: SizeClass,
+        sequence: Sequence,
+        mut message: Option<Message>,
+    ) {
         let position = self.positions.entry(group.clone()).or_default();
         position.raise_head(context.now, sequence);
         position.size_class = size_class;
         if let Some(subscription) = &mut self.subscription {
-            let has_room = subscription.release_events(&group, position, &mut message);
+            let has_room = subscription.release_events(group, position, &mut message);
             if let Some(message) = message
                 && subscription.buffered_bytes < MAX_BUFFERED_BYTES
                 && message.sequence.saturating_sub(position.delivered.max(position.acked)) <= MAX_REORDER_DISTANCE
             {
-                subscription.buffer_message(&group, position, message);
+                subscription.buffer_message(group, position, message);
             }
             if has_room && !position.is_synchronized() && size_class.get_bit_count() < 8 {
-                subscription.fetches.queue_fetch(&group);
+                subscription.fetches.queue_fetch(group);
             } else if has_room && position.is_behind() {
-                let get_deadline = || context.now + choose_hole_delay(&mut self.rng, size_class);
-                subscription.fetches.delay_fetch(&group, position.head, get_deadline);
+                subscription.wait_for_multicast(context, &mut self.rng, group, position);
             }
-        }
-        if needs_report {
-            self.schedule_report(context, &group);
         }
     }
 
@@ -184,7 +203,7 @@ impl Inbox {
             subscription.release_events(&group, position, &mut None);
             // An answer without progress comes from a deposed primary, so the retry must not spin.
             if position.delivered == previous_delivered && position.is_behind() {
-                subscription.fetches.delay_fetch(&group, Sequence::MAX, || context.now + FETCH_RETRY_DELAY);
+                subscription.fetches.delay_fetch(&group, || (Sequence::MAX, context.now + FETCH_RETRY_DELAY));
                 return;
             }
         }
@@ -198,7 +217,7 @@ impl Inbox {
         if let Some(subscription) = &mut self.subscription
             && subscription.fetches.cancel_fetch(group)
         {
-            subscription.fetches.delay_fetch(group, Sequence::MAX, || context.now + FETCH_RETRY_DELAY);
+            subscription.fetches.delay_fetch(group, || (Sequence::MAX, context.now + FETCH_RETRY_DELAY));
         }
     }
 
@@ -267,11 +286,12 @@ impl Inbox {
         }
         while let Some((group, awaited)) = subscription.fetches.pop_due(context.now) {
             let Some(position) = self.positions.get(&group).filter(|position| position.is_behind()) else { continue };
-            if position.delivered < awaited || !position.is_synchronized() {
-                subscription.fetches.queue_fetch(&group);
+            // A large group's fetch may be answered by a multicast, and its members must not all retry at once.
+            let is_backing_off = awaited == Sequence::MAX && position.size_class.is_large();
+            if is_backing_off || (position.delivered >= awaited && position.is_synchronized()) {
+                subscription.wait_for_multicast(context, &mut self.rng, &group, position);
             } else {
-                let get_deadline = || context.now + choose_hole_delay(&mut self.rng, position.size_class);
-                subscription.fetches.delay_fetch(&group, position.head, get_deadline);
+                subscription.fetches.queue_fetch(&group);
             }
         }
         let count_missing = |group: &GroupName| {
@@ -283,12 +303,17 @@ impl Inbox {
             match (self.positions.get(&group), outbox.find_primary(context, &group)) {
                 (Some(position), Some(primary)) if !subscription.blocked.contains(&group) => {
                     let after = position.is_synchronized().then_some(position.delivered);
+                    let is_sample = subscription.holes.record_fetch(context.now, &group, position);
+                    let missing = position.needs_only_messages().then(|| MissingRange {
+                        last_sequence: subscription.find_last_missing(&group, position),
+                        is_sample,
+                    });
                     outbox.statistics.fetch_count += 1;
-                    outbox.send_to_shard(primary, Lane::Data, ToShard::Fetch { group, after, max_bytes });
+                    outbox.send_to_shard(primary, Lane::Data, ToShard::Fetch { group, after, max_bytes, missing });
                 }
                 _ => {
                     subscription.fetches.cancel_fetch(&group);
-                    subscription.fetches.delay_fetch(&group, Sequence::MAX, || context.now + FETCH_RETRY_DELAY * 2);
+                    subscription.fetches.delay_fetch(&group, || (Sequence::MAX, context.now + FETCH_RETRY_DELAY * 2));
                 }
             }
         }
@@ -340,11 +365,24 @@ impl Subscription {
         }
         if !position.is_behind() {
             self.fetches.cancel_fetch(group);
+            self.holes.close_hole(group);
         }
         if !has_room && self.blocked.insert(group.clone()) {
             self.blocked_queue.push_back(group.clone());
         }
         has_room
+    }
+
+    fn wait_for_multicast(&mut self, context: &Context, rng: &mut SmallRng, group: &GroupName, position: &Position) {
+        self.fetches.delay_fetch(group, || self.holes.schedule_fetch(context, rng, group, position));
+    }
+
+    /// Returns the highest known sequence that is not buffered.
+    fn find_last_missing(&self, group: &GroupName, position: &Position) -> Sequence {
+        let buffered = self.buffers.get(group).into_iter().flat_map(|buffer| buffer.keys().rev());
+        let top_count =
+            buffered.zip((1..=position.head).rev()).take_while(|(found, expected)| *found == expected).count();
+        position.head - top_count as u64
     }
 
     fn buffer_message(&mut self, group: &GroupName, position: &Position, message: Message) {
@@ -368,12 +406,4 @@ impl Subscription {
 
 fn get_event_size(event: &Event) -> usize {
     size_of::<Event>() + if let Event::Message { payload, .. } = event { payload.len() } else { 0 }
-}
-
-/// Returns the time to wait for a missing message. In a large group the number of members that have fetched doubles
-/// with each step, so the primary sees a few fetches, and answers by multicast, before most timers fire.
-fn choose_hole_delay(rng: &mut SmallRng, size_class: SizeClass) -> Duration {
-    const STEP: Duration = Duration::from_millis(40);
-    let step_count = size_class.get_bit_count().saturating_sub(4).saturating_sub(rng.random::<u32>().trailing_zeros());
-    HOLE_DELAY + STEP * step_count + STEP.mul_f32(rng.random())
 }

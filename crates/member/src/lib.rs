@@ -11,6 +11,7 @@ mod ack_queue;
 mod admission;
 mod calls;
 mod fetch_queue;
+mod holes;
 mod inbox;
 mod member;
 mod outbox;

@@ -110,12 +110,20 @@ impl Member {
         }
     }
 
+    fn require_directory(&mut self, context: &Context, source: Endpoint, version: DirectoryVersion) {
+        if version > context.directory.version() {
+            self.needed_directory = Some((source, version));
+        }
+    }
+
     /// Handles a message from a shard.
     pub fn handle_shard_message(&mut self, context: &Context, from: Endpoint, message: ToMember) {
         match message {
             ToMember::Reply { counter, result, destinations } => {
                 let acked = if let Ok(Response::Acked { sequence }) = result { Some(sequence) } else { None };
                 let is_invalid = matches!(result, Err(ErrorCode::InvalidRequest));
+                // The fan-out waits for this version, and few peers besides the primary have it until it is spread.
+                self.require_directory(context, from, destinations.as_ref().map_or(0, DestinationSet::version));
                 let group = self.calls.handle_reply(context, &mut self.outbox, counter, result, destinations);
                 match (group, acked) {
                     (Some(group), Some(sequence)) => self.inbox.record_replicated_ack(context, group, sequence),
@@ -124,9 +132,7 @@ impl Member {
                 }
             }
             ToMember::Redirect { group, primary, directory_version } => {
-                if directory_version > context.directory.version() {
-                    self.needed_directory = Some((from, directory_version));
-                }
+                self.require_directory(context, from, directory_version);
                 self.outbox.set_hint(context, &group, primary);
                 self.calls.handle_redirect(context, &group);
                 self.inbox.handle_redirect(context, &group);

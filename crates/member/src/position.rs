@@ -45,6 +45,11 @@ impl Position {
         self.delivered < self.head || (!self.is_synchronized() && self.head > 0)
     }
 
+    /// Returns whether the status shows one current membership, so that messages alone bring the member up to date.
+    pub fn needs_only_messages(&self) -> bool {
+        matches!(self.intervals[..], [interval] if interval.is_open())
+    }
+
     /// Raises `head` to `sequence`, and accepts an unverified ack of a message that has thereby turned out to exist.
     pub fn raise_head(&mut self, now: Time, sequence: Sequence) {
         let was_informed = self.head > 0 || self.is_synchronized();

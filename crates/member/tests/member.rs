@@ -5,7 +5,7 @@ use listcast_directory::{Change, ClusterSettings, Context, Delta, Directory, Sha
 use listcast_group::protocol::{Broadcast, Call, GroupStatus, Interval, Message, SizeClass, ToMember, ToShard};
 use listcast_group::{Event, GroupName, Operation, Request, Response, Sequence, SubscribeOptions};
 use listcast_member::{Member, MemberOutput};
-use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
+use listcast_wire::{DestinationSet, Endpoint, PeerId, PeerIndex, Time};
 use std::time::Duration;
 
 const PRIMARY: Endpoint = Endpoint { index: PeerIndex(0), incarnation: 1 };
@@ -91,7 +91,7 @@ fn slow_reader_with_many_backlogs_buffers_a_bounded_size_and_receives_everything
     while taken_count < GROUP_COUNT * BACKLOG_COUNT as usize {
         assert!(harness.now < Time(100_000_000), "only {taken_count} messages arrived");
         for message in harness.take_shard_messages() {
-            let ToShard::Fetch { group, after: Some(after), max_bytes } = message else { continue };
+            let ToShard::Fetch { group, after: Some(after), max_bytes, .. } = message else { continue };
             let sequences = (after + 1..=BACKLOG_COUNT).take((max_bytes as usize).div_ceil(PAYLOAD.len()));
             let messages: Vec<Message> = sequences.map(create_message).collect();
             fetched_count += messages.len();
@@ -188,4 +188,42 @@ fn acks_that_precede_their_statuses_cause_few_calls_and_are_all_replicated() {
     let count_reports = |message| if let ToShard::Report(reports) = message { reports.len() } else { 0 };
     let report_count: usize = harness.take_shard_messages().into_iter().map(count_reports).sum();
     assert_eq!(ack_calls.len() + report_count, GROUP_COUNT);
+}
+
+#[test]
+fn member_of_a_large_group_names_its_hole_and_backs_off_until_a_repair_arrives() {
+    let (mut harness, group, size_class) = (Harness::new(), get_group(0), SizeClass::from_member_count(40_000));
+    harness.deliver_message(ToMember::Statuses(vec![create_status(group.clone(), 1, 0, &[Interval::open(1, 1)])]));
+    for sequence in [2, 4, 5] {
+        let broadcast = Broadcast::Message { group: group.clone(), size_class, message: create_message(sequence) };
+        harness.call_member(|member, context| member.handle_broadcast(context, broadcast));
+    }
+    let collect_fetches = |harness: &mut Harness| {
+        (0..600).for_each(|_| harness.advance_time(Duration::from_millis(100)));
+        let get_range = |message| match message {
+            ToShard::Fetch { after, missing, .. } => Some((after, missing.map(|missing| missing.last_sequence))),
+            _ => None,
+        };
+        harness.take_shard_messages().into_iter().filter_map(get_range).collect::<Vec<_>>()
+    };
+    let ranges = collect_fetches(&mut harness);
+    assert!((4..=15).contains(&ranges.len()) && ranges.iter().all(|&range| range == (Some(0), Some(3))), "{ranges:?}");
+    let repair = Broadcast::Repair { group, size_class, messages: (1..=3).map(create_message).collect() };
+    harness.call_member(|member, context| member.handle_broadcast(context, repair));
+    let events = std::iter::from_fn(|| harness.member.poll_event());
+    assert!(
+        events
+            .filter_map(|event| if let Event::Message { sequence, .. } = event { Some(sequence) } else { None })
+            .eq(1..=5)
+    );
+    assert_eq!(collect_fetches(&mut harness), []);
+}
+
+#[test]
+fn sender_asks_the_primary_for_the_directory_that_its_destinations_need() {
+    let mut harness = Harness::new();
+    harness.submit_send();
+    let (counter, destinations) = (harness.take_calls()[0].counter, Some(DestinationSet::new(5, vec![PeerIndex(7)])));
+    harness.deliver_message(ToMember::Reply { counter, result: Ok(Response::Sent { sequence: 1 }), destinations });
+    assert_eq!(harness.member.poll_needed_directory(), Some((PRIMARY, 5)));
 }

@@ -4,11 +4,12 @@ use listcast_directory::testing::create_admission;
 use listcast_directory::{
     Assignment, Change, ClusterSettings, Context, Delta, Directory, ShardDirective, ShardId, ShardReport,
 };
-use listcast_group::protocol::{Broadcast, Call, ToMember, ToShard};
+use listcast_group::protocol::{Broadcast, Call, CursorReport, MissingRange, ToMember, ToShard};
 use listcast_group::{ErrorCode, GroupName, Operation, Response, SessionId, SessionTag};
 use listcast_shard::{ShardHost, ShardOutput};
 use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage, Storage};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const HOST: u8 = 0;
@@ -148,8 +149,9 @@ fn fetch_answers_that_wait_for_a_commit_have_a_bounded_size() {
     (0..100).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
     harness.is_disk_stalled = true;
     assert_eq!(harness.run_call(create_send(), None), Err(ErrorCode::Unavailable));
-    (0..400)
-        .for_each(|_| harness.send_message(ToShard::Fetch { group: get_group(), after: Some(0), max_bytes: 1 << 20 }));
+    (0..400).for_each(|_| {
+        harness.send_message(ToShard::Fetch { group: get_group(), after: Some(0), max_bytes: 1 << 20, missing: None })
+    });
     harness.is_disk_stalled = false;
     harness.call_host(|_, _| {});
     let get_size = |output: &ShardOutput| match output {
@@ -218,4 +220,82 @@ fn session_retry_is_recognized_after_a_short_retention_and_the_removal_of_its_pe
     harness.admit_peer(CALLER);
     let result = harness.run_call(create_send(), Some(SessionTag { is_retry: true, ..tag }));
     assert_eq!(result, Ok(Response::Sent { sequence: 1 }));
+}
+
+/// The members of the large group besides `CALLER`.
+const LARGE_GROUP_PEERS: std::ops::Range<u8> = 10..110;
+
+impl Harness {
+    /// Creates a large group with 20 messages that nobody has acknowledged.
+    fn create_large_group() -> Self {
+        let mut harness = Self::new(DAY);
+        LARGE_GROUP_PEERS.for_each(|number| harness.add_member(number));
+        (0..20).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
+        harness.outputs.clear();
+        harness
+    }
+
+    fn add_member(&mut self, number: u8) {
+        self.admit_peer(number);
+        self.run_call(Operation::Join { peer: Some(PeerId([number; 16])) }, None).unwrap();
+    }
+
+    fn send_as_peer(&mut self, number: u8, message: ToShard) {
+        let from = self.get_endpoint(number);
+        self.call_host(|host, context| host.handle_member_message(context, from, PeerId([number; 16]), message));
+    }
+
+    fn fetch_range(&mut self, number: u8, after: u64, last_sequence: u64, is_sample: bool) {
+        let missing = Some(MissingRange { last_sequence, is_sample });
+        self.send_as_peer(number, ToShard::Fetch { group: get_group(), after: Some(after), max_bytes: 1, missing });
+    }
+
+    /// Returns the number of repair multicasts in the next second, and the sequences that they bring to each peer.
+    fn collect_repairs(&mut self) -> (usize, BTreeMap<u8, Vec<u64>>) {
+        self.advance_time(Duration::from_secs(1));
+        let (mut multicast_count, mut sequences) = (0, BTreeMap::<u8, Vec<u64>>::new());
+        for output in self.outputs.drain(..) {
+            if let ShardOutput::Multicast { destinations, message: Broadcast::Repair { messages, .. }, .. } = output {
+                multicast_count += 1;
+                for index in destinations.indexes() {
+                    sequences.entry(index.0 as u8).or_default().extend(messages.iter().map(|message| message.sequence));
+                }
+            }
+        }
+        (multicast_count, sequences)
+    }
+}
+
+#[test]
+fn many_fetches_in_a_large_group_share_a_few_multicasts() {
+    let mut harness = Harness::create_large_group();
+    (10..60).for_each(|number| harness.fetch_range(number, u64::from(number % 2) * 8, 20, false));
+    assert_eq!(harness.outputs.len(), 6, "the first fetches are answered directly");
+    let expected = (16..60).map(|number| (number, (u64::from(number % 2) * 8 + 1..=20).collect()));
+    assert_eq!(harness.collect_repairs(), (3, expected.collect()));
+}
+
+#[test]
+fn sample_of_fetches_repairs_every_member_once_but_not_a_later_joiner() {
+    let mut harness = Harness::create_large_group();
+    harness.add_member(200);
+    harness.run_call(create_send(), None).unwrap();
+    (10..22).for_each(|number| harness.fetch_range(number, 17, 21, true));
+    let (_, mut sequences) = harness.collect_repairs();
+    assert_eq!(sequences.remove(&200), Some(vec![21]));
+    assert_eq!(sequences, LARGE_GROUP_PEERS.chain([CALLER]).map(|number| (number, vec![18, 19, 20, 21])).collect());
+}
+
+#[test]
+fn queued_fetch_of_messages_that_are_then_trimmed_is_dropped() {
+    let mut harness = Harness::create_large_group();
+    (10..60).for_each(|number| harness.fetch_range(number, 0, u64::MAX, false));
+    let report = CursorReport { group: get_group(), cursor: 20, confirmed_leave_index: 0, is_progressing: false };
+    LARGE_GROUP_PEERS
+        .chain([CALLER])
+        .for_each(|number| harness.send_as_peer(number, ToShard::Report(vec![report.clone()])));
+    let Ok(Response::Group(info)) = harness.run_call(Operation::Describe, None) else { panic!("no description") };
+    assert_eq!(info.retained_message_count, 0);
+    assert_eq!(harness.collect_repairs().0, 0);
+    assert_eq!(harness.run_call(create_send(), None), Ok(Response::Sent { sequence: 21 }));
 }

@@ -4,12 +4,16 @@ use crate::rice_code::{decode_indexes, encode_indexes};
 use crate::{DirectoryVersion, Endpoint, PeerIndex};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+/// Makes every forwarder choose the same relays for similar sets.
+pub type RelaySeed = std::num::NonZeroU8;
+
 /// An exact set of peer indexes, with the directory version that is needed to interpret them.
 ///
 /// It serializes as Golomb-Rice codes: about `log2(index range / count) + 1.6` bits per destination.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DestinationSet {
     version: DirectoryVersion,
+    relay_seed: Option<RelaySeed>,
     indexes: Vec<PeerIndex>,
 }
 
@@ -18,7 +22,18 @@ impl DestinationSet {
     pub fn new(version: DirectoryVersion, mut indexes: Vec<PeerIndex>) -> Self {
         indexes.sort_unstable();
         indexes.dedup();
-        Self { version, indexes }
+        Self { version, relay_seed: None, indexes }
+    }
+
+    /// Returns the set with `relay_seed`.
+    pub fn with_relay_seed(self, relay_seed: Option<RelaySeed>) -> Self {
+        Self { relay_seed, ..self }
+    }
+
+    /// The seed with which relays are chosen. Without one, each forwarder uses its own, which spreads the load but
+    /// makes most hops of a large set new links.
+    pub fn relay_seed(&self) -> Option<RelaySeed> {
+        self.relay_seed
     }
 
     /// The highest incarnation among the destinations. A relay needs at least this directory version, and skips an
@@ -44,14 +59,15 @@ impl FromIterator<Endpoint> for DestinationSet {
 
 impl Serialize for DestinationSet {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.version, bytes::Bytes::from(encode_indexes(&self.indexes))).serialize(serializer)
+        (self.version, self.relay_seed.map_or(0, RelaySeed::get), bytes::Bytes::from(encode_indexes(&self.indexes)))
+            .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for DestinationSet {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (version, codes): (DirectoryVersion, &[u8]) = Deserialize::deserialize(deserializer)?;
+        let (version, relay_seed, codes): (DirectoryVersion, u8, &[u8]) = Deserialize::deserialize(deserializer)?;
         let indexes = decode_indexes(codes).ok_or_else(|| de::Error::custom("invalid Golomb-Rice destination list"))?;
-        Ok(Self { version, indexes })
+        Ok(Self { version, relay_seed: RelaySeed::new(relay_seed), indexes })
     }
 }

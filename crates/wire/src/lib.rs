@@ -8,7 +8,7 @@ mod time;
 mod timers;
 
 pub use codec::{DecodeError, decode, encode, encode_into, take_decoded};
-pub use destination_set::DestinationSet;
+pub use destination_set::{DestinationSet, RelaySeed};
 pub use identifiers::{DirectoryVersion, Endpoint, Incarnation, Lane, ParsePeerIdError, PeerId, PeerIndex};
 pub use time::Time;
 pub use timers::{TimerBatches, Timers};

@@ -6,12 +6,24 @@ use crate::frame::{Header, IndexRange, Route, encode_data};
 use crate::split::{iter_range_peers, split_destinations, split_range};
 use bytes::Bytes;
 use listcast_directory::{Context, HostId, Location, PeerState, SiteId};
-use listcast_wire::{DestinationSet, Endpoint, Lane};
+use listcast_wire::{DestinationSet, Endpoint, Lane, RelaySeed};
 use std::cell::OnceCell;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// From this size on, the acknowledgments of a multicast to all peers cost more than its rare repairs.
 const MIN_RECOVERABLE_RANGE_PEER_COUNT: usize = 1024;
+
+/// The peers of a range that are examined for a better next hop than the first.
+const MAX_RANGE_CANDIDATE_COUNT: usize = 512;
+
+/// Why a peer is avoided as a relay, from the best to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum HopPenalty {
+    None,
+    NewArrival,
+    /// Draining, or suspected.
+    Failing,
+}
 
 /// What all branches of one frame have in common.
 pub(super) struct Payload<'a> {
@@ -42,7 +54,7 @@ impl Forwarder {
         self.statistics.skipped_destination_count += skipped_count as u64;
         let fan_out_limit = self.options.get_fan_out_limit(payload.body.len());
         split_destinations(get_local_placement(context), &mut locations, fan_out_limit, |branch| {
-            self.send_list_branch(context, payload, branch);
+            self.send_list_branch(context, payload, branch, destinations.relay_seed());
         });
     }
 
@@ -53,16 +65,18 @@ impl Forwarder {
         }
     }
 
-    pub(super) fn send_list_branch(&mut self, context: &Context, payload: &Payload, branch: &[Location]) {
+    pub(super) fn send_list_branch(
+        &mut self,
+        context: &Context,
+        payload: &Payload,
+        branch: &[Location],
+        relay_seed: Option<RelaySeed>,
+    ) {
         if let [destination] = branch {
             self.send_branch(context, payload, destination.endpoint, &Route::Direct);
-        } else if let Some(next_hop) = self.choose_next_hop(context, branch) {
-            self.send_branch(
-                context,
-                payload,
-                next_hop,
-                &Route::List(branch.iter().map(|location| location.endpoint).collect()),
-            );
+        } else if let Some(next_hop) = self.choose_next_hop(context, branch, relay_seed) {
+            let destinations: DestinationSet = branch.iter().map(|location| location.endpoint).collect();
+            self.send_branch(context, payload, next_hop, &Route::List(destinations.with_relay_seed(relay_seed)));
         }
     }
 
@@ -70,25 +84,45 @@ impl Forwarder {
         let rotation = xxh3_64_with_seed(&range.start.to_le_bytes(), self.get_rotation_seed(context));
         let mut peers = iter_range_peers(context.directory, range, rotation).filter(|&peer| peer != context.local);
         let Some(first_peer) = peers.next() else { return };
-        let next_hop = [first_peer].into_iter().chain(peers).find(|&peer| self.is_preferred_hop(context, peer));
-        self.send_branch(context, payload, next_hop.unwrap_or(first_peer), &Route::Range(range));
+        let mut best = (self.get_hop_penalty(context, first_peer), first_peer);
+        // While a fleet starts, every peer of a long range is new.
+        let mut candidates = peers.take(MAX_RANGE_CANDIDATE_COUNT);
+        while best.0 != HopPenalty::None
+            && let Some(peer) = candidates.next()
+        {
+            best = std::cmp::min_by_key(best, (self.get_hop_penalty(context, peer), peer), |choice| choice.0);
+        }
+        self.send_branch(context, payload, best.1, &Route::Range(range));
     }
 
-    /// Chooses by rendezvous hashing, so the choice differs between forwarders and survives most changes of the list.
-    fn choose_next_hop(&self, context: &Context, branch: &[Location]) -> Option<Endpoint> {
-        let seed = self.get_rotation_seed(context);
+    /// Chooses by rendezvous hashing, so the choice survives most changes of the list. Without `relay_seed`, it differs
+    /// between forwarders.
+    fn choose_next_hop(
+        &self,
+        context: &Context,
+        branch: &[Location],
+        relay_seed: Option<RelaySeed>,
+    ) -> Option<Endpoint> {
+        let seed = relay_seed.map_or_else(|| self.get_rotation_seed(context), |seed| seed.get().into());
         let get_rank = |endpoint: &Endpoint| xxh3_64_with_seed(&endpoint.index.0.to_le_bytes(), seed);
         let candidates = branch.iter().map(|location| location.endpoint);
         let first_choice = candidates.clone().min_by_key(get_rank)?;
-        if self.is_preferred_hop(context, first_choice) {
+        if self.get_hop_penalty(context, first_choice) == HopPenalty::None {
             return Some(first_choice);
         }
-        candidates.min_by_key(|&endpoint| (!self.is_preferred_hop(context, endpoint), get_rank(&endpoint)))
+        candidates.min_by_key(|&endpoint| (self.get_hop_penalty(context, endpoint), get_rank(&endpoint)))
     }
 
-    fn is_preferred_hop(&self, context: &Context, endpoint: Endpoint) -> bool {
-        context.directory.get_state(endpoint.index) == Some(PeerState::Up)
-            && !self.suspects.is_suspected(context.now, endpoint)
+    fn get_hop_penalty(&self, context: &Context, endpoint: Endpoint) -> HopPenalty {
+        if context.directory.get_state(endpoint.index) != Some(PeerState::Up)
+            || self.suspects.is_suspected(context.now, endpoint)
+        {
+            HopPenalty::Failing
+        } else if self.arrivals.is_established(context.now, endpoint.incarnation) {
+            HopPenalty::None
+        } else {
+            HopPenalty::NewArrival
+        }
     }
 
     fn get_rotation_seed(&self, context: &Context) -> u64 {

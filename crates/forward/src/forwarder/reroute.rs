@@ -57,7 +57,7 @@ impl Forwarder {
             Route::List(destinations) => {
                 let locations = resolve_destinations(context, &destinations);
                 let branch: Vec<_> = locations.filter(|location| location.endpoint != failed_hop).collect();
-                self.send_list_branch(context, &payload, &branch);
+                self.send_list_branch(context, &payload, &branch, destinations.relay_seed());
             }
             Route::Range(range) => {
                 for slice in split_range(context.directory, range, failed_hop.index, 1) {

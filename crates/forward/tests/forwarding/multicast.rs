@@ -4,7 +4,7 @@ use crate::network::{CHANNEL_TAG, Network};
 use bytes::Bytes;
 use listcast_directory::{Change, PeerState};
 use listcast_forward::TooManyTraces;
-use listcast_wire::{PeerIndex, Time};
+use listcast_wire::{Lane, PeerIndex, RelaySeed, Time};
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -172,4 +172,42 @@ fn arbitrary_frames_cause_no_panic() {
         }
     });
     assert!(network.get_statistics(0).malformed_frame_count > 0);
+}
+
+#[test]
+fn senders_with_one_relay_seed_use_nearly_the_same_links() {
+    let count_new_links = |relay_seed| {
+        let mut network = Network::new(6000, 1, 40);
+        let members = network.choose_members(5000);
+        let destinations = network.create_set(&members).with_relay_seed(relay_seed);
+        let mut links = BTreeSet::new();
+        for &sender in members.iter().step_by(250) {
+            network.deliveries.clear();
+            network.run_peer(sender, |forwarder, context| {
+                forwarder.send_multicast(context, &destinations, Lane::Data, vec![7; 4096].into());
+            });
+            network.assert_delivered_once(&members);
+            links.extend(network.transmissions.drain(..).map(|transmission| (transmission.from, transmission.to)));
+        }
+        links.len()
+    };
+    let (shared_count, separate_count) = (count_new_links(RelaySeed::new(1)), count_new_links(None));
+    assert!(shared_count <= 4 * 5000 && separate_count >= 10 * 5000, "{shared_count} and {separate_count} links");
+}
+
+#[test]
+fn a_new_process_is_no_relay_until_it_is_established() {
+    let mut network = Network::new(100, 2, 100);
+    let members: Vec<_> = (1..100).step_by(2).collect();
+    let find_relay = |network: &mut Network| {
+        network.run_peer(0, |forwarder, context| forwarder.handle_directory_update(context));
+        network.send_multicast(&network.create_set(&members).with_relay_seed(RelaySeed::new(1)), 100);
+        network.assert_delivered_once(&members);
+        network.transmissions[0].to
+    };
+    let relay = find_relay(&mut network);
+    network.admit_peers([relay]);
+    assert_ne!(find_relay(&mut network), relay);
+    network.now = network.now + Duration::from_secs(10);
+    assert_eq!(find_relay(&mut network), relay);
 }

@@ -60,7 +60,7 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
     }
     let report = CursorReport { group: get_group_name(), cursor: 1, confirmed_leave_index: 0, is_progressing: true };
     ask_shard(&mut harness, index, true, ToShard::Report(vec![report]));
-    let fetch = ToShard::Fetch { group: get_group_name(), after: Some(0), max_bytes: 1000 };
+    let fetch = ToShard::Fetch { group: get_group_name(), after: Some(0), max_bytes: 1000, missing: None };
     let answer = ask_shard(&mut harness, index, true, fetch);
     assert!(matches!(&answer, Some(ToMember::Messages { messages, .. }) if messages.is_empty()), "{answer:?}");
     assert_eq!(harness.run_operation(list_members), members);

@@ -6,7 +6,7 @@ use crate::outbox::ShardOutput;
 use crate::state::blocks::read_messages;
 use crate::state::entry::{Entry, get_tick_interval};
 use crate::state::group::{Group, Recipient};
-use listcast_group::protocol::{CursorReport, GroupStatus, Message, ToMember};
+use listcast_group::protocol::{CursorReport, GroupStatus, Message, MissingRange, ToMember};
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::StorageError;
 use listcast_wire::{Endpoint, Lane, PeerId};
@@ -40,7 +40,12 @@ impl Leader<'_> {
         name: GroupName,
         after: Option<Sequence>,
         max_bytes: u32,
+        missing: Option<MissingRange>,
     ) -> Result<(), StorageError> {
+        if after.zip(missing).is_some_and(|(after, missing)| self.queue_repair(&name, peer, after, missing)) {
+            self.environment.statistics.fetch_count += 1;
+            return Ok(());
+        }
         if self.is_backlogged() || self.primary.held_message_bytes >= MAX_HELD_MESSAGE_BYTES {
             self.environment.send_redirect(self.context, from, name, Some(self.context.local));
             return Ok(());
@@ -61,9 +66,6 @@ impl Leader<'_> {
             None => Vec::new(),
         };
         self.environment.statistics.fetch_count += 1;
-        if let Some(first) = messages.first() {
-            self.count_fetch(&name, first.sequence)?;
-        }
         let is_small = messages.iter().map(Message::get_size).sum::<usize>() <= MAX_DATA_LANE_BYTES;
         let lane = if is_small { Lane::Data } else { Lane::Bulk };
         self.hold_answer(from, lane, name, ToMember::Messages { status, messages });

@@ -2,6 +2,7 @@
 
 mod calls;
 mod expiry;
+mod fan_out;
 mod fetch;
 mod follower;
 mod load;
@@ -9,6 +10,7 @@ mod notify;
 mod push;
 mod reconfiguration;
 mod recovery;
+mod repair;
 mod replication;
 mod spares;
 
@@ -71,6 +73,7 @@ pub(crate) struct Primary {
     next_report_time: Time,
     watches: notify::Watches,
     pushes: push::PushQueue,
+    repairs: repair::Repairs,
     tick: expiry::TickTimer,
     load: load::LoadMeter,
 }
@@ -108,6 +111,7 @@ impl Primary {
             next_report_time: context.now,
             watches: notify::Watches::default(),
             pushes: push::PushQueue::default(),
+            repairs: repair::Repairs::default(),
             tick: expiry::TickTimer::default(),
             load: load::LoadMeter::default(),
         };
@@ -200,7 +204,9 @@ impl Primary {
         let Some(mut leader) = self.create_leader(context, environment, copy) else { return };
         let result = match message {
             ToShard::Call(call) => leader.handle_call(from, from_id, call),
-            ToShard::Fetch { group, after, max_bytes } => leader.handle_fetch(from, from_id, group, after, max_bytes),
+            ToShard::Fetch { group, after, max_bytes, missing } => {
+                leader.handle_fetch(from, from_id, group, after, max_bytes, missing)
+            }
             ToShard::Report(reports) => return leader.handle_reports(from, from_id, reports),
             ToShard::GetDestinations { token, group } => return leader.handle_get_destinations(from, token, &group),
         };
@@ -240,8 +246,9 @@ impl Primary {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        let service_timeouts =
-            self.is_serving().then(|| [self.watches.poll_timeout(), self.pushes.poll_timeout(), self.tick.deadline]);
+        let service_timeouts = self.is_serving().then(|| {
+            [self.watches.poll_timeout(), self.pushes.poll_timeout(), self.repairs.poll_timeout(), self.tick.deadline]
+        });
         let timeouts = [self.get_release_time(), self.get_spare_release_time(), self.review_deadline]
             .into_iter()
             .chain(service_timeouts.into_iter().flatten());
@@ -276,6 +283,7 @@ impl Leader<'_> {
         if self.primary.is_serving() {
             self.run_watches();
             self.run_pushes();
+            self.run_repairs()?;
             self.run_tick()?;
         }
         self.replicate_entries()?;

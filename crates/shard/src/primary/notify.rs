@@ -3,6 +3,7 @@
 //! Directory events only trigger it sooner. All of this state is soft, and a new primary rebuilds it from the cursors.
 
 use super::Leader;
+use super::fan_out::{SharedRelayBudget, get_relay_seed};
 use super::fetch::create_status;
 use crate::outbox::ShardOutput;
 use crate::state::blocks::read_messages;
@@ -19,9 +20,6 @@ use std::time::Duration;
 const TAKEOVER_DELAY: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
 const MAX_STATUSES_PER_FRAME: usize = 256;
-/// This many fetches of one sequence in a large group are answered by a multicast.
-const FETCHES_PER_MULTICAST: u32 = 12;
-const MIN_MULTICAST_MEMBER_COUNT: usize = 64;
 const MIN_CACHED_MEMBER_COUNT: usize = 128;
 
 /// A group that had a member behind when it was last checked.
@@ -35,8 +33,6 @@ struct Watch {
     attempt_count: u32,
     /// The peer that does the fan-out of the newest message. The loss of an earlier one shows as a hole.
     last_sender: Option<PeerIndex>,
-    /// A recently fetched sequence and the number of its fetches.
-    fetches: (Sequence, u32),
     fan_outs: Option<Box<FanOuts>>,
 }
 
@@ -46,6 +42,7 @@ struct FanOuts {
     first_sequence: Sequence,
     /// The live members, and the directory version at which they were looked up.
     destinations: Option<(DirectoryVersion, DestinationSet)>,
+    budget: SharedRelayBudget,
 }
 
 #[derive(Default)]
@@ -85,15 +82,6 @@ impl Leader<'_> {
         Ok(())
     }
 
-    pub(super) fn count_fetch(&mut self, name: &GroupName, sequence: Sequence) -> Result<(), StorageError> {
-        let is_large = self.copy.groups.get(name).is_some_and(|group| group.member_count >= MIN_MULTICAST_MEMBER_COUNT);
-        let Some(Watch { fetches, .. }) = self.primary.watches.groups.get_mut(name).filter(|_| is_large) else {
-            return Ok(());
-        };
-        *fetches = (sequence, if fetches.0 == sequence { fetches.1 + 1 } else { 1 });
-        if fetches.1 == FETCHES_PER_MULTICAST { self.multicast_message(name, sequence) } else { Ok(()) }
-    }
-
     /// Returns the destinations of the newest message of `name`, whose fan-out `sender` does.
     pub(super) fn begin_fan_out(
         &mut self,
@@ -107,14 +95,16 @@ impl Leader<'_> {
         }
         let directory_version = self.context.directory.version();
         let previous = self.primary.watches.groups.get_mut(name)?.fan_outs.take();
-        let first_sequence = previous.as_ref().map_or(sequence, |fan_outs| fan_outs.first_sequence);
-        let cached =
-            previous.and_then(|fan_outs| fan_outs.destinations).filter(|(version, _)| *version == directory_version);
+        let mut fan_outs = previous.unwrap_or_else(|| {
+            Box::new(FanOuts { first_sequence: sequence, destinations: None, budget: SharedRelayBudget::default() })
+        });
+        let cached = fan_outs.destinations.take().filter(|(version, _)| *version == directory_version);
         let destinations =
             cached.map(|(_, destinations)| destinations).or_else(|| self.get_destinations(name, sequence))?;
-        let fan_outs = FanOuts { first_sequence, destinations: Some((directory_version, destinations.clone())) };
-        self.primary.watches.groups.get_mut(name)?.fan_outs = Some(Box::new(fan_outs));
-        Some(destinations)
+        fan_outs.destinations = Some((directory_version, destinations.clone()));
+        let is_shared = fan_outs.budget.take_send(self.context.now, destinations.indexes().len());
+        self.primary.watches.groups.get_mut(name)?.fan_outs = Some(fan_outs);
+        Some(destinations.with_relay_seed(get_relay_seed(name, self.context.now).filter(|_| is_shared)))
     }
 
     /// Returns whether the group is large, and this primary has given the sender of `sequence` its destinations.
@@ -203,7 +193,7 @@ impl Leader<'_> {
             self.push_to_peers(&name, former_members);
         }
         let attempt_count = if sequence == watch.sequence { watch.attempt_count + 1 } else { 0 };
-        self.schedule_check(name, Watch { attempt_count, fetches: (0, 0), ..watch });
+        self.schedule_check(name, Watch { attempt_count, ..watch });
     }
 
     pub(super) fn notify_after_update(&mut self, update: &DirectoryUpdate) -> Result<(), StorageError> {

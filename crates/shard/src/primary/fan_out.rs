@@ -1,0 +1,37 @@
+//! Chooses the relays of a large group's multicasts.
+
+use listcast_group::GroupName;
+use listcast_wire::{RelaySeed, Time};
+use std::time::Duration;
+
+/// In a smaller group, the members soon have keys for all their neighbors, whichever relays a sender chooses.
+const MIN_SHARED_MEMBER_COUNT: usize = 512;
+/// Other members become the relays at this interval, which costs a key agreement for each.
+const ROTATION_INTERVAL: Duration = Duration::from_secs(300);
+/// Shared relays carry 50 sends a second, at most 20 Mbit/s each. Further sends spread over all members.
+const SHARED_SEND_INTERVAL: Duration = Duration::from_millis(20);
+const SHARED_BURST_DURATION: Duration = Duration::from_secs(1);
+
+/// Returns the seed with which all multicasts to `name` take the same paths.
+pub(super) fn get_relay_seed(name: &GroupName, now: Time) -> Option<RelaySeed> {
+    let rotation_count = (now - Time(0)).as_secs() / ROTATION_INTERVAL.as_secs();
+    RelaySeed::new((name.get_hash().wrapping_add(rotation_count) % 255) as u8 + 1)
+}
+
+/// Limits the rate of the sends that one group's shared relays carry.
+#[derive(Default)]
+pub(super) struct SharedRelayBudget {
+    /// The time at which the budget is full again.
+    full_time: Time,
+}
+
+impl SharedRelayBudget {
+    /// Returns whether the next send to `member_count` members uses the shared relays.
+    pub fn take_send(&mut self, now: Time, member_count: usize) -> bool {
+        let is_shared = member_count >= MIN_SHARED_MEMBER_COUNT && self.full_time - now < SHARED_BURST_DURATION;
+        if is_shared {
+            self.full_time = self.full_time.max(now) + SHARED_SEND_INTERVAL;
+        }
+        is_shared
+    }
+}
