@@ -12,6 +12,9 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// A member counts as established this long after its return. By then its groups' primaries know of it.
+const ESTABLISHED_AGE: Duration = Duration::from_secs(5);
+
 /// What happened to the sends of one phase. Times are in microseconds.
 #[derive(Default)]
 pub struct PhaseRecord {
@@ -21,6 +24,10 @@ pub struct PhaseRecord {
     pub latencies: Vec<u32>,
     /// For each message of a large group, the latency of its last such member.
     last_member_latencies: FxHashMap<(u32, Sequence), u32>,
+    /// The same, among the members that were established at the time of the send.
+    pub last_established_latencies: FxHashMap<(u32, Sequence), u32>,
+    /// From a send to a large group to each member that was online throughout.
+    pub large_latencies: Vec<u32>,
 }
 
 impl PhaseRecord {
@@ -98,18 +105,24 @@ impl Checker {
                 receipt.highest = receipt.highest.max(sequence);
                 self.delivery_count += 1;
                 if subscription_time <= send_time {
-                    self.record_latency(phase, (group, sequence), get_micros(now - send_time));
+                    let is_established = subscription_time + ESTABLISHED_AGE <= send_time;
+                    self.record_latency(phase, (group, sequence), get_micros(now - send_time), is_established);
                 }
                 Ok(())
             }
         }
     }
 
-    fn record_latency(&mut self, phase: u8, message: (u32, Sequence), latency: u32) {
+    fn record_latency(&mut self, phase: u8, message: (u32, Sequence), latency: u32, is_established: bool) {
         let record = self.phases.entry(phase).or_default();
         if self.workload.large_groups().contains(&message.0) {
             let last_latency = record.last_member_latencies.entry(message).or_default();
             *last_latency = latency.max(*last_latency);
+            if is_established {
+                let last_latency = record.last_established_latencies.entry(message).or_default();
+                *last_latency = latency.max(*last_latency);
+            }
+            record.large_latencies.push(latency);
         } else {
             record.latencies.push(latency);
         }

@@ -31,6 +31,8 @@ enum Scenario {
     Relay,
     /// Sends to one very large group.
     LargeGroup(LargeGroupOptions),
+    /// Sends to one very large group while its senders and members fail.
+    LargeFaults(LargeFaultOptions),
     /// Bursts of joins and leaves.
     Joins(JoinOptions),
     /// The memory and idle CPU time of one peer.
@@ -54,6 +56,7 @@ fn main() -> Result<()> {
     let report = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(|| match &scenario {
         Scenario::Relay => run_relay(&fleet),
         Scenario::LargeGroup(options) => run_large_group(&fleet, options),
+        Scenario::LargeFaults(options) => run_large_faults(&fleet, options),
         Scenario::Joins(options) => run_joins(&fleet, options),
         Scenario::Footprint => run_footprint(&fleet),
         Scenario::Durability(options) => run_durability(&fleet, options),

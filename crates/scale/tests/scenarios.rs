@@ -37,6 +37,39 @@ fn large_group_gets_one_copy_per_receiver_and_remote_site() {
     }
 }
 
+fn run_large_fault(fault: LargeFault) -> Report {
+    let options = LargeFaultOptions {
+        member_count: 550,
+        faults: vec![fault],
+        dead_sender_count: 20,
+        send_count: 50,
+        churn_percentage: 20.0,
+    };
+    run_large_faults(&create_fleet(600, 1), &options).unwrap()
+}
+
+#[test]
+fn large_group_that_is_behind_is_repaired_by_a_few_multicasts() {
+    let report = run_large_fault(LargeFault::DeadSenders);
+    assert_figure(&report, "dead senders: shard_fetch_count", 1.0..=100.0);
+    assert_figure(&report, "dead senders: shard_repair_multicast_count", 1.0..=10.0);
+    assert_figure(&report, "dead senders: bytes per delivery", 4096.0..=1.5 * 4096.0);
+}
+
+#[test]
+fn large_group_gets_one_copy_per_receiver_under_churn() {
+    let report = run_large_fault(LargeFault::Churn);
+    assert_figure(&report, "churn: copies per receiver", 0.98..=1.02);
+}
+
+#[test]
+fn send_to_half_dead_members_causes_no_storm() {
+    let report = run_large_fault(LargeFault::HalfDead);
+    assert_figure(&report, "half dead: copies per receiver", 0.9..=1.2);
+    assert_figure(&report, "half dead: kB from the sender", 4.0..=200.0);
+    assert_figure(&report, "half dead: survivors marked down", 0.0..=0.0);
+}
+
 #[test]
 fn churn_causes_no_storm_and_a_site_loss_evicts_no_survivor() {
     let options = ChurnOptions { phase_seconds: 30, percentages: vec![0.0, 2.0, 10.0] };

@@ -8,7 +8,7 @@ use listcast_workload::MAX_PAYLOAD_BYTES;
 use rand::RngExt;
 use std::time::Duration;
 
-const SEND_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const SEND_INTERVAL: Duration = Duration::from_millis(100);
 const BURST_PAYLOAD_BYTES: usize = 200;
 
 /// Options of [`run_large_group`].
@@ -40,23 +40,28 @@ pub(super) fn measure_large_group(
     options: &LargeGroupOptions,
 ) -> Result<()> {
     report.add_figure("large group: creation, ms", experiment.checker.last_creation_duration.as_secs_f64() * 1e3);
-    let primary = experiment.find_primary(group).context("the large group has no primary")?;
-    experiment.fleet.get_machine_mut(primary).is_timed = true;
-    let mut run = Run { experiment, report, group, primary };
+    let mut run = Run::new(experiment, report, group)?;
     run.measure_one_send()?;
     run.measure_stream(options.send_count)?;
     run.measure_simultaneous_sends(options.simultaneous_sender_count)?;
     run.measure_dead_sender()
 }
 
-struct Run<'a> {
-    experiment: &'a mut Experiment,
-    report: &'a mut Report,
-    group: u32,
-    primary: u32,
+/// The measurements of one large group.
+pub(super) struct Run<'a> {
+    pub experiment: &'a mut Experiment,
+    pub report: &'a mut Report,
+    pub group: u32,
+    pub primary: u32,
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    pub fn new(experiment: &'a mut Experiment, report: &'a mut Report, group: u32) -> Result<Self> {
+        let primary = experiment.find_primary(group).context("the large group has no primary")?;
+        experiment.fleet.get_machine_mut(primary).is_timed = true;
+        Ok(Self { experiment, report, group, primary })
+    }
+
     /// Returns a member that holds no role which would add to its traffic.
     fn choose_sender(&mut self) -> u32 {
         let Experiment { workload, random, fleet, .. } = self.experiment;
@@ -66,10 +71,18 @@ impl Run<'_> {
         members.by_ref().take(1000).filter(is_ordinary).find(|&peer| peer != self.primary).unwrap_or(self.primary)
     }
 
-    fn schedule_send(&mut self, delay: Duration, sender: u32, payload_bytes: usize) {
+    pub fn schedule_send(&mut self, delay: Duration, sender: u32, payload_bytes: usize) {
         let Experiment { fleet, phase, .. } = self.experiment;
         let action = Action::Send { group: self.group, payload_bytes, phase: *phase };
         fleet.schedule_action(fleet.now() + delay, sender, action);
+    }
+
+    /// Schedules sends of 4 KB at [`SEND_INTERVAL`], each from a random member.
+    pub fn schedule_stream(&mut self, send_count: u32) {
+        for position in 0..send_count {
+            let sender = self.choose_sender();
+            self.schedule_send(SEND_INTERVAL * position, sender, MAX_PAYLOAD_BYTES);
+        }
     }
 
     fn measure_one_send(&mut self) -> Result<()> {
@@ -97,10 +110,7 @@ impl Run<'_> {
         let baseline_phase = self.experiment.begin_phase();
         self.experiment.run_for(duration)?;
         let phase = self.experiment.begin_phase();
-        for position in 0..send_count {
-            let sender = self.choose_sender();
-            self.schedule_send(SEND_INTERVAL * position, sender, MAX_PAYLOAD_BYTES);
-        }
+        self.schedule_stream(send_count);
         self.measure_primary("stream", duration)?;
         self.report.add_phase("small groups alone", self.experiment.take_phase(baseline_phase));
         let mut record = self.experiment.take_phase(phase);

@@ -6,6 +6,7 @@ mod footprint;
 mod growth;
 mod hot_shard;
 mod joins;
+mod large_faults;
 mod large_group;
 mod relay;
 
@@ -15,6 +16,7 @@ pub use footprint::run_footprint;
 pub use growth::{GrowthOptions, run_growth};
 pub use hot_shard::{HotShardOptions, run_hot_shard};
 pub use joins::{JoinOptions, run_joins};
+pub use large_faults::{LargeFault, LargeFaultOptions, run_large_faults};
 pub use large_group::{LargeGroupOptions, run_large_group};
 pub use relay::run_relay;
 
