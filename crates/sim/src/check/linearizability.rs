@@ -25,6 +25,8 @@ struct Step<'a> {
     sequence: Option<Sequence>,
     /// The highest sequence that was known when the call started.
     min_sequence: Sequence,
+    /// The highest last sequence of the group that the call's response allows.
+    max_sequence: Sequence,
     /// The calls with a definite result that come first.
     predecessors: FixedBitSet,
     /// The calls with an unknown result that cannot take effect after this one.
@@ -106,7 +108,12 @@ fn build_step<'a>(calls: &[&'a Call], index: usize, log: &GroupLog) -> Step<'a> 
         }
     }
     let min_sequence = log.get_last_known_sequence(call.get_start());
-    Step { call, sequence: log.find_sequence(call), min_sequence, predecessors, superseded }
+    let max_sequence = match call.get_response() {
+        Some(Response::Group(info)) => info.last_sequence,
+        Some(Response::Deleted { last_sequence }) => *last_sequence,
+        _ => Sequence::MAX,
+    };
+    Step { call, sequence: log.find_sequence(call), min_sequence, max_sequence, predecessors, superseded }
 }
 
 impl Search<'_> {
@@ -158,6 +165,10 @@ impl Search<'_> {
 
     /// Returns the states that may follow `state`, the most promising last.
     fn list_successors(&self, state: &State) -> Vec<State> {
+        // The last sequence never decreases. Without this test, every order of the unknown sends would be tried.
+        if state.decided.zeroes().any(|index| self.steps[index].max_sequence < state.model.last_sequence) {
+            return Vec::new();
+        }
         let mut successors = Vec::new();
         for (index, step) in self.iter_enabled_steps(state) {
             let Ok(model) = self.apply_step(&state.model, step) else { continue };

@@ -109,6 +109,11 @@ fn create_send(message: MessageNumber) -> Action {
     Action::Send { message, is_keyed: false }
 }
 
+fn create_summary(member_count: u32, last_sequence: Sequence) -> Response {
+    let info = GroupInfo { member_count, last_sequence, retained_message_count: 0, is_open: true, admins: vec![] };
+    Response::Group(Box::new(info))
+}
+
 #[test]
 fn late_completion_is_rejected() {
     let mut builder = Builder::new();
@@ -239,15 +244,28 @@ fn stale_denial_is_rejected() {
 
 #[test]
 fn stale_read_is_rejected() {
-    let create_response = |last_sequence| {
-        let info =
-            GroupInfo { member_count: 2, last_sequence, retained_message_count: 0, is_open: true, admins: vec![] };
-        Response::Group(Box::new(info))
-    };
     let mut builder = Builder::new();
     builder.record_call(0, create_send(7), CallResult::Unknown).deliver_message(&[0, 1], 7, 1);
-    builder.clone().acknowledge_call(2, Action::Describe, create_response(1)).assert_valid();
-    builder.acknowledge_call(2, Action::Describe, create_response(0)).assert_broken(Promise::Linearizable);
+    builder.clone().acknowledge_call(2, Action::Describe, create_summary(2, 1)).assert_valid();
+    builder.acknowledge_call(2, Action::Describe, create_summary(2, 0)).assert_broken(Promise::Linearizable);
+}
+
+#[test]
+fn read_after_many_unknown_sends_is_decided() {
+    let mut builder = Builder::new();
+    for peer in 2..8 {
+        builder.acknowledge_call(peer, Action::Join { peer }, Response::Joined { first_sequence: 1 });
+    }
+    for message in 0..160 {
+        builder.record_call(message % 8, create_send(message), CallResult::Unknown);
+    }
+    builder.record_call(7, Action::Leave { peer: 7 }, CallResult::Unknown);
+    let check_summary = |member_count| {
+        let mut builder = builder.clone();
+        builder.acknowledge_call(8, Action::Describe, create_summary(member_count, 1));
+        check_history(&builder.history, &[]).map_err(|violation| violation.promise)
+    };
+    assert_eq!((check_summary(7), check_summary(6)), (Ok(()), Err(Promise::Linearizable)));
 }
 
 #[test]
