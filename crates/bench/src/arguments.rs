@@ -6,7 +6,7 @@ use clap::{Args, Subcommand};
 use humantime::parse_duration;
 use listcast_local_cluster::LocalClusterOptions;
 use listcast_workload::Workload;
-use std::{net::IpAddr, path::PathBuf, time::Duration};
+use std::{net::IpAddr, num::NonZeroUsize, path::PathBuf, time::Duration};
 
 /// The arguments of `listcast bench`.
 #[derive(Debug, Args)]
@@ -231,7 +231,13 @@ pub struct FleetRunArguments {
     /// Address to listen on [default: the address of this machine's entry in --machines]
     #[arg(long)]
     pub listen_ip: Option<IpAddr>,
-    /// Time after which a machine that does not answer after the load counts as lost
+    /// Nodes that start at a time on this machine
+    #[arg(long, default_value = "4")]
+    pub start_concurrency: NonZeroUsize,
+    /// Time after the start of all nodes at which the run goes on although the cluster has not settled
+    #[arg(long, default_value = "2m", value_parser = parse_duration)]
+    pub settle_timeout: Duration,
+    /// Time after which a machine that cannot be reached, or does not answer after the load, counts as lost
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     pub exchange_timeout: Duration,
     #[command(flatten)]

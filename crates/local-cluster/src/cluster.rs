@@ -63,14 +63,17 @@ impl LocalCluster {
         if cluster.options.should_create && !cluster.get_data_directory(0).join("identity.key").exists() {
             cluster.run_init().await?;
         }
-        // After a restart of the whole cluster, no node is ready until most of them run.
+        let concurrency = cluster.options.start_concurrency.map_or(node_count, |count| count.get().min(node_count));
         for index in 0..node_count {
+            if let Some(earlier_index) = index.checked_sub(concurrency) {
+                cluster.wait_until_ready(earlier_index).await?;
+            }
             cluster.spawn_node(index)?;
             if index == 0 {
                 cluster.wait_until_bound(0).await?;
             }
         }
-        for index in 0..node_count {
+        for index in node_count - concurrency..node_count {
             cluster.wait_until_ready(index).await?;
         }
         Ok(cluster)

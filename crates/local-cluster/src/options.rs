@@ -2,6 +2,7 @@
 
 use std::{
     net::{IpAddr, Ipv4Addr},
+    num::NonZeroUsize,
     path::PathBuf,
     time::Duration,
 };
@@ -48,6 +49,9 @@ pub struct LocalClusterOptions {
     pub should_create: bool,
     /// The cluster secret. `None` uses `secret` in `directory`.
     pub secret_file: Option<PathBuf>,
+    /// The most nodes that have been started and are not ready yet. `None` starts all at once, which the restart of a
+    /// whole cluster needs.
+    pub start_concurrency: Option<NonZeroUsize>,
     /// The timeout of each wait for a node or for the cluster.
     pub timeout: Duration,
 }
@@ -75,6 +79,7 @@ impl LocalClusterOptions {
             seeds: Vec::new(),
             should_create: true,
             secret_file: None,
+            start_concurrency: None,
             timeout: Duration::from_secs(120),
         }
     }

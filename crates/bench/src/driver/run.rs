@@ -10,10 +10,11 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use listcast_workload::{Traffic, Workload};
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// A node that takes longer to report its counters adds them to the next phase.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const FLEET_SAMPLE_SPACING: Duration = Duration::from_millis(2);
 
 /// Phases with their traffic, which takes time to compute.
 pub struct PreparedPhases(Vec<(u8, Phase, Traffic)>);
@@ -81,7 +82,10 @@ impl Driver {
 
     /// Returns the usage since the last call.
     async fn sample_usage(&self) -> Usage {
+        // In a fleet the load goes on, and waking all nodes at once would delay it.
+        let spacing = if self.machine.count > 1 { FLEET_SAMPLE_SPACING } else { Duration::ZERO };
         let samples = (0..self.applications.len()).map(|index| async move {
+            sleep(spacing * index as u32).await;
             let is_controller = self.get_application(index).is_online() && self.sample_counters(index).await;
             if let Some(process_id) = self.backend.get_process_id(index) {
                 self.usage_meter.lock().sample_node(process_id, is_controller);

@@ -13,16 +13,18 @@ use anyhow::{Context, Result, ensure};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use listcast_wire::PeerId;
 use std::{
-    fs::File,
-    io::Write,
+    fs,
     net::{SocketAddr, ToSocketAddrs, UdpSocket},
     sync::Arc,
 };
-use tokio::{net::TcpListener, time::Instant};
+use tokio::{
+    net::TcpListener,
+    time::{Instant, timeout},
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes with the format of the messages between drivers.
-const PROTOCOL_VERSION: u32 = 1;
+const PROTOCOL_VERSION: u32 = 2;
 const DEFAULT_SEED_COUNT: usize = 3;
 
 pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
@@ -42,8 +44,10 @@ pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
         "--secret-file {} does not exist: every machine needs a copy",
         secret_file.display()
     );
-    let mut output =
-        File::create(&arguments.output).with_context(|| format!("cannot create {}", arguments.output.display()))?;
+    let write_output = |bytes: &[u8]| {
+        fs::write(&arguments.output, bytes).with_context(|| format!("cannot write {}", arguments.output.display()))
+    };
+    write_output(&[])?;
     let addresses: Vec<_> =
         arguments.machines.iter().map(|address| resolve_address(address, machine)).collect::<Result<_>>()?;
     let options = create_cluster_options(&arguments, &addresses)?;
@@ -55,7 +59,9 @@ pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
     let (clock, socket) = (Arc::new(Clock::new()), UdpSocket::bind(listen_address).with_context(describe_bind_error)?);
     let clock_sync = ClockSync::start(socket, (machine.index > 0).then_some(addresses[0]), run_id, clock.clone())?;
     let listener = TcpListener::bind(listen_address).await.with_context(describe_bind_error)?;
-    let mut mesh = Mesh::start(listener, run_id, machine.index, addresses);
+    let mut mesh = Mesh::start(listener, run_id, machine.index, addresses, arguments.exchange_timeout);
+    eprintln!("waiting for the other machines");
+    mesh.exchange_value(&(), common.setup_timeout).await?;
 
     let (driver, setup) = set_up_machine(&arguments, options, machine, clock, &mut mesh).await?;
     let prepared = driver.prepare_phases(arguments.phase.clone())?;
@@ -65,20 +71,23 @@ pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
     driver.run_phases(prepared, start_second).await?;
     let clock_error_us = clock_sync.get_max_error_us();
 
-    eprintln!("auditing");
-    // Without an audit the measurements are still written, and the report shows the deliveries as not audited.
-    let audit = audit_fleet(&driver, &mut mesh, machine, common.drain_timeout, arguments.exchange_timeout).await;
-    let audit = audit.unwrap_or_else(|error| {
-        let mut audit = Audit { verdict: driver.collect_evidence().1, ..Audit::default() };
-        audit.verdict.add_example(format_args!("machine {}: {error:#}", machine.index));
-        audit
-    });
-    let result = MachineResult {
+    let collect_result = |audit| MachineResult {
         machine_index: machine.index,
         clock_error_us,
-        ..MachineResult::collect(description, setup, &driver, audit)
+        ..MachineResult::collect(description.clone(), setup, &driver, audit)
     };
-    output.write_all(&result.encode()?)?;
+    // Without an audit the measurements are still written, and the report shows the deliveries as not audited.
+    let create_failed_audit = |cause: &str| {
+        let mut audit = Audit { verdict: driver.collect_evidence().1, ..Audit::default() };
+        audit.verdict.add_example(format_args!("machine {}: {cause}", machine.index));
+        audit
+    };
+    write_output(&collect_result(create_failed_audit("the audit has not ended")).encode()?)?;
+
+    eprintln!("auditing");
+    let audit = audit_fleet(&driver, &mut mesh, machine, common.drain_timeout, arguments.exchange_timeout).await;
+    let result = collect_result(audit.unwrap_or_else(|error| create_failed_audit(&format!("{error:#}"))));
+    write_output(&result.encode()?)?;
     eprintln!("wrote {}", arguments.output.display());
     ensure!(result.verdict.is_correct(), "the check failed on this machine: {:?}", result.verdict);
     Ok(())
@@ -107,6 +116,7 @@ fn create_cluster_options(arguments: &FleetRunArguments, addresses: &[SocketAddr
         base_port: Some(address.port() + 1),
         seeds: if arguments.seed_address.is_empty() { default_seeds } else { arguments.seed_address.clone() },
         should_create: arguments.machine_index == 0,
+        start_concurrency: Some(arguments.start_concurrency),
         secret_file: Some(arguments.secret_file.clone()),
         ..arguments.common.create_cluster_options()?
     })
@@ -128,16 +138,23 @@ async fn set_up_machine(
         Arc::new(LocalCluster::launch(options).await?)
     };
     let driver = Driver::connect(backend, machine, clock, common, apply_driver_cpus(common)?).await?;
-    eprintln!("waiting for the other machines");
+    eprintln!("the nodes are ready after {:.1?}; waiting for the other machines' nodes", start.elapsed());
     let peer_ids = exchange_peer_ids(&driver, machine, mesh, arguments).await?;
-    driver.backend.wait_until_settled(mesh.live_machines().len() * machine.node_count as usize).await?;
+    let settling = driver.backend.wait_until_settled(mesh.live_machines().len() * machine.node_count as usize);
+    let is_unsettled = timeout(arguments.settle_timeout, settling).await.ok().transpose()?.is_none();
     let start_seconds = start.elapsed().as_secs_f64();
 
-    eprintln!("creating groups");
+    eprintln!(
+        "the cluster has {} after {start_seconds:.1} s; creating groups",
+        if is_unsettled { "not settled" } else { "settled" }
+    );
     let start = Instant::now();
     let created_group_count = driver.create_groups(peer_ids, common.create_concurrency, common.setup_timeout).await?;
     driver.start_applications().await?;
-    Ok((driver, Setup { start_seconds, create_seconds: start.elapsed().as_secs_f64(), created_group_count }))
+    Ok((
+        driver,
+        Setup { start_seconds, is_unsettled, create_seconds: start.elapsed().as_secs_f64(), created_group_count },
+    ))
 }
 
 async fn exchange_peer_ids(
@@ -154,11 +171,10 @@ async fn exchange_peer_ids(
 
 /// Waits until every machine is ready, and returns the same Unix time on each.
 async fn agree_on_start(arguments: &FleetRunArguments, clock: &Clock, mesh: &mut Mesh) -> Result<u64> {
-    let (timeout, expected_count) = (arguments.common.setup_timeout, mesh.live_machines().len());
-    let ready_times_us = mesh.exchange_value(&clock.get_time_us(), timeout).await?;
+    // The first round may end much later than the last machine was ready, if it has waited for a lost one.
+    mesh.exchange_value(&(), arguments.common.setup_timeout).await?;
+    let ready_times_us = mesh.exchange_value(&clock.get_time_us(), arguments.common.setup_timeout).await?;
     let last_ready_second = ready_times_us.values().max().unwrap_or(&0).div_ceil(MICROSECONDS_PER_SECOND);
-    // If a machine was lost, the last ready one waited for the whole timeout.
-    let wait_seconds = if ready_times_us.len() < expected_count { timeout.as_secs() + 1 } else { 0 };
     let exchange_seconds = 2 + arguments.machines.len() as u64 / 50;
-    Ok((last_ready_second + wait_seconds + exchange_seconds).max(arguments.start_time.unwrap_or(0)))
+    Ok((last_ready_second + exchange_seconds).max(arguments.start_time.unwrap_or(0)))
 }

@@ -130,7 +130,12 @@ impl LocalBench {
         let created_group_count =
             driver.create_groups(peer_ids, common.create_concurrency, common.setup_timeout).await?;
         driver.start_applications().await?;
-        let setup = Setup { start_seconds, create_seconds: start.elapsed().as_secs_f64(), created_group_count };
+        let setup = Setup {
+            start_seconds,
+            is_unsettled: false,
+            create_seconds: start.elapsed().as_secs_f64(),
+            created_group_count,
+        };
         driver.backend.wait_until_settled(common.nodes as usize).await?;
         Ok(Self {
             driver,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::io::{Read, Write};
 
 /// The start of a result file, with the version of its format. Postcard in gzip follows.
-const FILE_MAGIC: &[u8] = b"listcast bench result 1\n";
+const FILE_MAGIC: &[u8] = b"listcast bench result 2\n";
 const MAX_DECOMPRESSED_BYTES: u64 = 64 << 20;
 
 /// What all machines of a run agree on.
@@ -45,6 +45,8 @@ impl RunDescription {
 pub struct Setup {
     /// From the start of the first node until the cluster had settled.
     pub start_seconds: f64,
+    /// Whether `--settle-timeout` ended that wait.
+    pub is_unsettled: bool,
     /// From the first group creation until every application had subscribed.
     pub create_seconds: f64,
     pub created_group_count: u64,

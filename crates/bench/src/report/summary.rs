@@ -225,6 +225,7 @@ impl Report {
             ensure!(machine_indexes.insert(index), "there are two results of machine {index}");
             measurements.merge(&result.measurements);
             verdict.merge(&result.verdict);
+            setup.is_unsettled |= result.setup.is_unsettled;
             setup.start_seconds = setup.start_seconds.max(result.setup.start_seconds);
             setup.create_seconds = setup.create_seconds.max(result.setup.create_seconds);
             setup.created_group_count += result.setup.created_group_count;

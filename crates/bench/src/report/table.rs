@@ -52,8 +52,11 @@ fn format_header(report: &Report) -> Vec<String> {
     title.extend(description.replicas.map(|count| format!(", {count} replicas")));
     title.extend(description.write_quorum.map(|count| format!(", write quorum {count}")));
     let setup = format!(
-        "started in {:.1} s; groups created in {:.2} s ({:.0}/s)",
-        report.setup.start_seconds, report.setup.create_seconds, report.groups_created_per_second
+        "started in {:.1} s{}; groups created in {:.2} s ({:.0}/s)",
+        report.setup.start_seconds,
+        if report.setup.is_unsettled { " and did not settle" } else { "" },
+        report.setup.create_seconds,
+        report.groups_created_per_second
     );
     let fleet = format!(
         "{} machines, without a result: {:?}; clock error of a latency at most {:.2} ms",
