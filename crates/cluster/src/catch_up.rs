@@ -5,10 +5,12 @@ use crate::follower::Follower;
 use crate::leader::LeaderLocator;
 use crate::outbox::{Outbox, create_address_recipient, find_recipient};
 use crate::retry::Retry;
-use listcast_directory::SnapshotDecoder;
 use listcast_directory::control::Recipient;
-use listcast_wire::{DirectoryVersion, Time};
+use listcast_directory::{Directory, SnapshotDecoder};
+use listcast_wire::{DirectoryVersion, Endpoint, Time};
 use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -24,6 +26,7 @@ const MAX_SOURCE_COUNT: usize = 8;
 const MAX_PROMPT_ATTEMPT_COUNT: u32 = 3;
 /// From this size on, more ordinary peers are tried before a controller, since a third may be dead after a site loss.
 const LARGE_PEER_COUNT: usize = 4096;
+const SAME_HOST_CANDIDATE_COUNT: usize = 8;
 /// The number of chunks that are requested ahead.
 const CHUNK_WINDOW: u32 = 8;
 
@@ -163,7 +166,7 @@ impl CatchUp {
                 self.is_refreshing = chunk_index > 0;
                 self.preferred_source = self.is_refreshing.then_some(source).or(self.preferred_source);
                 (self.download, self.retry) = (None, Retry::new(now));
-                follower.install_snapshot(snapshot, &mut outbox.statistics);
+                follower.install_snapshot(now, snapshot, &mut outbox.statistics);
             }
             Err(error) => {
                 tracing::warn!(%error, source = %source.address, "dropped a directory snapshot");
@@ -173,11 +176,23 @@ impl CatchUp {
     }
 
     /// Sends the request that is due, if any.
-    pub fn flush(&mut self, now: Time, follower: &Follower, leader: &mut LeaderLocator, outbox: &mut Outbox) {
+    pub fn flush(
+        &mut self,
+        now: Time,
+        follower: &Follower,
+        local: Option<Endpoint>,
+        leader: &mut LeaderLocator,
+        outbox: &mut Outbox,
+    ) {
         let version = follower.version();
         self.expected.take_if(|expected| expected.version <= version);
         if let Some(expected) = self.expected.take_if(|expected| expected.deadline <= now) {
-            self.request_version(now, expected.version, expected.source);
+            let same_host_source = follower
+                .directory()
+                .zip(local)
+                .and_then(|(directory, local)| choose_same_host_source(directory, local, &mut outbox.random));
+            self.request_version(now, expected.version, same_host_source.or(expected.source));
+            self.add_sources(same_host_source.and(expected.source).map(|source| source.address).into_iter().collect());
         }
         let is_needed = (self.needed_version > version || self.is_refreshing) && !self.is_exhausted(now);
         let Some(cluster_id) = follower.cluster_id().filter(|_| is_needed || self.required_version > version) else {
@@ -239,4 +254,9 @@ impl CatchUp {
         })?;
         Some(if attempt == 0 { source } else { create_address_recipient(source.address) })
     }
+}
+
+fn choose_same_host_source(directory: &Directory, local: Endpoint, random: &mut SmallRng) -> Option<Recipient> {
+    let candidates = directory.iter_host_predecessors(local.index, directory.get_peer(local.index)?.host);
+    find_recipient(directory, candidates.take(SAME_HOST_CANDIDATE_COUNT).choose(random)?)
 }

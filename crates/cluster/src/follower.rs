@@ -3,11 +3,11 @@
 use crate::ClusterStatistics;
 use crate::history::History;
 use listcast_directory::{Delta, Directory, DirectoryCache, DirectoryUpdate};
-use listcast_wire::DirectoryVersion;
+use listcast_wire::{DirectoryVersion, Time};
 use std::collections::BTreeMap;
 
 /// Beyond this number of deltas after a gap, the newest are dropped and fetched again later.
-const MAX_EARLY_DELTAS: usize = 256;
+const MAX_EARLY_DELTAS: usize = 4096;
 
 /// Applies deltas in order, and records what the other roles must be told.
 #[derive(Default)]
@@ -46,6 +46,10 @@ impl Follower {
         self.directory.as_ref()
     }
 
+    pub fn release_expired(&mut self, now: Time) {
+        self.history.release_expired(now);
+    }
+
     pub fn history(&self) -> &History {
         &self.history
     }
@@ -56,16 +60,16 @@ impl Follower {
     }
 
     /// Applies `delta` if it is the next one, keeps it if it is a later one, and ignores it otherwise.
-    pub fn handle_delta(&mut self, delta: Delta, statistics: &mut ClusterStatistics) {
+    pub fn handle_delta(&mut self, now: Time, delta: Delta, statistics: &mut ClusterStatistics) {
         if self.directory.is_none() || delta.version <= self.version() {
             return;
         }
         if delta.version == self.version() + 1 {
-            self.apply_delta(&delta, statistics);
+            self.apply_delta(now, &delta, statistics);
         } else {
             self.early_deltas.insert(delta.version, delta);
         }
-        self.apply_early_deltas(statistics);
+        self.apply_early_deltas(now, statistics);
         if self.early_deltas.len() > MAX_EARLY_DELTAS {
             self.early_deltas.pop_last();
         }
@@ -77,7 +81,7 @@ impl Follower {
     }
 
     /// Replaces the directory if `snapshot` is newer.
-    pub fn install_snapshot(&mut self, mut snapshot: Directory, statistics: &mut ClusterStatistics) {
+    pub fn install_snapshot(&mut self, now: Time, mut snapshot: Directory, statistics: &mut ClusterStatistics) {
         if !self.is_newer_snapshot(&snapshot) {
             return;
         }
@@ -88,7 +92,7 @@ impl Follower {
         self.early_deltas.retain(|&version, _| version > snapshot.version());
         self.directory = Some(snapshot);
         (self.history, self.update) = (History::default(), Some(DirectoryUpdate::new_reset()));
-        self.apply_early_deltas(statistics);
+        self.apply_early_deltas(now, statistics);
     }
 
     /// Returns what has changed since the last call.
@@ -96,19 +100,19 @@ impl Follower {
         self.update.take()
     }
 
-    fn apply_delta(&mut self, delta: &Delta, statistics: &mut ClusterStatistics) {
+    fn apply_delta(&mut self, now: Time, delta: &Delta, statistics: &mut ClusterStatistics) {
         let Some(directory) = &mut self.directory else { return };
         self.update.get_or_insert_default().record_delta(directory, delta);
         if let Err(error) = directory.apply_delta(delta) {
             return tracing::warn!(%error, "dropped an invalid directory delta");
         }
-        self.history.record_delta(directory, delta);
+        self.history.record_delta(now, directory, delta);
         statistics.deltas_applied += 1;
     }
 
-    fn apply_early_deltas(&mut self, statistics: &mut ClusterStatistics) {
+    fn apply_early_deltas(&mut self, now: Time, statistics: &mut ClusterStatistics) {
         while let Some(delta) = self.early_deltas.remove(&(self.version() + 1)) {
-            self.apply_delta(&delta, statistics);
+            self.apply_delta(now, &delta, statistics);
         }
         if self.early_deltas.is_empty() {
             // An emptied map keeps its root node.

@@ -1,13 +1,17 @@
 //! The most recent deltas, kept for neighbors that are behind.
 
 use listcast_directory::{Delta, Directory};
-use listcast_wire::DirectoryVersion;
+use listcast_wire::{DirectoryVersion, Time};
 use std::collections::VecDeque;
+use std::time::Duration;
 
-/// About two minutes of the reference fleet's churn. The oldest deltas are dropped beyond it.
+/// About two minutes of the reference fleet's churn. The oldest deltas are dropped beyond it, unless they are recent.
 const MAX_HISTORY_BYTES: usize = 384 * 1024;
+/// In a burst, deltas are kept for this long. Otherwise a pause of seconds would cost a peer a whole snapshot.
+const RECENT_DURATION: Duration = Duration::from_secs(30);
+const MAX_RECENT_BYTES: usize = 4 << 20;
 /// The memory that an entry needs besides its encoding.
-const ENTRY_OVERHEAD_BYTES: usize = 32;
+const ENTRY_OVERHEAD_BYTES: usize = 40;
 /// An answer ends after the delta that reaches this number of changes.
 const MAX_CHANGES_PER_ANSWER: usize = 1024;
 
@@ -15,21 +19,27 @@ const MAX_CHANGES_PER_ANSWER: usize = 1024;
 /// and keep none of their own.
 #[derive(Default)]
 pub(crate) struct History {
-    entries: VecDeque<Box<[u8]>>,
+    entries: VecDeque<(Time, Box<[u8]>)>,
     byte_count: usize,
 }
 
 impl History {
     /// Records `delta`, which `directory` has just applied.
-    pub fn record_delta(&mut self, directory: &Directory, delta: &Delta) {
+    pub fn record_delta(&mut self, now: Time, directory: &Directory, delta: &Delta) {
         if directory.cache().is_some() {
             return;
         }
         let entry: Box<[u8]> = listcast_wire::encode(delta).as_ref().into();
         self.byte_count += entry.len() + ENTRY_OVERHEAD_BYTES;
-        self.entries.push_back(entry);
+        self.entries.push_back((now, entry));
+        self.release_expired(now);
+    }
+
+    pub fn release_expired(&mut self, now: Time) {
         while self.byte_count > MAX_HISTORY_BYTES
-            && let Some(entry) = self.entries.pop_front()
+            && let Some((_, entry)) = self
+                .entries
+                .pop_front_if(|(time, _)| now - *time > RECENT_DURATION || self.byte_count > MAX_RECENT_BYTES)
         {
             self.byte_count -= entry.len() + ENTRY_OVERHEAD_BYTES;
         }
@@ -59,6 +69,6 @@ impl History {
             return cache.get_delta(version);
         }
         let age = usize::try_from(directory.version().checked_sub(version)?).ok()?;
-        listcast_wire::decode(self.entries.iter().nth_back(age)?).ok()
+        listcast_wire::decode(&self.entries.iter().nth_back(age)?.1).ok()
     }
 }

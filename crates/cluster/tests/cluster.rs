@@ -110,15 +110,33 @@ fn snapshot_download_follows_a_directory_that_changes_meanwhile() {
 
 #[test]
 fn lagging_peer_gets_deltas_within_the_history_and_a_snapshot_beyond_it() {
-    for (last_version, expected_chunk_count) in [(3000, 0), (30_000, 1)] {
+    let later = Time(0) + Duration::from_secs(60);
+    let cases = [(3000, later, 0), (30_000, Time(0), 0), (30_000, later, 1), (200_000, Time(0), 1)];
+    for (last_version, now, expected_chunk_count) in cases {
         let directory = create_directory(5);
         let (mut server, mut client) = (admit_peer(1, Some(&directory)), admit_peer(2, Some(&directory)));
         server.handle_spread_deltas(Time(0), (2..=last_version).map(create_delta).collect());
-        client.request_version_from_endpoint(Time(0), create_sender(1).endpoint, last_version);
-        while exchange_messages(&mut client, &mut server, Time(0)) {}
+        server.flush(now);
+        client.request_version_from_endpoint(now, create_sender(1).endpoint, last_version);
+        // Time advances, because the server limits its rate.
+        for step in 0..100 {
+            exchange_messages(&mut client, &mut server, now + Duration::from_millis(50) * step);
+        }
         assert_eq!(client.get_directory(), server.get_directory());
         assert_eq!(server.statistics().snapshot_chunks_served, expected_chunk_count);
     }
+}
+
+#[test]
+fn missed_batch_is_fetched_from_the_same_host() {
+    let mut cluster = admit_peer(42, Some(&create_directory(1000)));
+    cluster.handle_spread_deltas(Time(0), vec![create_delta(3)]);
+    let find_source = |output| match output {
+        ClusterOutput::ToPeer { to, message: ClusterMessage::RequestDirectory { .. } } => to.endpoint,
+        _ => None,
+    };
+    let source = take_outputs(&mut cluster, Time(500_000)).into_iter().find_map(find_source).unwrap();
+    assert!((40..50).contains(&source.index.0), "{source:?}");
 }
 
 #[test]

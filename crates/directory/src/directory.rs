@@ -3,7 +3,8 @@
 use crate::peer_table::{MAX_VERSION, PeerTable};
 use crate::shard_table::ShardTable;
 use crate::{
-    Change, ClusterSettings, Delta, DeltaError, DirectoryCache, Location, PeerRecord, PeerState, ShardId, SiteId,
+    Change, ClusterSettings, Delta, DeltaError, DirectoryCache, HostId, Location, PeerRecord, PeerState, ShardId,
+    SiteId,
 };
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
 use std::collections::BTreeSet;
@@ -214,8 +215,19 @@ impl Directory {
     /// Iterates once around the ring of indexes over the live peers after `index`, without `index` itself.
     /// In reverse, it yields the predecessors, nearest first.
     pub fn iter_live_successors(&self, index: PeerIndex) -> impl DoubleEndedIterator<Item = Endpoint> {
-        let ring = (index.0.saturating_add(1)..self.index_limit()).chain(0..index.0.min(self.index_limit()));
-        ring.filter_map(|index| self.get_live_endpoint(PeerIndex(index)))
+        self.iter_ring_indexes(index).filter_map(|index| self.get_live_endpoint(index))
+    }
+
+    /// Iterates over the live peers on `host` among the 4,096 indexes before `index` in the ring, nearest first.
+    pub fn iter_host_predecessors(&self, index: PeerIndex, host: HostId) -> impl Iterator<Item = Endpoint> {
+        const MAX_SCAN_LENGTH: usize = 4096;
+        let indexes = self.iter_ring_indexes(index).rev().take(MAX_SCAN_LENGTH);
+        let locations = indexes.filter_map(|index| self.get_live_location(index));
+        locations.filter(move |location| location.host == host).map(|location| location.endpoint)
+    }
+
+    fn iter_ring_indexes(&self, index: PeerIndex) -> impl DoubleEndedIterator<Item = PeerIndex> {
+        (index.0.saturating_add(1)..self.index_limit()).chain(0..index.0.min(self.index_limit())).map(PeerIndex)
     }
 
     /// Returns a live peer that is determined by `random_value`. The choice is uniform unless most indexes are not live.

@@ -9,7 +9,10 @@ use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use listcast_group::{ErrorCode, Operation};
 use listcast_wire::PeerId;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
 
 const CREATE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -45,13 +48,22 @@ impl Driver {
             }
         }
         let group_count = groups_by_creator.iter().map(|groups| groups.len() as u64).sum();
+        let permits = Arc::new(Semaphore::new(concurrency.clamp(1, Semaphore::MAX_PERMITS)));
         let concurrency = (concurrency / peers.len()).max(1);
         let tasks = groups_by_creator.into_iter().enumerate().map(|(index, groups)| {
             let (application, shared, peer_ids) = (self.get_application(index), self.shared.clone(), peer_ids.clone());
+            let permits = permits.clone();
             let creations = stream::iter(groups).map(move |group| {
                 let members =
                     shared.workload.get_roster(group).iter_members().filter_map(|peer| peer_ids[peer as usize]);
-                create_group(application.clone(), group, members.collect(), deadline)
+                let (creation, permit) = (
+                    create_group(application.clone(), group, members.collect(), deadline),
+                    permits.clone().acquire_owned(),
+                );
+                async {
+                    let _permit = permit.await?;
+                    creation.await
+                }
             });
             let task =
                 self.get_worker(index).runtime.spawn(creations.buffer_unordered(concurrency).try_collect::<()>());

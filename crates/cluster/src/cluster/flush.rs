@@ -33,7 +33,7 @@ impl Cluster {
         if self.leader.poll_resend(now) {
             self.repeat_requests(now);
         }
-        self.catch_up.flush(now, &self.follower, &mut self.leader, &mut self.outbox);
+        self.catch_up.flush(now, &self.follower, self.local, &mut self.leader, &mut self.outbox);
         if self.follower.directory().is_some() && !self.catch_up.is_behind(&self.follower) {
             self.admission.handle_directory_fetched(now);
         }
@@ -47,6 +47,7 @@ impl Cluster {
         }
         self.spread_deltas(now);
         self.snapshot_server.release_expired(now);
+        self.follower.release_expired(now);
         (self.is_dirty, self.deadline) = (false, self.find_next_deadline());
     }
 

@@ -8,6 +8,7 @@ use crate::spreader::get_spread_interval;
 use listcast_directory::control::{FromController, Recipient, Refusal, Sender, ToController};
 use listcast_directory::{Delta, Directory, DirectoryUpdate};
 use listcast_wire::{DirectoryVersion, Endpoint, Time};
+use rand::RngExt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -22,11 +23,11 @@ impl Cluster {
         match message {
             ClusterMessage::Ping { timestamp, version } => {
                 self.outbox.send_to_peer(source, ClusterMessage::Pong { timestamp, version: self.follower.version() });
-                self.expect_spread_version(now, version, source);
+                self.expect_spread_version(now, version, Some(source));
             }
             ClusterMessage::Pong { timestamp, version } => {
                 self.handle_pong(from, now - Time(timestamp));
-                self.expect_spread_version(now, version, source);
+                self.expect_spread_version(now, version, Some(source));
             }
             ClusterMessage::RequestDirectory { cluster_id, version } => {
                 if self.follower.cluster_id() == Some(cluster_id) {
@@ -45,7 +46,9 @@ impl Cluster {
             }
             ClusterMessage::Deltas { deltas, latest_version } => {
                 let previous_version = self.follower.version();
-                deltas.into_iter().for_each(|delta| self.follower.handle_delta(delta, &mut self.outbox.statistics));
+                deltas
+                    .into_iter()
+                    .for_each(|delta| self.follower.handle_delta(now, delta, &mut self.outbox.statistics));
                 let has_advanced = self.follower.version() > previous_version;
                 self.catch_up.handle_deltas(now, &self.follower, source, latest_version, has_advanced);
             }
@@ -123,9 +126,9 @@ impl Cluster {
     /// Handles a batch that the leader has multicast.
     pub fn handle_spread_deltas(&mut self, now: Time, deltas: Vec<Delta>) {
         let last_version = deltas.last().map_or(0, |delta| delta.version);
-        deltas.into_iter().for_each(|delta| self.follower.handle_delta(delta, &mut self.outbox.statistics));
+        deltas.into_iter().for_each(|delta| self.follower.handle_delta(now, delta, &mut self.outbox.statistics));
         if last_version > self.follower.version() {
-            self.catch_up.expect_version(now + MULTICAST_DELAY, last_version, None);
+            self.expect_spread_version(now, last_version, None);
             self.is_dirty = true;
         }
         self.process_directory_change(now);
@@ -138,7 +141,7 @@ impl Cluster {
             self.spreader.add_delta(delta.clone());
             self.is_dirty = true;
         }
-        self.follower.handle_delta(delta, &mut self.outbox.statistics);
+        self.follower.handle_delta(now, delta, &mut self.outbox.statistics);
         self.process_directory_change(now);
     }
 
@@ -146,7 +149,7 @@ impl Cluster {
     pub fn offer_directory(&mut self, now: Time, directory: &Directory) {
         if self.follower.is_newer_snapshot(directory) {
             let was_admitted = self.local.is_some();
-            self.follower.install_snapshot(directory.clone(), &mut self.outbox.statistics);
+            self.follower.install_snapshot(now, directory.clone(), &mut self.outbox.statistics);
             self.process_directory_change(now);
             if let Some(update) = self.update.as_mut().filter(|_| was_admitted && self.is_directory_offered) {
                 update.is_reset = false;
@@ -216,13 +219,15 @@ impl Cluster {
         }
     }
 
-    /// Handles a neighbor that is ahead, which is normal until the leader's next batch has arrived.
-    fn expect_spread_version(&mut self, now: Time, version: DirectoryVersion, source: Recipient) {
+    /// Handles a neighbor or a batch that is ahead, which is normal until the batches on their way have arrived.
+    fn expect_spread_version(&mut self, now: Time, version: DirectoryVersion, source: Option<Recipient>) {
         let Some(directory) = self.follower.directory().filter(|directory| directory.version() < version) else {
             return;
         };
-        let delay = get_spread_interval(directory.live_peer_count()) + MULTICAST_DELAY;
-        self.catch_up.expect_version(now + delay, version, Some(source));
+        // The peers of a host miss a batch together. With jitter, most then get it from one that has fetched it.
+        let interval =
+            get_spread_interval(directory.live_peer_count()).mul_f64(self.outbox.random.random_range(1.0..2.0));
+        self.catch_up.expect_version(now + interval + MULTICAST_DELAY, version, source);
     }
 
     /// Publishes what the follower has applied, and activates the process once the directory contains it.

@@ -16,7 +16,8 @@ use std::time::Duration;
 
 /// The time for which a peer stays in the directory after it was marked down.
 const REMOVAL_DELAY: Duration = Duration::from_secs(600);
-const SNAPSHOT_SOURCE_COUNT: usize = 4;
+const SNAPSHOT_SOURCE_COUNT: usize = 5;
+const SAME_HOST_SOURCE_COUNT: usize = 2;
 /// From this size on, a process downloads the directory before its admission.
 const LARGE_DIRECTORY_PEER_COUNT: u32 = 256;
 
@@ -253,7 +254,8 @@ fn validate_admission(directory: &Directory, peer_id: &PeerId, request: &Admissi
     }
 }
 
-/// Samples live peers, nearest first. The leader comes last, as the one peer that is certain to have the directory.
+/// Samples live peers, nearest first, so that a download seldom leaves the host.
+/// The leader comes last, as the one peer that is certain to have the directory.
 fn choose_snapshot_sources(
     directory: &Directory,
     random: &mut SmallRng,
@@ -262,7 +264,10 @@ fn choose_snapshot_sources(
 ) -> Vec<SocketAddr> {
     let (site, host) = (directory.find_site(&request.site), HostId::from_name(&request.host));
     let samples = (0..2 * SNAPSHOT_SOURCE_COUNT).filter_map(|_| directory.choose_live_peer(random.random()));
-    let mut records: Vec<_> = samples.filter_map(|endpoint| directory.get_peer(endpoint.index)).collect();
+    let index = directory.find_index(peer_id).unwrap_or(PeerIndex(directory.index_limit()));
+    let same_host_count = if request.has_directory { 0 } else { SAME_HOST_SOURCE_COUNT };
+    let candidates = directory.iter_host_predecessors(index, host).take(same_host_count).chain(samples);
+    let mut records: Vec<_> = candidates.filter_map(|endpoint| directory.get_peer(endpoint.index)).collect();
     records.sort_by_key(|record| (Some(record.site) != site, record.host != host));
     records.truncate(SNAPSHOT_SOURCE_COUNT - 1);
     records.extend(directory.controllers().first().and_then(|&index| directory.get_peer(index)));
