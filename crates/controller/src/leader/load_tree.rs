@@ -120,6 +120,10 @@ impl LoadTree {
         self.sites.keys().copied()
     }
 
+    pub fn count_peers_and_hosts(&self, site: SiteId) -> (usize, usize) {
+        self.sites.get(&site).map_or((0, 0), |site| (site.peer_count, site.hosts.len()))
+    }
+
     /// Returns the mean load of the candidates, rounded up.
     pub fn get_mean_load(&self) -> u32 {
         self.sites.values().map(|site| site.load).sum::<u32>().div_ceil(self.candidate_count().max(1) as u32)

@@ -18,6 +18,7 @@ mod reports;
 mod shard_table;
 mod status;
 mod survey;
+mod sweep;
 
 pub(crate) use group::can_replace_voter;
 
@@ -38,6 +39,7 @@ use shard_table::ShardTable;
 use std::collections::VecDeque;
 use std::time::Duration;
 use survey::SiteSurvey;
+use sweep::SiteSweep;
 
 /// The limit of each request queue. Further requests are dropped, and their senders repeat them.
 const MAX_QUEUE_LENGTH: usize = 1 << 16;
@@ -55,6 +57,7 @@ pub(crate) struct Leader {
     shards: ShardTable,
     group: GroupPlanner,
     survey: SiteSurvey,
+    sweep: SiteSweep,
     /// Admissions have their own queue, so that a cold start delays nothing else.
     admissions: VecDeque<(Sender, ToController)>,
     peer_requests: VecDeque<(Sender, ToController)>,
@@ -86,6 +89,7 @@ impl Leader {
             shards,
             group: GroupPlanner::default(),
             survey: SiteSurvey::default(),
+            sweep: SiteSweep::default(),
             admissions: VecDeque::new(),
             peer_requests: VecDeque::new(),
             shard_reports: VecDeque::new(),
@@ -203,8 +207,20 @@ impl Leader {
         }
     }
 
+    fn sweep_sites(&mut self, failures: &[Endpoint]) {
+        let Draft { now, ref directory, .. } = self.draft;
+        for failed in failures.iter().filter_map(|failed| directory.get_live_location(failed.index)) {
+            let Some(reporter) = self.get_local_endpoint() else { return };
+            for suspect in self.sweep.record_failure(now, &self.shards.loads, failed) {
+                self.detector.add_suspicion(now, directory, reporter, suspect);
+            }
+        }
+    }
+
     /// Plans the peers' changes first, so that the shards are repaired against their result in the same entry.
     fn plan_batch(&mut self, replica: &Replica, state: &State) -> Result<Batch, StateError> {
+        let failures = self.detector.take_failures();
+        self.sweep_sites(&failures);
         let Self { draft, roster, shards, random, .. } = self;
         for queue in [&mut self.peer_requests, &mut self.admissions] {
             for (sender, request) in take_batch(queue) {
@@ -213,7 +229,7 @@ impl Leader {
                 }
             }
         }
-        self.detector.take_failures().into_iter().for_each(|endpoint| roster.mark_down(draft, endpoint));
+        failures.into_iter().for_each(|endpoint| roster.mark_down(draft, endpoint));
         roster.remove_expired_peers(draft, shards);
         draft.apply_changes()?;
         roster.finish_batch(draft, shards);

@@ -3,7 +3,8 @@
 use crate::churn::Churn;
 use crate::experiment::Experiment;
 use crate::{FleetOptions, Report};
-use anyhow::Result;
+use anyhow::{Context, Result};
+use listcast_peer::Peer;
 use std::time::Duration;
 
 /// Options of [`run_churn`].
@@ -72,22 +73,36 @@ pub(super) fn measure_site_loss(experiment: &mut Experiment, report: &mut Report
     let machine_count = experiment.fleet.machine_count();
     let (lost_peers, survivors): (Vec<_>, Vec<_>) =
         (0..machine_count).partition(|&peer| experiment.options.get_site(peer) == site);
+    let has_replica = |peer: &Peer| peer.get_status().counters["shard_replicas"] > 0;
+    let lost_replicas: Vec<_> =
+        lost_peers.iter().copied().filter(|&peer| experiment.fleet.get_peer(peer).is_some_and(has_replica)).collect();
     lost_peers.iter().for_each(|&peer| _ = experiment.fleet.kill_and_measure_heap(peer));
     let phase = experiment.begin_phase();
     experiment.start_traffic()?;
     let mut evicted_peers = std::collections::BTreeSet::new();
     let survivors: Vec<_> = survivors.into_iter().filter(|&peer| is_live(experiment, peer)).collect();
-    let detection_duration = experiment.wait_until("the site is marked down", |experiment| {
+    let (mut detection_duration, mut recovery_duration) = (None, None);
+    let duration = experiment.wait_until("the site is marked down and every shard serves", |experiment| {
         let is_evicted = |&peer: &u32| !is_live(experiment, peer) && experiment.fleet.get_peer(peer).is_some();
         evicted_peers.extend(survivors.iter().copied().filter(is_evicted));
-        let is_detected = |&peer: &u32| !is_live(experiment, peer) || experiment.fleet.get_peer(peer).is_some();
-        Ok(lost_peers.iter().all(is_detected))
+        let is_detected = |peer: u32| !is_live(experiment, peer) || experiment.fleet.get_peer(peer).is_some();
+        let elapsed = experiment.fleet.now() - start_time;
+        detection_duration = detection_duration.or(lost_peers.iter().copied().all(is_detected).then_some(elapsed));
+        // The controllers count a shard as available until they have marked its replicas down.
+        if recovery_duration.is_none() && lost_replicas.iter().copied().all(is_detected) {
+            let is_available = experiment.query_status()?.is_some_and(|status| status.unavailable_shard_count == 0);
+            recovery_duration = is_available.then_some(experiment.fleet.now() - start_time);
+        }
+        Ok(detection_duration.and(recovery_duration).is_some())
     })?;
-    report.add_figure("site loss: all marked down, s", detection_duration.as_secs_f64());
+    report.add_figure("site loss: all marked down, s", detection_duration.unwrap_or(duration).as_secs_f64());
     report.add_figure("site loss: survivors marked down", evicted_peers.len() as f64);
-    experiment.wait_for_status("every shard is available", |status| status.unavailable_shard_count == 0)?;
-    let duration = experiment.fleet.now() - start_time;
-    report.add_figure("site loss: all shards available, s", duration.as_secs_f64());
+    report.add_figure("site loss: all shards available, s", recovery_duration.unwrap_or(duration).as_secs_f64());
+    let leader = experiment.fleet.leader().and_then(|leader| experiment.fleet.get_peer(leader));
+    let counters = leader.context("the controllers have no leader")?.get_status().counters;
+    for name in ["controller_request_count", "transport_key_agreements"] {
+        report.add_figure(format!("site loss: leader: {name}"), counters[name] as f64);
+    }
     report.add_usage("site loss: leader", experiment.fleet.sum_leader_usage() - start_usage, duration);
     experiment.check_deliveries()?;
     report.add_phase("site loss", experiment.take_phase(phase));
