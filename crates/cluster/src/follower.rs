@@ -95,6 +95,14 @@ impl Follower {
         self.apply_early_deltas(now, statistics);
     }
 
+    /// Releases the local copy if `other` is equal to it, so that a controller holds one directory instead of two.
+    pub fn share_directory(&mut self, other: &Directory) {
+        let is_duplicate = |own: &&mut Directory| *own == other && !own.shares_contents(other) && own.cache().is_none();
+        if let Some(own) = self.directory.as_mut().filter(is_duplicate) {
+            own.clone_from(other);
+        }
+    }
+
     /// Returns what has changed since the last call.
     pub fn take_update(&mut self) -> Option<DirectoryUpdate> {
         self.update.take()

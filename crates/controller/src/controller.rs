@@ -236,7 +236,7 @@ impl Controller {
             }
             // A peer has one ID at a time, so the group has removed all its earlier ones.
             self.disk.removed_id = message.to - 1;
-            self.disk.write_image(message.to, &LogStore::default());
+            self.disk.write_image(message.to, &LogStore::default(), None);
             self.start_replica(now, message.to, cluster_id, LogStore::default());
         }
         if let Some(replica) = &mut self.replica {

@@ -5,7 +5,7 @@ use listcast_directory::{
     Assignment, ClusterSettings, Delta, DeltaError, Directory, PeerRecord, ShardId, SiteId, SnapshotDecoder,
     SnapshotError,
 };
-use listcast_wire::{DecodeError, PeerId, PeerIndex};
+use listcast_wire::{DecodeError, PeerId, PeerIndex, encode_into};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -125,9 +125,16 @@ impl State {
         Ok(())
     }
 
+    /// Encodes the directory's chunks and the tables. Only one chunk at a time exists outside the result.
     pub fn encode_snapshot(&self) -> Bytes {
-        let chunks: Vec<_> = (0..).map_while(|chunk_index| self.directory.encode_snapshot_chunk(chunk_index)).collect();
-        listcast_wire::encode(&(chunks, &self.tables))
+        let chunk_count = self.directory.get_snapshot_chunk_count();
+        let mut buffer = Vec::new();
+        encode_into(&chunk_count, &mut buffer);
+        for chunk in (0..chunk_count).filter_map(|chunk_index| self.directory.encode_snapshot_chunk(chunk_index)) {
+            encode_into(&chunk, &mut buffer);
+        }
+        encode_into(&self.tables, &mut buffer);
+        buffer.into()
     }
 
     pub fn decode_snapshot(bytes: &[u8]) -> Result<Self, StateError> {

@@ -17,6 +17,7 @@ use tokio::net::TcpListener;
 
 const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
 const MAX_WARNING_INTERVAL: Duration = Duration::from_secs(60);
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -71,6 +72,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     tokio::select! {
         _ = node.wait_until_stopped() => {}
         () = log_admission_delay(&node) => {}
+        () = release_free_memory() => {}
         () = stop_signal.wait() => {}
     }
     Ok(server.shutdown().await?)
@@ -86,6 +88,21 @@ async fn log_admission_delay(node: &Node) {
         interval = MAX_WARNING_INTERVAL.min(interval * 2);
     }
     std::future::pending().await
+}
+
+/// Returns the free pages of the heap to the system at intervals. It never returns.
+///
+/// glibc does that only at the top of the heap, so a node would stay as large as after its last snapshot or backlog.
+#[allow(unsafe_code, reason = "the standard library has no interface to the allocator's free pages")]
+async fn release_free_memory() {
+    loop {
+        tokio::time::sleep(MEMORY_RELEASE_INTERVAL).await;
+        // SAFETY: The call takes no pointer, and locks each arena while it works on it.
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        unsafe {
+            libc::malloc_trim(0)
+        };
+    }
 }
 
 impl NodeArguments {

@@ -147,6 +147,7 @@ impl Cluster {
 
     /// Adopts a committed directory that this process has from elsewhere, if it is newer. This costs no copy.
     pub fn offer_directory(&mut self, now: Time, directory: &Directory) {
+        self.follower.share_directory(directory);
         if self.follower.is_newer_snapshot(directory) {
             let was_admitted = self.local.is_some();
             self.follower.install_snapshot(now, directory.clone(), &mut self.outbox.statistics);

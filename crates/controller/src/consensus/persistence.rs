@@ -61,7 +61,7 @@ pub fn create_cluster(storage: &mut dyn Storage, founder: PeerId, cluster_id: [u
     let mut store = LogStore::default();
     store.hard_state.term = INITIAL_INDEX;
     store.install_state(Some(State::new(founder, cluster_id, settings)), INITIAL_INDEX, INITIAL_INDEX);
-    write_checkpoint(storage, &encode_image(0, FOUNDER_ID, &store));
+    write_checkpoint(storage, encode_image(0, FOUNDER_ID, &store, encode_state(&store)));
 }
 
 /// The controller's storage.
@@ -105,12 +105,12 @@ impl Disk {
     }
 
     /// Replaces the stored replica. The image goes through the log, so that it is ordered with later updates.
-    pub fn write_image(&mut self, raft_id: RaftId, store: &LogStore) {
-        let image = encode_image(self.removed_id, raft_id, store);
-        for start in (0..image.len()).step_by(CHUNK_BYTES) {
-            let end = image.len().min(start + CHUNK_BYTES);
-            let (is_first, is_last) = (start == 0, end == image.len());
-            let record = Record::ImageChunk { is_first, is_last, bytes: image.slice(start..end) };
+    /// `state` is the snapshot that `store` was installed from, if it has one.
+    pub fn write_image(&mut self, raft_id: RaftId, store: &LogStore, state: Option<Bytes>) {
+        let chunks = encode_image(self.removed_id, raft_id, store, state);
+        let last_position = chunks.len() - 1;
+        for (position, bytes) in chunks.into_iter().enumerate() {
+            let record = Record::ImageChunk { is_first: position == 0, is_last: position == last_position, bytes };
             self.synced_count = self.storage.append_record(&encode(&(FORMAT_VERSION, record)));
         }
         self.storage.start_sync();
@@ -119,7 +119,7 @@ impl Disk {
     /// Erases the replica and records that `raft_id` must never vote again.
     pub fn write_removal(&mut self, raft_id: RaftId) {
         self.removed_id = self.removed_id.max(raft_id);
-        self.write_image(raft_id, &LogStore::default());
+        self.write_image(raft_id, &LogStore::default(), None);
         self.needs_checkpoint = true;
         self.compact_log(raft_id, &LogStore::default());
     }
@@ -128,9 +128,9 @@ impl Disk {
     pub fn compact_log(&mut self, raft_id: RaftId, store: &LogStore) {
         let is_log_long = self.storage.get_log_bytes() > self.image_bytes.max(MIN_CHECKPOINT_LOG_BYTES);
         if (is_log_long || self.needs_checkpoint) && !self.storage.is_checkpoint_running() {
-            let image = encode_image(self.removed_id, raft_id, store);
-            write_checkpoint(&mut *self.storage, &image);
-            (self.image_bytes, self.needs_checkpoint) = (image.len() as u64, false);
+            let chunks = encode_image(self.removed_id, raft_id, store, encode_state(store));
+            (self.image_bytes, self.needs_checkpoint) = (chunks.iter().map(|chunk| chunk.len() as u64).sum(), false);
+            write_checkpoint(&mut *self.storage, chunks);
         }
     }
 }
@@ -147,16 +147,18 @@ impl LogUpdate {
     }
 }
 
-fn encode_image(removed_id: RaftId, raft_id: RaftId, store: &LogStore) -> Bytes {
-    let image = Image {
-        removed_id,
-        raft_id,
-        applied_index: store.applied_index,
-        applied_term: store.get_applied_term(),
-        state: store.state.as_ref().map(State::encode_snapshot),
-        tail: LogUpdate::new(&store.hard_state, store.get_unapplied_entries()),
-    };
-    encode(&(FORMAT_VERSION, image))
+/// Returns the encoding of a versioned [`Image`] in chunks. `state` is the snapshot of `store`. It takes 12 MB at 150,000
+/// peers, so the chunks refer to it instead of copying it.
+fn encode_image(removed_id: RaftId, raft_id: RaftId, store: &LogStore, state: Option<Bytes>) -> Vec<Bytes> {
+    let state_length = state.as_ref().map(Bytes::len);
+    let head = (FORMAT_VERSION, removed_id, raft_id, store.applied_index, store.get_applied_term(), state_length);
+    let tail = LogUpdate::new(&store.hard_state, store.get_unapplied_entries());
+    let parts = [encode(&head), state.unwrap_or_default(), encode(&tail)];
+    parts.iter().flat_map(|part| part.chunks(CHUNK_BYTES).map(|chunk| part.slice_ref(chunk))).collect()
+}
+
+fn encode_state(store: &LogStore) -> Option<Bytes> {
+    store.state.as_ref().map(State::encode_snapshot)
 }
 
 fn decode_versioned<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, StateError> {
@@ -175,10 +177,10 @@ fn decode_image(bytes: &[u8]) -> Result<StoredReplica, StateError> {
     Ok(StoredReplica { removed_id: image.removed_id, raft_id: image.raft_id, store })
 }
 
-fn write_checkpoint(storage: &mut dyn Storage, image: &Bytes) {
+fn write_checkpoint(storage: &mut dyn Storage, chunks: Vec<Bytes>) {
     storage.delete_rows(&[0; 4], &[u8::MAX; 4]);
-    for (chunk_index, chunk) in (0u32..).zip(image.chunks(CHUNK_BYTES)) {
-        storage.put_row(&chunk_index.to_be_bytes(), image.slice_ref(chunk));
+    for (chunk_index, chunk) in (0u32..).zip(chunks) {
+        storage.put_row(&chunk_index.to_be_bytes(), chunk);
     }
     storage.start_checkpoint();
 }
@@ -219,7 +221,7 @@ mod tests {
     #[test]
     fn data_of_a_newer_format_is_an_error_and_not_an_empty_disk() {
         let mut storage = MemoryStorage::open_automatic(DiskImage::default());
-        write_checkpoint(&mut storage, &encode(&(FORMAT_VERSION + 1, Image::default())));
+        write_checkpoint(&mut storage, vec![encode(&(FORMAT_VERSION + 1, Image::default()))]);
         let error = Disk::open(Box::new(storage)).err().unwrap();
         assert!(error.to_string().contains("unknown format"), "{error}");
     }

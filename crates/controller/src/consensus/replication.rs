@@ -139,7 +139,7 @@ impl Replica {
         }
         ready.entries().iter().try_for_each(|entry| store.append_entry(entry.clone()))?;
         if has_snapshot {
-            disk.write_image(self.options.raft_id, store);
+            disk.write_image(self.options.raft_id, store, Some(ready.snapshot().data.clone()));
         } else if ready.hs().is_some() || !ready.entries().is_empty() {
             disk.write_update(&store.hard_state, ready.entries(), ready.must_sync());
         }
