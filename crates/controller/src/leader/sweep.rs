@@ -65,3 +65,40 @@ fn list_peers(loads: &LoadIndex, site: SiteId) -> Vec<Endpoint> {
     peers.sort_by_key(|peer| (loads.primaries.get_load(peer.index), loads.replicas.get_load(peer.index)));
     peers
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_directory::{Assignment, ShardId};
+    use listcast_wire::PeerIndex;
+
+    /// The site has 1,000 peers on 20 hosts.
+    fn create_location(index: u32) -> Location {
+        let endpoint = Endpoint { index: PeerIndex(index), incarnation: 1 };
+        Location { endpoint, site: SiteId(0), host: HostId(index % 20) }
+    }
+
+    /// Returns the indexes that the failures of `failed_indexes`, `interval` apart, cast suspicion on.
+    fn list_suspects(failed_indexes: impl Iterator<Item = u32>, interval: Duration) -> Vec<u32> {
+        let (mut sweep, mut loads) = (SiteSweep::default(), LoadIndex::default());
+        (0..1000).for_each(|index| loads.set_candidate(PeerIndex(index), Some(create_location(index))));
+        let target = [501, 301].map(|index| create_location(index).endpoint).into();
+        loads.replace_assignment(None, Some(&Assignment { target, ..Assignment::new(ShardId::ROOT) }));
+        let suspects = (0..).zip(failed_indexes).flat_map(|(number, index)| {
+            sweep.record_failure(Time(0) + interval * number, &loads, create_location(index))
+        });
+        suspects.map(|suspect| suspect.index.0).collect()
+    }
+
+    #[test]
+    fn widespread_failures_cast_suspicion_on_primaries_and_backups_first() {
+        let suspects = list_suspects(0..12, Duration::ZERO);
+        assert_eq!((suspects.len(), &suspects[..2]), (12 * SUSPECTS_PER_FAILURE, &[501, 301][..]));
+    }
+
+    #[test]
+    fn one_lost_host_or_steady_churn_starts_no_sweep() {
+        assert!(list_suspects((0..1000).step_by(20), Duration::ZERO).is_empty());
+        assert!(list_suspects(0..100, Duration::from_secs(1)).is_empty());
+    }
+}
