@@ -60,6 +60,13 @@ pub enum Change {
         /// The new list.
         controllers: Vec<PeerIndex>,
     },
+    /// Like `Admit`, for a new process of the peer at `index` whose other fields are unchanged. It has half the size.
+    Restart {
+        /// The peer.
+        index: PeerIndex,
+        /// The X25519 public key of the process.
+        exchange_key: [u8; 32],
+    },
 }
 
 /// The changes that lead from one directory version to the next.
@@ -122,6 +129,10 @@ impl DirectoryUpdate {
                 Change::Admit { index, ref peer_id, .. } => {
                     self.departed.extend(before.get_state(index).map(|_| index));
                     self.departed.extend(before.find_index(peer_id).filter(|&old_index| old_index != index));
+                    self.arrived.push(index);
+                }
+                Change::Restart { index, .. } => {
+                    self.departed.push(index);
                     self.arrived.push(index);
                 }
                 Change::SetState { index, state: PeerState::Up } => self.arrived.push(index),

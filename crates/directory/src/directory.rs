@@ -301,6 +301,12 @@ impl Contents {
                 let record = PeerRecord { peer_id, incarnation, address, site, host, exchange_key, is_storage, state };
                 self.peers.insert_record(index, &record);
             }
+            Change::Restart { index, exchange_key } => {
+                if let Some(previous) = self.peers.get_record(index) {
+                    let (incarnation, state) = (self.version, PeerState::Up);
+                    self.peers.insert_record(index, &PeerRecord { incarnation, exchange_key, state, ..previous });
+                }
+            }
             Change::SetState { index, state } => self.peers.set_state(index, state),
             Change::Remove { index } => self.peers.remove_record(index),
             Change::Revoke { peer_id } => {

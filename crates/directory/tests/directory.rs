@@ -49,6 +49,20 @@ fn copy_by_snapshot(directory: &Directory) -> Directory {
 }
 
 #[test]
+fn restart_has_the_effect_of_an_admission_with_the_same_fields() {
+    let index = PeerIndex(2);
+    let results = [admit_peer(2), Change::Restart { index, exchange_key: [2; 32] }].map(|change| {
+        let (mut directory, mut update) = (create_directory(3, 1), DirectoryUpdate::default());
+        apply_changes(&mut directory, [Change::Restart { index, exchange_key: [9; 32] }]);
+        apply_changes(&mut directory, [Change::SetState { index, state: PeerState::Down }]);
+        update.record_delta(&directory.clone(), &apply_changes(&mut directory, [change]));
+        apply_changes(&mut directory, [Change::Restart { index: PeerIndex(3), exchange_key: [3; 32] }]);
+        (directory.iter_peers().collect::<Vec<_>>(), directory.live_peer_count(), update)
+    });
+    assert_eq!(results[0], results[1]);
+}
+
+#[test]
 fn random_changes_match_a_model_and_leave_clones_unchanged() {
     let mut random = StdRng::seed_from_u64(1);
     let mut directory = create_directory(0, 1);

@@ -94,8 +94,13 @@ pub(crate) fn split_range(
     }
     let peer_indexes = iter_range_peers(directory, range, 0).map(|endpoint| endpoint.index);
     let other_indexes = peer_indexes.filter(|&index| index != excluded).map(|index| index.0);
-    let mut boundaries: Vec<u32> = other_indexes.take(slice_limit + 1).collect();
-    if boundaries.len() > slice_limit {
+    let two_hop_limit = slice_limit * slice_limit.saturating_sub(1).max(1);
+    let mut boundaries: Vec<u32> = other_indexes.take(two_hop_limit + 1).collect();
+    if (slice_limit + 1..=two_hop_limit).contains(&boundaries.len()) {
+        // As few relays as possible, since only a frame to a relay is acknowledged.
+        let slice_length = boundaries.len().div_ceil(boundaries.len().div_ceil(slice_limit));
+        boundaries = boundaries.into_iter().step_by(slice_length).collect();
+    } else if boundaries.len() > two_hop_limit {
         let (start, length) = (u64::from(range.start), u64::from(range.end.min(directory.index_limit()) - range.start));
         let slice_count = slice_limit.saturating_sub(1).max(1) as u64;
         boundaries = (0..slice_count).map(|slice| (start + length * slice / slice_count) as u32).collect();

@@ -149,7 +149,13 @@ impl Roster {
                 let index = previous.map_or_else(|| self.allocate_index(), |(index, _)| Ok(index))?;
                 let AdmissionRequest { address, site: site_name, is_storage, .. } = request;
                 let host = HostId::from_name(&request.host);
-                let change = Change::Admit { index, peer_id, address, site_name, host, exchange_key, is_storage };
+                let fields = (address, draft.directory.find_site(&site_name), host, is_storage);
+                let change = match previous {
+                    Some((_, old)) if (old.address, Some(old.site), old.host, old.is_storage) == fields => {
+                        Change::Restart { index, exchange_key }
+                    }
+                    _ => Change::Admit { index, peer_id, address, site_name, host, exchange_key, is_storage },
+                };
                 self.add_change(draft, peer_id, index, change);
                 shards.set_storage_full(draft, index, false);
                 Endpoint { index, incarnation: draft.directory.version() + 1 }

@@ -11,7 +11,7 @@ use std::cell::OnceCell;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// From this size on, the acknowledgments of a multicast to all peers cost more than its rare repairs.
-const MIN_RECOVERABLE_RANGE_PEER_COUNT: usize = 1024;
+const MIN_UNRELIABLE_RANGE_PEER_COUNT: usize = 1024;
 
 /// The peers of a range that are examined for a better next hop than the first.
 const MAX_RANGE_CANDIDATE_COUNT: usize = 512;
@@ -145,12 +145,14 @@ impl Forwarder {
         let is_leaf = match *route {
             Route::Direct => payload.header.lane == Lane::Data && payload.header.trace.is_none(),
             Route::Range(range) => {
-                context.directory.live_peer_count() >= MIN_RECOVERABLE_RANGE_PEER_COUNT
+                context.directory.live_peer_count() >= MIN_UNRELIABLE_RANGE_PEER_COUNT
                     && iter_range_peers(context.directory, range, 0).nth(1).is_none()
             }
             Route::List(_) => false,
         };
-        self.emit_frame(context, next_hop, if is_leaf { Lane::Recoverable } else { payload.header.lane }, frame);
+        // A range's relay changes before it has seen enough acknowledgments to skip those of recoverable frames.
+        let leaf_lane = if matches!(route, Route::Range(_)) { Lane::Unreliable } else { Lane::Recoverable };
+        self.emit_frame(context, next_hop, if is_leaf { leaf_lane } else { payload.header.lane }, frame);
     }
 
     pub(super) fn emit_frame(&mut self, context: &Context, to: Endpoint, lane: Lane, frame: Bytes) {

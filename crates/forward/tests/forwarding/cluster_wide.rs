@@ -3,6 +3,7 @@
 use crate::network::Network;
 use listcast_directory::{Change, PeerState};
 use listcast_wire::{Lane, PeerIndex};
+use std::collections::BTreeSet;
 
 fn send_to_all(network: &mut Network, origin: u32) {
     network.run_peer(origin, |forwarder, context| forwarder.send_to_all(context, Lane::Control, vec![7; 300].into()));
@@ -23,6 +24,16 @@ fn every_other_live_peer_gets_one_copy_with_a_constant_header() {
         assert!(network.count_cross_site_copies() < site_count as usize);
         assert!(network.get_max_hop_count() <= if peer_count <= 40 { 1 } else { 5 });
         assert!(network.transmissions.iter().all(|transmission| transmission.frame.len() <= 310));
+    }
+}
+
+#[test]
+fn fewer_than_one_peer_in_ten_relays() {
+    for (peer_count, site_count) in [(1500, 1), (15_000, 3), (150_000, 1), (150_000, 3)] {
+        let mut network = Network::new(peer_count, site_count, peer_count);
+        send_to_all(&mut network, 0);
+        let relays: BTreeSet<_> = network.transmissions.iter().map(|transmission| transmission.from).collect();
+        assert!(relays.len() < peer_count as usize / 10, "{} of {peer_count} peers relay", relays.len());
     }
 }
 
