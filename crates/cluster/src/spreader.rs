@@ -1,11 +1,14 @@
 //! Batching the leader's deltas for the multicast to all peers.
 
 use listcast_directory::Delta;
-use listcast_wire::Time;
+use listcast_wire::{DirectoryVersion, Time};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A batch is sent early when it has this many changes, so that in a burst few peers need to ask the leader for them.
 const MAX_BATCH_CHANGES: usize = 512;
+/// A controller that does not lead keeps at most this many changes. The oldest are dropped.
+const MAX_STANDBY_CHANGES: usize = 4 * MAX_BATCH_CHANGES;
 /// What one datagram holds besides the headers of the transport and the forwarder.
 const DATAGRAM_BODY_BYTES: usize = 1270;
 
@@ -57,6 +60,43 @@ impl Spreader {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         (!self.deltas.is_empty()).then_some(self.next_batch_time)
+    }
+}
+
+/// The committed deltas that another leader has not been seen to spread. If it fails first, its successor must spread
+/// them, or every peer has a gap that only the controllers can fill.
+#[derive(Default)]
+pub(crate) struct StandbyDeltas {
+    deltas: VecDeque<Delta>,
+    change_count: usize,
+    /// The deltas up to this version have reached all peers. The latest batch may still be on its way to some.
+    spread_version: DirectoryVersion,
+}
+
+impl StandbyDeltas {
+    pub fn add_delta(&mut self, delta: Delta) {
+        self.change_count += delta.changes.len().max(1);
+        self.deltas.push_back(delta);
+        self.drop_obsolete_deltas();
+    }
+
+    pub fn handle_batch(&mut self, batch: &[Delta]) {
+        let previous_version = batch.first().map_or(0, |delta| delta.version.saturating_sub(1));
+        self.spread_version = self.spread_version.max(previous_version);
+        self.drop_obsolete_deltas();
+    }
+
+    fn drop_obsolete_deltas(&mut self) {
+        while let Some(delta) = self
+            .deltas
+            .pop_front_if(|delta| delta.version <= self.spread_version || self.change_count > MAX_STANDBY_CHANGES)
+        {
+            self.change_count -= delta.changes.len().max(1);
+        }
+    }
+
+    pub fn take_deltas(&mut self) -> VecDeque<Delta> {
+        std::mem::take(self).deltas
     }
 }
 

@@ -163,6 +163,18 @@ fn leader_spreads_the_first_delta_at_once_and_batches_the_next() {
 }
 
 #[test]
+fn new_leader_repeats_the_last_batch_and_what_its_predecessor_did_not_spread() {
+    let mut cluster = admit_peer(0, Some(&create_directory(1000)));
+    (2..=5).for_each(|version| cluster.handle_committed_delta(Time(0), create_delta(version), false));
+    for version in [2, 3] {
+        cluster.handle_spread_deltas(Time(0), vec![create_delta(version)]);
+    }
+    assert_eq!(take_outputs(&mut cluster, Time(0)), []);
+    cluster.handle_committed_delta(Time(0), create_delta(6), true);
+    assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::Spread((3..=6).map(create_delta).collect())]);
+}
+
+#[test]
 fn directive_waits_for_its_directory_version() {
     let mut cluster = admit_peer(2, Some(&create_directory(5)));
     let assignment = Assignment {

@@ -125,6 +125,7 @@ impl Cluster {
 
     /// Handles a batch that the leader has multicast.
     pub fn handle_spread_deltas(&mut self, now: Time, deltas: Vec<Delta>) {
+        self.standby_deltas.handle_batch(&deltas);
         let last_version = deltas.last().map_or(0, |delta| delta.version);
         deltas.into_iter().for_each(|delta| self.follower.handle_delta(now, delta, &mut self.outbox.statistics));
         if last_version > self.follower.version() {
@@ -137,9 +138,14 @@ impl Cluster {
     /// Handles a delta that the local controller has committed. The leader spreads it.
     pub fn handle_committed_delta(&mut self, now: Time, delta: Delta, is_leader: bool) {
         self.snapshot_server.is_leader = is_leader;
-        if is_leader && !self.is_directory_offered {
-            self.spreader.add_delta(delta.clone());
-            self.is_dirty = true;
+        if !self.is_directory_offered {
+            if is_leader {
+                let deltas = self.standby_deltas.take_deltas().into_iter().chain([delta.clone()]);
+                deltas.for_each(|delta| self.spreader.add_delta(delta));
+                self.is_dirty = true;
+            } else {
+                self.standby_deltas.add_delta(delta.clone());
+            }
         }
         self.follower.handle_delta(now, delta, &mut self.outbox.statistics);
         self.process_directory_change(now);

@@ -13,7 +13,7 @@ use crate::prober::Prober;
 use crate::queries::Queries;
 use crate::shard_relay::ShardRelay;
 use crate::snapshot_server::SnapshotServer;
-use crate::spreader::Spreader;
+use crate::spreader::{Spreader, StandbyDeltas};
 use crate::suspicions::Suspicions;
 use crate::{ClusterOutput, ClusterStatistics, FatalError, QueryError};
 use listcast_directory::control::{AdmissionRequest, ClusterStatus, ToController};
@@ -56,6 +56,7 @@ pub struct Cluster {
     catch_up: CatchUp,
     snapshot_server: SnapshotServer,
     spreader: Spreader,
+    standby_deltas: StandbyDeltas,
     prober: Prober,
     suspicions: Suspicions,
     shard_relay: ShardRelay,
@@ -81,6 +82,7 @@ impl Cluster {
             catch_up: CatchUp::default(),
             snapshot_server: SnapshotServer::default(),
             spreader: Spreader::default(),
+            standby_deltas: StandbyDeltas::default(),
             prober: Prober::default(),
             suspicions: Suspicions::default(),
             shard_relay: ShardRelay::default(),
