@@ -15,6 +15,9 @@ use tokio::task::JoinSet;
 /// The batch limits bound the time for which one node occupies its runtime thread.
 const MAX_BATCH_DATAGRAMS: usize = 512;
 const MAX_BATCH_COMMANDS: usize = 1024;
+/// While events follow each other within this time, their acks wait for the next iteration, at most this long. They are
+/// reported in batches anyway, and an iteration of their own costs a fifth of a delivery.
+const ACK_DEFERRAL: Duration = Duration::from_millis(250);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
 const SEED_RESOLVE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -43,6 +46,7 @@ pub(crate) struct EventLoop<'a> {
     command_batch: Vec<Command>,
     transmit_buffer: Vec<u8>,
     drain_deadline: Option<Time>,
+    last_event_time: Option<Time>,
     is_ready: bool,
     counters: Counters,
 }
@@ -58,6 +62,7 @@ impl<'a> EventLoop<'a> {
             command_batch: Vec::new(),
             transmit_buffer: Vec::new(),
             drain_deadline: None,
+            last_event_time: None,
             is_ready: false,
             counters: Counters::default(),
         }
@@ -95,11 +100,12 @@ impl<'a> EventLoop<'a> {
             }
             _ => {}
         }
-        self.flush_outputs(now);
+        let has_events = self.flush_outputs(now);
+        let ack_deadline = has_events.then(|| self.defer_acks(now)).flatten();
         moderation::set_catching_up(self.instance.peer.is_catching_up());
         self.update_readiness();
         let hint_deadline = self.hint_writer.save_if_due(&self.instance.peer, now);
-        let deadlines = [self.instance.peer.poll_timeout(), self.drain_deadline, hint_deadline];
+        let deadlines = [self.instance.peer.poll_timeout(), self.drain_deadline, hint_deadline, ack_deadline];
         self.supervisor.timer.set_deadline(deadlines.into_iter().flatten().min());
         self.check_exit(now)
     }
@@ -123,7 +129,15 @@ impl<'a> EventLoop<'a> {
         }
     }
 
-    fn flush_outputs(&mut self, now: Time) {
+    /// Returns the time by which the acks of this iteration's events must be taken, if they are deferred.
+    fn defer_acks(&mut self, now: Time) -> Option<Time> {
+        self.last_event_time.replace(now).filter(|&time| now - time < ACK_DEFERRAL)?;
+        self.supervisor.inbox.defer_acks();
+        Some(now + ACK_DEFERRAL)
+    }
+
+    /// Returns whether the subscriber got events.
+    fn flush_outputs(&mut self, now: Time) -> bool {
         let peer = &mut self.instance.peer;
         peer.flush(now);
         // Taking events lets the peer release or fetch more. The subscriber's buffer normally ends the loop; the bound
@@ -150,6 +164,7 @@ impl<'a> EventLoop<'a> {
             self.transmit_buffer.clear();
         }
         self.callers.forward_results(peer);
+        round_count > 0
     }
 
     fn update_readiness(&mut self) {

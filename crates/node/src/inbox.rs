@@ -15,6 +15,8 @@ use tokio::sync::Notify;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// The queued size from which acks are dropped. It is higher, because an ack has no result that could report a refusal.
 const MAX_QUEUED_BYTES_FOR_ACKS: usize = 2 * MAX_QUEUED_BYTES;
+/// This many queued commands wake the event loop even if all of them are deferred acks.
+const MAX_DEFERRED_ACK_COUNT: usize = 256;
 /// The capacity that an empty queue keeps.
 const IDLE_CAPACITY: usize = 256;
 
@@ -79,12 +81,17 @@ struct Queue {
     queued_bytes: usize,
     stop_mode: Option<StopMode>,
     is_closed: bool,
+    /// Whether the event loop has been woken for the queued commands.
+    is_woken: bool,
+    /// Whether the event loop will soon run anyway, so that an ack need not wake it.
+    is_ack_deferred: bool,
 }
 
 impl Inbox {
     /// Enqueues `command`, or answers it with an error if the queue is full or the node has stopped.
     pub(crate) fn push_command(&self, command: Command) {
-        let limit = if matches!(command, Command::Ack(..)) { MAX_QUEUED_BYTES_FOR_ACKS } else { MAX_QUEUED_BYTES };
+        let is_ack = matches!(command, Command::Ack(..));
+        let limit = if is_ack { MAX_QUEUED_BYTES_FOR_ACKS } else { MAX_QUEUED_BYTES };
         let mut queue = self.queue.lock();
         if queue.is_closed {
             drop(queue);
@@ -96,11 +103,17 @@ impl Inbox {
         }
         queue.queued_bytes += command.estimate_bytes();
         queue.commands.push_back(command);
-        let was_empty = queue.commands.len() == 1;
+        let can_wait = is_ack && queue.is_ack_deferred && queue.commands.len() < MAX_DEFERRED_ACK_COUNT;
+        let should_wake = !can_wait && !std::mem::replace(&mut queue.is_woken, true);
         drop(queue);
-        if was_empty {
+        if should_wake {
             self.wake_event_loop();
         }
+    }
+
+    /// Lets acks wait for the next [`Self::take_commands`], for which the caller must set a timer.
+    pub(crate) fn defer_acks(&self) {
+        self.queue.lock().is_ack_deferred = true;
     }
 
     /// Moves up to `limit` commands to `batch`, and returns the stop request, if any.
@@ -110,6 +123,7 @@ impl Inbox {
             queue.queued_bytes -= command.estimate_bytes();
             batch.push(command);
         }
+        (queue.is_woken, queue.is_ack_deferred) = (!queue.commands.is_empty(), false);
         if queue.commands.is_empty() {
             queue.commands.shrink_to(IDLE_CAPACITY);
         } else {
@@ -171,6 +185,24 @@ mod tests {
         inbox.take_commands(&mut batch, 10);
         assert!(matches!(batch[..], [Command::Submit(..), Command::Ack(..)]));
         assert!(push_send(&inbox, false).try_recv().is_err());
+    }
+
+    #[test]
+    fn deferred_acks_wake_the_event_loop_only_together_with_another_command() {
+        let inbox = Inbox::default();
+        let is_woken = || {
+            let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+            std::pin::pin!(inbox.wait_until_woken()).poll(&mut context).is_ready()
+        };
+        let push_ack = || inbox.push_command(Command::Ack("room".parse().unwrap(), 1));
+        inbox.defer_acks();
+        push_ack();
+        assert!(!is_woken());
+        let _queued = push_send(&inbox, false);
+        assert!(is_woken());
+        inbox.take_commands(&mut Vec::new(), 10);
+        push_ack();
+        assert!(is_woken());
     }
 
     #[test]
