@@ -24,13 +24,18 @@ impl Churn {
 
     /// Runs for `duration` while `percent_per_minute` of the peers leave or join, half of them each.
     pub fn run_for(&mut self, experiment: &mut Experiment, percent_per_minute: f64, duration: Duration) -> Result<()> {
+        self.schedule_departures(experiment, percent_per_minute, duration);
+        experiment.run_for(duration)
+    }
+
+    /// Schedules the departures and arrivals of [`Self::run_for`].
+    pub fn schedule_departures(&mut self, experiment: &mut Experiment, percent_per_minute: f64, duration: Duration) {
         let peer_count = experiment.options.peer_count;
         let departure_rate = f64::from(peer_count) * percent_per_minute / 100.0 / 2.0 / 60.0;
         for _ in 0..(departure_rate * duration.as_secs_f64()).round() as u32 {
             let (peer, share) = (experiment.random.random_range(0..peer_count), experiment.random.random());
             self.schedule_departure(experiment, peer, duration.mul_f64(share));
         }
-        experiment.run_for(duration)
     }
 
     fn schedule_departure(&mut self, experiment: &mut Experiment, mut peer: u32, delay: Duration) {

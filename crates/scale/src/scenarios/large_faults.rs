@@ -54,6 +54,9 @@ pub struct LargeFaultOptions {
     /// The percentage of the peers that leave or join in a minute.
     #[arg(long = "percentage", default_value_t = 2.0)]
     pub churn_percentage: f64,
+    /// Under churn, the primary has each directory version before it is spread, as a controller does.
+    #[arg(long = "primary-ahead")]
+    pub is_primary_ahead: bool,
 }
 
 /// Measures the last member's latency and the traffic under each fault.
@@ -65,7 +68,7 @@ pub fn run_large_faults(fleet_options: &FleetOptions, options: &LargeFaultOption
     for fault in &options.faults {
         match fault {
             LargeFault::DeadSenders => run.measure_dead_senders(options.dead_sender_count)?,
-            LargeFault::Churn => run.measure_churn(options.send_count, options.churn_percentage)?,
+            LargeFault::Churn => run.measure_churn(options)?,
             LargeFault::HalfDead => run.measure_half_dead()?,
         }
     }
@@ -95,7 +98,8 @@ impl Run<'_> {
         })
     }
 
-    fn measure_churn(&mut self, send_count: u32, percentage: f64) -> Result<()> {
+    fn measure_churn(&mut self, options: &LargeFaultOptions) -> Result<()> {
+        let &LargeFaultOptions { send_count, churn_percentage: percentage, is_primary_ahead, .. } = options;
         let mut churn = Churn::new(self.experiment.options.peer_count);
         // The traffic of returned peers puts the directories of primaries ahead of the others.
         self.experiment.begin_phase();
@@ -103,7 +107,14 @@ impl Run<'_> {
         churn.run_for(self.experiment, percentage, CHURN_WARM_UP)?;
         self.measure_fault("churn", |run| {
             run.schedule_stream(send_count);
-            churn.run_for(run.experiment, percentage, SEND_INTERVAL * send_count)
+            churn.schedule_departures(run.experiment, percentage, SEND_INTERVAL * send_count);
+            (0..send_count).try_for_each(|_| {
+                let (now, directory) = (run.experiment.fleet.now(), run.experiment.fleet.directory().clone());
+                if is_primary_ahead && let Some(primary) = run.experiment.fleet.get_peer_mut(run.primary) {
+                    primary.offer_directory(now, &directory);
+                }
+                run.experiment.run_for(SEND_INTERVAL)
+            })
         })?;
         self.experiment.run_for(CHURN_WARM_UP)?;
         self.experiment.check_deliveries()

@@ -20,6 +20,11 @@ use std::time::Duration;
 const TAKEOVER_DELAY: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
 const MAX_STATUSES_PER_FRAME: usize = 256;
+/// A directory update with this many departures, and at least one per 500 peers, is a mass failure.
+const MIN_MASS_FAILURE_COUNT: usize = 32;
+/// The first checks of a large group after a mass failure come at this interval.
+const MASS_FAILURE_CHECK_DELAY: Duration = Duration::from_secs(2);
+const MASS_FAILURE_CHECK_COUNT: u32 = 3;
 const MIN_CACHED_MEMBER_COUNT: usize = 128;
 
 /// A group that had a member behind when it was last checked.
@@ -204,6 +209,9 @@ impl Leader<'_> {
         if update.departed.is_empty() {
             return Ok(());
         }
+        if update.departed.len() >= MIN_MASS_FAILURE_COUNT.max(self.context.directory.live_peer_count() / 500) {
+            self.expedite_large_checks();
+        }
         let mut departed = update.departed.clone();
         departed.sort_unstable();
         let mut orphaned_groups = Vec::new();
@@ -213,6 +221,23 @@ impl Leader<'_> {
             }
         }
         orphaned_groups.into_iter().try_for_each(|(name, sequence)| self.multicast_message(&name, sequence))
+    }
+
+    /// Relays give up on a branch with many dead peers. If no later message shows the hole, its live members would wait
+    /// for the regular check, which comes after 42 s in a group of 40,000.
+    fn expedite_large_checks(&mut self) {
+        let (Watches { groups, checks }, check_time) =
+            (&mut self.primary.watches, self.context.now + MASS_FAILURE_CHECK_DELAY);
+        for (name, watch) in groups {
+            if watch.fan_outs.is_some()
+                && watch.attempt_count < MASS_FAILURE_CHECK_COUNT
+                && check_time < watch.check_time
+            {
+                watch.check_time = check_time;
+                watch.sequence = self.copy.groups.get(name).map_or(watch.sequence, |group| group.last_sequence);
+                checks.insert(name.clone(), check_time, TAKEOVER_DELAY);
+            }
+        }
     }
 
     /// Sends each arrived peer its status in all its groups, so that a group's next message needs no round trip.
