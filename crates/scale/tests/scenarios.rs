@@ -44,7 +44,7 @@ fn run_large_fault(fault: LargeFault) -> Report {
         dead_sender_count: 20,
         send_count: 50,
         churn_percentage: 20.0,
-        is_primary_ahead: true,
+        is_primary_ahead: false,
     };
     run_large_faults(&create_fleet(600, 1), &options).unwrap()
 }

@@ -45,6 +45,11 @@ pub enum TransportEvent {
         /// Its bytes.
         frame: Bytes,
     },
+    /// A live neighbor acknowledged neither a segment nor its first retransmission in time. It may be merely slow.
+    Stalled {
+        /// The neighbor.
+        endpoint: Endpoint,
+    },
     /// A live neighbor acknowledged nothing, directly or over a detour, for 250 ms plus three round trips during which
     /// this process was running. Repeated with backoff.
     Unresponsive {

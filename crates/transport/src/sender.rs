@@ -101,11 +101,6 @@ impl Sender {
         self.segments.is_empty() && !self.queue.has_reliable_frames() && !self.queue.has_unreliable_frames()
     }
 
-    /// Returns whether no segment was ever transmitted.
-    pub fn is_unused(&self) -> bool {
-        self.last_packet_number == 0
-    }
-
     pub fn deadline(&self) -> Option<Time> {
         self.timers.as_ref().map(|timers| timers.retransmit_at.min(timers.report_at))
     }

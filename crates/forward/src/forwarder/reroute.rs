@@ -13,7 +13,27 @@ use bytes::Bytes;
 use listcast_directory::Context;
 use listcast_wire::Endpoint;
 
+/// A needless reroute gives the whole branch a second copy, so a longer list waits for more evidence. Of the relays of
+/// 40,000 members, only about 12 carry one.
+const MAX_EARLY_REROUTE_LENGTH: usize = 512;
+
 impl Forwarder {
+    /// Like [`Self::handle_unresponsive`], for a neighbor that is late and may be merely slow. It reroutes only the small
+    /// branches of large groups, which have so many relays that one is dead during most seconds of ordinary churn.
+    pub fn handle_stalled(&mut self, context: &Context, endpoint: Endpoint, frames: impl IntoIterator<Item = Bytes>) {
+        let channel_tag = self.channel_tag;
+        let is_small_branch = |frame: &Bytes| match decode_frame(channel_tag, frame) {
+            Some(Frame::Data(DataFrame { route: Route::List(destinations), .. })) => {
+                destinations.relay_seed().is_some() && destinations.indexes().len() <= MAX_EARLY_REROUTE_LENGTH
+            }
+            _ => false,
+        };
+        let mut frames = frames.into_iter().filter(is_small_branch).peekable();
+        if frames.peek().is_some() {
+            self.handle_unresponsive(context, endpoint, frames);
+        }
+    }
+
     /// Avoids `endpoint` as a next hop, and reroutes `frames`, the transport's `iter_unacknowledged_frames(endpoint)`.
     /// It ignores frames of other channels, frames for `endpoint` alone, and those that an earlier call has rerouted.
     pub fn handle_unresponsive(

@@ -41,6 +41,12 @@ impl Peer {
     fn dispatch_event(&mut self, now: Time, event: TransportEvent) {
         match event {
             TransportEvent::Frame { source, frame } => self.dispatch_frame(now, source, frame),
+            TransportEvent::Stalled { endpoint } => {
+                if let Some(context) = self.cluster.get_context(now) {
+                    let frames = self.network.transport.iter_unacknowledged_frames(endpoint).cloned();
+                    self.forwarder.handle_stalled(&context, endpoint, frames);
+                }
+            }
             TransportEvent::Unresponsive { endpoint } => {
                 self.cluster.suspect_peer(now, endpoint);
                 if let Some(context) = self.cluster.get_context(now) {

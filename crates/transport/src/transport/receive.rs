@@ -209,10 +209,7 @@ impl Transport {
             self.statistics.frames_received += 1;
             self.events.push_back(TransportEvent::Frame { source, frame });
         };
-        if let Some(mut segment) = header.segment {
-            // The last hop of a large multicast has no reverse traffic to wait for, and the delay would cost a wake-up.
-            segment.is_urgent |=
-                link.sender.is_unused() && Chunk::decode_all(chunks).any(|chunk| chunk.is_last && !chunk.is_first);
+        if let Some(segment) = header.segment {
             link.receiver.handle_segment(arrival.received_at, segment, chunks, &mut self.reassembly, &mut deliver);
         }
         for chunk in Chunk::decode_all(chunks).filter(|chunk| chunk.lane == Lane::Unreliable) {

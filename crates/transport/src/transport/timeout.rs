@@ -51,6 +51,8 @@ impl Transport {
             (Some(endpoint), Some(directory)) if directory.is_live(endpoint) => {
                 if outcome.is_unresponsive {
                     self.events.push_back(TransportEvent::Unresponsive { endpoint });
+                } else if outcome.is_retransmitting && link.sender.timeout_count() == 2 {
+                    self.events.push_back(TransportEvent::Stalled { endpoint });
                 }
                 if outcome.is_retransmitting {
                     self.search_path(now, directory, id, self.links[id].sender.timeout_count());

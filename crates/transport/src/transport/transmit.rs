@@ -72,7 +72,9 @@ impl Transport {
                 if !can_skip_ack && lane != Lane::Unreliable {
                     self.loss_monitor.record_reliable_frame();
                 }
-                let is_quiet = link.last_heard_at.is_none_or(|time| now - time >= QUIET_LINK_DURATION);
+                // A leaf of a large group's stream is heard often, but sends nothing except acknowledgments.
+                let is_leaf = !fits_in_packet(&frame) && link.receiver.next_sequence() == 0;
+                let is_quiet = is_leaf || link.last_heard_at.is_none_or(|time| now - time >= QUIET_LINK_DURATION);
                 link.sender.is_ack_urgent |= lane == Lane::Recoverable && is_quiet && !can_skip_ack;
                 self.push_frame(now, id, if can_skip_ack { Lane::Unreliable } else { lane }, frame)
             }

@@ -184,17 +184,18 @@ fn equal_seeds_give_equal_datagrams() {
 }
 
 #[test]
-fn only_a_recoverable_frame_on_a_quiet_link_is_acknowledged_at_once() {
+fn only_a_recoverable_frame_on_a_quiet_or_one_way_link_is_acknowledged_at_once() {
     let mut network = Network::new(2, 1);
-    let mut count_prompt_acks = |silence_millis, lane| {
+    let mut count_prompt_acks = |silence_millis, lane, size| {
         network.run_for_millis(silence_millis);
         let initial_count = network.get_statistics(1).bare_acks_sent;
-        network.send_frame(0, 1, lane, create_frame(0, 3000));
+        network.send_frame(0, 1, lane, create_frame(0, size));
         network.run_for_millis(12);
         network.get_statistics(1).bare_acks_sent - initial_count
     };
-    assert_eq!(count_prompt_acks(0, Lane::Recoverable), 1);
-    assert_eq!(count_prompt_acks(50, Lane::Recoverable), 0);
-    assert_eq!(count_prompt_acks(1000, Lane::Data), 0);
-    assert_eq!(count_prompt_acks(1000, Lane::Recoverable), 1);
+    assert_eq!(count_prompt_acks(0, Lane::Recoverable, 3000), 1);
+    assert_eq!(count_prompt_acks(50, Lane::Recoverable, 300), 0);
+    assert_eq!(count_prompt_acks(50, Lane::Recoverable, 3000), 1);
+    assert_eq!(count_prompt_acks(1000, Lane::Data, 3000), 0);
+    assert_eq!(count_prompt_acks(1000, Lane::Recoverable, 300), 1);
 }

@@ -158,3 +158,17 @@ fn packet_waits_for_the_local_endpoint() {
     network.run_for_millis(0);
     assert_eq!(network.list_frames(1), ["frame"]);
 }
+
+#[test]
+fn silent_neighbor_is_stalled_once_before_it_is_unresponsive() {
+    let mut network = create_warm_network(2, 0);
+    network.block_pair(0, 1);
+    network.send_frame(0, 1, Lane::Data, "frame".into());
+    network.run_for_millis(400);
+    let (endpoint, events) =
+        (network.nodes[1].endpoint, network.nodes[0].events.iter().map(|(_, event)| event.clone()));
+    assert_eq!(
+        events.collect::<Vec<_>>(),
+        [TransportEvent::Stalled { endpoint }, TransportEvent::Unresponsive { endpoint }]
+    );
+}
