@@ -52,7 +52,8 @@ impl Position {
 
     /// Raises `head` to `sequence`, and accepts an unverified ack of a message that has thereby turned out to exist.
     pub fn raise_head(&mut self, now: Time, sequence: Sequence) {
-        let was_informed = self.head > 0 || self.is_synchronized();
+        // A multicast may be of an old message, so only a status has shown that the acknowledged one did not exist.
+        let was_informed = self.is_synchronized();
         self.head = self.head.max(sequence);
         // An ack that outlived its call must not cover the messages that are sent later.
         self.unverified_ack.take_if(|ack| was_informed && ack.1 < now);

@@ -227,3 +227,21 @@ fn sender_asks_the_primary_for_the_directory_that_its_destinations_need() {
     harness.deliver_message(ToMember::Reply { counter, result: Ok(Response::Sent { sequence: 1 }), destinations });
     assert_eq!(harness.member.poll_needed_directory(), Some((PRIMARY, 5)));
 }
+
+#[test]
+fn ack_after_a_restart_survives_a_long_outage_and_the_multicast_of_an_older_message() {
+    let (mut harness, group) = (Harness::new(), get_group(0));
+    let options = SubscribeOptions { cursors: vec![(group.clone(), 4)], ..SubscribeOptions::default() };
+    harness.call_member(|member, context| member.subscribe(context, options));
+    harness.call_member(|member, context| member.ack(context, &group, 4));
+    harness.call_member(|member, context| member.subscribe(context, SubscribeOptions::default()));
+    harness.advance_time(Duration::from_secs(60));
+    let broadcast =
+        Broadcast::Message { group: group.clone(), size_class: SizeClass::default(), message: create_message(3) };
+    harness.call_member(|member, context| member.handle_broadcast(context, broadcast));
+    harness.take_shard_messages();
+    harness.deliver_message(ToMember::Statuses(vec![create_status(group, 1, 4, &[Interval::open(1, 1)])]));
+    harness.advance_time(Duration::from_secs(1));
+    let messages = harness.take_shard_messages();
+    assert!(matches!(&messages[..], [ToShard::Report(reports)] if reports[0].cursor == 4), "{messages:?}");
+}
