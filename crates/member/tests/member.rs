@@ -240,7 +240,9 @@ fn ack_after_a_restart_survives_a_long_outage_and_the_multicast_of_an_older_mess
         Broadcast::Message { group: group.clone(), size_class: SizeClass::default(), message: create_message(3) };
     harness.call_member(|member, context| member.handle_broadcast(context, broadcast));
     harness.take_shard_messages();
-    harness.deliver_message(ToMember::Statuses(vec![create_status(group, 1, 4, &[Interval::open(1, 1)])]));
+    harness.deliver_message(ToMember::Statuses(vec![create_status(group.clone(), 1, 4, &[Interval::open(1, 1)])]));
+    let broadcast = Broadcast::Head { group, size_class: SizeClass::default(), sequence: 4 };
+    harness.call_member(|member, context| member.handle_broadcast(context, broadcast));
     harness.advance_time(Duration::from_secs(1));
     let messages = harness.take_shard_messages();
     assert!(matches!(&messages[..], [ToShard::Report(reports)] if reports[0].cursor == 4), "{messages:?}");

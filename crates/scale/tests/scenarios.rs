@@ -60,13 +60,15 @@ fn large_group_that_is_behind_is_repaired_by_a_few_multicasts() {
 #[test]
 fn large_group_gets_one_copy_per_receiver_under_churn() {
     let report = run_large_fault(LargeFault::Churn);
-    assert_figure(&report, "churn: copies per receiver", 0.98..=1.02);
+    assert_figure(&report, "churn: multicasts received per delivery", 0.98..=1.02);
 }
 
 #[test]
 fn send_to_half_dead_members_causes_no_storm() {
     let report = run_large_fault(LargeFault::HalfDead);
-    assert_figure(&report, "half dead: copies per receiver", 0.9..=1.2);
+    // The message, and at most three notifications. Each dead member costs about one more frame.
+    assert_figure(&report, "half dead: multicasts received per delivery", 0.9..=4.0);
+    assert_figure(&report, "half dead: forwarded bytes per delivery", 4096.0..=3.0 * 4096.0);
     assert_figure(&report, "half dead: kB from the sender", 4.0..=200.0);
     assert_figure(&report, "half dead: survivors marked down", 0.0..=0.0);
 }

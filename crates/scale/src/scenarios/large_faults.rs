@@ -14,10 +14,11 @@ use std::time::Duration;
 const CHURN_WARM_UP: Duration = Duration::from_secs(12);
 /// The time after the last delivery in which late copies and reports are still counted.
 const SETTLE_DURATION: Duration = Duration::from_secs(5);
-/// The first two give the copies per receiver, and the others are reported.
-const COUNTER_NAMES: [&str; 7] = [
+/// The first three are reported per delivery, and the others as they are.
+const COUNTER_NAMES: [&str; 8] = [
     "forward_delivered_count",
     "forward_cluster_wide_count",
+    "forward_sent_bytes",
     "forward_held_frame_count",
     "forward_rerouted_frame_count",
     "forward_abandoned_frame_count",
@@ -181,8 +182,10 @@ impl Run<'_> {
         for (end, start) in read_counters(self.experiment).iter().zip(&start_counters) {
             (0..increases.len()).for_each(|index| increases[index] += end[index].saturating_sub(start[index]) as f64);
         }
-        add_figure("copies per receiver", (increases[0] - increases[1]) / delivery_count);
-        COUNTER_NAMES.into_iter().zip(increases).skip(2).for_each(|(name, increase)| add_figure(name, increase));
+        // A repair carries several messages, and a notification none.
+        add_figure("multicasts received per delivery", (increases[0] - increases[1]) / delivery_count);
+        add_figure("forwarded bytes per delivery", increases[2] / delivery_count);
+        COUNTER_NAMES.into_iter().zip(increases).skip(3).for_each(|(name, increase)| add_figure(name, increase));
         Ok(())
     }
 }
