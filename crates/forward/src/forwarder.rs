@@ -25,6 +25,8 @@ pub struct Forwarder {
     options: ForwardOptions,
     random_seed: u64,
     outputs: VecDeque<ForwardOutput>,
+    /// The branches of one multicast to all peers that are not due yet, in order of time.
+    paced_outputs: VecDeque<(Time, ForwardOutput)>,
     held_frames: HeldFrames,
     suspects: Suspects,
     arrivals: Arrivals,
@@ -46,6 +48,7 @@ impl Forwarder {
             options,
             random_seed,
             outputs: VecDeque::new(),
+            paced_outputs: VecDeque::new(),
             held_frames: HeldFrames::default(),
             suspects: Suspects::default(),
             arrivals: Arrivals::default(),
@@ -120,9 +123,12 @@ impl Forwarder {
         }
     }
 
-    /// Drops expired held frames and ends expired traces. It may be called at any time.
+    /// Sends paced frames, drops expired held frames and ends expired traces. It may be called at any time.
     pub fn handle_timeout(&mut self, now: Time) {
         if self.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            while let Some((_, output)) = self.paced_outputs.pop_front_if(|(time, _)| *time <= now) {
+                self.outputs.push_back(output);
+            }
             let expired_frames = self.held_frames.take_frames(|frame| frame.deadline <= now);
             self.statistics.stale_directory_drop_count += expired_frames.len() as u64;
             self.complete_traces(now);
@@ -139,9 +145,10 @@ impl Forwarder {
         output
     }
 
-    /// Returns when [`Self::handle_timeout`] is due, or `None` unless a frame is held or a trace is running.
+    /// Returns when [`Self::handle_timeout`] is due, or `None` unless a frame is paced or held or a trace is running.
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.held_frames.get_next_deadline().into_iter().chain(self.traces.get_next_deadline()).min()
+        let paced_time = self.paced_outputs.front().map(|(time, _)| *time);
+        [paced_time, self.held_frames.get_next_deadline(), self.traces.get_next_deadline()].into_iter().flatten().min()
     }
 
     /// The counters.

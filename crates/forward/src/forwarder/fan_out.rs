@@ -8,10 +8,16 @@ use bytes::Bytes;
 use listcast_directory::{Context, HostId, Location, PeerState, SiteId};
 use listcast_wire::{DestinationSet, Endpoint, Lane, RelaySeed};
 use std::cell::OnceCell;
+use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// From this size on, the acknowledgments of a multicast to all peers cost more than its rare repairs.
 const MIN_UNRELIABLE_RANGE_PEER_COUNT: usize = 1024;
+
+/// The branches of a range of at least this length leave over [`RANGE_PACING_DURATION`]. Otherwise every process of a
+/// machine wakes at the same instant, and sends wait behind all of them. See `journal/fleet-start.md`.
+const MIN_PACED_RANGE_LENGTH: u32 = 10_000;
+const RANGE_PACING_DURATION: Duration = Duration::from_millis(250);
 
 /// The peers of a range that are examined for a better next hop than the first.
 const MAX_RANGE_CANDIDATE_COUNT: usize = 512;
@@ -60,8 +66,18 @@ impl Forwarder {
 
     pub(super) fn fan_out_range(&mut self, context: &Context, payload: &Payload, range: IndexRange) {
         let fan_out_limit = self.options.get_fan_out_limit(payload.body.len());
+        let is_paced = range.end.saturating_sub(range.start) >= MIN_PACED_RANGE_LENGTH && !payload.is_retry;
+        if is_paced {
+            self.outputs.extend(self.paced_outputs.drain(..).map(|(_, output)| output));
+        }
+        let first_position = self.outputs.len();
         for slice in split_range(context.directory, range, context.local.index, fan_out_limit) {
             self.send_range_branch(context, payload, slice);
+        }
+        if is_paced {
+            let branches = self.outputs.drain(first_position..);
+            let interval = RANGE_PACING_DURATION / branches.len().max(1) as u32;
+            self.paced_outputs.extend((0..).map(|position| context.now + interval * position).zip(branches));
         }
     }
 

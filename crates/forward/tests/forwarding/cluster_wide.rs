@@ -4,8 +4,10 @@ use crate::network::Network;
 use listcast_directory::{Change, PeerState};
 use listcast_wire::{Lane, PeerIndex};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 fn send_to_all(network: &mut Network, origin: u32) {
+    network.is_pacing_skipped = true;
     network.run_peer(origin, |forwarder, context| forwarder.send_to_all(context, Lane::Control, vec![7; 300].into()));
 }
 
@@ -35,6 +37,18 @@ fn fewer_than_one_peer_in_ten_relays() {
         let relays: BTreeSet<_> = network.transmissions.iter().map(|transmission| transmission.from).collect();
         assert!(relays.len() < peer_count as usize / 10, "{} of {peer_count} peers relay", relays.len());
     }
+}
+
+#[test]
+fn a_large_fleet_is_reached_one_branch_at_a_time() {
+    let mut network = Network::new(31_000, 1, 100);
+    let start = network.now;
+    network.run_peer(0, |forwarder, context| forwarder.send_to_all(context, Lane::Control, vec![7; 300].into()));
+    let counts = [0, 125, 250].map(|milliseconds| {
+        network.run_peer(0, |forwarder, _| forwarder.handle_timeout(start + Duration::from_millis(milliseconds)));
+        network.deliveries.len()
+    });
+    assert_eq!(counts, [999, 15_999, 30_999]);
 }
 
 #[test]

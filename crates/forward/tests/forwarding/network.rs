@@ -6,6 +6,7 @@ use listcast_forward::{ForwardOptions, ForwardOutput, ForwardStatistics, Forward
 use listcast_wire::{DestinationSet, Endpoint, Lane, PeerId, PeerIndex, Time};
 use rand::SeedableRng;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 pub const CHANNEL_TAG: u8 = 9;
 
@@ -24,6 +25,8 @@ pub struct Network {
     /// Peers whose directory differs from `directory`.
     pub stale_directories: BTreeMap<u32, Directory>,
     pub options: ForwardOptions,
+    /// Whether each forwarder sends its paced frames at once.
+    pub is_pacing_skipped: bool,
     pub is_link_broken: Box<dyn Fn(u32, u32) -> bool>,
     pub transmissions: Vec<Transmission>,
     /// The hop count of each delivery, by peer.
@@ -44,6 +47,7 @@ impl Network {
             directory: Directory::new([0; 16], ClusterSettings::default()),
             stale_directories: BTreeMap::new(),
             options: ForwardOptions::default(),
+            is_pacing_skipped: false,
             is_link_broken: Box::new(|_, _| false),
             transmissions: Vec::new(),
             deliveries: BTreeMap::new(),
@@ -164,6 +168,9 @@ impl Network {
         let create_forwarder = || Forwarder::with_options(CHANNEL_TAG, index.into(), self.options.clone());
         let forwarder = self.forwarders.entry(index).or_insert_with(create_forwarder);
         call(forwarder, &context);
+        if self.is_pacing_skipped {
+            forwarder.handle_timeout(self.now + Duration::from_millis(250));
+        }
         while let Some(output) = forwarder.poll_output() {
             match output {
                 ForwardOutput::Send { to, lane, frame } => {
