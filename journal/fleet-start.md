@@ -66,3 +66,32 @@ sources have nothing to give, and delta multicasts go to dead relays until the e
 Starting n peers moves n² records: 1.6 TB at 150,000. A fleet shares that among its hosts, and one machine cannot. So
 `Peer::set_directory_offered` lets the set-up hand out each version by pointer. The first attempt treated each offer as a
 snapshot, which makes every backup ask its primary whether it is still needed, after every event.
+
+## On real machines
+
+These figures are measured, on virtual machines with 4 cores and 600 nodes each unless they say otherwise.
+
+**A start that starved itself.** Twelve machines with 2,400 nodes each had not finished after 8 minutes. Whenever a machine
+fell behind, its inbound traffic tripled. By inspection, not by a trace: the history of 384 kB is only seconds of a burst, so a
+late peer needed a whole snapshot, and both snapshots and missed batches came from random peers on other machines. Three
+changes went in together, and the 2,400-node run was not repeated:
+
+- The leader names two peers on the joiner's host. It finds them by scanning 4,096 directory entries. A table of each host's
+  newest peers was written first and dropped, because it is state per peer where each peer has its own host.
+- A missed batch is fetched on the host first, after a jittered wait of one to two batch intervals instead of 100 ms.
+- The history keeps 30 s of deltas, up to 4 MiB.
+
+`bench fleet` also starts four nodes at a time, so a slow machine paces itself. 42,000 nodes on 70 machines then settled in
+96 s. A record costs a node about 4 µs, and the first touch of a page about 26 µs on these machines.
+
+**One multicast woke a whole machine.** Under churn, each second's batch of deltas reached all 600 processes within a few
+milliseconds, and sends waited behind them. The leader now releases its 31 branches over 250 ms, which delays a directory
+change by 125 ms on average. Two clusters of 18 machines ran both versions, at 900 sends/s, with two churn phases of 20 s:
+
+| p99, ms | No churn, unpaced / paced | Churn, unpaced | Churn, paced |
+|---|---|---|---|
+| First cluster | 28 / 22 | 109; 104 | 35; 37 |
+| Second cluster, which was noisy without churn too | 104 / 86 | 176; 238 | 205; 176 |
+
+Pacing a large group's copies inside a host was rejected on paper: it helps only above the reference density of 40 members
+a machine, and delays every such delivery elsewhere.
