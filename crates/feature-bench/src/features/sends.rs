@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 type KeyFunction = fn(usize) -> String;
 
 pub async fn measure_sends(fixture: &mut Fixture<'_>) -> Result<()> {
-    let variants: [(usize, Option<(&str, KeyFunction)>, usize); 4] = [
+    let variants: [(_, Option<(_, KeyFunction)>, _); 4] = [
         (0, None, 100_000),
         (0, Some(("a random", create_random_key)), 100_000),
         (0, Some(("an ascending", create_ascending_key)), 100_000),
