@@ -143,6 +143,8 @@ impl Position {
         if interval.join_index > announced_index {
             (first_sequence.saturating_sub(1) <= self.delivered).then(|| {
                 self.announced_index = interval.join_index;
+                // A repeated `Joined` needs its `Left` again, so the shard must keep the interval until then.
+                self.confirmed_leave_index = self.confirmed_leave_index.min(interval.join_index);
                 Event::Joined { group: group.clone(), first_sequence }
             })
         } else {
@@ -151,5 +153,28 @@ impl Position {
                 Event::Left { group: group.clone(), last_sequence }
             })
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_group::protocol::Interval;
+
+    #[test]
+    fn repeated_join_is_followed_by_its_leave() {
+        let group: GroupName = "room".parse().unwrap();
+        let mut interval = Interval::open(1, 1);
+        interval.close(1, 3);
+        // An earlier subscription took the `Left` event, and acknowledged nothing.
+        let (status_index, intervals) = (3, [interval].into());
+        let mut position =
+            Position { status_index, status_sequence: 1, intervals, confirmed_leave_index: 3, ..Position::default() };
+        position.rewind(None);
+        let joined = Event::Joined { group: group.clone(), first_sequence: 1 };
+        assert_eq!(position.pop_event(&group, |_| None), Some(joined));
+        position.acked = 1;
+        position.rewind(None);
+        assert_eq!(position.pop_event(&group, |_| None), Some(Event::Left { group, last_sequence: 1 }));
     }
 }
