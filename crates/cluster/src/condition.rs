@@ -45,6 +45,9 @@ enum Phase {
 pub(crate) struct ConditionReporter {
     condition: Condition,
     is_unconfirmed: bool,
+    /// Whether an earlier condition was confirmed since the last request. Requests and answers can both be reordered, so
+    /// it may be the one that the controllers applied last.
+    is_contradicted: bool,
     /// A directory before this version may still show a `Down` state that has been reverted.
     confirmed_version: DirectoryVersion,
     phase: Phase,
@@ -78,7 +81,8 @@ impl ConditionReporter {
     }
 
     pub fn handle_alive_confirmed(&mut self, condition: Condition, version: DirectoryVersion) {
-        self.is_unconfirmed = condition != self.condition;
+        self.is_contradicted |= condition != self.condition;
+        self.is_unconfirmed = self.is_contradicted;
         self.confirmed_version = self.confirmed_version.max(version);
     }
 
@@ -118,7 +122,9 @@ impl ConditionReporter {
         if self.retry.deadline().is_none() {
             self.retry = Retry::new(now);
         }
-        Some((self.retry.poll_attempt(now, random)?, message))
+        let attempt = self.retry.poll_attempt(now, random)?;
+        self.is_contradicted = false;
+        Some((attempt, message))
     }
 
     /// Returns when the process may ask to be marked up.
@@ -139,6 +145,27 @@ impl ConditionReporter {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use listcast_directory::{ClusterSettings, Delta, testing::create_admission};
+    use listcast_wire::PeerIndex;
+    use rand::SeedableRng;
+
+    #[test]
+    fn condition_is_repeated_after_reordered_confirmations() {
+        let mut directory = Directory::new([0; 16], ClusterSettings::default());
+        directory.apply_delta(&Delta { version: 1, changes: vec![create_admission(0, "main", 0)] }).unwrap();
+        let (local, mut random) = (Endpoint { index: PeerIndex(0), incarnation: 1 }, SmallRng::seed_from_u64(0));
+        let mut is_request_due = |reporter: &mut ConditionReporter, second: u64| {
+            reporter.poll_request(Time(second * 1_000_000), &directory, local, &mut random).is_some()
+        };
+        let (mut reporter, current) = (ConditionReporter::default(), Condition::default());
+        reporter.set_condition(current);
+        assert!(is_request_due(&mut reporter, 0));
+        reporter.handle_alive_confirmed(Condition { is_storage_full: true, ..current }, 1);
+        reporter.handle_alive_confirmed(current, 1);
+        assert!(is_request_due(&mut reporter, 60));
+        reporter.handle_alive_confirmed(current, 1);
+        assert!(!is_request_due(&mut reporter, 120));
+    }
 
     #[test]
     fn flapping_process_waits_longer_each_time() {
