@@ -47,6 +47,12 @@ pub fn run_growth(fleet_options: &FleetOptions, options: &GrowthOptions) -> Resu
     let start = get_leader_state(&experiment);
     experiment.run_for(IDLE_DURATION)?;
     report.add_usage("idle leader", experiment.fleet.sum_leader_usage() - start.1, IDLE_DURATION);
+    let controllers = experiment.fleet.directory().controllers().iter().take(2);
+    let controllers: Vec<_> = controllers.filter_map(|&index| experiment.fleet.find_number(index)).collect();
+    for (label, peer) in ["the leader", "another controller"].into_iter().zip(controllers) {
+        let heap_bytes = experiment.fleet.kill_and_measure_heap(peer).unwrap_or(0);
+        report.add_figure(format!("heap of {label}, MiB"), heap_bytes as f64 / f64::from(1 << 20));
+    }
     if !options.skip_restart {
         (0..peer_count).for_each(|peer| experiment.fleet.schedule_action(experiment.fleet.now(), peer, Action::Kill));
         experiment.run_for(Duration::from_secs(1))?;
