@@ -186,6 +186,10 @@ pub struct LocalArguments {
     /// Nodes that share a --host name
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub nodes_per_host: u32,
+    /// Node i uses this port + 2i and the next. Below the ephemeral range, no other program takes them during a restart
+    /// [default: free ports]
+    #[arg(long, value_name = "PORT")]
+    pub base_port: Option<u16>,
     /// Number of --site names. They steer forwarding and placement, and add no delay
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub sites: u16,

@@ -90,6 +90,7 @@ impl Driver {
         let tasks = departures.map(|departure| async move {
             self.shared.clock.sleep_until(departure.time_us).await;
             if let Err(error) = self.apply_departure(cluster, departure, last_phase.get_time_us(1.0)).await {
+                eprintln!("a node is not back: {error:#}");
                 let description = format_args!("machine {}: {error:#}", self.machine.index);
                 self.node_failures.lock().record_violation(Violation::NodeFailure, description);
             }

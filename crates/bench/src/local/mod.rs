@@ -91,6 +91,7 @@ fn validate_steps(arguments: &LocalArguments, phases: &[Phase]) -> Result<()> {
 async fn start_backend(arguments: &LocalArguments) -> Result<(Arc<dyn Backend>, &'static str)> {
     let options = LocalClusterOptions {
         nodes_per_host: arguments.nodes_per_host as usize,
+        base_port: arguments.base_port,
         sites: (0..arguments.sites).map(|index| format!("site-{index}")).collect(),
         ..arguments.common.create_cluster_options()?
     };
