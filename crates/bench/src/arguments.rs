@@ -1,6 +1,6 @@
 //! The command line.
 
-use crate::phase::{Phase, parse_seconds, parse_share};
+use crate::phase::{NodeSelector, Phase, parse_seconds, parse_share};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use humantime::parse_duration;
@@ -162,12 +162,12 @@ pub struct LocalArguments {
     /// Share of the sends that goes to one group, in addition to its Zipf share
     #[arg(long, default_value = "0", value_parser = parse_share)]
     pub hot_group_share: f64,
-    /// Indexes of nodes that get SIGKILL midway
+    /// Indexes of nodes that get SIGKILL midway, or `primary` for the busiest primary
     #[arg(long, value_delimiter = ',', value_name = "INDEXES")]
-    pub kill: Vec<u32>,
-    /// Indexes of nodes that get SIGTERM midway
+    pub kill: Vec<NodeSelector>,
+    /// Indexes of nodes that get SIGTERM midway, or `primary`
     #[arg(long, value_delimiter = ',', value_name = "INDEXES")]
-    pub terminate: Vec<u32>,
+    pub terminate: Vec<NodeSelector>,
     /// Share of the nodes that gets SIGKILL midway
     #[arg(long, default_value = "0", value_parser = parse_share)]
     pub restart_share: f64,

@@ -19,11 +19,33 @@ pub struct Phase {
     /// The number of peers that join the last large group.
     pub growth_count: u32,
     /// The peers that get SIGKILL midway.
-    pub killed_peers: Vec<u32>,
+    pub killed_peers: Vec<NodeSelector>,
     /// The peers that get SIGTERM midway.
-    pub terminated_peers: Vec<u32>,
+    pub terminated_peers: Vec<NodeSelector>,
     /// The share of the nodes that gets SIGKILL midway.
     pub restart_share: f64,
+}
+
+/// The node that a fault hits.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum NodeSelector {
+    Index(u32),
+    /// The node of machine 0 that has saved the most sends as a primary.
+    BusiestPrimary,
+}
+
+impl FromStr for NodeSelector {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text {
+            "primary" => Ok(Self::BusiestPrimary),
+            _ => text
+                .parse()
+                .map(Self::Index)
+                .with_context(|| format!("expected a node index or `primary`, got {text:?}")),
+        }
+    }
 }
 
 impl Phase {
@@ -115,9 +137,9 @@ mod tests {
 
     #[test]
     fn phase_is_parsed_from_key_value_pairs() {
-        let phase: Phase = "name=peak, duration=2m,rate=500,churn=2%,kill=1,kill=4".parse().unwrap();
+        let phase: Phase = "name=peak, duration=2m,rate=500,churn=2%,kill=1,kill=primary".parse().unwrap();
         assert_eq!((phase.name.as_str(), phase.seconds, phase.load.rate, phase.churn), ("peak", 120, 500.0, 0.02));
-        assert_eq!(phase.killed_peers, [1, 4]);
+        assert_eq!(phase.killed_peers, [NodeSelector::Index(1), NodeSelector::BusiestPrimary]);
     }
 
     #[test]

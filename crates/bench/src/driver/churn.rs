@@ -4,7 +4,11 @@ use super::{
     Driver, Machine,
     application::{Action, Call},
 };
-use crate::{arguments::CommonArguments, check::Violation, phase::ScheduledPhase};
+use crate::{
+    arguments::CommonArguments,
+    check::Violation,
+    phase::{NodeSelector, ScheduledPhase},
+};
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use listcast_local_cluster::LocalCluster;
@@ -38,21 +42,20 @@ impl ChurnOptions {
         let midway = Departure {
             phase: scheduled.index,
             time_us: scheduled.get_time_us(0.5),
-            index: 0,
+            index: None,
             may_substitute: false,
             is_kill: true,
             is_permanent: false,
         };
         let restart_count = (phase.restart_share * node_count as f64).round() as usize;
         let restarted = sample(&mut random, node_count, restart_count).into_iter();
-        let mut departures: Vec<_> = restarted.map(|index| Departure { index, ..midway }).collect();
+        let mut departures: Vec<_> = restarted.map(|index| Departure { index: Some(index), ..midway }).collect();
         for (named_peers, is_kill) in [(&phase.killed_peers, true), (&phase.terminated_peers, false)] {
-            let local_peers = named_peers.iter().filter(|peer| peers.contains(peer));
-            departures.extend(local_peers.map(|peer| Departure {
-                index: (peer - peers.start) as usize,
-                is_kill,
-                ..midway
-            }));
+            let indexes = named_peers.iter().filter_map(|selector| match selector {
+                NodeSelector::Index(peer) => peers.contains(peer).then(|| Some((peer - peers.start) as usize)),
+                NodeSelector::BusiestPrimary => (machine.index == 0).then_some(None),
+            });
+            departures.extend(indexes.map(|index| Departure { index, is_kill, ..midway }));
         }
         // Departures are evenly spaced, and the machines take turns.
         let churn_count = phase.churn * node_count as f64 * f64::from(phase.seconds) / 60.0;
@@ -60,7 +63,7 @@ impl ChurnOptions {
         for number in 0..(churn_count - offset).ceil() as u64 {
             departures.push(Departure {
                 time_us: scheduled.get_time_us((number as f64 + offset) / churn_count),
-                index: random.random_range(0..node_count),
+                index: Some(random.random_range(0..node_count)),
                 may_substitute: true,
                 is_kill: random.random_bool(self.kill_share),
                 is_permanent: random.random_bool(self.permanent_share),
@@ -75,7 +78,8 @@ impl ChurnOptions {
 struct Departure {
     phase: u8,
     time_us: u64,
-    index: usize,
+    /// `None` selects the busiest primary.
+    index: Option<usize>,
     /// Whether the next online node departs if the one at `index` is offline.
     may_substitute: bool,
     is_kill: bool,
@@ -100,8 +104,12 @@ impl Driver {
 
     async fn apply_departure(&self, cluster: &LocalCluster, departure: Departure, end_us: u64) -> Result<()> {
         let node_count = self.applications.len();
-        let candidates = (0..if departure.may_substitute { node_count } else { 1 })
-            .map(|step| (departure.index + step) % node_count);
+        let first_index = match departure.index {
+            Some(index) => index,
+            None => self.find_busiest_primary().await.context("no node has saved a send as a primary")?,
+        };
+        let candidates =
+            (0..if departure.may_substitute { node_count } else { 1 }).map(|step| (first_index + step) % node_count);
         let Some(index) = candidates.into_iter().find(|&index| self.get_application(index).is_online()) else {
             return Ok(());
         };

@@ -4,7 +4,7 @@ use super::Driver;
 use crate::{
     clock::MICROSECONDS_PER_SECOND,
     measure::Usage,
-    phase::{Phase, ScheduledPhase},
+    phase::{NodeSelector, Phase, ScheduledPhase},
 };
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
@@ -30,7 +30,8 @@ pub fn validate_phases(phases: &[Phase], workload: &Workload) -> Result<()> {
             phase.growth_count == 0 || !workload.large_groups().is_empty(),
             "phase {name:?}: grow needs --large-groups"
         );
-        for peer in phase.killed_peers.iter().chain(&phase.terminated_peers) {
+        for selector in phase.killed_peers.iter().chain(&phase.terminated_peers) {
+            let NodeSelector::Index(peer) = selector else { continue };
             ensure!(*peer < peer_count, "phase {name:?}: a node index must be below {peer_count}, got {peer}");
         }
     }
@@ -103,6 +104,16 @@ impl Driver {
             self.usage_meter.lock().record_counters(index, counters);
         }
         status["roles"]["is_controller"] == true
+    }
+
+    /// Returns the index of the local node that has saved the most sends as a primary.
+    pub(super) async fn find_busiest_primary(&self) -> Option<usize> {
+        let send_counts = (0..self.applications.len()).map(|index| async move {
+            let application = Some(self.get_application(index)).filter(|application| application.is_online())?;
+            let status = timeout(STATUS_TIMEOUT, application.connection.get_status()).await.ok()?.ok()?;
+            Some((status["counters"]["shard_send_count"].as_u64().filter(|&count| count > 0)?, index))
+        });
+        join_all(send_counts).await.into_iter().flatten().max().map(|(_, index)| index)
     }
 
     async fn print_progress(&self, phases: &[ScheduledPhase]) {
