@@ -2,7 +2,8 @@
 //!
 //! The window keeps a primary's queue short, so the excess waits here, where it costs nothing and can still be refused.
 //! A long queue is no evidence of overload, because a failover or a pipelining client causes one too. The evidence is a
-//! queue that grows again and again while the shard answers late. See `journal/admission-control.md`.
+//! queue that grows again and again while the shard answers late, or late answers even to a tiny window. See
+//! `journal/admission-control.md`.
 
 use listcast_directory::ShardId;
 use listcast_wire::Time;
@@ -17,7 +18,7 @@ const MIN_TARGET_DELAY: Duration = Duration::from_millis(60);
 const MAX_TARGET_DELAY: Duration = Duration::from_millis(500);
 /// The fastest reply counts as at most this.
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
-/// The smallest windows of all peers add up to this, within the limits below.
+/// While replies are late by at most twice the target delay, the smallest windows of all peers add up to this.
 const SHARD_CALL_BUDGET: usize = 512;
 const MIN_WINDOW: usize = 2;
 const INITIAL_WINDOW: usize = 16;
@@ -27,7 +28,7 @@ const RISE_INTERVAL: Duration = Duration::from_millis(150);
 /// A queue of this length may be one client's pipeline, so it must have grown for `PIPELINE_DURATION`.
 const PIPELINE_CALL_COUNT: usize = 512;
 const PIPELINE_DURATION: Duration = Duration::from_secs(2);
-/// No pipeline shrinks its own window to this. Such a queue need not grow, because the API stops reading at its limit.
+/// No pipeline shrinks its own window to this. Such a queue need not grow, because callers limit their concurrency.
 const STARVED_WINDOW: f32 = 6.0;
 const STARVED_DURATION: Duration = Duration::from_millis(500);
 /// Overload ends after this time without a refusal.
@@ -49,11 +50,15 @@ struct Gate {
     /// The counters of the calls that wait for the window, in ascending order.
     waiting: VecDeque<u64>,
     base_latency: Duration,
+    /// The time that the latest released call took to be answered or to time out.
+    latest_latency: Duration,
     target_delay: Duration,
     growth: Option<Growth>,
-    /// Since when a pipeline has waited behind a starved window.
+    /// Since when every reply has been late while calls waited behind a starved window.
     starved_since: Option<Time>,
     overloaded_until: Time,
+    /// Whether the shard has not answered since [`AdmissionControl::block_gate`].
+    is_blocked: bool,
 }
 
 #[derive(Default)]
@@ -72,7 +77,10 @@ impl AdmissionControl {
 
     /// Returns whether a new call must be refused.
     pub fn refuse_call(&mut self, now: Time, key: ShardId) -> bool {
-        let is_full = |gate: &&mut Gate| now < gate.overloaded_until && gate.waiting.len() >= gate.window as usize;
+        let is_full = |gate: &&mut Gate| {
+            (gate.is_blocked && gate.released_count > 0)
+                || (now < gate.overloaded_until && gate.waiting.len() >= gate.window as usize)
+        };
         self.gates.get_mut(&key).filter(is_full).map(|gate| gate.overloaded_until = now + OVERLOAD_LIFETIME).is_some()
     }
 
@@ -94,19 +102,40 @@ impl AdmissionControl {
     pub fn record_reply(&mut self, now: Time, key: ShardId, latency: Duration) -> Vec<u64> {
         let Some(gate) = self.gates.get_mut(&key) else { return Vec::new() };
         gate.base_latency = gate.base_latency.min(latency);
-        // Over one round trip, these steps scale the window by the target latency over the actual one, or by at most 2.
-        let step = ((gate.base_latency + gate.target_delay).div_duration_f32(latency) - 1.0).min(1.0);
-        if !gate.waiting.is_empty() {
-            gate.window = (gate.window + step).max(gate.min_window);
-        } else if step < 0.0 {
-            gate.window = (gate.window.min(gate.released_count as f32) + step).max(gate.min_window);
-        }
+        gate.is_blocked = false;
+        gate.adapt_window(latency);
         let is_late = latency > gate.base_latency + gate.target_delay / 2;
-        if gate.detect_starvation(now) || (is_late && gate.detect_growth(now)) {
+        if gate.detect_starvation(now, is_late) || (is_late && gate.detect_growth(now)) {
             (gate.overloaded_until, gate.growth) = (now + OVERLOAD_LIFETIME, None);
             return gate.waiting.iter().skip(gate.window as usize).rev().copied().collect();
         }
         Vec::new()
+    }
+
+    /// Adapts the window to a call that timed out `latency` after its release.
+    pub fn record_timeout(&mut self, key: ShardId, latency: Duration) {
+        if let Some(gate) = self.gates.get_mut(&key).filter(|gate| latency > gate.get_target_latency()) {
+            gate.adapt_window(latency);
+        }
+    }
+
+    /// Refuses new calls while others are in flight, until the shard answers or its primary changes.
+    pub fn block_gate(&mut self, key: ShardId) {
+        self.gates.get_mut(&key).into_iter().for_each(|gate| gate.is_blocked = true);
+    }
+
+    /// Forgets what is known about the previous primary. The new one may be farther away.
+    pub fn handle_primary_change(&mut self, key: ShardId) {
+        self.gates
+            .get_mut(&key)
+            .into_iter()
+            .for_each(|gate| (gate.base_latency, gate.is_blocked) = (MAX_BASE_LATENCY, false));
+    }
+
+    /// Returns whether a call with `timeout` has waited for so long that it would probably time out in flight. Its
+    /// outcome would be unknown, and its timeout would release the next such call, so that the window limited nothing.
+    pub fn is_too_late(&self, key: ShardId, timeout: Duration, remaining_time: Duration) -> bool {
+        self.gates.get(&key).is_some_and(|gate| remaining_time < (timeout / 2).min(gate.latest_latency * 4))
     }
 
     /// Removes a resolved call, released or not.
@@ -143,10 +172,12 @@ impl Gate {
             released_count: 0,
             waiting: VecDeque::new(),
             base_latency: MAX_BASE_LATENCY,
+            latest_latency: Duration::ZERO,
             target_delay: (TARGET_DELAY_PER_PEER * peer_count as u32).clamp(MIN_TARGET_DELAY, MAX_TARGET_DELAY),
             growth: None,
             starved_since: None,
             overloaded_until: Time::default(),
+            is_blocked: false,
         }
     }
 
@@ -154,8 +185,26 @@ impl Gate {
         self.released_count < self.window as usize
     }
 
-    fn detect_starvation(&mut self, now: Time) -> bool {
-        let is_starved = self.window <= STARVED_WINDOW && self.waiting.len() >= PIPELINE_CALL_COUNT;
+    fn get_target_latency(&self) -> Duration {
+        self.base_latency + self.target_delay
+    }
+
+    fn adapt_window(&mut self, latency: Duration) {
+        self.latest_latency = latency;
+        // Over one round trip, these steps scale the window by the target latency over the actual one, or by at most 2.
+        let step = (self.get_target_latency().div_duration_f32(latency) - 1.0).min(1.0);
+        // A slow shard cannot serve `SHARD_CALL_BUDGET` calls in time, so the lower bound yields to long latencies.
+        let ratio = (2 * self.target_delay).div_duration_f32(latency.saturating_sub(self.base_latency));
+        let min_window = (self.min_window * ratio.min(1.0).powi(2)).max(MIN_WINDOW as f32);
+        if !self.waiting.is_empty() {
+            self.window = (self.window + step).max(min_window);
+        } else if step < 0.0 {
+            self.window = (self.window.min(self.released_count as f32) + step).max(min_window);
+        }
+    }
+
+    fn detect_starvation(&mut self, now: Time, is_late: bool) -> bool {
+        let is_starved = is_late && self.window <= STARVED_WINDOW && self.waiting.len() as f32 > self.window;
         self.starved_since = is_starved.then(|| self.starved_since.unwrap_or(now));
         self.starved_since.is_some_and(|time| now - time >= STARVED_DURATION)
     }
@@ -254,17 +303,20 @@ mod tests {
 
     #[test]
     fn pipeline_of_constant_length_is_refused_if_other_peers_keep_the_shard_late() {
-        let mut control = AdmissionControl::default();
-        (1..=4096).for_each(|counter| _ = control.add_call(SHARD, counter, 256));
-        let refusal_step = (1..100).find(|&step| {
-            let (now, latency) = (Time(step * 50_000), Duration::from_millis(if step == 1 { 10 } else { 200 }));
-            let excess = control.record_reply(now, SHARD, latency);
-            control.remove_call(now, SHARD, step);
-            while control.release_call(SHARD).is_some() {}
-            control.add_call(SHARD, 4096 + step, 256);
-            !excess.is_empty()
-        });
-        assert!(refusal_step.is_some());
+        for (peer_count, length, latency_ms) in [(256, 4096, 200), (256, 50, 200), (20, 400, 500)] {
+            let mut control = AdmissionControl::default();
+            (1..=length).for_each(|counter| _ = control.add_call(SHARD, counter, peer_count));
+            let refusal_step = (1..100).find(|&step| {
+                let latency = Duration::from_millis(if step == 1 { 10 } else { latency_ms });
+                let now = Time(step * 50_000);
+                let excess = control.record_reply(now, SHARD, latency);
+                control.remove_call(now, SHARD, step);
+                while control.release_call(SHARD).is_some() {}
+                control.add_call(SHARD, length + step, peer_count);
+                !excess.is_empty()
+            });
+            assert!(refusal_step.is_some(), "{length} calls of one of {peer_count} peers");
+        }
     }
 
     #[test]

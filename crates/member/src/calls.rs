@@ -1,8 +1,9 @@
 //! The calls in flight: numbering, retransmission across failover, timeouts and the sender's fan-out.
 
 use crate::admission::AdmissionControl;
+use crate::congestion::CongestionLimit;
 use crate::outbox::{MemberOutput, Outbox};
-use listcast_directory::{ClusterSettings, Context, ShardId};
+use listcast_directory::{ClusterSettings, Context, DirectoryUpdate, ShardId};
 use listcast_group::protocol::{Broadcast, Call, Message, SizeClass, ToShard};
 use listcast_group::{
     ErrorCode, GroupName, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PAGE_MEMBERS, MAX_UNCONFIRMED_MEMBERSHIPS,
@@ -28,10 +29,12 @@ struct PendingCall {
     /// `None` if no caller waits for the result.
     token: Option<u64>,
     request: Request,
+    submission_time: Time,
     deadline: Time,
-    /// The call's gate in admission control, and when it has passed it.
+    /// The call's gate in admission control.
     gate: ShardId,
-    release_time: Time,
+    /// When the call passed its gate. `None` before that, and after a change of primary.
+    release_time: Option<Time>,
     was_transmitted: bool,
 }
 
@@ -73,6 +76,7 @@ pub(crate) struct Calls {
     deadlines: BTreeSet<(Time, u64)>,
     retries: Timers<GroupName>,
     admission: AdmissionControl,
+    congestion: CongestionLimit,
     pub completions: VecDeque<(u64, Result<Response, OperationError>)>,
 }
 
@@ -88,7 +92,15 @@ impl Calls {
         self.pending_bytes += get_request_size(&request);
         self.pending.insert(
             counter,
-            PendingCall { token, request, deadline, gate, release_time: context.now, was_transmitted: false },
+            PendingCall {
+                token,
+                request,
+                submission_time: context.now,
+                deadline,
+                gate,
+                release_time: None,
+                was_transmitted: false,
+            },
         );
         self.deadlines.insert((deadline, counter));
         self.detached_count += usize::from(token.is_none());
@@ -97,16 +109,27 @@ impl Calls {
         }
     }
 
-    fn release_calls(&mut self, context: &Context, outbox: &mut Outbox, gate: ShardId) {
+    /// Fills the window of `gate`. Calls that have too little time left end with `code` instead.
+    fn release_calls(&mut self, context: &Context, outbox: &mut Outbox, gate: ShardId, code: ErrorCode) {
         while let Some(counter) = self.admission.release_call(gate) {
-            self.enqueue_call(context, outbox, counter);
+            let is_too_late = |call: &PendingCall| {
+                self.admission.is_too_late(gate, call.request.timeout, call.deadline - context.now)
+            };
+            if !self.pending.get(&counter).is_some_and(is_too_late) {
+                self.enqueue_call(context, outbox, counter);
+            } else if let Some(PendingCall { token, request, .. }) = self.remove_call(context.now, counter) {
+                let Request { group, timeout, .. } = &request;
+                let message = format!("the shard of group {group:?} is too slow for a timeout of {timeout:.1?}");
+                self.completions
+                    .extend(token.map(|token| (token, Err(create_local_error(&request, false, code, message)))));
+            }
         }
     }
 
     /// Appends a call that admission control has released to its group's queue.
     fn enqueue_call(&mut self, context: &Context, outbox: &mut Outbox, counter: u64) {
         let Some(call) = self.pending.get_mut(&counter) else { return };
-        call.release_time = context.now;
+        call.release_time = Some(context.now);
         let group = call.request.group.clone();
         let queue = self.queues.entry(group.clone()).or_default();
         queue.counters.push_back(counter);
@@ -125,6 +148,11 @@ impl Calls {
         }
         if is_new_load(request) && self.admission.refuse_call(context.now, gate) {
             return Err(create_overload_error(&request.group));
+        }
+        let submission_times = self.pending.values().rev().map(|call| call.submission_time);
+        if is_new_load(request) && self.congestion.refuse_call(context.now, submission_times) {
+            let message = "the cluster receives more operations than its shards can answer";
+            return Err(OperationError::refused(ErrorCode::Overloaded, message));
         }
         Ok(())
     }
@@ -149,8 +177,12 @@ impl Calls {
         destinations: Option<DestinationSet>,
     ) -> Option<GroupName> {
         let &PendingCall { gate, release_time, .. } = self.pending.get(&counter)?;
-        for excess_counter in self.admission.record_reply(context.now, gate, context.now - release_time) {
-            self.refuse_waiting_call(context.now, excess_counter);
+        if let Some(latency) = release_time.map(|time| context.now - time) {
+            let peer_count = context.directory.live_peer_count();
+            self.congestion.record_reply(context.now, gate, latency, self.pending.len(), peer_count);
+            for excess_counter in self.admission.record_reply(context.now, gate, latency) {
+                self.refuse_waiting_call(context.now, excess_counter);
+            }
         }
         let PendingCall { token, request: Request { group, operation, .. }, .. } =
             self.remove_call(context.now, counter)?;
@@ -162,7 +194,7 @@ impl Calls {
             }
             queue.fill_window(&mut self.pending, outbox);
         }
-        self.release_calls(context, outbox, gate);
+        self.release_calls(context, outbox, gate, ErrorCode::Overloaded);
         let result = result.map_err(|code| describe_error(code, &group, &operation));
         if let (Ok(Response::Sent { sequence }), Operation::Send { payload, .. }, Some(destinations)) =
             (&result, operation, destinations)
@@ -197,11 +229,16 @@ impl Calls {
     }
 
     /// Sends the calls of each group whose primary has changed.
-    pub fn reroute_calls(&mut self, context: &Context, outbox: &mut Outbox) {
+    pub fn reroute_calls(&mut self, context: &Context, outbox: &mut Outbox, update: &DirectoryUpdate) {
+        update.shards.iter().for_each(|&shard| self.admission.handle_primary_change(shard));
         let is_moved =
             |(group, queue): &(&GroupName, &GroupQueue)| outbox.find_primary(context, group) != queue.primary;
         let groups: Vec<GroupName> = self.queues.iter().filter(is_moved).map(|(group, _)| group.clone()).collect();
         for group in groups {
+            // The wait for a failover says nothing about the new primary's load.
+            for counter in &self.queues[&group].counters {
+                self.pending.get_mut(counter).into_iter().for_each(|call| call.release_time = None);
+            }
             self.transmit_queue(context, outbox, &group);
         }
     }
@@ -210,9 +247,10 @@ impl Calls {
         let mut shortened_groups = Vec::new();
         while let Some(&(deadline, counter)) = self.deadlines.first()
             && deadline <= context.now
-            && let Some(PendingCall { token, request, was_transmitted, gate, .. }) =
+            && let Some(PendingCall { token, request, was_transmitted, gate, release_time, .. }) =
                 self.remove_call(context.now, counter)
         {
+            release_time.into_iter().for_each(|time| self.admission.record_timeout(gate, context.now - time));
             let message = describe_timeout(context, &request);
             let error = create_local_error(&request, was_transmitted, ErrorCode::Unavailable, message);
             self.completions.extend(token.map(|token| (token, Err(error))));
@@ -220,11 +258,16 @@ impl Calls {
         }
         for (group, gate) in shortened_groups {
             self.queues.get_mut(&group).into_iter().for_each(|queue| queue.fill_window(&mut self.pending, outbox));
-            self.release_calls(context, outbox, gate);
+            self.release_calls(context, outbox, gate, ErrorCode::Unavailable);
         }
         while let Some(group) = self.retries.pop_due(context.now) {
             if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.primary.is_some()) {
                 queue.timeout_count += 1;
+                if let Some(call) = queue.counters.front().and_then(|counter| self.pending.get(counter))
+                    && self.congestion.explains_silence(context.now, call.gate)
+                {
+                    self.admission.block_gate(call.gate);
+                }
             }
             self.transmit_queue(context, outbox, &group);
         }

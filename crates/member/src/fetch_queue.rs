@@ -16,6 +16,8 @@ const MIN_SHARE_BYTES: usize = 32 << 10;
 /// A group with a short backlog gets at least this much, so at most 256 fetches are in flight.
 const MIN_ANSWER_BYTES: usize = 4 << 10;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The timeout doubles while fetches time out, because a slow primary would otherwise queue each answer many times.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -37,6 +39,8 @@ pub(crate) struct FetchQueue {
     /// The mean size of the messages of the latest answer that had any.
     message_bytes: Option<usize>,
     last_answer_bytes: usize,
+    timeout_doubling_count: u32,
+    timeout_change_time: Time,
 }
 
 impl FetchQueue {
@@ -88,8 +92,24 @@ impl FetchQueue {
         let group = self.timers.pop_due(now)?;
         let awaited =
             if let Some(&Phase::Delayed(awaited)) = self.phases.get(&group) { awaited } else { Sequence::MAX };
-        self.cancel_fetch(&group);
+        // Fetches that started before the latest doubling are no evidence for another.
+        if self.cancel_fetch(&group) && now - self.timeout_change_time >= self.get_answer_timeout() {
+            self.timeout_doubling_count = (self.timeout_doubling_count + 1).min(MAX_TIMEOUT_DOUBLINGS);
+            self.timeout_change_time = now;
+        }
         Some((group, awaited))
+    }
+
+    fn get_answer_timeout(&self) -> Duration {
+        ANSWER_TIMEOUT * (1 << self.timeout_doubling_count)
+    }
+
+    /// Halves the timeout for each period of twice its length in which no fetch has timed out.
+    fn decay_answer_timeout(&mut self, now: Time) {
+        while self.timeout_doubling_count > 0 && now - self.timeout_change_time >= 2 * self.get_answer_timeout() {
+            self.timeout_change_time = self.timeout_change_time + 2 * self.get_answer_timeout();
+            self.timeout_doubling_count -= 1;
+        }
     }
 
     /// Returns the next group to fetch and the size limit of the answer. `count_missing` returns the number of messages
@@ -107,7 +127,8 @@ impl FetchQueue {
                 self.phases.insert(group.clone(), Phase::InFlight(max_bytes as u32));
                 self.in_flight_count += 1;
                 self.in_flight_bytes += max_bytes;
-                self.timers.set(group.clone(), context.now + ANSWER_TIMEOUT);
+                self.decay_answer_timeout(context.now);
+                self.timers.set(group.clone(), context.now + self.get_answer_timeout());
                 return Some((group, max_bytes as u32));
             }
         }

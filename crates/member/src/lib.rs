@@ -10,6 +10,7 @@
 mod ack_queue;
 mod admission;
 mod calls;
+mod congestion;
 mod fetch_queue;
 mod holes;
 mod inbox;

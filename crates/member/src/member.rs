@@ -159,7 +159,7 @@ impl Member {
     /// Redirects the calls whose primary has changed.
     pub fn handle_directory_update(&mut self, context: &Context, update: &DirectoryUpdate) {
         self.outbox.remove_stale_hints(context, update);
-        self.calls.reroute_calls(context, &mut self.outbox);
+        self.calls.reroute_calls(context, &mut self.outbox, update);
     }
 
     /// Runs due timers and the work that earlier inputs have made possible.
