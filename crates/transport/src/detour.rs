@@ -22,6 +22,10 @@ const SCAN_LENGTH: u32 = 64;
 const PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(1);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Acknowledgments that are later than this suggest a slow neighbor, which probes would slow down further. The interval
+/// then grows with the square of their delay.
+const TOLERATED_ACK_DELAY: Duration = Duration::from_millis(100);
+const MAX_STRETCHED_INTERVAL: Duration = Duration::from_secs(10);
 /// A burst lasts this long, and has at least [`MIN_BURST_COUNT`] probes.
 const PROBE_BURST: Duration = Duration::from_millis(500);
 const MIN_BURST_COUNT: u32 = 6;
@@ -109,6 +113,7 @@ impl RelaySelector {
         directory: &Directory,
         ends: [PeerIndex; 2],
         failure_count: u32,
+        late_ack_delay: Duration,
         path: &mut PathState,
     ) -> Vec<PeerIndex> {
         let Some(round) = failure_count.checked_sub(FIRST_SEARCH_FAILURE_COUNT) else { return Vec::new() };
@@ -122,10 +127,13 @@ impl RelaySelector {
         let scanned = (0..SCAN_LENGTH.min(index_limit)).map(|offset| PeerIndex((start + offset) % index_limit));
         let known = self.working_relays.0.iter().chain(&self.recent_senders.0).copied();
         let interval = PROBE_INTERVAL_PER_PEER * directory.live_peer_count() as u32;
+        let stretch = late_ack_delay.div_duration_f32(TOLERATED_ACK_DELAY).max(1.0).powi(2);
         let interval = interval.clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+        let burst = PROBE_BURST.max(interval * MIN_BURST_COUNT);
+        let interval = interval.mul_f32(stretch).min(MAX_STRETCHED_INTERVAL);
         let mut relays = Vec::new();
         for index in known.chain(scanned) {
-            if relays.len() == round_size || self.budget_full_at - now >= PROBE_BURST.max(interval * MIN_BURST_COUNT) {
+            if relays.len() == round_size || self.budget_full_at - now >= burst {
                 return relays;
             }
             let is_untried = !ends.contains(&index) && !path.tried_relays.contains(&index);

@@ -307,7 +307,9 @@ impl Sender {
             timers.timeout_count += 1;
             // Backoff starts late, so that random loss is rarely mistaken for a failure.
             let backoff = 1 << timers.timeout_count.saturating_sub(2).min(8);
-            timers.retransmit_at = now + (timeout * backoff).min(MAX_RETRANSMISSION_INTERVAL).max(timeout);
+            // A neighbor that is merely slow must not spend its time on duplicates.
+            let max_interval = MAX_RETRANSMISSION_INTERVAL.max(4 * self.late_ack_delay).min(GIVE_UP_TIMEOUT / 2);
+            timers.retransmit_at = now + (timeout * backoff).min(max_interval).max(timeout);
             if timers.timeout_count == 3 {
                 self.window.collapse();
             }

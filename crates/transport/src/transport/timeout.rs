@@ -70,7 +70,14 @@ impl Transport {
         let link = &mut self.links[id];
         let (Some(local), Some(remote)) = (self.local, link.endpoint()) else { return };
         let ends = [local.index, remote.index];
-        let relays = self.relays.select_relays(now, directory, ends, failure_count, &mut link.path);
+        let relays = self.relays.select_relays(
+            now,
+            directory,
+            ends,
+            failure_count,
+            self.late_acks.get_delay(now),
+            &mut link.path,
+        );
         if link.path.current != Path::Direct {
             self.send_probe(Some(directory), id, Path::Direct);
         }
