@@ -20,6 +20,12 @@ const LEADER_LEASE: Duration = Duration::from_millis(200);
 /// A leader that has not heard a majority for this long steps down.
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(1200);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The election timeout is at least this multiple of the longest recent gap between a leader's messages, up to
+/// `MAX_STRETCHED_TIMEOUT`. On a machine that is short of CPU, a new leader would be just as late.
+const CONTACT_GAP_MULTIPLE: u32 = 3;
+const MAX_STRETCHED_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The longest recent gap shrinks by this fraction of the time that passes.
+const CONTACT_GAP_DECAY_DIVISOR: u32 = 20;
 /// The election timeout doubles at most this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 
@@ -32,6 +38,8 @@ pub(super) struct Election {
     pub authorized_runs: BTreeMap<RaftId, RunId>,
     role: (StateRole, u64),
     lease_deadline: Time,
+    last_contact_time: Time,
+    max_contact_gap: Duration,
     transfer_deadline: Time,
     backoff_exponent: u32,
     /// Votes that raft-rs does not see until they form a safe quorum.
@@ -47,6 +55,8 @@ impl Election {
             authorized_runs: BTreeMap::new(),
             role: (StateRole::Follower, 0),
             lease_deadline: now,
+            last_contact_time: now,
+            max_contact_gap: Duration::ZERO,
             transfer_deadline: now,
             backoff_exponent: 0,
             withheld_votes: BTreeMap::new(),
@@ -69,11 +79,20 @@ impl Replica {
         let is_earlier_voter = |&id: &RaftId| id < self.options.raft_id && id != self.election.last_leader_id;
         let rank = self.iter_voters().filter(is_earlier_voter).count() as u32;
         let jitter = ELECTION_STAGGER.mul_f32(self.election.random.random_range(0.0..0.5));
-        let timeout = (MIN_ELECTION_TIMEOUT + jitter) * (1 << self.election.backoff_exponent) + ELECTION_STAGGER * rank;
+        let backoff = MIN_ELECTION_TIMEOUT * (1 << self.election.backoff_exponent);
+        let timeout = backoff.max(self.election.max_contact_gap * CONTACT_GAP_MULTIPLE)
+            + jitter * (1 << self.election.backoff_exponent)
+            + ELECTION_STAGGER * rank;
         self.election.deadline = now + if self.is_sole_voter() { 2 * HEARTBEAT_INTERVAL } else { timeout };
     }
 
     pub(super) fn record_leader_contact(&mut self, now: Time) {
+        let gap = now - std::mem::replace(&mut self.election.last_contact_time, now);
+        let decayed_gap = self.election.max_contact_gap.saturating_sub(gap / CONTACT_GAP_DECAY_DIVISOR);
+        let is_same_leader = self.election.last_leader_id == self.node.raft.leader_id;
+        let counted_gap =
+            if is_same_leader { gap.min(MAX_STRETCHED_TIMEOUT / CONTACT_GAP_MULTIPLE) } else { Duration::ZERO };
+        self.election.max_contact_gap = decayed_gap.max(counted_gap);
         self.election.last_leader_id = self.node.raft.leader_id;
         self.election.lease_deadline = now + LEADER_LEASE;
         self.election.backoff_exponent = 0;
