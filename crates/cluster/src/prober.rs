@@ -7,6 +7,7 @@ use listcast_directory::control::{Recipient, ToController};
 use listcast_directory::{Directory, SiteId};
 use listcast_wire::{Endpoint, Time};
 use rand::RngExt;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The interval between ring pings grows with the cluster, in which a larger share of the peers is idle.
@@ -15,9 +16,13 @@ const MIN_RING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RING_INTERVAL: Duration = Duration::from_secs(4);
 /// Further probes are dropped; the controllers then lack this witness's answer.
 const MAX_PROBE_COUNT: usize = 256;
+/// A failed probe is forgotten after this time.
+const LATE_PONG_TIMEOUT: Duration = Duration::from_secs(6);
 /// The round-trip time that is assumed for another site until one is measured.
 const DEFAULT_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(100);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A witness must answer within the leader's round. It reports a longer round trip instead of waiting for it.
+const MAX_WITNESS_ROUND_TRIP: Duration = Duration::from_millis(110);
 
 /// Who needs the result of a probe.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,15 +32,16 @@ enum Purpose {
 }
 
 impl Purpose {
-    /// Returns the number of pings, and the time to wait for each one in addition to the round trip.
-    fn get_schedule(self) -> (u32, Duration) {
+    /// Returns the number of pings, and the time to wait for each one.
+    fn get_schedule(self, round_trip: Duration) -> (u32, Duration) {
         match self {
-            Self::Watch => (4, Duration::from_millis(150)),
-            Self::Witness { .. } => (3, Duration::from_millis(70)),
+            Self::Watch => (4, Duration::from_millis(150) + round_trip),
+            Self::Witness { .. } => (3, Duration::from_millis(70) + round_trip.min(MAX_WITNESS_ROUND_TRIP)),
         }
     }
 }
 
+#[derive(Clone, Copy)]
 struct Probe {
     target: Endpoint,
     purpose: Purpose,
@@ -44,9 +50,9 @@ struct Probe {
 }
 
 impl Probe {
-    fn report_result(&self, round_trip_time: Option<Duration>, outbox: &mut Outbox) {
+    fn report_result(&self, round_trip_time: Option<Duration>, answer_delay: Duration, outbox: &mut Outbox) {
         if let Purpose::Witness { probe_id, controller } = self.purpose {
-            let result = ToController::ProbeResult { probe_id, target: self.target, round_trip_time };
+            let result = ToController::ProbeResult { probe_id, target: self.target, round_trip_time, answer_delay };
             outbox.send_to_controller(controller, result);
         }
     }
@@ -55,7 +61,10 @@ impl Probe {
 /// The probes in progress.
 #[derive(Default)]
 pub(crate) struct Prober {
+    pub late_ack_delay: Duration,
     probes: Vec<Probe>,
+    /// The latest witness probes that have failed. A late pong still shows that its sender is only slow.
+    failed_probes: VecDeque<Probe>,
     next_round_time: Option<Time>,
     /// A slowly decaying maximum per site. Late answers raise it, so timeouts stretch under overload.
     round_trip_times: Vec<(SiteId, Duration)>,
@@ -72,8 +81,10 @@ impl Prober {
     }
 
     pub fn handle_pong(&mut self, directory: &Directory, from: Endpoint, round_trip: Duration, outbox: &mut Outbox) {
-        for probe in self.probes.extract_if(.., |probe| probe.target == from) {
-            probe.report_result(Some(round_trip), outbox);
+        let failed_probe = self.failed_probes.iter().rfind(|probe| probe.target == from).copied();
+        self.failed_probes.retain(|probe| probe.target != from);
+        for probe in self.probes.extract_if(.., |probe| probe.target == from).chain(failed_probe) {
+            probe.report_result(Some(round_trip), self.late_ack_delay, outbox);
         }
         let Some(location) = directory.get_live_location(from.index) else { return };
         let sample = round_trip.min(MAX_ROUND_TRIP);
@@ -92,10 +103,14 @@ impl Prober {
             if now < probe.deadline {
                 return true;
             }
-            let (ping_limit, wait_time) = probe.purpose.get_schedule();
+            let round_trip = self.estimate_round_trip(directory, local, probe.target);
+            let (ping_limit, wait_time) = probe.purpose.get_schedule(round_trip);
             if probe.ping_count == ping_limit {
-                probe.report_result(None, outbox);
-                silent_peers.extend((probe.purpose == Purpose::Watch).then_some(probe.target));
+                probe.report_result(None, self.late_ack_delay.max(round_trip), outbox);
+                match probe.purpose {
+                    Purpose::Watch => silent_peers.push(probe.target),
+                    Purpose::Witness { .. } => self.failed_probes.push_back(*probe),
+                }
                 return false;
             }
             let Some(recipient) = find_recipient(directory, probe.target) else {
@@ -106,10 +121,11 @@ impl Prober {
             outbox.send_to_peer(recipient, ClusterMessage::Ping { timestamp: now.0, version: directory.version() });
             outbox.statistics.pings_sent += 1;
             probe.ping_count += 1;
-            probe.deadline = now + wait_time + self.estimate_round_trip(directory, local, probe.target);
+            probe.deadline = now + wait_time;
             true
         });
         self.probes = probes;
+        self.failed_probes.drain(..self.failed_probes.len().saturating_sub(MAX_PROBE_COUNT));
         silent_peers
     }
 
@@ -128,6 +144,7 @@ impl Prober {
         if self.next_round_time.is_some_and(|time| now < time) {
             return;
         }
+        self.failed_probes.retain(|probe| now - probe.deadline < LATE_PONG_TIMEOUT);
         // The first round waits an interval, by which time the neighbors have learned of this process.
         if self.next_round_time.is_some() {
             get_watched_peers(directory, local)

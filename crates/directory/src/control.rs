@@ -105,8 +105,10 @@ pub enum ToController {
         probe_id: u64,
         /// The probed process.
         target: Endpoint,
-        /// The time until the target answered, or `None` if it did not.
+        /// The time until the target answered, or `None` if it did not. A late answer causes a second result.
         round_trip_time: Option<Duration>,
+        /// How late the sender's live neighbors have recently answered.
+        answer_delay: Duration,
     },
     /// The sender is alive, and this is its condition. It clears a suspicion and reverts a `Down` state. Sent in answer
     /// to [`FromController::Ping`], on finding itself marked down, and when a field changes. Answered by

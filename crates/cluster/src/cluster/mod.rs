@@ -20,6 +20,7 @@ use listcast_directory::control::{AdmissionRequest, ClusterStatus, ToController}
 use listcast_directory::{Context, Directory, DirectoryCache, DirectoryUpdate, Epoch, ShardId, ShardReport};
 use listcast_wire::{Endpoint, PeerId, Time};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// The number of ordinary peers that are remembered besides the controllers.
 const REMEMBERED_PEER_COUNT: usize = 8;
@@ -181,6 +182,12 @@ impl Cluster {
     #[inline]
     pub fn set_storage_full(&mut self, is_storage_full: bool) {
         self.set_condition(Condition { is_storage_full, ..self.reporter.condition() });
+    }
+
+    /// Sets how late acknowledgments have recently been, which tells the controllers how much a failed probe proves.
+    #[inline]
+    pub fn set_late_ack_delay(&mut self, delay: Duration) {
+        self.prober.late_ack_delay = delay;
     }
 
     /// Asks the controllers to move every role away from this process.

@@ -2,6 +2,7 @@
 
 use super::MAX_BATCH_ITEM_COUNT;
 use super::draft::find_recipient;
+use super::grace::{HostDelays, get_grace_period};
 use crate::ControllerOutput;
 use crate::output::OutputQueue;
 use listcast_directory::control::FromController;
@@ -23,8 +24,10 @@ const MAX_INVESTIGATION_COUNT: usize = 1 << 14;
 /// Failures count as a mass failure when this window has more than [`MIN_MASS_FAILURE_COUNT`] and 5% of the peers.
 const MASS_FAILURE_WINDOW: Duration = Duration::from_secs(10);
 const MIN_MASS_FAILURE_COUNT: usize = 8;
-/// During a mass failure, a verdict must be confirmed by new witnesses after this delay.
-const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
+/// During a mass failure, a verdict must be confirmed by new witnesses after a delay. It grows with the cluster, as the
+/// cost of wrong verdicts does.
+const CONFIRMATION_DELAY_PER_PEER: Duration = Duration::from_micros(250);
+const MAX_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// Peers that start together have adjacent indexes and often fail together, which leaves no live ring neighbor to report
 /// them. So each failure casts suspicion on its ring successor and, if that has failed too, on this many more.
 const SUCCESSOR_FAN_OUT: usize = 4;
@@ -39,7 +42,10 @@ struct Investigation {
     deadline: Time,
     probe_id: Option<u64>,
     round_count: u32,
-    is_confirming: bool,
+    /// When a round first ended with evidence of failure.
+    evidence_time: Option<Time>,
+    /// The longest recent delay of live peers, among the witnesses' neighbors and on the suspect's host.
+    answer_delay: Duration,
     /// Absent if it was opened because a ring predecessor had failed.
     reporter_host: Option<HostId>,
     /// The witnesses of this round that have not answered.
@@ -68,6 +74,7 @@ pub(super) struct Detector {
     recent_failure_times: VecDeque<Time>,
     /// The witnesses of a busy leader. One that misses a round is replaced.
     regular_witnesses: Vec<Endpoint>,
+    host_delays: HostDelays,
     live_peer_count: usize,
     last_probe_id: u64,
 }
@@ -108,13 +115,20 @@ impl Detector {
         }
     }
 
-    pub fn record_probe(&mut self, now: Time, probe_id: u64, witness: Endpoint, suspect: Endpoint, is_reachable: bool) {
+    /// Records that `suspect` has answered a probe of any round, possibly after its verdict.
+    pub fn record_answer(&mut self, now: Time, directory: &Directory, suspect: Endpoint, round_trip_time: Duration) {
+        self.clear_suspicion(suspect);
+        if let Some(record) = directory.get_peer(suspect.index) {
+            self.host_delays.record_answer(now, record.host, round_trip_time);
+        }
+    }
+
+    /// Records a failed probe. `delay` is how late the live neighbors of `witness` have answered.
+    pub fn record_silence(&mut self, now: Time, probe_id: u64, witness: Endpoint, suspect: Endpoint, delay: Duration) {
         let Some(investigation) = self.investigations.get_mut(&suspect) else { return };
         let position = investigation.pending_witnesses.iter().position(|location| location.endpoint == witness);
         let Some(position) = position.filter(|_| investigation.probe_id == Some(probe_id)) else { return };
-        if is_reachable {
-            return self.clear_suspicion(suspect);
-        }
+        investigation.answer_delay = investigation.answer_delay.max(delay);
         investigation.failed_hosts.push(investigation.pending_witnesses.swap_remove(position).host);
         if investigation.failed_hosts.len() >= 2 || investigation.pending_witnesses.is_empty() {
             self.finish_round(now, suspect);
@@ -126,7 +140,7 @@ impl Detector {
         investigation.probe_id = None;
         while self.recent_failure_times.pop_front_if(|time| now - *time > MASS_FAILURE_WINDOW).is_some() {}
         let is_mass_failure = self.recent_failure_times.len() >= MIN_MASS_FAILURE_COUNT.max(self.live_peer_count / 20);
-        if investigation.has_evidence() && !investigation.is_confirming {
+        if investigation.has_evidence() && investigation.evidence_time.is_none() {
             self.pending_inferences
                 .push((suspect, if investigation.reporter_host.is_none() { SUCCESSOR_FAN_OUT } else { 1 }));
         }
@@ -134,9 +148,15 @@ impl Detector {
             if investigation.round_count < MAX_ROUND_COUNT {
                 self.schedule_investigation(now, suspect, investigation);
             }
-        } else if is_mass_failure && !investigation.is_confirming {
-            investigation.is_confirming = true;
-            self.schedule_investigation(now + CONFIRMATION_DELAY, suspect, investigation);
+            return;
+        }
+        let confirmation_delay =
+            (CONFIRMATION_DELAY_PER_PEER * self.live_peer_count as u32).min(MAX_CONFIRMATION_DELAY);
+        let min_delay = if is_mass_failure { confirmation_delay } else { Duration::ZERO };
+        let delay = get_grace_period(investigation.answer_delay).max(min_delay);
+        let confirmation_time = *investigation.evidence_time.get_or_insert(now) + delay;
+        if now < confirmation_time {
+            self.schedule_investigation(confirmation_time, suspect, investigation);
         } else {
             self.recent_failure_times.push_back(now);
             self.failures.insert(suspect);
@@ -186,6 +206,7 @@ impl Detector {
             investigation.probe_id = Some(self.last_probe_id);
             investigation.round_count += 1;
             investigation.failed_hosts.clear();
+            investigation.answer_delay = investigation.answer_delay.max(self.host_delays.get_delay(now, location.host));
             investigation.pending_witnesses = self.choose_witnesses(directory, local, location, random);
             if !self.is_busy() {
                 send_message(target, FromController::Ping);

@@ -7,6 +7,7 @@ mod admission;
 mod blockage;
 mod detector;
 mod draft;
+mod grace;
 mod group;
 mod load_index;
 mod load_tree;
@@ -45,6 +46,8 @@ use sweep::SiteSweep;
 const MAX_QUEUE_LENGTH: usize = 1 << 16;
 /// The limit on the items that one batch takes from each queue, which keeps an entry below 1 MiB.
 const MAX_BATCH_ITEM_COUNT: usize = 1024;
+/// Up to this cluster size, the leader's neighbors are as typical as those of any other peer.
+const MAX_SMALL_PEER_COUNT: usize = 1024;
 /// A longer gap between two flushes means that the process was paused, and that its timeouts prove nothing.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(350);
 
@@ -125,9 +128,16 @@ impl Leader {
                     self.detector.add_suspicion(now, &self.draft.directory, reporter, suspect);
                 }
             }
-            (ToController::ProbeResult { probe_id, target, round_trip_time }, Some(witness)) => {
+            (ToController::ProbeResult { probe_id, target, round_trip_time, answer_delay }, Some(witness)) => {
                 self.survey.record_probe(&self.draft.directory, witness, target, round_trip_time);
-                self.detector.record_probe(now, probe_id, witness, target, round_trip_time.is_some());
+                // In a large cluster, some of the leader's many neighbors are always late.
+                let is_representative =
+                    sender.peer_id != self.peer_id || self.draft.directory.live_peer_count() <= MAX_SMALL_PEER_COUNT;
+                let delay = if is_representative { answer_delay } else { Duration::ZERO };
+                match round_trip_time {
+                    Some(time) => self.detector.record_answer(now, &self.draft.directory, target, time),
+                    None => self.detector.record_silence(now, probe_id, witness, target, delay),
+                }
             }
             (ToController::ProbeResult { .. } | ToController::Suspect { .. }, None) => {}
             (request, _) => return push_bounded(&mut self.peer_requests, (sender, request)),

@@ -276,7 +276,8 @@ impl Cluster {
                 let owner =
                     owner.filter(|&owner| self.is_responsive(node, owner) && self.get_endpoint(owner) == Some(target));
                 let round_trip_time = owner.map(|owner| 2 * self.get_delay(node, owner));
-                let result = ToController::ProbeResult { probe_id, target, round_trip_time };
+                let result =
+                    ToController::ProbeResult { probe_id, target, round_trip_time, answer_delay: Duration::ZERO };
                 self.schedule_local(round_trip_time.unwrap_or(PROBE_TIMEOUT), node, Input::Send(result));
             }
             _ => {}

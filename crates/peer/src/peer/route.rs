@@ -116,6 +116,7 @@ impl Peer {
     }
 
     fn flush_cluster(&mut self, now: Time) {
+        self.cluster.set_late_ack_delay(self.network.transport.get_late_ack_delay(now));
         self.cluster.flush(now);
         while let Some(output) = self.cluster.poll_output() {
             let directory = self.cluster.get_directory();

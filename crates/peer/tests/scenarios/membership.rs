@@ -1,7 +1,7 @@
 //! Admission, failure detection and the end of a process.
 
 use crate::network::{Network, get_address};
-use listcast_group::{ErrorCode, Operation, Outcome};
+use listcast_group::{ErrorCode, Operation, Outcome, Request};
 use listcast_peer::{FatalError, Peer};
 use std::time::Duration;
 
@@ -76,6 +76,47 @@ fn idle_dead_peer_is_marked_down() {
         network.kill_node(indexes[seed as usize]);
         let delay = network.wait_until("the peer is marked down", 3, |network| network.is_converged());
         println!("marked down after {delay:?}");
+    }
+}
+
+/// Makes every running peer call a random shard every 100 ms, for `duration`.
+fn run_calls(network: &mut Network, duration: Duration) {
+    for _ in 0..duration.as_millis() / 100 {
+        for index in network.iter_connected_peers().map(|(index, _)| index).collect::<Vec<_>>() {
+            let group = format!("group-{}", network.now.0 + index as u64).parse().unwrap();
+            network.call_peer(index, |peer, now| peer.submit_request(now, 0, Request::new(group, Operation::Describe)));
+        }
+        network.run_for(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn slow_peers_are_not_marked_down_but_a_dead_one_is() {
+    for seed in 0..4 {
+        let mut network = Network::start_cluster(12, seed);
+        let leader = network.find_leader();
+        let [first, second, third] = [1, 2, 3].map(|offset| (leader + offset) % 12);
+        let count_down_peers =
+            |network: &Network| 12 - network.get_peer(leader).get_directory().unwrap().live_peer_count();
+        // Two peers fall further behind than the others, as primaries do.
+        for (common_delay_ms, worst_delay_ms) in [(20, 100), (30, 250), (30, 1500), (30, 1500)] {
+            network.nodes.iter_mut().for_each(|node| node.input_delay = Duration::from_millis(common_delay_ms));
+            [first, second]
+                .iter()
+                .for_each(|&index| network.nodes[index].input_delay = Duration::from_millis(worst_delay_ms));
+            for _ in 0..20 {
+                run_calls(&mut network, Duration::from_millis(100));
+                assert_eq!(count_down_peers(&network), 0, "seed {seed}, a delay of {worst_delay_ms} ms");
+            }
+        }
+        network.kill_node(third);
+        network.wait_until("the dead peer is marked down", 10, |network| count_down_peers(network) == 1);
+        network.nodes.iter_mut().for_each(|node| node.input_delay = Duration::ZERO);
+        run_calls(&mut network, Duration::from_secs(25));
+        assert_eq!(count_down_peers(&network), 1);
+        network.kill_node(first);
+        run_calls(&mut network, Duration::from_millis(2500));
+        assert_eq!(count_down_peers(&network), 2, "seed {seed}");
     }
 }
 

@@ -23,6 +23,8 @@ pub struct Node {
     pub is_paused: bool,
     /// An isolated process runs, but all its datagrams are lost.
     pub is_isolated: bool,
+    /// How long datagrams wait in the socket of a process that is short of CPU.
+    pub input_delay: Duration,
     pub events: Vec<Event>,
     disks: [MemoryDisk; 2],
     sync_time: Option<Time>,
@@ -93,6 +95,7 @@ impl Network {
             peer: None,
             is_paused: false,
             is_isolated: false,
+            input_delay: Duration::ZERO,
             events: Vec::new(),
             disks: storages.map(|storage| storage.get_disk()),
             sync_time: None,
@@ -285,13 +288,16 @@ impl Network {
         if node.disks.iter().any(|disk| disk.get_pending_sync().is_some() || disk.is_checkpoint_running()) {
             node.sync_time.get_or_insert(now + SYNC_DELAY);
         }
-        let mut buffer = Vec::new();
-        while let Some(transmit) = peer.poll_transmit(now, &mut buffer) {
+        let (mut buffer, is_isolated) = (Vec::new(), node.is_isolated);
+        while let Some(transmit) = self.nodes[index].peer.as_mut().unwrap().poll_transmit(now, &mut buffer) {
             let to = usize::from(transmit.destination.port() - FIRST_PORT);
             for datagram in buffer.chunks(transmit.segment_size.unwrap_or(buffer.len())) {
                 self.datagram_count += 1;
-                if !node.is_isolated && !self.random.random_bool(self.loss_probability) {
-                    self.datagrams.push_back((now + NETWORK_DELAY, index, to, datagram.to_vec()));
+                if !is_isolated && !self.random.random_bool(self.loss_probability) {
+                    let arrival_time =
+                        now + NETWORK_DELAY + self.nodes.get(to).map_or(Duration::ZERO, |node| node.input_delay);
+                    let position = self.datagrams.partition_point(|datagram| datagram.0 <= arrival_time);
+                    self.datagrams.insert(position, (arrival_time, index, to, datagram.to_vec()));
                 }
             }
         }

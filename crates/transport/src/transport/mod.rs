@@ -148,6 +148,11 @@ impl Transport {
         rtt.has_sample().then(|| rtt.round_trip_time())
     }
 
+    /// Returns how late the acknowledgments of live neighbors have recently been. It is zero on a healthy cluster.
+    pub fn get_late_ack_delay(&self, now: Time) -> Duration {
+        self.late_acks.get_delay(now)
+    }
+
     /// Iterates over the reliable frames to `endpoint` that are in flight or queued, so that the caller can try another
     /// path after [`TransportEvent::Unresponsive`]. The transport keeps retransmitting them.
     pub fn iter_unacknowledged_frames(&self, endpoint: Endpoint) -> impl Iterator<Item = &Bytes> {
