@@ -58,8 +58,8 @@ impl Backup {
     }
 
     pub fn abort_transfer(&mut self, disk: &mut Disk) {
-        if let Some(copy) = self.incoming.take().and_then(|transfer| transfer.copy) {
-            copy.delete(disk);
+        if let Some(transfer) = self.incoming.take() {
+            transfer.delete_rows(disk);
         }
         self.is_matched = false;
     }
@@ -135,6 +135,7 @@ impl Backup {
         let (durable_index, received_index, is_waiting) = match (&mut self.incoming, copy) {
             (Some(transfer), _) => {
                 let is_waiting = environment.disk.storage.get_staged_bytes() > MAX_STAGED_BYTES;
+                environment.disk.needs_staging |= is_waiting;
                 let received_index = transfer.copy.as_ref().map_or(0, |copy| copy.log.get_last_index());
                 if !is_waiting && transfer.acked_count < transfer.part_count {
                     transfer.acked_count = transfer.part_count;

@@ -24,6 +24,8 @@ pub(crate) struct Disk {
     /// Whether an appended record is waited for.
     pub needs_sync: bool,
     pub needs_checkpoint: bool,
+    /// Whether a transfer waits for a checkpoint to take the staged rows. Other work goes on while that one is staged.
+    pub needs_staging: bool,
     /// The size of the messages in memory that the next checkpoint would have to store.
     pub unstored_bytes: usize,
     started_checkpoint_count: u64,
@@ -37,6 +39,7 @@ impl Disk {
             storage,
             needs_sync: false,
             needs_checkpoint: false,
+            needs_staging: false,
             unstored_bytes: 0,
             started_checkpoint_count: 0,
             created_copy_count: 0,
@@ -61,7 +64,7 @@ impl Disk {
     pub fn start_checkpoint(&mut self) {
         self.storage.start_checkpoint();
         self.started_checkpoint_count += 1;
-        self.needs_checkpoint = false;
+        (self.needs_checkpoint, self.needs_staging) = (false, false);
     }
 
     pub fn get_completed_checkpoint_count(&self) -> u64 {

@@ -5,7 +5,7 @@ use crate::message::{Body, ReplicaMessage};
 use crate::outbox::{Environment, ShardOutput};
 use crate::replica::{Replica, Role, get_routing_group, redirect_message};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_replica_key};
-use crate::staging::Staging;
+use crate::staging::{CheckpointLimits, Staging};
 use crate::state::persistence::load_copies;
 use crate::state::rows::decode_row;
 use bytes::Bytes;
@@ -18,10 +18,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 const ACTIVITY_DURATION: Duration = Duration::from_millis(50);
-/// A checkpoint starts when the write-ahead log, the messages in memory or the staged rows reach these sizes.
-const CHECKPOINT_LOG_BYTES: u64 = 8 << 20;
-const CHECKPOINT_UNSTORED_BYTES: usize = 4 << 20;
-const CHECKPOINT_STAGED_BYTES: u64 = 1 << 20;
 /// On a full disk, deletions free space only at a checkpoint, so those come this often.
 const FULL_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The entries of each shard that a restart keeps for followers.
@@ -84,6 +80,7 @@ pub struct ShardHost {
     last_checkpoint_time: Time,
     /// When a full disk is due for a checkpoint.
     checkpoint_deadline: Option<Time>,
+    checkpoint_limits: CheckpointLimits,
     staging: Option<Staging>,
     is_drained: bool,
     /// Until when this host counts as an active primary, and as an active replica of any kind.
@@ -126,6 +123,7 @@ impl ShardHost {
             timers: Timers::default(),
             last_checkpoint_time: Time::default(),
             checkpoint_deadline: None,
+            checkpoint_limits: CheckpointLimits::default(),
             staging: None,
             is_drained: false,
             primary_active_until: Time::default(),
@@ -251,18 +249,15 @@ impl ShardHost {
         if std::mem::take(&mut disk.needs_sync) {
             disk.storage.start_sync();
         }
-        let (log_bytes, staged_bytes) = (disk.storage.get_log_bytes(), disk.storage.get_staged_bytes());
+        let staged_bytes = disk.storage.get_staged_bytes();
         let is_full = disk.storage.get_health() == StorageHealth::Full;
         let can_free_space = is_full && staged_bytes > 0 && !disk.storage.is_checkpoint_running();
         self.checkpoint_deadline = can_free_space.then(|| self.last_checkpoint_time + FULL_CHECKPOINT_INTERVAL);
         if disk.storage.is_checkpoint_running() {
             return;
         }
-        if log_bytes >= CHECKPOINT_LOG_BYTES
-            || staged_bytes >= CHECKPOINT_STAGED_BYTES
-            || disk.unstored_bytes >= CHECKPOINT_UNSTORED_BYTES
-        {
-            self.staging.get_or_insert_with(|| Staging::new(now, &self.table));
+        if disk.needs_staging || self.checkpoint_limits.is_reached(disk) {
+            self.staging.get_or_insert_with(|| Staging::new(now, &self.table, self.checkpoint_limits));
         }
         let is_due = disk.needs_checkpoint
             || self.checkpoint_deadline.take_if(|deadline| *deadline <= now).is_some()
@@ -270,6 +265,7 @@ impl ShardHost {
         if is_due {
             self.table.replicas.values_mut().for_each(|replica| replica.stage_checkpoint(disk));
             disk.start_checkpoint();
+            self.checkpoint_limits = CheckpointLimits::new(&self.table);
             (self.last_checkpoint_time, self.checkpoint_deadline, self.staging) = (now, None, None);
             self.environment.statistics.checkpoint_count += 1;
             self.touched.append(&mut self.waiting);

@@ -46,7 +46,7 @@ pub(crate) enum ToBackup {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum TransferPart {
-    /// A piece of the encoded in-memory state. Appends may follow the last piece.
+    /// A piece of a batch of the in-memory state. Appends may follow the last piece of the last batch.
     State { bytes: Bytes, is_last: bool },
     /// Stored messages, idempotency keys and tombstones.
     Rows(Vec<Row>),

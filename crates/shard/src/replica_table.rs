@@ -1,6 +1,7 @@
 //! The replicas of one host, which cover disjoint ranges of the hash space.
 
 use crate::replica::Replica;
+use crate::state::copy::ShardCopy;
 use listcast_directory::ShardId;
 use std::collections::BTreeMap;
 
@@ -19,6 +20,10 @@ pub(crate) fn get_replica_key(shard: ShardId) -> ReplicaKey {
 impl ReplicaTable {
     pub fn insert_replica(&mut self, replica: Replica) {
         self.replicas.insert(get_replica_key(replica.shard), Box::new(replica));
+    }
+
+    pub fn iter_copies(&self) -> impl Iterator<Item = &ShardCopy> {
+        self.replicas.values().filter_map(|replica| replica.copy.as_ref())
     }
 
     pub fn find_by_hash(&mut self, hash: u64) -> Option<&mut Replica> {

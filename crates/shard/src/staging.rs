@@ -1,4 +1,4 @@
-//! Stages most of a checkpoint in small steps beforehand, so that no send waits for all of it.
+//! Decides when a checkpoint is due, and stages most of it in small steps beforehand, so that no send waits for all of it.
 //!
 //! Staged rows become durable only with the checkpoint, which stages the groups that have changed again meanwhile.
 
@@ -7,24 +7,64 @@ use crate::replica_table::ReplicaTable;
 use listcast_wire::Time;
 use std::time::Duration;
 
+/// A checkpoint is due when the write-ahead log, the messages in memory or the staged rows reach these sizes.
+const LOG_BYTES: u64 = 8 << 20;
+const UNSTORED_BYTES: usize = 4 << 20;
+const STAGED_BYTES: u64 = 1 << 20;
+/// Those sizes are multiplied by the host's groups divided by this, up to `MAX_LIMIT_FACTOR`. With many groups, frequent
+/// checkpoints would rewrite a page for each send, and store messages that are about to be acknowledged.
+const GROUPS_PER_LIMIT: usize = 12_288;
+const MAX_LIMIT_FACTOR: usize = 16;
 /// A step takes about a millisecond.
 const STEP_GROUP_COUNT: usize = 96;
 const STEP_INTERVAL: Duration = Duration::from_millis(2);
-/// More groups make the steps larger, so that the log and the messages in memory grow little meanwhile.
+/// More groups make the steps larger, so that the log and the messages in memory grow little during a pass.
 const MAX_STEP_COUNT: usize = 64;
+/// The last step may stage this many groups.
+const FINAL_GROUP_COUNT: usize = 4 * STEP_GROUP_COUNT;
 
+#[derive(Clone, Copy)]
+pub(crate) struct CheckpointLimits {
+    factor: usize,
+}
+
+impl Default for CheckpointLimits {
+    fn default() -> Self {
+        Self { factor: 1 }
+    }
+}
+
+impl CheckpointLimits {
+    pub fn new(table: &ReplicaTable) -> Self {
+        let group_count: usize = table.iter_copies().map(|copy| copy.groups.len()).sum();
+        Self { factor: (group_count / GROUPS_PER_LIMIT).clamp(1, MAX_LIMIT_FACTOR) }
+    }
+
+    pub fn is_reached(self, disk: &Disk) -> bool {
+        disk.storage.get_log_bytes() >= LOG_BYTES * self.factor as u64
+            || disk.storage.get_staged_bytes() >= STAGED_BYTES * self.factor as u64
+            || disk.unstored_bytes >= UNSTORED_BYTES * self.factor
+    }
+}
+
+/// Passes over the changed groups. Each pass has at most half the groups of the previous one, so they end.
 pub(crate) struct Staging {
-    /// What is left of the groups that had changed at the start. Later changes do not postpone the checkpoint.
+    /// The number of groups that had changed at the start of this pass, and what is left of them.
+    pass_count: usize,
     remaining_count: usize,
-    step_count: usize,
+    step_group_count: usize,
     pub next_step_time: Time,
 }
 
+fn count_dirty_groups(table: &ReplicaTable) -> usize {
+    table.iter_copies().map(|copy| copy.dirty_groups.len()).sum()
+}
+
 impl Staging {
-    pub fn new(now: Time, table: &ReplicaTable) -> Self {
-        let copies = table.replicas.values().filter_map(|replica| replica.copy.as_ref());
-        let remaining_count: usize = copies.map(|copy| copy.dirty_groups.len()).sum();
-        Self { remaining_count, step_count: 0, next_step_time: now }
+    pub fn new(now: Time, table: &ReplicaTable, limits: CheckpointLimits) -> Self {
+        let pass_count = count_dirty_groups(table);
+        let step_group_count = STEP_GROUP_COUNT.max(pass_count / (MAX_STEP_COUNT * limits.factor));
+        Self { pass_count, remaining_count: pass_count, step_group_count, next_step_time: now }
     }
 
     /// Runs a step if one is due. Returns whether the checkpoint should start instead.
@@ -32,12 +72,16 @@ impl Staging {
         if now < self.next_step_time {
             return false;
         }
-        let mut group_count = STEP_GROUP_COUNT.max(self.remaining_count / (MAX_STEP_COUNT - self.step_count));
-        if self.remaining_count <= group_count {
-            return true;
+        if self.remaining_count <= self.step_group_count {
+            let dirty_count = count_dirty_groups(table);
+            if dirty_count <= FINAL_GROUP_COUNT.max(self.step_group_count) || dirty_count > self.pass_count / 2 {
+                return true;
+            }
+            (self.pass_count, self.remaining_count) = (dirty_count, dirty_count);
         }
+        let mut group_count = self.step_group_count;
         self.remaining_count -= group_count;
-        (self.step_count, self.next_step_time) = (self.step_count + 1, now + STEP_INTERVAL);
+        self.next_step_time = now + STEP_INTERVAL;
         for copy in table.replicas.values_mut().filter_map(|replica| replica.copy.as_mut()) {
             group_count -= copy.stage_groups(disk, group_count);
         }

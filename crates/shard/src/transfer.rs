@@ -7,22 +7,27 @@ use crate::message::TransferPart;
 use crate::state::blocks::read_messages;
 use crate::state::copy::ShardCopy;
 use crate::state::rows::{self, Table};
+use crate::state::snapshot::{MessageRange, Snapshot, apply_batch};
 use bytes::Bytes;
 use listcast_directory::{Context, ShardId};
-use listcast_group::{GroupName, Sequence};
+use listcast_group::Sequence;
 use listcast_storage::{Row, StorageError};
 use listcast_wire::encode;
 
 const PART_BYTES: usize = 64 << 10;
+/// A batch of the state ends with the group that reaches this size, so most batches are one part.
+const BATCH_BYTES: usize = PART_BYTES * 3 / 4;
 /// The number of parts that may be unacknowledged.
 const WINDOW_PART_COUNT: u64 = 8;
 
 pub(crate) struct OutgoingTransfer {
-    /// The part of the encoded state that is still to send.
-    state: Bytes,
+    /// Present until its last batch is taken.
+    snapshot: Option<Snapshot>,
+    /// The part of the current batch that is still to send.
+    batch: Bytes,
     state_part_count: u64,
     /// The message ranges that are still to send.
-    ranges: Vec<(GroupName, Sequence, Sequence)>,
+    ranges: Vec<MessageRange>,
     /// The key ranges that are still to send.
     key_ranges: Vec<(Vec<u8>, Vec<u8>)>,
     is_end_sent: bool,
@@ -31,16 +36,12 @@ pub(crate) struct OutgoingTransfer {
 }
 
 impl OutgoingTransfer {
-    pub fn new(copy: &mut ShardCopy, disk: &mut Disk) -> Self {
-        let state = copy.encode_state(disk);
-        let ranges = copy
-            .groups
-            .iter()
-            .flat_map(|(name, group)| group.retained.iter().map(move |&(first, last)| (name.clone(), first, last)));
+    pub fn new(copy: &mut ShardCopy) -> Self {
         Self {
-            state_part_count: state.len().div_ceil(PART_BYTES) as u64,
-            state,
-            ranges: ranges.collect(),
+            snapshot: Some(Snapshot::new(copy, BATCH_BYTES)),
+            batch: Bytes::new(),
+            state_part_count: 0,
+            ranges: Vec::new(),
             key_ranges: Table::DISK_ONLY.map(|table| table.get_key_range(copy.id, copy.shard)).into(),
             is_end_sent: false,
             sent_count: 0,
@@ -57,9 +58,13 @@ impl OutgoingTransfer {
         is_progress
     }
 
+    fn is_state_sent(&self) -> bool {
+        self.snapshot.is_none() && self.batch.is_empty()
+    }
+
     /// Returns whether the receiver can apply appends.
     pub fn is_state_received(&self) -> bool {
-        self.acked_count >= self.state_part_count
+        self.is_state_sent() && self.acked_count >= self.state_part_count
     }
 
     /// Returns the next part and its number, if the window has room.
@@ -71,7 +76,7 @@ impl OutgoingTransfer {
         if self.is_end_sent || self.sent_count >= self.acked_count + WINDOW_PART_COUNT {
             return Ok(None);
         }
-        let part = if self.state.is_empty() {
+        let part = if self.is_state_sent() {
             let rows = self.read_rows(copy, disk)?;
             self.is_end_sent = rows.is_empty();
             if self.is_end_sent {
@@ -80,11 +85,23 @@ impl OutgoingTransfer {
                 TransferPart::Rows(rows)
             }
         } else {
-            let bytes = self.state.split_to(self.state.len().min(PART_BYTES));
-            TransferPart::State { bytes, is_last: self.state.is_empty() }
+            self.take_state_part(copy)
         };
         self.sent_count += 1;
         Ok(Some((self.sent_count - 1, part)))
+    }
+
+    fn take_state_part(&mut self, copy: &ShardCopy) -> TransferPart {
+        if let Some(snapshot) = self.snapshot.as_mut().filter(|_| self.batch.is_empty()) {
+            let (batch, ranges) = snapshot.take_batch(copy);
+            self.batch = batch;
+            if let Some(ranges) = ranges {
+                (self.snapshot, self.ranges) = (None, ranges);
+            }
+        }
+        self.state_part_count += 1;
+        let bytes = self.batch.split_to(self.batch.len().min(PART_BYTES));
+        TransferPart::State { bytes, is_last: self.batch.is_empty() }
     }
 
     fn read_rows(&mut self, copy: &mut ShardCopy, disk: &mut Disk) -> Result<Vec<Row>, StorageError> {
@@ -106,7 +123,7 @@ impl OutgoingTransfer {
         &mut self,
         copy: &mut ShardCopy,
         disk: &mut Disk,
-        (name, first, last): (GroupName, Sequence, Sequence),
+        (name, first, last): MessageRange,
         max_bytes: usize,
     ) -> Result<Vec<Row>, StorageError> {
         copy.trim_group(disk, &name);
@@ -132,7 +149,9 @@ pub(crate) struct IncomingTransfer {
     pub part_count: u64,
     /// The part count that the primary was last told.
     pub acked_count: u64,
-    state: Vec<u8>,
+    batch: Vec<u8>,
+    /// The groups that have arrived, until the state is complete.
+    partial_copy: Option<ShardCopy>,
     /// Present once the state has arrived. It has no header row, so a crash discards it.
     pub copy: Option<ShardCopy>,
     end_index: Option<u64>,
@@ -149,10 +168,13 @@ impl IncomingTransfer {
     ) -> Option<()> {
         match (part, &self.copy) {
             (TransferPart::State { bytes, is_last }, None) => {
-                self.state.extend_from_slice(&bytes);
+                self.batch.extend_from_slice(&bytes);
                 if is_last {
-                    let copy_id = disk.create_copy_id(context.local.incarnation);
-                    self.copy = Some(ShardCopy::decode_state(shard, copy_id, &std::mem::take(&mut self.state))?);
+                    let copy_id = self.partial_copy.as_ref().map(|copy| copy.id);
+                    let copy_id = copy_id.unwrap_or_else(|| disk.create_copy_id(context.local.incarnation));
+                    if apply_batch(&mut self.partial_copy, disk, (shard, copy_id), &std::mem::take(&mut self.batch))? {
+                        self.copy = self.partial_copy.take();
+                    }
                 }
             }
             (TransferPart::Rows(rows), Some(copy)) => {
@@ -172,6 +194,11 @@ impl IncomingTransfer {
         }
         self.part_count += 1;
         Some(())
+    }
+
+    /// Stages the deletion of the rows that have arrived.
+    pub fn delete_rows(self, disk: &mut Disk) {
+        self.copy.or(self.partial_copy).into_iter().for_each(|copy| copy.delete(disk));
     }
 
     /// Returns the copy once it is whole.

@@ -46,8 +46,7 @@ impl Leader<'_> {
         self.append_entry(Entry::Tick { clock, retention_millis, forgotten_callers });
         self.primary.tick.log_index = self.copy.log.get_last_index();
         self.expire_messages(clock.saturating_sub(retention_millis + SLACK_TICK_COUNT * interval.as_millis() as u64))?;
-        self.report_backlog_size();
-        self.review_replica_count();
+        self.measure_size();
         let shared = &self.copy.shared;
         let can_expire = |group: &Group| !group.retained.is_empty() || group.has_tombstone();
         let has_keys = shared.key_generation < shared.key_expiry_generation;

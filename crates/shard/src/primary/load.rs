@@ -7,8 +7,14 @@ use listcast_wire::Time;
 use std::time::Duration;
 
 const WINDOW: Duration = Duration::from_secs(2);
-/// A shard's state is encoded in one piece when it is copied.
-const MAX_GROUP_COUNT: usize = 8192;
+/// A state of this size is copied in about 5 s at 100 Mbit/s. Smaller shards would batch less: see
+/// journal/many-groups.md.
+const MAX_STATE_BYTES: u64 = 64 << 20;
+/// The usual encoded sizes of a group without its name and recipients, and of a recipient.
+const GROUP_BYTES: usize = 32;
+const RECIPIENT_BYTES: usize = 28;
+/// Measuring the size takes a pass over the groups, so each call pays for at most this many.
+const MEASURED_GROUPS_PER_CALL: usize = 4;
 /// A backlog of this many messages of the usual size is copied within tens of seconds.
 const MAX_BACKLOG_COUNT: u64 = 500_000;
 /// A shard splits when each half would get this many calls per window.
@@ -26,6 +32,21 @@ const EXTRA_REPLICA_BACKLOG_BYTES: u64 = 4 << 30;
 pub(super) struct LoadMeter {
     window_end: Time,
     call_counts: [u32; 2],
+    /// The calls since the size was last measured.
+    unmeasured_call_count: usize,
+}
+
+/// The sum and the maximum of the groups' sizes.
+#[derive(Default)]
+struct Size {
+    total: u64,
+    largest: u64,
+}
+
+impl Size {
+    fn add_group(&mut self, size: u64) {
+        (self.total, self.largest) = (self.total + size, self.largest.max(size));
+    }
 }
 
 impl Leader<'_> {
@@ -33,16 +54,19 @@ impl Leader<'_> {
         let half_index = self.get_half_index(name);
         let (meter, directory) = (&mut self.primary.load, self.context.directory);
         meter.call_counts[half_index] += 1;
+        meter.unmeasured_call_count += 1;
         if self.context.now >= meter.window_end {
             let is_sparse = MIN_SPARSE_PEERS_PER_SHARD * directory.shard_count() < directory.live_peer_count();
             let busy_count = if is_sparse { SPARSE_BUSY_HALF_CALL_COUNT } else { BUSY_HALF_CALL_COUNT };
             let is_busy = meter.call_counts.iter().all(|&count| count >= busy_count)
                 && directory.shard_count() < MAX_BUSY_SHARDS_PER_PEER * directory.live_peer_count();
-            *meter = LoadMeter { window_end: self.context.now + WINDOW, call_counts: [0; 2] };
-            if is_busy || self.copy.groups.len() > MAX_GROUP_COUNT {
+            (meter.window_end, meter.call_counts) = (self.context.now + WINDOW, [0; 2]);
+            if meter.unmeasured_call_count * MEASURED_GROUPS_PER_CALL >= self.copy.groups.len() {
+                self.measure_size();
+            }
+            if is_busy {
                 self.report_oversized();
             }
-            self.review_replica_count();
         }
     }
 
@@ -51,9 +75,8 @@ impl Leader<'_> {
     }
 
     /// Asks for an extra replica while the backlog is large. A cluster without replication gets none.
-    pub(super) fn review_replica_count(&mut self) {
+    fn review_replica_count(&mut self, message_count: u64) {
         let settings = self.context.directory.settings();
-        let message_count: u64 = self.copy.groups.values().map(|group| group.get_retained_count()).sum();
         let threshold = EXTRA_REPLICA_BACKLOG_BYTES >> u32::from(self.has_extra_replica());
         let needs_extra_replica =
             settings.replica_count > 1 && message_count.saturating_mul(settings.max_payload_bytes.into()) >= threshold;
@@ -63,13 +86,18 @@ impl Leader<'_> {
         }
     }
 
-    /// Asks for a split if the backlog is large and does not belong to one group, which no split could divide.
-    pub(super) fn report_backlog_size(&mut self) {
-        let counts = self.copy.groups.values().map(|group| group.get_retained_count());
-        let (total, largest) = counts.fold((0, 0), |(total, largest), count| (total + count, count.max(largest)));
-        if total - largest > MAX_BACKLOG_COUNT || self.copy.groups.len() > MAX_GROUP_COUNT {
+    /// Asks for a split if the state or the backlog is large without its largest group, which no split could divide.
+    pub(super) fn measure_size(&mut self) {
+        self.primary.load.unmeasured_call_count = 0;
+        let (mut state, mut backlog) = (Size::default(), Size::default());
+        for (name, group) in &self.copy.groups {
+            state.add_group((GROUP_BYTES + name.as_str().len() + RECIPIENT_BYTES * group.recipients.len()) as u64);
+            backlog.add_group(group.get_retained_count());
+        }
+        if state.total - state.largest > MAX_STATE_BYTES || backlog.total - backlog.largest > MAX_BACKLOG_COUNT {
             self.report_oversized();
         }
+        self.review_replica_count(backlog.total);
     }
 
     fn get_half_index(&self, name: &GroupName) -> usize {

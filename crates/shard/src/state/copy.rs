@@ -6,6 +6,7 @@ use super::entry::{CallEntry, ClockMillis, Entry, MAX_COUNTER};
 use super::group::{Group, StoredMessage};
 use super::log::LogTail;
 use super::rows::{self, CopyId, Table};
+use super::snapshot::OpenSnapshots;
 use crate::disk::{Disk, LogRecord};
 use bytes::Bytes;
 use listcast_directory::ShardId;
@@ -43,6 +44,7 @@ pub(crate) struct ShardCopy {
     /// Whether groups were missing or unreadable at start. Such a copy must be damaged at every later start too.
     pub is_partial: bool,
     pub durability: Durability,
+    pub snapshots: OpenSnapshots,
 }
 
 /// Tracks how much of a copy's log survives a crash.
@@ -68,6 +70,7 @@ impl ShardCopy {
             is_damaged: false,
             is_partial: false,
             durability: Durability::default(),
+            snapshots: OpenSnapshots::default(),
         }
     }
 
@@ -214,6 +217,7 @@ impl ShardCopy {
     /// Forgets the peers that settled before `settled_before`, and moves a deleted group without any to its own table.
     fn remove_tombstones(&mut self, disk: &mut Disk, name: &GroupName, settled_before: ClockMillis) {
         let copy_id = self.id;
+        self.snapshots.preserve_group(name, &self.groups);
         let Some(group) = self.groups.get_mut(name) else { return };
         let (recipient_count, exists) = (group.recipients.len(), group.exists);
         group.recipients.retain(|next| !next.intervals.is_empty() || (exists && next.progress_clock >= settled_before));
@@ -231,6 +235,7 @@ impl ShardCopy {
 
     /// Returns the group, and marks its row as out of date.
     pub fn modify_group(&mut self, name: &GroupName) -> Option<&mut Group> {
+        self.snapshots.preserve_group(name, &self.groups);
         let group = self.groups.get_mut(name)?;
         if !std::mem::replace(&mut group.is_dirty, true) {
             self.dirty_groups.push(name.clone());

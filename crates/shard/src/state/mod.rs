@@ -9,3 +9,4 @@ pub(crate) mod log;
 pub(crate) mod persistence;
 pub(crate) mod recipients;
 pub(crate) mod rows;
+pub(crate) mod snapshot;

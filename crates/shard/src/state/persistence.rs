@@ -1,17 +1,13 @@
-//! Writes a copy's state to rows at a checkpoint, loads it at start, and encodes it for a transfer.
+//! Writes a copy's state to rows at a checkpoint, and loads it at start.
 
 use super::blocks::put_messages;
 use super::copy::{ShardCopy, SharedState, trim_group};
-use super::group::Group;
 use super::log::LogTail;
 use super::rows::{self, CopyId, Table, decode_row};
 use crate::disk::Disk;
-use bytes::Bytes;
 use listcast_directory::{LogPosition, ShardId};
-use listcast_group::GroupName;
 use listcast_storage::{Storage, StorageError};
-use listcast_wire::{decode, encode};
-use rustc_hash::FxHashMap;
+use listcast_wire::encode;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
@@ -23,26 +19,20 @@ enum Header<'a> {
     V1 { shard: ShardId, copy_id: CopyId, position: LogPosition, group_count: usize, shared: Cow<'a, SharedState> },
 }
 
-/// The in-memory state of a copy, without its messages.
-#[derive(Serialize, Deserialize)]
-struct TransferredState<'a> {
-    position: LogPosition,
-    shared: Cow<'a, SharedState>,
-    groups: Cow<'a, FxHashMap<GroupName, Group>>,
-}
-
 impl ShardCopy {
     /// Stages the first `max_count` changed groups and their messages that are still owed. Returns their number.
     pub fn stage_groups(&mut self, disk: &mut Disk, max_count: usize) -> usize {
         let count = max_count.min(self.dirty_groups.len());
-        let remainder = self.dirty_groups.split_off(count);
-        for name in std::mem::replace(&mut self.dirty_groups, remainder) {
+        for name in self.dirty_groups.drain(..count) {
             let Some(group) = self.groups.get_mut(&name) else { continue };
             trim_group(disk, self.id, &name, group);
             disk.unstored_bytes -= group.unstored.iter().map(|stored| stored.message.get_size()).sum::<usize>();
             put_messages(&mut *disk.storage, self.id, &name, std::mem::take(&mut group.unstored));
             disk.storage.put_row(&Table::GROUPS.get_key(self.id, &name, &[]), encode(group));
             group.is_dirty = false;
+        }
+        if self.dirty_groups.is_empty() {
+            self.dirty_groups.shrink_to_fit();
         }
         count
     }
@@ -69,25 +59,6 @@ impl ShardCopy {
             disk.storage.delete_rows(&first_key, &last_key);
         }
         disk.request_checkpoint();
-    }
-
-    /// Encodes the state for [`ShardCopy::decode_state`], with exactly the owed messages marked as retained.
-    pub fn encode_state(&mut self, disk: &mut Disk) -> Bytes {
-        for (name, group) in self.groups.iter_mut().filter(|(_, group)| group.is_dirty) {
-            trim_group(disk, self.id, name, group);
-        }
-        let (shared, groups) = (Cow::Borrowed(&self.shared), Cow::Borrowed(&self.groups));
-        encode(&TransferredState { position: self.log.get_last_position(), shared, groups })
-    }
-
-    /// Creates a copy whose retained messages have yet to be stored. Returns `None` if `bytes` are malformed.
-    pub fn decode_state(shard: ShardId, id: CopyId, bytes: &[u8]) -> Option<Self> {
-        let state: TransferredState = decode(bytes).ok()?;
-        let mut copy = Self::new(shard, id, LogTail::new(state.position), state.shared.into_owned());
-        copy.groups = state.groups.into_owned();
-        copy.groups.values_mut().for_each(|group| group.is_dirty = true);
-        copy.dirty_groups = copy.groups.keys().cloned().collect();
-        copy.is_valid().then_some(copy)
     }
 }
 
@@ -155,50 +126,4 @@ fn delete_existing_rows(storage: &mut dyn Storage, first_key: &[u8], last_key: &
         storage.delete_rows(first_key, last_key);
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::state::entry::{CallEntry, Entry};
-    use listcast_group::Operation;
-    use listcast_storage::MemoryStorage;
-    use listcast_wire::PeerId;
-    use proptest::prelude::*;
-
-    /// Applies a creation and sends with the given sequences.
-    fn apply_calls(copy: &mut ShardCopy, disk: &mut Disk, sequences: &[u64]) {
-        for (counter, &sequence) in (1..).zip(sequences) {
-            let effect = Some(match counter {
-                1 => Operation::Create { members: vec![PeerId::default()], is_open: true },
-                _ => Operation::Send { payload: Bytes::new(), idempotency_key: None },
-            });
-            let (caller, group, verdict) = (PeerId::default(), "g".parse().unwrap(), Ok(sequence));
-            let call = CallEntry { caller, incarnation: 1, counter, floor: 1, session: None, group, verdict, effect };
-            copy.apply_entry(disk, Entry::Call(call), Bytes::new());
-        }
-    }
-
-    proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
-
-        #[test]
-        fn extreme_integers_in_a_state_or_an_entry_cause_no_panic(
-            offset: prop::sample::Index,
-            value in prop_oneof![0..4u64, Just(u64::MAX)],
-            sequences in prop::collection::vec(prop_oneof![0..6u64, Just(u64::MAX)], 0..8),
-        ) {
-            let disk = &mut Disk::new(Box::new(MemoryStorage::new()));
-            let mut original = ShardCopy::new(ShardId::ROOT, 1, LogTail::default(), SharedState::default());
-            apply_calls(&mut original, disk, &[1, 1, 2]);
-            let mut bytes = original.encode_state(disk).to_vec();
-            let offset = offset.index(bytes.len());
-            bytes.splice(offset..=offset, encode(&value));
-            if let Some(mut copy) = ShardCopy::decode_state(ShardId::ROOT, 2, &bytes) {
-                apply_calls(&mut copy, disk, &sequences);
-                copy.stage_groups(disk, usize::MAX);
-                prop_assert!(copy.is_valid());
-            }
-        }
-    }
 }
