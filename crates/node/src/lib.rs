@@ -59,7 +59,7 @@ pub use listcast_group::{
     ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError,
     OperationFuture, Outcome, Request, Response, Sequence, SessionId, SubscribeOptions,
 };
-pub use listcast_peer::{ClusterStatus, FatalError, PeerRoles, PeerStatus, Trace, TraceHop};
+pub use listcast_peer::{ClusterStatus, FatalError, MulticastSource, PeerRoles, PeerStatus, Trace, TraceHop};
 pub use listcast_wire::PeerId;
 pub use moderation::moderate_wake_ups;
 pub use options::{DEFAULT_SITE, InitOptions, NodeOptions};

@@ -2,6 +2,7 @@
 
 use crate::NodeError;
 use listcast_directory::{ClusterSettings, DirectoryCache};
+use listcast_peer::MulticastSource;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -42,6 +43,8 @@ pub struct NodeOptions {
     pub is_storage: bool,
     /// The size of the stored shard data, in bytes, from which new sends are refused.
     pub disk_quota: Option<u64>,
+    /// Who multicasts the messages of the shards that this node leads.
+    pub multicast_source: MulticastSource,
     /// Give the same cache to all nodes of one cluster in one process, and they hold one directory between them.
     pub directory_cache: Option<DirectoryCache>,
 }
@@ -59,6 +62,7 @@ impl NodeOptions {
             host: None,
             is_storage: true,
             disk_quota: None,
+            multicast_source: MulticastSource::default(),
             directory_cache: None,
         }
     }

@@ -10,7 +10,7 @@ use crate::secret::generate_random_bytes;
 use crate::socket::Socket;
 use crate::timer::Timer;
 use crate::{DirectoryCache, NodeError, NodeOptions};
-use listcast_peer::{Peer, PeerOptions};
+use listcast_peer::{MulticastSource, Peer, PeerOptions};
 use listcast_storage::{FileStorage, FileStorageOptions, StorageMonitor};
 use listcast_wire::Time;
 use std::sync::Arc;
@@ -38,6 +38,7 @@ pub(crate) struct Supervisor {
     pub(crate) lifecycle: watch::Sender<Lifecycle>,
     pub(crate) restart_count: u64,
     disk_quota: Option<u64>,
+    multicast_source: MulticastSource,
     directory_cache: Option<DirectoryCache>,
 }
 
@@ -84,6 +85,7 @@ impl Supervisor {
             lifecycle: watch::Sender::new(Lifecycle::NotReady),
             restart_count: 0,
             disk_quota: options.disk_quota,
+            multicast_source: options.multicast_source,
             directory_cache: options.directory_cache,
         })
     }
@@ -95,6 +97,7 @@ impl Supervisor {
         let recover = move || recover_peer(&data_directory, &inbox, peer_options, disk_quota, now);
         let mut instance = run_blocking(recover).await?;
         self.secrets.apply_to_peer(&mut instance.peer);
+        instance.peer.set_multicast_source(self.multicast_source);
         if let Some(cache) = &self.directory_cache {
             instance.peer.set_directory_cache(cache.clone());
             let is_own =

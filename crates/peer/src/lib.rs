@@ -18,7 +18,7 @@ mod status;
 pub use listcast_cluster::FatalError;
 pub use listcast_directory::control::ClusterStatus;
 pub use listcast_forward::{Trace, TraceHop};
-pub use listcast_shard::ShardActivity;
+pub use listcast_shard::{MulticastSource, ShardActivity};
 pub use listcast_transport::{ClusterSecret, Transmit};
 pub use options::PeerOptions;
 pub use peer::{Peer, create_cluster};

@@ -2,7 +2,8 @@
 
 use crate::disk::{Disk, LogRecord};
 use crate::message::{Body, ReplicaMessage};
-use crate::outbox::{Environment, ShardOutput};
+use crate::outbox::{Environment, MulticastSource, ShardOutput};
+use crate::pacing::OutputPacer;
 use crate::replica::{Replica, Role, get_routing_group, redirect_message};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_replica_key};
 use crate::staging::{CheckpointLimits, Staging};
@@ -82,6 +83,7 @@ pub struct ShardHost {
     checkpoint_deadline: Option<Time>,
     checkpoint_limits: CheckpointLimits,
     staging: Option<Staging>,
+    pacer: OutputPacer,
     is_drained: bool,
     /// Until when this host counts as an active primary, and as an active replica of any kind.
     primary_active_until: Time,
@@ -116,6 +118,7 @@ impl ShardHost {
                 outputs: VecDeque::new(),
                 statistics: ShardStatistics::default(),
                 is_draining: false,
+                multicast_source: MulticastSource::default(),
             },
             touched: Vec::new(),
             waiting: Vec::new(),
@@ -125,10 +128,16 @@ impl ShardHost {
             checkpoint_deadline: None,
             checkpoint_limits: CheckpointLimits::default(),
             staging: None,
+            pacer: OutputPacer::default(),
             is_drained: false,
             primary_active_until: Time::default(),
             replica_active_until: Time::default(),
         })
+    }
+
+    /// Selects who multicasts the messages of the shards that this host leads.
+    pub fn set_multicast_source(&mut self, source: MulticastSource) {
+        self.environment.multicast_source = source;
     }
 
     /// Handles a message from the member `from`, whose peer ID the transport has authenticated.
@@ -222,6 +231,7 @@ impl ShardHost {
             }
             self.flush_touched_replicas(context);
         }
+        self.pacer.pace_outputs(context, &mut self.environment);
         if self.environment.is_draining {
             let can_hand_over = |role: &Role| matches!(role, Role::Primary(primary) if primary.can_hand_over(context));
             self.is_drained = !self.table.replicas.values().any(|replica| can_hand_over(&replica.role));
@@ -280,7 +290,10 @@ impl ShardHost {
     /// Returns when [`ShardHost::flush`] must run next.
     pub fn poll_timeout(&self) -> Option<Time> {
         let step_time = self.staging.as_ref().map(|staging| staging.next_step_time);
-        [self.timers.get_earliest(), self.checkpoint_deadline, step_time].into_iter().flatten().min()
+        [self.timers.get_earliest(), self.checkpoint_deadline, step_time, self.pacer.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns the role in which this host has recently received messages.

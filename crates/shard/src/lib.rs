@@ -15,6 +15,7 @@ mod disk;
 mod host;
 mod message;
 mod outbox;
+mod pacing;
 mod primary;
 mod replica;
 mod replica_table;
@@ -24,4 +25,4 @@ mod transfer;
 
 pub use host::{ShardActivity, ShardHost, ShardStatistics};
 pub use message::ReplicaMessage;
-pub use outbox::ShardOutput;
+pub use outbox::{MulticastSource, ShardOutput};

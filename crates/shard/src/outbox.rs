@@ -6,7 +6,7 @@ use crate::message::{Body, ReplicaMessage};
 use listcast_directory::{Context, Epoch, ShardId, ShardReport};
 use listcast_group::GroupName;
 use listcast_group::protocol::{Broadcast, ToMember};
-use listcast_wire::{DestinationSet, Endpoint, Lane};
+use listcast_wire::{DestinationSet, Endpoint, Lane, PeerIndex};
 use std::collections::VecDeque;
 
 /// A message that the driver must send. An endpoint may be the local process.
@@ -44,17 +44,33 @@ pub enum ShardOutput {
 }
 
 impl ShardOutput {
-    /// Returns the length of the destination list that the output carries.
-    pub(crate) fn count_destinations(&self) -> usize {
+    /// Returns the destination list that the output carries.
+    pub(crate) fn get_destinations(&self) -> &[PeerIndex] {
         match self {
             Self::Multicast { destinations, .. }
             | Self::ToMember { message: ToMember::Reply { destinations: Some(destinations), .. }, .. }
             | Self::ToMember { message: ToMember::Destinations { result: Ok(destinations), .. }, .. } => {
-                destinations.indexes().len()
+                destinations.indexes()
             }
-            _ => 0,
+            _ => &[],
         }
     }
+
+    pub(crate) fn count_destinations(&self) -> usize {
+        self.get_destinations().len()
+    }
+}
+
+/// Who starts the multicast of a saved message. Peers with different values interoperate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum MulticastSource {
+    /// The sender, which gets the destinations with its acknowledgment.
+    #[default]
+    Sender,
+    /// The shard's primary, which packs the messages of many senders for one member into one datagram. That saves 40% of
+    /// the datagrams of a dense cluster. It is not the default because a primary then sends every copy of its shard's
+    /// messages. Use it where CPU is short and uplinks are fast. See journal/multicast-source.md.
+    Primary,
 }
 
 /// What the replicas of one host share.
@@ -63,6 +79,7 @@ pub(crate) struct Environment {
     pub outputs: VecDeque<ShardOutput>,
     pub statistics: ShardStatistics,
     pub is_draining: bool,
+    pub multicast_source: MulticastSource,
 }
 
 impl Environment {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use listcast_peer::{Peer, PeerOptions, create_cluster};
+use listcast_peer::{MulticastSource, Peer, PeerOptions, create_cluster};
 use listcast_storage::{CrashOutcome, MemoryStorage};
 use listcast_wire::{PeerId, Time};
 use rand::{RngExt, SeedableRng};
@@ -119,8 +119,11 @@ impl Cluster {
         let shard_storage = machine.volumes[SHARD_VOLUME].open_storage(machine.disk_condition, size_shift);
         let controller_storage = machine.volumes[CONTROLLER_VOLUME].open_storage(machine.disk_condition, size_shift);
         trace::set_context(self.now, Some(peer));
-        let state_machine = Peer::new(self.now + clock_offset, options, shard_storage, controller_storage)
+        let mut state_machine = Peer::new(self.now + clock_offset, options, shard_storage, controller_storage)
             .or_else(|error| Promise::NoCrash.fail(format!("peer {peer} failed to start: {error}")))?;
+        if self.configuration.seed % 5 == 1 && !peer.is_multiple_of(3) {
+            state_machine.set_multicast_source(MulticastSource::Primary);
+        }
         machine.peer_id = state_machine.peer_id();
         machine.run_count += 1;
         machine.process = Some(Box::new(Process::new(state_machine, clock_offset)));

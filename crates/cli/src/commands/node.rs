@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
 use listcast_api::ApiServer;
 use listcast_frames::NodeAddresses;
-use listcast_node::{Node, NodeOptions, load_api_token};
+use listcast_node::{MulticastSource, Node, NodeOptions, load_api_token};
 use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
@@ -51,6 +51,9 @@ pub struct NodeArguments {
     /// The size of stored messages, such as 20GiB, at which this node's shards refuse new sends
     #[arg(long, env = "LISTCAST_DISK_QUOTA", value_name = "SIZE")]
     disk_quota: Option<ByteSize>,
+    /// Multicast the messages of the shards that this node leads, instead of their senders; saves CPU in a dense cluster
+    #[arg(long, env = "LISTCAST_PRIMARY_MULTICAST", value_parser = FalseyValueParser::new())]
+    primary_multicast: bool,
 }
 
 pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
@@ -119,6 +122,7 @@ impl NodeArguments {
             host: self.host,
             is_storage: !self.no_storage,
             disk_quota: self.disk_quota.map(|size| size.as_u64()),
+            multicast_source: if self.primary_multicast { MulticastSource::Primary } else { MulticastSource::Sender },
         }
     }
 }

@@ -18,7 +18,7 @@ use listcast_directory::{ClusterSettings, Directory, DirectoryCache};
 use listcast_forward::Forwarder;
 use listcast_group::OperationError;
 use listcast_member::Member;
-use listcast_shard::{ShardActivity, ShardHost};
+use listcast_shard::{MulticastSource, ShardActivity, ShardHost};
 use listcast_storage::{Storage, StorageError};
 use listcast_transport::{ClusterSecret, Identity, Transmit, Transport};
 use listcast_wire::{PeerId, Time};
@@ -153,6 +153,11 @@ impl Peer {
     /// Replaces the cluster secret, as a step of its rotation.
     pub fn set_secret(&mut self, secret: ClusterSecret) {
         self.network.transport.set_secret(secret);
+    }
+
+    /// Selects who multicasts the messages of the shards that this peer leads.
+    pub fn set_multicast_source(&mut self, source: MulticastSource) {
+        self.shards.set_multicast_source(source);
     }
 
     /// Replaces the addresses at which the peer looks for its cluster.

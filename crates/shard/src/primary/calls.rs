@@ -1,10 +1,11 @@
 //! Validates members' calls, logs their verdicts and answers them.
 
 use super::Leader;
+use crate::outbox::{MulticastSource, ShardOutput};
 use crate::state::call_history::Admission;
 use crate::state::entry::{CallEntry, Entry, Verdict};
 use crate::state::group::Group;
-use listcast_group::protocol::{Call, ToMember};
+use listcast_group::protocol::{Broadcast, Call, Message, SizeClass, ToMember};
 use listcast_group::{
     ErrorCode, GroupInfo, GroupName, MAX_GROUP_MEMBERS, MAX_PAGE_MEMBERS, MemberInfo, MemberPage, Operation, Response,
     Sequence,
@@ -151,8 +152,15 @@ impl Leader<'_> {
     ) -> Result<(), StorageError> {
         let mut destinations = None;
         match (&operation, verdict) {
-            (Operation::Send { .. }, Ok(sequence)) if is_effective => {
+            (Operation::Send { payload, .. }, Ok(sequence)) if is_effective => {
                 destinations = self.begin_fan_out(&name, sequence, from.index);
+                let is_source = self.environment.multicast_source == MulticastSource::Primary;
+                if let Some(destinations) = destinations.take_if(|_| is_source) {
+                    let size_class = SizeClass::from_member_count(destinations.indexes().len());
+                    let message = Message { sequence, sender: caller, payload: payload.clone() };
+                    let message = Broadcast::Message { group: name.clone(), size_class, message };
+                    self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, message }, None);
+                }
                 self.environment.statistics.send_count += 1;
             }
             // The first answer is on its way. Repeating the fan-out would add to the queue that has delayed it.
