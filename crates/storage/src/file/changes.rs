@@ -28,6 +28,11 @@ impl Changes {
         self.deletion_bytes as u64
     }
 
+    /// Returns changes that change nothing, and have the size of these. They stand in for changes that are committed.
+    pub(super) fn create_placeholder(&self) -> Self {
+        Self { put_bytes: self.put_bytes, deletion_bytes: self.deletion_bytes, ..Self::default() }
+    }
+
     pub(super) fn put_row(&mut self, key: &[u8], value: Bytes) {
         self.put_bytes += key.len() + value.len();
         if let Some(previous) = self.puts.insert(Bytes::copy_from_slice(key), value) {

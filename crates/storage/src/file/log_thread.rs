@@ -102,6 +102,9 @@ impl LogThread {
         let metadata = Metadata { storage_id: self.initial_end.headers[0].storage_id, checkpoint, row_bytes };
         let handle = self.shared.spawn_thread("listcast-rows", move || {
             if write_checkpoint(&shared, &changes, metadata).is_some() {
+                // Freeing many rows takes milliseconds, for which no sync should wait.
+                shared.checkpoint_changes.lock().replace(changes.create_placeholder().into());
+                drop(changes);
                 shared.queue.lock().is_checkpoint_committed = true;
                 log_thread.unpark();
             }
@@ -118,10 +121,9 @@ impl LogThread {
         let result = self.write_batch(writer, batch);
         drop(handle.join());
         result?;
-        let changes = self.shared.checkpoint_changes.lock().take();
+        self.shared.checkpoint_changes.lock().take();
         self.shared.observed.checkpoint_count.fetch_add(1, Ordering::Relaxed);
         (self.shared.on_progress)();
-        drop(changes);
         Some(())
     }
 }
