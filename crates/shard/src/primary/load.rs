@@ -22,6 +22,8 @@ const BUSY_HALF_CALL_COUNT: u32 = 16_000;
 /// The same while most peers hold no replica. The shard then fills a third of a 100 Mbit/s uplink at the usual size.
 const SPARSE_BUSY_HALF_CALL_COUNT: u32 = 2000;
 const MIN_SPARSE_PEERS_PER_SHARD: usize = 10;
+/// Calls that arrive this many at a time share their wake-ups, datagrams and fsyncs, which an early split would undo.
+const BATCHED_CALL_COUNT: u32 = 3;
 /// Beyond this many shards per peer, a split for load finds no idle peer to move to.
 const MAX_BUSY_SHARDS_PER_PEER: usize = 1;
 /// A backlog gets an extra replica once its messages could have this size, which takes minutes to copy. It loses the
@@ -32,6 +34,9 @@ const EXTRA_REPLICA_BACKLOG_BYTES: u64 = 4 << 30;
 pub(super) struct LoadMeter {
     window_end: Time,
     call_counts: [u32; 2],
+    /// The number of distinct times at which those calls arrived, and the last one.
+    batch_count: u32,
+    batch_time: Time,
     /// The calls since the size was last measured.
     unmeasured_call_count: usize,
 }
@@ -55,12 +60,14 @@ impl Leader<'_> {
         let (meter, directory) = (&mut self.primary.load, self.context.directory);
         meter.call_counts[half_index] += 1;
         meter.unmeasured_call_count += 1;
+        meter.batch_count += u32::from(std::mem::replace(&mut meter.batch_time, self.context.now) != self.context.now);
         if self.context.now >= meter.window_end {
-            let is_sparse = MIN_SPARSE_PEERS_PER_SHARD * directory.shard_count() < directory.live_peer_count();
+            let is_sparse = MIN_SPARSE_PEERS_PER_SHARD * directory.shard_count() < directory.live_peer_count()
+                && meter.call_counts.iter().sum::<u32>() < BATCHED_CALL_COUNT * meter.batch_count;
             let busy_count = if is_sparse { SPARSE_BUSY_HALF_CALL_COUNT } else { BUSY_HALF_CALL_COUNT };
             let is_busy = meter.call_counts.iter().all(|&count| count >= busy_count)
                 && directory.shard_count() < MAX_BUSY_SHARDS_PER_PEER * directory.live_peer_count();
-            (meter.window_end, meter.call_counts) = (self.context.now + WINDOW, [0; 2]);
+            (meter.window_end, meter.call_counts, meter.batch_count) = (self.context.now + WINDOW, [0; 2], 0);
             if meter.unmeasured_call_count * MEASURED_GROUPS_PER_CALL >= self.copy.groups.len() {
                 self.measure_size();
             }
