@@ -14,8 +14,10 @@ use listcast_directory::{Context, DirectoryUpdate, ShardDirective, ShardId};
 use listcast_group::protocol::{CursorReport, ToShard};
 use listcast_storage::{Storage, StorageError, StorageHealth};
 use listcast_wire::{Endpoint, PeerId, Time, Timers, decode};
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 const ACTIVITY_DURATION: Duration = Duration::from_millis(50);
@@ -220,7 +222,7 @@ impl ShardHost {
             self.touched.push(ReplicaKey::from_be_bytes(key));
         }
         loop {
-            self.start_disk_writes(context.now);
+            self.start_disk_writes(context);
             let disk = &self.environment.disk;
             let disk_progress = (disk.storage.get_durable_count(), disk.get_completed_checkpoint_count());
             if std::mem::replace(&mut self.disk_progress, disk_progress) != disk_progress {
@@ -254,8 +256,8 @@ impl ShardHost {
         }
     }
 
-    fn start_disk_writes(&mut self, now: Time) {
-        let disk = &mut self.environment.disk;
+    fn start_disk_writes(&mut self, context: &Context) {
+        let (now, disk) = (context.now, &mut self.environment.disk);
         if std::mem::take(&mut disk.needs_sync) {
             disk.storage.start_sync();
         }
@@ -275,7 +277,8 @@ impl ShardHost {
         if is_due {
             self.table.replicas.values_mut().for_each(|replica| replica.stage_checkpoint(disk));
             disk.start_checkpoint();
-            self.checkpoint_limits = CheckpointLimits::new(&self.table);
+            self.checkpoint_limits =
+                CheckpointLimits::new(&self.table, FxBuildHasher.hash_one((context.local_id, now.0)));
             (self.last_checkpoint_time, self.checkpoint_deadline, self.staging) = (now, None, None);
             self.environment.statistics.checkpoint_count += 1;
             self.touched.append(&mut self.waiting);

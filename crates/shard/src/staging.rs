@@ -9,12 +9,14 @@ use std::time::Duration;
 
 /// A checkpoint is due when the write-ahead log, the messages in memory or the staged rows reach these sizes.
 const LOG_BYTES: u64 = 8 << 20;
-const UNSTORED_BYTES: usize = 4 << 20;
+const UNSTORED_BYTES: u64 = 4 << 20;
 const STAGED_BYTES: u64 = 1 << 20;
 /// Those sizes are multiplied by the host's groups divided by this, up to `MAX_LIMIT_FACTOR`. With many groups, frequent
 /// checkpoints would rewrite a page for each send, and store messages that are about to be acknowledged.
 const GROUPS_PER_LIMIT: usize = 12_288;
 const MAX_LIMIT_FACTOR: usize = 16;
+/// They also vary by this much either way. The replicas of a shard would otherwise stall together, and so stall its sends.
+const JITTER_PERCENT: u64 = 35;
 /// A step takes about a millisecond.
 const STEP_GROUP_COUNT: usize = 96;
 const STEP_INTERVAL: Duration = Duration::from_millis(2);
@@ -25,25 +27,28 @@ const FINAL_GROUP_COUNT: usize = 4 * STEP_GROUP_COUNT;
 
 #[derive(Clone, Copy)]
 pub(crate) struct CheckpointLimits {
-    factor: usize,
+    /// The limits as a percentage of the constants above.
+    percent: u64,
 }
 
 impl Default for CheckpointLimits {
     fn default() -> Self {
-        Self { factor: 1 }
+        Self { percent: 100 }
     }
 }
 
 impl CheckpointLimits {
-    pub fn new(table: &ReplicaTable) -> Self {
+    /// `seed` must differ between hosts, and between the checkpoints of one host.
+    pub fn new(table: &ReplicaTable, seed: u64) -> Self {
         let group_count: usize = table.iter_copies().map(|copy| copy.groups.len()).sum();
-        Self { factor: (group_count / GROUPS_PER_LIMIT).clamp(1, MAX_LIMIT_FACTOR) }
+        let factor = (group_count / GROUPS_PER_LIMIT).clamp(1, MAX_LIMIT_FACTOR);
+        Self { percent: factor as u64 * (100 - JITTER_PERCENT + seed % (2 * JITTER_PERCENT + 1)) }
     }
 
     pub fn is_reached(self, disk: &Disk) -> bool {
-        disk.storage.get_log_bytes() >= LOG_BYTES * self.factor as u64
-            || disk.storage.get_staged_bytes() >= STAGED_BYTES * self.factor as u64
-            || disk.unstored_bytes >= UNSTORED_BYTES * self.factor
+        disk.storage.get_log_bytes() >= LOG_BYTES * self.percent / 100
+            || disk.storage.get_staged_bytes() >= STAGED_BYTES * self.percent / 100
+            || disk.unstored_bytes as u64 >= UNSTORED_BYTES * self.percent / 100
     }
 }
 
@@ -63,7 +68,7 @@ fn count_dirty_groups(table: &ReplicaTable) -> usize {
 impl Staging {
     pub fn new(now: Time, table: &ReplicaTable, limits: CheckpointLimits) -> Self {
         let pass_count = count_dirty_groups(table);
-        let step_group_count = STEP_GROUP_COUNT.max(pass_count / (MAX_STEP_COUNT * limits.factor));
+        let step_group_count = STEP_GROUP_COUNT.max(pass_count * 100 / (MAX_STEP_COUNT * limits.percent as usize));
         Self { pass_count, remaining_count: pass_count, step_group_count, next_step_time: now }
     }
 

@@ -101,6 +101,8 @@ impl LogThread {
         let row_bytes = shared.observed.row_bytes.load(Ordering::Relaxed);
         let metadata = Metadata { storage_id: self.initial_end.headers[0].storage_id, checkpoint, row_bytes };
         let handle = self.shared.spawn_thread("listcast-rows", move || {
+            #[cfg(target_os = "linux")]
+            lower_thread_priority();
             if write_checkpoint(&shared, &changes, metadata).is_some() {
                 // Freeing many rows takes milliseconds, for which no sync should wait.
                 shared.checkpoint_changes.lock().replace(changes.create_placeholder().into());
@@ -125,6 +127,15 @@ impl LogThread {
         self.shared.observed.checkpoint_count.fetch_add(1, Ordering::Relaxed);
         (self.shared.on_progress)();
         Some(())
+    }
+}
+
+/// Lets the event loops of a busy machine run before a checkpoint. On Linux, the nice value belongs to the thread.
+#[cfg(target_os = "linux")]
+fn lower_thread_priority() {
+    const NICE_INCREMENT: i32 = 10;
+    if let Err(error) = rustix::process::nice(NICE_INCREMENT) {
+        tracing::debug!(%error, "cannot lower the priority of a checkpoint");
     }
 }
 
