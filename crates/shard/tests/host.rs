@@ -6,7 +6,7 @@ use listcast_directory::{
 };
 use listcast_group::protocol::{Broadcast, Call, CursorReport, MissingRange, ToMember, ToShard};
 use listcast_group::{ErrorCode, GroupName, Operation, Response, SessionId, SessionTag};
-use listcast_shard::{ShardHost, ShardOutput};
+use listcast_shard::{MulticastSource, ShardHost, ShardOutput};
 use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage, Storage};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
 use std::collections::BTreeMap;
@@ -298,4 +298,90 @@ fn queued_fetch_of_messages_that_are_then_trimmed_is_dropped() {
     assert_eq!(info.retained_message_count, 0);
     assert_eq!(harness.collect_repairs().0, 0);
     assert_eq!(harness.run_call(create_send(), None), Ok(Response::Sent { sequence: 21 }));
+}
+
+impl Harness {
+    /// Sends a call of `CALLER` for the group `name`.
+    fn submit_call(&mut self, name: &str, operation: Operation) {
+        self.call_count += 1;
+        let (counter, group) = (self.call_count, name.parse().unwrap());
+        self.send_message(ToShard::Call(Call {
+            counter,
+            previous: None,
+            floor: counter,
+            session: None,
+            group,
+            operation,
+        }));
+    }
+
+    /// Returns the number of statuses in each frame to peer `number`.
+    fn list_status_counts(&self, number: u8) -> Vec<usize> {
+        let count_statuses = |output: &ShardOutput| match output {
+            ShardOutput::ToMember { to, message: ToMember::Statuses(statuses), .. } => {
+                (*to == self.get_endpoint(number)).then_some(statuses.len())
+            }
+            _ => None,
+        };
+        self.outputs.iter().filter_map(count_statuses).collect()
+    }
+}
+
+#[test]
+fn statuses_of_a_burst_share_a_frame_and_precede_the_first_message() {
+    const MEMBER: u8 = 2;
+    let mut harness = Harness::new(DAY);
+    harness.admit_peer(MEMBER);
+    harness.advance_time(Duration::from_secs(1));
+    let create_groups = |harness: &mut Harness, numbers: std::ops::Range<u32>| {
+        for number in numbers {
+            let operation = Operation::Create { members: vec![PeerId([MEMBER; 16])], is_open: true };
+            harness.submit_call(&format!("room-{number}"), operation);
+        }
+    };
+    create_groups(&mut harness, 0..10);
+    assert_eq!(harness.list_status_counts(MEMBER), [1]);
+    harness.submit_call("room-9", create_send());
+    assert_eq!(harness.list_status_counts(MEMBER), [1, 9]);
+    create_groups(&mut harness, 10..15);
+    harness.advance_time(Duration::from_millis(50));
+    assert_eq!(harness.list_status_counts(MEMBER), [1, 9, 5]);
+}
+
+#[test]
+fn primary_that_is_the_source_multicasts_and_gives_the_sender_no_destinations() {
+    let mut harness = Harness::new(DAY);
+    harness.host.set_multicast_source(MulticastSource::Primary);
+    harness.outputs.clear();
+    (0..3).for_each(|_| harness.submit_call("room", create_send()));
+    harness.advance_time(Duration::from_millis(10));
+    let (mut sequences, mut reply_count) = (Vec::new(), 0);
+    for output in &harness.outputs {
+        match output {
+            ShardOutput::Multicast { message: Broadcast::Message { message, .. }, .. } => {
+                sequences.push(message.sequence)
+            }
+            ShardOutput::ToMember { message: ToMember::Reply { destinations: None, .. }, .. } => reply_count += 1,
+            _ => {}
+        }
+    }
+    assert_eq!((sequences, reply_count), (vec![1, 2, 3], 3));
+}
+
+#[test]
+fn shard_asks_for_a_split_by_the_size_of_its_state() {
+    let mut harness = Harness::new(DAY);
+    let is_split_requested = |harness: &mut Harness| {
+        harness.advance_time(Duration::from_secs(61));
+        harness.outputs.iter().any(|output| matches!(output, ShardOutput::ToController(ShardReport::Oversized { .. })))
+    };
+    for number in 0..10_000 {
+        harness.submit_call(&format!("small-{number}"), Operation::Create { members: Vec::new(), is_open: true });
+    }
+    assert!(!is_split_requested(&mut harness));
+    let members: Vec<_> = (1..=40_000u128).map(|number| PeerId(number.to_be_bytes())).collect();
+    for number in 0..64 {
+        harness.submit_call(&format!("large-{number}"), Operation::Create { members: members.clone(), is_open: true });
+    }
+    assert!(is_split_requested(&mut harness));
 }
