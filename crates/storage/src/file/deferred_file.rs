@@ -13,6 +13,9 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+const MAX_UNSYNCED_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
 enum FileOperation {
@@ -36,13 +39,14 @@ pub(super) struct DeferredFile {
     file: File,
     disk: Arc<dyn Disk>,
     state: RwLock<State>,
+    unsynced_bytes: AtomicU64,
 }
 
 impl DeferredFile {
     /// Defers every operation until the first [`Self::apply_queue`], so a file that fails to open stays unchanged.
     pub(super) fn new(file: File, disk: Arc<dyn Disk>) -> io::Result<Self> {
         let state = State { length: file.metadata()?.len(), is_deferring: true, queue: VecDeque::new() };
-        Ok(Self { file, disk, state: RwLock::new(state) })
+        Ok(Self { file, disk, state: RwLock::new(state), unsynced_bytes: AtomicU64::new(0) })
     }
 
     pub(super) fn get_allocated_bytes(&self) -> u64 {
@@ -80,6 +84,16 @@ impl DeferredFile {
     /// Wraps the error, so that not even ENOSPC leads to a second attempt.
     fn sync_once(&self) -> io::Result<()> {
         self.disk.sync_file(&self.file).map_err(io::Error::other)
+    }
+
+    fn sync_or_defer(&self) -> io::Result<()> {
+        self.unsynced_bytes.store(0, Ordering::Relaxed);
+        self.perform_or_defer(|| self.sync_once(), || FileOperation::Sync)
+    }
+
+    /// Syncs if much has been written. The log's syncs would wait behind one large sync at the end of a commit.
+    pub(super) fn limit_unsynced_bytes(&self) -> io::Result<()> {
+        if self.unsynced_bytes.load(Ordering::Relaxed) >= MAX_UNSYNCED_BYTES { self.sync_or_defer() } else { Ok(()) }
     }
 
     fn perform_or_defer(
@@ -148,10 +162,11 @@ impl redb::StorageBackend for Backend {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.0.perform_or_defer(|| self.0.sync_once(), || FileOperation::Sync)?)
+        Ok(self.0.sync_or_defer()?)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
+        self.0.unsynced_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         let write = || self.0.disk.write_at(&self.0.file, bytes, offset);
         self.0.perform_or_defer(write, || FileOperation::Write { offset, bytes: bytes.into() })?;
         let mut state = self.0.state.write();

@@ -122,6 +122,7 @@ impl RowStore {
             let transaction = self.get_database().begin_write()?;
             let mut table = transaction.open_table(ROWS)?;
             for (first_key, last_key) in &changes.deletions {
+                self.file.limit_unsynced_bytes().map_err(StoreError::Io)?;
                 table.retain_in(&first_key[..]..=&last_key[..], |key, stored| {
                     row_bytes = row_bytes.saturating_sub(get_row_bytes(key, stored));
                     false
@@ -129,6 +130,7 @@ impl RowStore {
             }
             let mut stored = Vec::new();
             for (key, value) in &changes.puts {
+                self.file.limit_unsynced_bytes().map_err(StoreError::Io)?;
                 stored.clear();
                 stored.extend_from_slice(value);
                 stored.extend_from_slice(&compute_checksum(key, value));
