@@ -220,7 +220,13 @@ impl Detector {
 
     fn suspect_successors(&mut self, now: Time, directory: &Directory) {
         for (failed, count) in std::mem::take(&mut self.pending_inferences) {
-            let successors = directory.iter_live_successors(failed.index).take(MAX_BATCH_ITEM_COUNT);
+            // A busy leader has enough leads, and neither searches far nor follows the ring into another site.
+            let get_site = |peer: Endpoint| directory.get_live_location(peer.index).map(|location| location.site);
+            let is_near = |&(distance, successor): &(usize, Endpoint)| {
+                !self.is_busy() || (distance < 2 * SUCCESSOR_FAN_OUT && get_site(successor) == get_site(failed))
+            };
+            let successors = directory.iter_live_successors(failed.index).take(MAX_BATCH_ITEM_COUNT).enumerate();
+            let successors = successors.take_while(is_near).map(|(_, successor)| successor);
             let suspects: Vec<_> = successors.filter(|&suspect| self.can_investigate(suspect)).take(count).collect();
             for suspect in suspects {
                 self.schedule_investigation(now, suspect, Investigation::default());
