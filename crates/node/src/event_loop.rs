@@ -90,6 +90,7 @@ impl<'a> EventLoop<'a> {
         });
         let stop_mode = self.supervisor.inbox.take_commands(&mut self.command_batch, MAX_BATCH_COMMANDS);
         moderation::record_inputs(datagram_count + self.command_batch.len(), peer.get_shard_activity(now));
+        peer.set_commit_interval(moderation::get_commit_interval());
         self.apply_commands(now);
         match stop_mode {
             Some(StopMode::Abort) => return Some(Exit::Stopped),

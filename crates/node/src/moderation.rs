@@ -19,6 +19,8 @@ const MAX_INTERVAL: Duration = Duration::from_millis(10);
 /// Other peers' sends wait for a replica twice, so it uses this fraction of the interval.
 const PRIMARY_DIVISOR: u32 = 4;
 const BACKUP_DIVISOR: u32 = 8;
+/// The longest time between a primary's small batches. See `journal/lazy-replica.md`.
+const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(8);
 /// A pause that collects nothing adds a wake-up, so an interval must be expected to collect this many inputs.
 const MIN_INPUT_COUNT: u32 = 2;
 /// A sample spans at least this time and this many wake-ups.
@@ -57,6 +59,13 @@ pub(crate) fn record_inputs(input_count: usize, activity: ShardActivity) {
 /// Suspends the pauses of this thread during a catch-up, which advances by only one window of fetches per wake-up.
 pub(crate) fn set_catching_up(is_catching_up: bool) {
     update_moderator(|moderator| moderator.is_catching_up = is_catching_up);
+}
+
+/// Returns the time over which a primary should collect a batch. It is zero unless the machine is short of CPU.
+pub(crate) fn get_commit_interval() -> Duration {
+    let interval =
+        MODERATOR.with_borrow(|moderator| moderator.as_ref().map(|moderator| moderator.load.get_full_interval()));
+    interval.unwrap_or_default().min(MAX_COMMIT_INTERVAL)
 }
 
 /// Returns for how many microseconds this thread has paused.
@@ -129,13 +138,17 @@ impl LoadEstimate {
         self.input_spacing = input_spacing;
     }
 
+    fn get_full_interval(&self) -> Duration {
+        (self.mean_delay.saturating_sub(IDLE_DELAY) * DELAY_MULTIPLE).min(MAX_INTERVAL)
+    }
+
     fn get_interval(&self, activity: ShardActivity) -> Duration {
         let divisor = match activity {
             ShardActivity::Idle => 1,
             ShardActivity::Backup => BACKUP_DIVISOR,
             ShardActivity::Primary => PRIMARY_DIVISOR,
         };
-        let interval = (self.mean_delay.saturating_sub(IDLE_DELAY) * DELAY_MULTIPLE).min(MAX_INTERVAL) / divisor;
+        let interval = self.get_full_interval() / divisor;
         if interval >= self.input_spacing * MIN_INPUT_COUNT { interval } else { Duration::ZERO }
     }
 }

@@ -121,6 +121,7 @@ impl ShardHost {
                 statistics: ShardStatistics::default(),
                 is_draining: false,
                 multicast_source: MulticastSource::default(),
+                commit_interval: Duration::ZERO,
             },
             touched: Vec::new(),
             waiting: Vec::new(),
@@ -306,6 +307,12 @@ impl ShardHost {
             _ if now < self.replica_active_until => ShardActivity::Backup,
             _ => ShardActivity::Idle,
         }
+    }
+
+    /// Makes each primary start a small batch no sooner than `interval` after the previous one, which trades latency for
+    /// fewer fsyncs and datagrams. It is zero at first.
+    pub fn set_commit_interval(&mut self, interval: Duration) {
+        self.environment.commit_interval = interval;
     }
 
     /// Starts handing every primary role to another replica.

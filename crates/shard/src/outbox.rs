@@ -80,6 +80,8 @@ pub(crate) struct Environment {
     pub statistics: ShardStatistics,
     pub is_draining: bool,
     pub multicast_source: MulticastSource,
+    /// The shortest time between two small batches of a primary.
+    pub commit_interval: std::time::Duration,
 }
 
 impl Environment {

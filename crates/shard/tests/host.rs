@@ -385,3 +385,23 @@ fn shard_asks_for_a_split_by_the_size_of_its_state() {
     }
     assert!(is_split_requested(&mut harness));
 }
+
+#[test]
+fn commit_interval_delays_a_small_batch_but_not_the_first_or_a_full_one() {
+    let mut harness = Harness::new(DAY);
+    harness.host.set_commit_interval(Duration::from_millis(8));
+    let count_replies = |harness: &Harness| {
+        let is_reply =
+            |output: &&ShardOutput| matches!(output, ShardOutput::ToMember { message: ToMember::Reply { .. }, .. });
+        harness.outputs.iter().filter(is_reply).count()
+    };
+    assert_eq!(harness.run_call(create_send(), None), Ok(Response::Sent { sequence: 1 }));
+    assert_eq!(harness.run_call(create_send(), None), Err(ErrorCode::Unavailable));
+    harness.advance_time(Duration::from_millis(7));
+    assert_eq!(count_replies(&harness), 0);
+    harness.advance_time(Duration::from_millis(1));
+    assert_eq!(count_replies(&harness), 1);
+    (0..7).for_each(|_| assert_eq!(harness.run_call(Operation::Describe, None), Err(ErrorCode::Unavailable)));
+    harness.run_call(Operation::Describe, None).unwrap();
+    assert_eq!(count_replies(&harness), 8);
+}

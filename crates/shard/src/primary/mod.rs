@@ -49,8 +49,7 @@ pub(crate) struct Primary {
     released_index: u64,
     /// When the unreleased entries must be released.
     release_deadline: Option<Time>,
-    /// Until when the next release waits for the commit of the previous one.
-    batch_deadline: Time,
+    batch: replication::Batch,
     spares: spares::Spares,
     commit_index: u64,
     local_durable_index: u64,
@@ -96,7 +95,7 @@ impl Primary {
             round_count: 0,
             released_index: 0,
             release_deadline: None,
-            batch_deadline: context.now,
+            batch: replication::Batch::default(),
             spares: spares::Spares::default(),
             commit_index: 0,
             local_durable_index: 0,

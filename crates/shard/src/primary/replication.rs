@@ -17,6 +17,8 @@ const MAX_LAZY_DELAY: Duration = Duration::from_secs(1);
 const MAX_LAZY_BYTES: u64 = 32 << 10;
 /// The longest that a batch waits for the commit of the previous one, whose fsyncs it would otherwise queue behind.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(4);
+/// A batch of this many awaited entries shares its fsyncs well enough, and waits for nothing.
+const FULL_BATCH_ENTRY_COUNT: u32 = 8;
 /// Past any of these bounds, members are told to try again.
 const MAX_UNCOMMITTED_BYTES: u64 = 4 << 20;
 const MAX_HELD_OUTPUT_COUNT: usize = 16_384;
@@ -29,6 +31,15 @@ fn get_fetched_bytes(output: &ShardOutput) -> usize {
     messages.iter().map(Message::get_size).sum()
 }
 
+/// The entries since the last release.
+#[derive(Default)]
+pub(super) struct Batch {
+    start_time: Time,
+    min_duration: Duration,
+    /// Lazy entries do not count.
+    entry_count: u32,
+}
+
 impl Primary {
     /// Returns whether no replica is joining, leaving or taking over.
     pub(super) fn is_steady(&self) -> bool {
@@ -36,8 +47,12 @@ impl Primary {
     }
 
     pub(super) fn get_release_time(&self) -> Option<Time> {
-        let is_committing = self.is_steady() && self.commit_index < self.released_index;
-        self.release_deadline.map(|deadline| if is_committing { deadline.max(self.batch_deadline) } else { deadline })
+        let deadline = self.release_deadline?;
+        if !self.is_steady() || self.batch.entry_count >= FULL_BATCH_ENTRY_COUNT {
+            return Some(deadline);
+        }
+        let commit_delay = if self.commit_index < self.released_index { MAX_BATCH_DELAY } else { Duration::ZERO };
+        Some(deadline.max(self.batch.start_time + self.batch.min_duration.max(commit_delay)))
     }
 }
 
@@ -54,6 +69,7 @@ impl Leader<'_> {
     /// Appends an entry that the next flush replicates.
     pub(super) fn append_entry(&mut self, entry: Entry) {
         self.append_lazy_entry(entry);
+        self.primary.batch.entry_count += 1;
         self.primary.release_deadline = Some(self.context.now);
     }
 
@@ -132,7 +148,8 @@ impl Leader<'_> {
     fn release_entries(&mut self) {
         let primary = &mut *self.primary;
         primary.release_deadline = None;
-        primary.batch_deadline = self.context.now + MAX_BATCH_DELAY;
+        primary.batch =
+            Batch { start_time: self.context.now, min_duration: self.environment.commit_interval, entry_count: 0 };
         primary.released_index = self.copy.log.get_last_index();
         primary.local_waiting_since.get_or_insert(self.context.now);
         self.environment.disk.needs_sync = true;
