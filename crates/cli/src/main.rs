@@ -14,10 +14,10 @@ mod signal;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, builder::FalseyValueParser};
 use commands::{cluster, dashboard, demo, group, init, listen, node, peer, secret, send, shard, status, trace};
-use listcast_node::{moderate_wake_ups, run_with_inline_syncs};
+use listcast_node::moderate_wake_ups;
 use output::Output;
 use std::{io, path::PathBuf, process::ExitCode};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Builder;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 /// Durable, ordered group messaging over a peer-to-peer overlay.
@@ -132,9 +132,9 @@ fn start_logging(filter: Targets, is_json: bool) {
 fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
         Command::Init(arguments) => init::run_init(arguments, output),
-        Command::Node(arguments) => run_on_runtime(moderate_wake_ups(&mut Builder::new_current_thread()), |runtime| {
-            run_with_inline_syncs(runtime, node::run_node(arguments))
-        }),
+        Command::Node(arguments) => {
+            run_on_runtime(moderate_wake_ups(&mut Builder::new_current_thread()), node::run_node(arguments))
+        }
         Command::Cluster(command) => run_on_current_thread(cluster::run_cluster(command, output)),
         Command::Demo(arguments) => run_on_current_thread(demo::run_demo(arguments, output)),
         Command::Group(command) => run_on_current_thread(group::run_group(command, output)),
@@ -157,12 +157,12 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
 
 /// With one thread, the API and the peer exchange requests and events without a wake-up.
 fn run_on_current_thread(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    run_on_runtime(&mut Builder::new_current_thread(), |runtime| runtime.block_on(future))
+    run_on_runtime(&mut Builder::new_current_thread(), future)
 }
 
-fn run_on_runtime(builder: &mut Builder, run: impl FnOnce(&Runtime) -> anyhow::Result<()>) -> anyhow::Result<()> {
+fn run_on_runtime(builder: &mut Builder, future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     let runtime = builder.enable_all().build()?;
-    let result = run(&runtime);
+    let result = runtime.block_on(future);
     // A blocked read of standard input or a slow DNS query must not delay the exit.
     runtime.shutdown_background();
     result

@@ -5,7 +5,6 @@ use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SHARD_STORE};
 use crate::event_loop::{EventLoop, Exit};
 use crate::handle::Lifecycle;
 use crate::inbox::Inbox;
-use crate::inline_sync::offer_sync;
 use crate::rotation::Secrets;
 use crate::secret::generate_random_bytes;
 use crate::socket::Socket;
@@ -169,12 +168,8 @@ fn recover_peer(
     now: Time,
 ) -> Result<PeerInstance, NodeError> {
     let open_storage = |name, quota_bytes| {
-        let (inbox, sync_inbox) = (inbox.clone(), inbox.clone());
-        let options = FileStorageOptions {
-            quota_bytes,
-            on_progress: Box::new(move || inbox.wake_event_loop()),
-            offer_sync: Box::new(move |job| offer_sync(job, &sync_inbox)),
-        };
+        let inbox = inbox.clone();
+        let options = FileStorageOptions { quota_bytes, on_progress: Box::new(move || inbox.wake_event_loop()) };
         FileStorage::open(data_directory.path.join(name), options)
             .map_err(|error| NodeError::Storage(error.to_string()))
     };

@@ -52,7 +52,16 @@ impl Alarm {
     }
 
     fn set_delay(&mut self, delay: Option<Duration>) {
-        set_timer_descriptor(self.0.get_ref(), delay);
+        use rustix::time::{Itimerspec, TimerfdTimerFlags, Timespec, timerfd_settime};
+        // A zero value disarms the timer.
+        let delay = delay.map(|delay| delay.max(Duration::from_nanos(1)));
+        let it_value = delay.and_then(|delay| Timespec::try_from(delay).ok()).unwrap_or_default();
+        timerfd_settime(
+            &self.0,
+            TimerfdTimerFlags::empty(),
+            &Itimerspec { it_interval: Timespec::default(), it_value },
+        )
+        .expect("the descriptor and the delay are valid");
     }
 
     async fn wait_until_expired(&mut self) {
@@ -61,17 +70,6 @@ impl Alarm {
             guard.clear_ready();
         }
     }
-}
-
-/// Makes the timerfd `descriptor` expire after `delay`, or never.
-#[cfg(target_os = "linux")]
-pub(crate) fn set_timer_descriptor(descriptor: &std::os::fd::OwnedFd, delay: Option<Duration>) {
-    use rustix::time::{Itimerspec, TimerfdTimerFlags, Timespec, timerfd_settime};
-    // A zero value disarms the timer.
-    let delay = delay.map(|delay| delay.max(Duration::from_nanos(1)));
-    let it_value = delay.and_then(|delay| Timespec::try_from(delay).ok()).unwrap_or_default();
-    timerfd_settime(descriptor, TimerfdTimerFlags::empty(), &Itimerspec { it_interval: Timespec::default(), it_value })
-        .expect("the descriptor and the delay are valid");
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -29,7 +29,7 @@ fn measure_workload(
     rows_per_sync: usize,
 ) -> Result<(), Box<dyn Error>> {
     let main_thread = thread::current();
-    let options = FileStorageOptions { on_progress: Box::new(move || main_thread.unpark()), ..Default::default() };
+    let options = FileStorageOptions { quota_bytes: None, on_progress: Box::new(move || main_thread.unpark()) };
     let mut storage = FileStorage::open(directory, options)?;
     let (start_time, mut latencies) = (Instant::now(), Vec::new());
     for sync_index in 0..sync_count {

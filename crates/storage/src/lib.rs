@@ -15,6 +15,6 @@ mod interface;
 mod memory;
 
 #[cfg(feature = "file")]
-pub use file::{FileStorage, FileStorageOptions, OpenError, StorageMonitor, SyncJob};
+pub use file::{FileStorage, FileStorageOptions, OpenError, StorageMonitor};
 pub use interface::{Row, Storage, StorageError, StorageHealth};
 pub use memory::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage};

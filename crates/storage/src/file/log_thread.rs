@@ -1,11 +1,10 @@
-//! Syncs the log with group commit, on the log thread or inline, and starts the checkpoint threads.
+//! The thread that syncs the log with group commit, and the checkpoint threads that it starts.
 
 use super::changes::Changes;
 use super::disk::sync_directory;
 use super::log_writer::{LogEnd, LogWriter};
 use super::row_store::{Checkpoint, Metadata, ROW_STORE_FILE, RowStore, StoreError};
 use super::shared::{Batch, Shared};
-use parking_lot::{Mutex, MutexGuard};
 use std::fs::OpenOptions;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -17,121 +16,60 @@ const IDLE_BUFFER_BYTES: usize = 64 << 10;
 /// How often a closing log thread checks whether a checkpoint thread has ended without a commit.
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-/// Whichever thread holds the lock may write.
-pub(super) struct Log {
-    shared: Arc<Shared>,
-    state: Mutex<LogState>,
-}
-
-struct LogState {
+pub(super) struct LogThread {
     shared: Arc<Shared>,
     initial_end: LogEnd,
-    /// `None` until the log thread has opened the files, after a failure, and once the storage is closed.
-    writer: Option<LogWriter>,
-    batch: Batch,
     durable_checkpoint: Checkpoint,
     running_checkpoint: Option<(Checkpoint, JoinHandle<()>)>,
 }
 
-enum Step {
-    Written,
-    Idle,
-    WaitingToClose,
-}
-
-impl Log {
+impl LogThread {
     pub(super) fn new(shared: Arc<Shared>, initial_end: LogEnd, durable_checkpoint: Checkpoint) -> Self {
-        let state = LogState {
-            shared: shared.clone(),
-            initial_end,
-            writer: None,
-            batch: Batch::default(),
-            durable_checkpoint,
-            running_checkpoint: None,
-        };
-        Self { shared, state: Mutex::new(state) }
+        Self { shared, initial_end, durable_checkpoint, running_checkpoint: None }
     }
 
-    /// The body of the log thread.
-    pub(super) fn run_thread(&self) {
-        let (shared, mut state) = (&self.shared, self.state.lock());
-        state.writer = shared.retry_write(|| LogWriter::open(&shared.directory, &shared.disk, &state.initial_end));
-        while let Some(step) = state.write_or_close(LogState::run_step) {
-            match step {
-                Step::Written => {}
-                Step::Idle => MutexGuard::unlocked(&mut state, thread::park),
-                Step::WaitingToClose => thread::park_timeout(CLOSE_POLL_INTERVAL),
-            }
+    pub(super) fn run(mut self) {
+        let shared = self.shared.clone();
+        if let Some(mut writer) =
+            shared.retry_write(|| LogWriter::open(&shared.directory, &shared.disk, &self.initial_end))
+        {
+            self.write_until_closed(&mut writer);
         }
-        if let Some((_, handle)) = state.running_checkpoint.take() {
+        if let Some((_, handle)) = self.running_checkpoint.take() {
             drop(handle.join());
         }
     }
 
-    /// Syncs the queued batch on the calling thread. Returns `None` if the log thread has to do that.
-    pub(super) fn try_sync_inline(&self) -> Option<()> {
-        self.state.try_lock()?.write_or_close(|state, writer, batch| {
+    /// Like the methods below, it returns `None` after it has reported a failure.
+    fn write_until_closed(&mut self, writer: &mut LogWriter) -> Option<()> {
+        let mut batch = Batch::default();
+        loop {
+            let is_closing = self.shared.is_closing.load(Ordering::Acquire);
+            let is_checkpoint_over = self.running_checkpoint.as_ref().is_none_or(|(_, handle)| handle.is_finished());
             let mut queue = self.shared.queue.lock();
-            // The records before a checkpoint must reach the log first.
-            if queue.batch_before_checkpoint.is_some() {
-                return Some(None);
-            }
-            std::mem::swap(batch, &mut queue.batch);
+            std::mem::swap(&mut batch, &mut queue.batch);
+            let earlier_batch = queue.batch_before_checkpoint.take();
+            let is_checkpoint_committed = std::mem::take(&mut queue.is_checkpoint_committed);
             drop(queue);
-            if batch.payload.is_empty() { Some(Some(())) } else { state.sync_batch(writer, batch).map(Some) }
-        })?
-    }
-}
 
-impl LogState {
-    /// Calls `write`, and closes the files if it returns `None`, so that no frame follows a lost one.
-    fn write_or_close<T>(
-        &mut self,
-        write: impl FnOnce(&mut Self, &mut LogWriter, &mut Batch) -> Option<T>,
-    ) -> Option<T> {
-        let (mut writer, mut batch) = (self.writer.take()?, std::mem::take(&mut self.batch));
-        let value = write(self, &mut writer, &mut batch)?;
-        (self.writer, self.batch) = (Some(writer), batch);
-        Some(value)
-    }
-
-    /// Returns `None` after the last frame. Like the methods below, it also does after it has reported a failure.
-    fn run_step(&mut self, writer: &mut LogWriter, batch: &mut Batch) -> Option<Step> {
-        let is_closing = self.shared.is_closing.load(Ordering::Acquire);
-        let is_checkpoint_over = self.running_checkpoint.as_ref().is_none_or(|(_, handle)| handle.is_finished());
-        let mut queue = self.shared.queue.lock();
-        std::mem::swap(batch, &mut queue.batch);
-        let earlier_batch = queue.batch_before_checkpoint.take();
-        let is_checkpoint_committed = std::mem::take(&mut queue.is_checkpoint_committed);
-        drop(queue);
-
-        if let Some(mut earlier_batch) = earlier_batch {
-            self.start_checkpoint(writer, &mut earlier_batch, batch)?;
-        } else if is_checkpoint_committed {
-            self.complete_checkpoint(writer, batch)?;
-        } else if !batch.payload.is_empty() {
-            self.write_batch(writer, batch)?;
-        } else if !is_closing {
-            return Some(Step::Idle);
-        } else if is_checkpoint_over {
-            // A frame after the last batch lets the next open tell damage to that batch from a torn write.
-            return self.write_batch(writer, batch).and(None);
-        } else {
-            return Some(Step::WaitingToClose);
+            if let Some(mut earlier_batch) = earlier_batch {
+                self.start_checkpoint(writer, &mut earlier_batch, &mut batch)?;
+            } else if is_checkpoint_committed {
+                self.complete_checkpoint(writer, &mut batch)?;
+            } else if !batch.payload.is_empty() {
+                self.write_batch(writer, &mut batch)?;
+            } else if !is_closing {
+                thread::park();
+            } else if is_checkpoint_over {
+                // A frame after the last batch lets the next open tell damage to that batch from a torn write.
+                return self.write_batch(writer, &mut batch);
+            } else {
+                thread::park_timeout(CLOSE_POLL_INTERVAL);
+            }
         }
-        Some(Step::Written)
     }
 
     fn write_batch(&self, writer: &mut LogWriter, batch: &mut Batch) -> Option<()> {
-        let has_records = !batch.payload.is_empty();
-        self.sync_batch(writer, batch)?;
-        if has_records {
-            (self.shared.on_progress)();
-        }
-        Some(())
-    }
-
-    fn sync_batch(&self, writer: &mut LogWriter, batch: &mut Batch) -> Option<()> {
         let (shared, start_time) = (&self.shared, Instant::now());
         shared.retry_write(|| writer.write_frame(&batch.payload, self.durable_checkpoint.number))?;
         shared.observed.sync_count.fetch_add(1, Ordering::Relaxed);
@@ -139,6 +77,7 @@ impl LogState {
         shared.observed.written_log_bytes.fetch_add(batch.payload.len() as u64, Ordering::Relaxed);
         if !batch.payload.is_empty() {
             shared.durable_count.store(batch.record_count, Ordering::Release);
+            (shared.on_progress)();
         }
         batch.payload.clear();
         batch.payload.shrink_to(IDLE_BUFFER_BYTES);

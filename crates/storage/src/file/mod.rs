@@ -1,7 +1,7 @@
 //! [`Storage`] on real files: a write-ahead log in two recycled files, and a redb database for the rows.
 //!
-//! The caller's thread only fills buffers. One log thread writes and syncs them, unless the driver runs the
-//! [`SyncJob`] itself, and each checkpoint runs on a thread of its own. `docs/disk-format.md` describes the files.
+//! The caller's thread only fills buffers. One log thread writes and syncs them, and each checkpoint runs on a thread
+//! of its own. `docs/disk-format.md` describes the files.
 
 mod changes;
 mod deferred_file;
@@ -24,16 +24,13 @@ use bytes::Bytes;
 use changes::Changes;
 use disk::{Disk, SystemDisk};
 use health::HealthCheck;
-use log_thread::Log;
+use log_thread::LogThread;
 use shared::{Batch, Shared};
 use std::ops::{Bound, ControlFlow};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
-use std::thread::{JoinHandle, Thread};
-
-/// A larger batch shows that the caller's thread is busy, and should not wait for the disk.
-const MAX_INLINE_BATCH_BYTES: usize = 16 << 10;
+use std::thread::JoinHandle;
 
 /// The arguments of [`FileStorage::open`].
 pub struct FileStorageOptions {
@@ -41,36 +38,11 @@ pub struct FileStorageOptions {
     pub quota_bytes: Option<u64>,
     /// Called on a storage thread after a sync or a checkpoint has completed, or a write has failed.
     pub on_progress: Box<dyn Fn() + Send + Sync>,
-    /// Receives the sync of each small batch. The default drops it.
-    pub offer_sync: Box<dyn Fn(SyncJob) + Send>,
-}
-
-/// A sync that the driver may run on a thread that is already awake. Dropping it leaves the sync to the log thread.
-pub struct SyncJob {
-    /// Weak, so that a job does not keep the files of a dropped storage open.
-    log: Weak<Log>,
-    log_thread: Option<Thread>,
-}
-
-impl SyncJob {
-    /// Blocks until the started syncs have completed, unless the log thread is busy and takes them over. It does not
-    /// call [`FileStorageOptions::on_progress`] for a completed sync.
-    pub fn run(mut self) {
-        if self.log.upgrade().and_then(|log| log.try_sync_inline()).is_some() {
-            self.log_thread = None;
-        }
-    }
-}
-
-impl Drop for SyncJob {
-    fn drop(&mut self) {
-        self.log_thread.iter().for_each(Thread::unpark);
-    }
 }
 
 impl Default for FileStorageOptions {
     fn default() -> Self {
-        Self { quota_bytes: None, on_progress: Box::new(|| {}), offer_sync: Box::new(drop) }
+        Self { quota_bytes: None, on_progress: Box::new(|| {}) }
     }
 }
 
@@ -87,10 +59,8 @@ pub struct FileStorage {
     staged: Changes,
     /// The size of the rows when the last checkpoint started.
     checkpoint_start_row_bytes: u64,
-    log: Arc<Log>,
-    offer_sync: Box<dyn Fn(SyncJob) + Send>,
-    /// False until the first write.
-    has_started_thread: bool,
+    /// `Some` until the first write.
+    unstarted_thread: Option<LogThread>,
     log_thread: Option<JoinHandle<()>>,
 }
 
@@ -113,9 +83,7 @@ impl FileStorage {
             appended_count: 0,
             staged: Changes::default(),
             checkpoint_start_row_bytes: 0,
-            log: Arc::new(Log::new(shared.clone(), recovered.log_end, recovered.checkpoint)),
-            offer_sync: options.offer_sync,
-            has_started_thread: false,
+            unstarted_thread: Some(LogThread::new(shared.clone(), recovered.log_end, recovered.checkpoint)),
             log_thread: None,
             shared,
         })
@@ -134,9 +102,8 @@ impl FileStorage {
     }
 
     fn wake_log_thread(&mut self) {
-        if !std::mem::replace(&mut self.has_started_thread, true) {
-            let log = self.log.clone();
-            self.log_thread = self.shared.spawn_thread("listcast-log", move || log.run_thread());
+        if let Some(log_thread) = self.unstarted_thread.take() {
+            self.log_thread = self.shared.spawn_thread("listcast-log", move || log_thread.run());
         }
         if let Some(handle) = &self.log_thread {
             handle.thread().unpark();
@@ -186,15 +153,9 @@ impl Storage for FileStorage {
 
     fn start_sync(&mut self) {
         if !self.unsubmitted.is_empty() {
-            let (shared, is_small) = (self.shared.clone(), self.unsubmitted.len() <= MAX_INLINE_BATCH_BYTES);
+            let shared = self.shared.clone();
             self.submit_records(&mut shared.queue.lock().batch);
-            match self.log_thread.as_ref().filter(|_| is_small) {
-                Some(handle) => (self.offer_sync)(SyncJob {
-                    log: Arc::downgrade(&self.log),
-                    log_thread: Some(handle.thread().clone()),
-                }),
-                None => self.wake_log_thread(),
-            }
+            self.wake_log_thread();
         }
     }
 

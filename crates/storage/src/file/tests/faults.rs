@@ -107,32 +107,6 @@ fn failed_log_write_or_sync_is_not_durable_until_a_retry_succeeds() {
 }
 
 #[test]
-fn inline_sync_needs_no_log_thread_and_ends_with_the_storage_if_it_keeps_failing() {
-    let (fixture, (options, jobs)) = (Fixture::create(), queue_sync_jobs());
-    let directory = fixture.parent.path().join("storage");
-    let mut storage = FileStorage::open_on_disk(directory, options, fixture.disk.clone()).unwrap();
-    let start_job = |storage: &mut FileStorage, record: &[u8]| {
-        wait_until(|| storage.log.try_sync_inline().is_some());
-        storage.append_record(record);
-        storage.start_sync();
-        jobs.try_recv().unwrap()
-    };
-    append_durably(&mut storage, b"first");
-    fixture.set_faults(Faults { full_thread: Some("listcast-log"), ..Faults::default() });
-    start_job(&mut storage, b"second").run();
-    assert_eq!(storage.get_durable_count(), 2);
-
-    fixture.set_faults(Faults { full_thread: Some("inline"), ..Faults::default() });
-    let job = start_job(&mut storage, b"lost");
-    let inline_thread = std::thread::Builder::new().name("inline".into()).spawn(|| job.run()).unwrap();
-    wait_for_retry(&storage);
-    storage.append_record(b"must not follow a lost record");
-    assert!(storage.close().is_err());
-    inline_thread.join().unwrap();
-    assert_eq!(read_contents(&mut fixture.open_storage()).records, [&b"first"[..], b"second"]);
-}
-
-#[test]
 fn checkpoint_waits_for_space_while_reads_and_syncs_continue() {
     let fixture = Fixture::create();
     let mut storage = fixture.open_storage();

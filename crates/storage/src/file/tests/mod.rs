@@ -4,10 +4,9 @@ mod damage;
 mod faults;
 mod model;
 
-use super::{FileStorage, FileStorageOptions, SyncJob};
+use super::{FileStorage, FileStorageOptions};
 use crate::{Row, Storage};
 use std::path::Path;
-use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 /// Everything that a reopened storage returns.
@@ -19,12 +18,6 @@ struct Contents {
 
 fn open_storage(directory: &Path) -> FileStorage {
     FileStorage::open(directory, FileStorageOptions::default()).unwrap()
-}
-
-/// Returns options that queue the offered syncs.
-fn queue_sync_jobs() -> (FileStorageOptions, Receiver<SyncJob>) {
-    let (sender, jobs) = channel();
-    (FileStorageOptions { offer_sync: Box::new(move |job| drop(sender.send(job))), ..Default::default() }, jobs)
 }
 
 fn scan_all_rows(storage: &FileStorage) -> Vec<Row> {

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 enum Step {
     Append { length: usize },
     Sync,
-    RunSyncJob,
     Put { key: Vec<u8>, length: usize },
     Delete { first_key: Vec<u8>, last_key: Vec<u8> },
     Scan { first_key: Vec<u8>, last_key: Vec<u8>, max_bytes: usize },
@@ -23,8 +22,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
     let length = || prop_oneof![8 => 0..40usize, 2 => 4000..4200usize, 1 => 120_000..300_000usize];
     prop_oneof![
         6 => length().prop_map(|length| Step::Append { length }),
-        5 => Just(Step::Sync),
-        3 => Just(Step::RunSyncJob),
+        3 => Just(Step::Sync),
         10 => (key(), length()).prop_map(|(key, length)| Step::Put { key, length }),
         4 => (key(), key()).prop_map(|(first_key, last_key)| Step::Delete { first_key, last_key }),
         8 => (key(), key(), length()).prop_map(|(first_key, last_key, max_bytes)| Step::Scan { first_key, last_key, max_bytes }),
@@ -48,11 +46,7 @@ fn scan_model(rows: &BTreeMap<Bytes, Bytes>, first_key: &[u8], last_key: &[u8], 
 fn check_steps(steps: Vec<Step>) {
     let parent = tempfile::tempdir().unwrap();
     let directory = parent.path().join("storage");
-    let open_with_jobs = || {
-        let (options, jobs) = queue_sync_jobs();
-        (FileStorage::open(&directory, options).unwrap(), jobs)
-    };
-    let (mut storage, mut jobs) = open_with_jobs();
+    let mut storage = open_storage(&directory);
     let (mut rows, mut saved) = (BTreeMap::<Bytes, Bytes>::new(), Contents::default());
     for (step_index, step) in steps.into_iter().chain([Step::Reopen]).enumerate() {
         match step {
@@ -61,7 +55,6 @@ fn check_steps(steps: Vec<Step>) {
                 storage.append_record(&vec![step_index as u8; length]);
             }
             Step::Sync => storage.start_sync(),
-            Step::RunSyncJob => jobs.try_recv().into_iter().for_each(SyncJob::run),
             Step::Put { key, length } => {
                 let value = Bytes::from(vec![step_index as u8; length]);
                 storage.put_row(&key, value.clone());
@@ -83,7 +76,7 @@ fn check_steps(steps: Vec<Step>) {
             }
             Step::Reopen => {
                 storage.close().unwrap();
-                (storage, jobs) = open_with_jobs();
+                storage = open_storage(&directory);
                 assert!(read_contents(&mut storage) == saved, "step {step_index}");
                 rows = saved.rows.iter().cloned().collect();
                 let row_bytes = rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
