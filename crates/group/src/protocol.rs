@@ -7,11 +7,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::time::Duration;
 
-/// Experiment: with `XP_DIRECT_ACKS` in the environment, replicas acknowledge sends to their senders. It is not safe
-/// during a reconfiguration, whose primary does not know which entries the senders consider saved.
-pub static HAS_DIRECT_ACKS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("XP_DIRECT_ACKS").is_some());
-
 /// An operation with the numbers that make it take effect once and in call order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
@@ -198,15 +193,6 @@ pub enum ToMember {
         token: u64,
         /// The live members.
         result: Result<DestinationSet, ErrorCode>,
-    },
-    /// One replica holds the log entry of a send durably.
-    Durable {
-        /// The call's counter.
-        counter: u64,
-        /// The epoch of the entry's primary, and the entry's index.
-        position: (u64, u64),
-        /// Only from the primary: the write quorum, and the reply that holds once that many replicas have answered.
-        reply: Option<(usize, Box<ToMember>)>,
     },
 }
 

@@ -44,7 +44,6 @@ pub struct Member {
     acks: AckQueue,
     inbox: Inbox,
     outbox: Outbox,
-    votes: std::collections::BTreeMap<(u64, (u64, u64)), (Vec<Endpoint>, Option<(usize, Box<ToMember>)>)>,
     session_count: u64,
     is_draining: bool,
     needed_directory: Option<(Endpoint, DirectoryVersion)>,
@@ -60,7 +59,6 @@ impl Member {
             acks: AckQueue::default(),
             inbox: Inbox::new(random_seed),
             outbox: Outbox::default(),
-            votes: Default::default(),
             session_count: 0,
             is_draining: false,
             needed_directory: None,
@@ -131,20 +129,6 @@ impl Member {
                     (Some(group), Some(sequence)) => self.inbox.record_replicated_ack(context, group, sequence),
                     (Some(group), None) if is_invalid => self.inbox.discard_unverified_ack(&group),
                     _ => {}
-                }
-            }
-            ToMember::Durable { counter, position, reply } => {
-                if self.votes.len() >= 256 {
-                    self.votes.pop_first();
-                }
-                let (voters, held_reply) = self.votes.entry((counter, position)).or_default();
-                if !voters.contains(&from) {
-                    voters.push(from);
-                }
-                *held_reply = held_reply.take().or(reply);
-                if let Some((_, reply)) = held_reply.take_if(|(write_quorum, _)| voters.len() >= *write_quorum) {
-                    self.votes.remove(&(counter, position));
-                    self.handle_shard_message(context, from, *reply);
                 }
             }
             ToMember::Redirect { group, primary, directory_version } => {

@@ -8,7 +8,6 @@ use crate::state::entry::Entry;
 use crate::transfer::IncomingTransfer;
 use bytes::Bytes;
 use listcast_directory::{Context, Epoch, LogPosition, ShardId};
-use listcast_group::protocol::{HAS_DIRECT_ACKS, ToMember};
 use listcast_wire::{Endpoint, Lane, decode};
 
 /// Parts are not acknowledged while more than this waits for a checkpoint, which bounds a transfer's memory.
@@ -28,10 +27,6 @@ pub(crate) struct Backup {
     acked_index: u64,
     /// Whether to acknowledge even without progress.
     is_ack_requested: bool,
-    /// The index, sender and counter of each send that has yet to be acknowledged to its sender.
-    unanswered_sends: std::collections::VecDeque<(u64, Endpoint, u64)>,
-    /// The last entry whose commit the primary waits for.
-    awaited_index: u64,
 }
 
 /// Returns the end of the log, unless it is absent or damaged.
@@ -50,8 +45,6 @@ impl Backup {
             is_matched: false,
             acked_index: 0,
             is_ack_requested: false,
-            unanswered_sends: Default::default(),
-            awaited_index: 0,
         }
     }
 
@@ -82,7 +75,7 @@ impl Backup {
         let accepted = match message {
             ToBackup::Probe | ToBackup::Release => None,
             ToBackup::Append { previous, entries, trim_index } => {
-                self.append_entries(context, disk, copy, previous, entries, trim_index)
+                self.append_entries(disk, copy, previous, entries, trim_index)
             }
             ToBackup::Transfer { number, part } => self.receive_part(context, disk, number, part),
         };
@@ -103,7 +96,6 @@ impl Backup {
 
     fn append_entries(
         &mut self,
-        context: &Context,
         disk: &mut Disk,
         own_copy: &mut Option<ShardCopy>,
         previous: LogPosition,
@@ -118,22 +110,9 @@ impl Backup {
         if last != previous && (last.epoch != self.epoch || last.index < previous.index) {
             return None;
         }
-        let is_spare = trim_index >> 63 == 1;
-        let trim_index = trim_index & (u64::MAX >> 1);
         let new_entries = entries.into_iter().skip((last.index - previous.index) as usize);
         for bytes in new_entries {
             let entry: Entry = decode(&bytes).ok()?;
-            let index = copy.log.get_last_index() + 1;
-            match &entry {
-                _ if !*HAS_DIRECT_ACKS || is_incoming => self.awaited_index = index,
-                Entry::Cursors { .. } => {}
-                Entry::Call(call) if matches!(call.effect, Some(listcast_group::Operation::Send { .. })) => {
-                    let sender = context.directory.find_live_endpoint(&call.caller);
-                    let sender = sender.filter(|sender| sender.incarnation == call.incarnation && !is_spare);
-                    self.unanswered_sends.extend(sender.map(|sender| (index, sender, call.counter)));
-                }
-                _ => self.awaited_index = index,
-            }
             if is_incoming { copy.apply_entry(disk, entry, bytes) } else { copy.append_entry(disk, entry, bytes) }
         }
         copy.log.trim_through(trim_index);
@@ -171,12 +150,7 @@ impl Backup {
             }
             (None, _) => return false,
         };
-        while let Some((index, to, counter)) = self.unanswered_sends.pop_front_if(|send| send.0 <= durable_index) {
-            let message = ToMember::Durable { counter, position: (self.epoch, index), reply: None };
-            environment.outputs.push_back(crate::ShardOutput::ToMember { to, lane: Lane::Recoverable, message });
-        }
-        let is_awaited = !*HAS_DIRECT_ACKS || self.awaited_index > self.acked_index || self.acked_index == 0;
-        if std::mem::take(&mut self.is_ack_requested) || (durable_index > self.acked_index && is_awaited) {
+        if std::mem::take(&mut self.is_ack_requested) || durable_index > self.acked_index {
             self.acked_index = durable_index;
             self.send_to_primary(environment, Lane::Unreliable, ToPrimary::Ack { durable_index, received_index });
         }

@@ -180,17 +180,6 @@ impl Leader<'_> {
             _ => {}
         }
         let result = verdict.and_then(|sequence| self.create_response(&name, &operation, sequence));
-        if *listcast_group::protocol::HAS_DIRECT_ACKS && is_effective && matches!(operation, Operation::Send { .. }) {
-            let write_quorum =
-                self.context.directory.settings().get_write_quorum(self.primary.assignment.get_members().len());
-            let reply = Some((write_quorum, Box::new(ToMember::Reply { counter, result, destinations })));
-            let index = self.copy.log.get_last_index();
-            let message = ToMember::Durable { counter, position: (self.primary.epoch(), index), reply };
-            self.primary
-                .own_votes
-                .push_back((index, crate::ShardOutput::ToMember { to: from, lane: Lane::Recoverable, message }));
-            return Ok(());
-        }
         self.hold_answer(from, Lane::Recoverable, name, ToMember::Reply { counter, result, destinations });
         Ok(())
     }

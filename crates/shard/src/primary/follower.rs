@@ -137,10 +137,6 @@ impl Follower {
     }
 
     fn get_retry_delay(&self) -> Duration {
-        if *listcast_group::protocol::HAS_DIRECT_ACKS && matches!(self.mode, Mode::Streaming) && self.durable_index > 0
-        {
-            return MAX_RETRY_DELAY / 2;
-        }
         ((self.ack_latency * 3).max(MIN_RETRY_DELAY) * (1 << self.retry_count.min(4))).min(MAX_RETRY_DELAY)
     }
 

@@ -51,8 +51,6 @@ pub(crate) struct Primary {
     release_deadline: Option<Time>,
     batch: replication::Batch,
     spares: spares::Spares,
-    /// Outputs that wait for the local sync of an index.
-    own_votes: VecDeque<(u64, ShardOutput)>,
     commit_index: u64,
     local_durable_index: u64,
     /// Since when the local disk has made no progress with released entries.
@@ -99,7 +97,6 @@ impl Primary {
             release_deadline: None,
             batch: replication::Batch::default(),
             spares: spares::Spares::default(),
-            own_votes: VecDeque::new(),
             commit_index: 0,
             local_durable_index: 0,
             local_waiting_since: None,

@@ -51,9 +51,7 @@ impl Primary {
         if !self.is_steady() || self.batch.entry_count >= FULL_BATCH_ENTRY_COUNT {
             return Some(deadline);
         }
-        let done_index =
-            if *listcast_group::protocol::HAS_DIRECT_ACKS { self.local_durable_index } else { self.commit_index };
-        let commit_delay = if done_index < self.released_index { MAX_BATCH_DELAY } else { Duration::ZERO };
+        let commit_delay = if self.commit_index < self.released_index { MAX_BATCH_DELAY } else { Duration::ZERO };
         Some(deadline.max(self.batch.start_time + self.batch.min_duration.max(commit_delay)))
     }
 }
@@ -136,10 +134,6 @@ impl Leader<'_> {
             is_copy_running |= is_sequential && follower.is_copying();
             follower.send_probe(context.now, environment, &primary.assignment);
             let released_index = primary.spares.get_released_index(rank, follower).unwrap_or(primary.released_index);
-            // The top bit tells a spare that no sender waits for it.
-            let is_spare = *listcast_group::protocol::HAS_DIRECT_ACKS
-                && primary.spares.get_released_index(rank, follower).is_some();
-            let trim_index = trim_index | u64::from(is_spare) << 63;
             follower.send_log(context.now, environment, &primary.assignment, copy, (released_index, trim_index))?;
             primary.is_settled &= was_fit == (follower.is_stalled, follower.durable_index > 0);
             is_state_sent |= follower.get_needed_index() > Some(primary.released_index);
@@ -170,9 +164,6 @@ impl Leader<'_> {
             primary.local_waiting_since = Some(self.context.now);
         }
         primary.local_durable_index = durable_index;
-        while let Some((_, output)) = primary.own_votes.pop_front_if(|vote| vote.0 <= durable_index) {
-            self.environment.outputs.push_back(output);
-        }
         if !self.primary.is_activated() {
             return;
         }

@@ -36,9 +36,6 @@ impl Primary {
     /// Returns when the spares must receive the entries that they lack.
     pub(super) fn get_spare_release_time(&self) -> Option<Time> {
         let lag_deadline = self.spares.lag_deadline?;
-        if *listcast_group::protocol::HAS_DIRECT_ACKS {
-            return Some(lag_deadline);
-        }
         let quorum_followers = self.followers.iter().take(self.spares.first_rank);
         let latency = quorum_followers.clone().map(|follower| follower.ack_latency).max().unwrap_or_default();
         let waiting_times =
@@ -53,9 +50,7 @@ impl Leader<'_> {
     pub(super) fn update_spares(&mut self) {
         let (primary, now) = (&mut *self.primary, self.context.now);
         let write_quorum = self.context.directory.settings().get_write_quorum(primary.followers.len() + 1);
-        if !*listcast_group::protocol::HAS_DIRECT_ACKS {
-            primary.followers.sort_by_key(|follower| follower.ack_latency);
-        }
+        primary.followers.sort_by_key(|follower| follower.ack_latency);
         primary.spares.first_rank = write_quorum.saturating_sub(1);
         if primary.spares.released_index < primary.released_index {
             primary.spares.lag_deadline.get_or_insert(now + MAX_LAG);
