@@ -96,7 +96,7 @@ fn join_sends_the_same_bytes_in_a_small_and_a_large_group() {
 #[test]
 fn growth_splits_shards_and_costs_the_leader_a_few_datagrams_per_peer() {
     let options = GrowthOptions { start_seconds: 1, offer_directory: false, skip_restart: false };
-    let report = run_growth(&create_fleet(600, 1), &options).unwrap();
+    let report = run_growth(&create_fleet(1200, 1), &options).unwrap();
     assert_figure(&report, "growth: shards", 18.0..=18.0);
     assert_figure(&report, "primaries per host: most", 2.0..=3.0);
     assert_figure(&report, "growth: acknowledged, %", 100.0..=100.0);

@@ -237,7 +237,9 @@ fn backlog_of_a_stalled_reader_survives_the_replacement_of_every_storage_peer() 
 
 #[test]
 fn growth_under_load_splits_shards() -> TestResult {
-    let mut simulation = start_cluster(create_configuration())?;
+    let mut configuration = create_configuration();
+    configuration.settings.peers_per_shard = 32;
+    let mut simulation = start_cluster(configuration)?;
     let shard_count = simulation.find_newest_directory().unwrap().shard_count();
     simulation.start_workload();
     for _ in 0..100 {
