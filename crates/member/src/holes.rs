@@ -3,10 +3,11 @@
 use crate::position::Position;
 use listcast_directory::Context;
 use listcast_group::{GroupName, Sequence};
-use listcast_wire::Time;
+use listcast_wire::{Lane, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
+use std::mem::take;
 use std::time::Duration;
 
 /// Longer than the skew between the fan-outs of two senders in different sites.
@@ -16,8 +17,11 @@ const HOLE_DELAY: Duration = Duration::from_millis(150);
 const STEP: Duration = Duration::from_millis(40);
 /// The members whose timers fire at least this many steps early, one in 128, are the primary's sample.
 const SAMPLE_STEP_COUNT: u32 = 7;
-/// The spread of the first repeated fetch. It grows fourfold with each repetition.
-const FIRST_RETRY_SPREAD: Duration = Duration::from_millis(250);
+/// From 2,048 members on, only every fourth fetch of a hole is reliable. That one finds a detour if it needs one.
+const MIN_UNRELIABLE_BIT_COUNT: u32 = 11;
+const RELIABLE_FETCH_INTERVAL: u32 = 4;
+/// Longer than the reroute around a dead relay.
+const OVERLOAD_REORDER_DELAY: Duration = Duration::from_millis(400);
 const MAX_REORDER_DELAY: Duration = Duration::from_secs(8);
 const REORDER_HALF_LIFE: Duration = Duration::from_secs(10);
 
@@ -28,6 +32,8 @@ struct Hole {
     start_time: Time,
     fetch_count: u32,
     is_sample: bool,
+    /// Whether the next fetch follows a wait, and not a status or an answer.
+    is_scheduled: bool,
 }
 
 #[derive(Default)]
@@ -54,25 +60,32 @@ impl Holes {
         if !position.size_class.is_large() {
             return (position.head, context.now + HOLE_DELAY + step_delay);
         }
-        let hole_delay = HOLE_DELAY.max(self.get_reorder_delay(context.now) * 3 / 2);
+        let reorder_delay = self.get_reorder_delay(context.now);
         let hole = self.open_hole(context.now, group, position);
         hole.is_sample = hole.fetch_count == 0 && early_step_count >= SAMPLE_STEP_COUNT.min(max_step_count);
-        let max_spread = position.size_class.get_report_spread(context.directory.settings().retention) / 2;
-        let get_spread = |count: u32| (FIRST_RETRY_SPREAD * 4u32.pow(count.min(8))).min(max_spread);
-        let retry_delay = hole.fetch_count.checked_sub(1).map_or(Duration::ZERO, get_spread).mul_f32(rng.random());
-        (
-            position.delivered.saturating_add(1).min(Sequence::MAX - 1),
-            context.now + hole_delay + step_delay + retry_delay,
-        )
+        hole.is_scheduled = true;
+        // If the primary's multicast is late, the steps alone would let half of the group fetch within 40 ms. The spread
+        // allows about 8,000 fetches a second, and 2,000 once there are signs of overload.
+        let is_overloaded = hole.fetch_count > 0 || reorder_delay > OVERLOAD_REORDER_DELAY;
+        let report_spread = position.size_class.get_report_spread(context.directory.settings().retention);
+        let spread = report_spread / if is_overloaded { 2 } else { 8 };
+        let spread_delay = spread.mul_f32((1.0 + rng.random::<f32>()) / (2 << early_step_count) as f32);
+        let delay = HOLE_DELAY.max(reorder_delay * 3 / 2) + step_delay.max(spread_delay);
+        (position.delivered.saturating_add(1).min(Sequence::MAX - 1), context.now + delay)
     }
 
-    /// Counts a fetch, and returns whether it belongs to the primary's sample.
-    pub fn record_fetch(&mut self, now: Time, group: &GroupName, position: &Position) -> bool {
-        position.size_class.is_large() && {
-            let hole = self.open_hole(now, group, position);
-            hole.fetch_count += 1;
-            std::mem::take(&mut hole.is_sample)
+    /// Counts a fetch. Returns whether it belongs to the primary's sample, and its lane.
+    pub fn record_fetch(&mut self, now: Time, group: &GroupName, position: &Position) -> (bool, Lane) {
+        if !position.size_class.is_large() {
+            return (false, Lane::Data);
         }
+        let hole = self.open_hole(now, group, position);
+        hole.fetch_count += 1;
+        // Thousands of retransmissions, detour probes and suspicions would bring down a primary that is merely busy.
+        let is_unreliable = take(&mut hole.is_scheduled)
+            && position.size_class.get_bit_count() >= MIN_UNRELIABLE_BIT_COUNT
+            && !hole.fetch_count.is_multiple_of(RELIABLE_FETCH_INTERVAL);
+        (take(&mut hole.is_sample), if is_unreliable { Lane::Unreliable } else { Lane::Data })
     }
 
     /// Records that the sender's multicast of `sequence` has arrived.
@@ -92,7 +105,13 @@ impl Holes {
     }
 
     fn open_hole(&mut self, now: Time, group: &GroupName, position: &Position) -> &mut Hole {
-        let create_hole = || Hole { delivered: position.delivered, start_time: now, fetch_count: 0, is_sample: false };
+        let create_hole = || Hole {
+            delivered: position.delivered,
+            start_time: now,
+            fetch_count: 0,
+            is_sample: false,
+            is_scheduled: false,
+        };
         let hole = self.holes.entry(group.clone()).or_insert_with(create_hole);
         if hole.delivered != position.delivered {
             *hole = create_hole();

@@ -303,13 +303,13 @@ impl Inbox {
             match (self.positions.get(&group), outbox.find_primary(context, &group)) {
                 (Some(position), Some(primary)) if !subscription.blocked.contains(&group) => {
                     let after = position.is_synchronized().then_some(position.delivered);
-                    let is_sample = subscription.holes.record_fetch(context.now, &group, position);
+                    let (is_sample, lane) = subscription.holes.record_fetch(context.now, &group, position);
                     let missing = position.needs_only_messages().then(|| MissingRange {
                         last_sequence: subscription.find_last_missing(&group, position),
                         is_sample,
                     });
                     outbox.statistics.fetch_count += 1;
-                    outbox.send_to_shard(primary, Lane::Data, ToShard::Fetch { group, after, max_bytes, missing });
+                    outbox.send_to_shard(primary, lane, ToShard::Fetch { group, after, max_bytes, missing });
                 }
                 _ => {
                     subscription.fetches.cancel_fetch(&group);

@@ -164,7 +164,10 @@ impl Leader<'_> {
                 self.environment.statistics.send_count += 1;
             }
             // The first answer is on its way. Repeating the fan-out would add to the queue that has delayed it.
-            (Operation::Send { .. }, Ok(sequence)) if self.has_begun_fan_out(&name, sequence) => {}
+            // But the caller may give up before it arrives.
+            (Operation::Send { .. }, Ok(sequence)) if self.has_begun_fan_out(&name, sequence) => {
+                self.expedite_checks(&name)
+            }
             // A retransmission of the saved call. Its sender ignores every answer but the first that arrives.
             (Operation::Send { idempotency_key: None, .. }, Ok(sequence))
                 if session.is_none_or(|tag| !tag.is_retry) =>

@@ -22,9 +22,9 @@ const MAX_BACKOFF: Duration = Duration::from_secs(30);
 const MAX_STATUSES_PER_FRAME: usize = 256;
 /// A directory update with this many departures, and at least one per 500 peers, is a mass failure.
 const MIN_MASS_FAILURE_COUNT: usize = 32;
-/// The first checks of a large group after a mass failure come at this interval.
-const MASS_FAILURE_CHECK_DELAY: Duration = Duration::from_secs(2);
-const MASS_FAILURE_CHECK_COUNT: u32 = 3;
+/// After a sign that a large group's multicast was lost, this many checks come at this interval.
+const EARLY_CHECK_COUNT: u8 = 3;
+const EARLY_CHECK_DELAY: Duration = Duration::from_secs(4);
 const MIN_CACHED_MEMBER_COUNT: usize = 128;
 
 /// A group that had a member behind when it was last checked.
@@ -36,6 +36,8 @@ struct Watch {
     check_time: Time,
     /// The checks since the head last moved.
     attempt_count: u32,
+    /// The remaining checks that come after [`EARLY_CHECK_DELAY`].
+    early_check_count: u8,
     /// The peer that does the fan-out of the newest message. The loss of an earlier one shows as a hole.
     last_sender: Option<PeerIndex>,
     fan_outs: Option<Box<FanOuts>>,
@@ -132,7 +134,22 @@ impl Leader<'_> {
                 watch.last_sender = sender.or(watch.last_sender)
             }
             // The backoff of a member that does not answer must not delay the repair of a new message.
-            _ => self.schedule_check(name.clone(), Watch { last_sender: sender, ..Watch::default() }),
+            watch => {
+                let early_check_count = watch.map_or(0, |watch| watch.early_check_count);
+                self.schedule_check(name.clone(), Watch { last_sender: sender, early_check_count, ..Watch::default() })
+            }
+        }
+    }
+
+    /// Checks a large group soon. If no later message shows a hole, its members would otherwise wait for the regular
+    /// check, which comes after 42 s in a group of 40,000.
+    pub(super) fn expedite_checks(&mut self, name: &GroupName) {
+        let Some(mut watch) = self.primary.watches.groups.remove(name) else { return };
+        watch.early_check_count = EARLY_CHECK_COUNT;
+        if watch.check_time > self.context.now + EARLY_CHECK_DELAY {
+            self.schedule_check(name.clone(), watch);
+        } else {
+            self.primary.watches.groups.insert(name.clone(), watch);
         }
     }
 
@@ -142,7 +159,9 @@ impl Leader<'_> {
         let period = get_report_period(self.context.directory.live_peer_count(), retention);
         let delay = 2 * period + SizeClass::from_member_count(group.member_count).get_report_spread(retention);
         let backoff = (period * ((1 << watch.attempt_count.min(8)) - 1)).min(MAX_BACKOFF).min(retention / 16);
-        let check_time = self.context.now + delay + backoff;
+        let is_early = watch.early_check_count > 0 && EARLY_CHECK_DELAY < delay;
+        let check_time = self.context.now + if is_early { EARLY_CHECK_DELAY } else { delay + backoff };
+        let period = if is_early { TAKEOVER_DELAY } else { period };
         self.primary.watches.checks.insert(name.clone(), check_time, period);
         self.primary.watches.groups.insert(name, Watch { sequence: group.last_sequence, check_time, ..watch });
     }
@@ -153,8 +172,13 @@ impl Leader<'_> {
         *watches = Watches::default();
         for (name, group) in &self.copy.groups {
             if group.recipients.iter().any(|recipient| recipient.is_behind(group.last_sequence)) {
+                let early_check_count =
+                    if group.member_count >= MIN_CACHED_MEMBER_COUNT { EARLY_CHECK_COUNT } else { 0 };
                 watches.checks.insert(name.clone(), self.context.now, TAKEOVER_DELAY);
-                watches.groups.insert(name.clone(), Watch { sequence: group.last_sequence, ..Watch::default() });
+                watches.groups.insert(
+                    name.clone(),
+                    Watch { sequence: group.last_sequence, early_check_count, ..Watch::default() },
+                );
             }
         }
     }
@@ -198,7 +222,10 @@ impl Leader<'_> {
             self.push_to_peers(&name, former_members);
         }
         let attempt_count = if sequence == watch.sequence { watch.attempt_count + 1 } else { 0 };
-        self.schedule_check(name, Watch { attempt_count, ..watch });
+        self.schedule_check(
+            name,
+            Watch { attempt_count, early_check_count: watch.early_check_count.saturating_sub(1), ..watch },
+        );
     }
 
     pub(super) fn notify_after_update(&mut self, update: &DirectoryUpdate) -> Result<(), StorageError> {
@@ -210,7 +237,10 @@ impl Leader<'_> {
             return Ok(());
         }
         if update.departed.len() >= MIN_MASS_FAILURE_COUNT.max(self.context.directory.live_peer_count() / 500) {
-            self.expedite_large_checks();
+            let groups = self.primary.watches.groups.iter().filter(|(_, watch)| watch.fan_outs.is_some());
+            let recent_groups = groups.filter(|(_, watch)| watch.attempt_count < EARLY_CHECK_COUNT.into());
+            let names: Vec<GroupName> = recent_groups.map(|(name, _)| name.clone()).collect();
+            names.iter().for_each(|name| self.expedite_checks(name));
         }
         let mut departed = update.departed.clone();
         departed.sort_unstable();
@@ -221,23 +251,6 @@ impl Leader<'_> {
             }
         }
         orphaned_groups.into_iter().try_for_each(|(name, sequence)| self.multicast_message(&name, sequence))
-    }
-
-    /// Relays give up on a branch with many dead peers. If no later message shows the hole, its live members would wait
-    /// for the regular check, which comes after 42 s in a group of 40,000.
-    fn expedite_large_checks(&mut self) {
-        let (Watches { groups, checks }, check_time) =
-            (&mut self.primary.watches, self.context.now + MASS_FAILURE_CHECK_DELAY);
-        for (name, watch) in groups {
-            if watch.fan_outs.is_some()
-                && watch.attempt_count < MASS_FAILURE_CHECK_COUNT
-                && check_time < watch.check_time
-            {
-                watch.check_time = check_time;
-                watch.sequence = self.copy.groups.get(name).map_or(watch.sequence, |group| group.last_sequence);
-                checks.insert(name.clone(), check_time, TAKEOVER_DELAY);
-            }
-        }
     }
 
     /// Sends each arrived peer its status in all its groups, so that a group's next message needs no round trip.

@@ -217,6 +217,9 @@ impl Leader<'_> {
             messages: batch.into_iter().map(|stored| stored.message).collect(),
         };
         self.environment.statistics.repair_multicast_count += 1;
+        if 2 * destination_count as usize > group.member_count {
+            self.expedite_checks(name);
+        }
         self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, message }, None);
         Ok(destination_count)
     }
