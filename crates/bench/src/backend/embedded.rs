@@ -16,7 +16,12 @@ use tokio::time::{Instant, sleep, timeout};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The controllers scan every peer to answer, and every machine of a fleet asks.
 const POLL_INTERVAL_PER_PEER: Duration = Duration::from_micros(50);
-const CACHED_DIRECTORY_COUNT: usize = 256;
+/// A start creates about 25 versions a second, and a peer that falls further behind copies the directory.
+const CACHED_DIRECTORY_COUNT: usize = 2048;
+/// The peers that wait for admission at one time. The controllers share their threads with hundreds of peers, so they
+/// cannot answer tens of thousands that keep retrying.
+const MAX_JOINING_COUNT: usize = 200;
+const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct EmbeddedBackend {
     options: LocalClusterOptions,
@@ -74,6 +79,12 @@ impl EmbeddedBackend {
 impl Backend for EmbeddedBackend {
     fn connect_application(&self, index: usize) -> BoxFuture<'_, Result<Arc<dyn Connection>>> {
         Box::pin(async move {
+            let earlier_node =
+                index.checked_sub(MAX_JOINING_COUNT).and_then(|index| self.nodes.lock().get(index).cloned());
+            if let Some(node) = earlier_node {
+                // `wait_until_settled` reports a peer that is never admitted.
+                drop(timeout(JOIN_TIMEOUT, node.wait_until_ready()).await);
+            }
             let data_directory = self.directory.join(format!("node-{index}"));
             let port = self.options.base_port.map_or(0, |base_port| base_port + 2 * index as u16);
             let local_seed = self.nodes.lock().first().map(|seed| seed.local_address().to_string());
