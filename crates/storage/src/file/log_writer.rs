@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 /// A file grows by this much at a time, in zeros, so that no other sync has to write file system metadata.
 const GROWTH_BYTES: u64 = 256 << 10;
-/// A file that has grown beyond this while checkpoints were slow is cut back when it is recycled.
-const MAX_RECYCLED_BYTES: u64 = 12 << 20;
+/// A recycled file is cut back to twice the length of the generation before it, but not below this.
+const MIN_CUT_BYTES: u64 = 12 << 20;
 const WRITE_BUFFER_BYTES: usize = 128 << 10;
 
 /// Where the next frame goes.
@@ -79,7 +79,8 @@ impl LogWriter {
         let header = &mut self.end.headers[get_file_index(generation)];
         header.generation = generation;
         header.salt = generate_random_number();
-        header.allocated_bytes = header.allocated_bytes.min(MAX_RECYCLED_BYTES);
+        let cut_bytes = MIN_CUT_BYTES.max((2 * self.end.position.offset).next_multiple_of(GROWTH_BYTES));
+        header.allocated_bytes = header.allocated_bytes.min(cut_bytes);
         header.previous_end_offset = self.end.position.offset;
         self.end.position = LogPosition { generation, offset: BLOCK_BYTES as u64 };
         self.end.partial_block.clear();
@@ -115,9 +116,12 @@ impl LogWriter {
         self.end.partial_block.clear();
         self.end.partial_block.extend_from_slice(partial_block);
         self.end.position.offset = end_offset;
-        if std::mem::take(&mut self.is_header_changed) && header.allocated_bytes == MAX_RECYCLED_BYTES {
+        if std::mem::take(&mut self.is_header_changed)
+            && offset == BLOCK_BYTES as u64
+            && header.allocated_bytes >= MIN_CUT_BYTES
+        {
             // A failure only wastes space.
-            drop(file.set_len(MAX_RECYCLED_BYTES));
+            drop(file.set_len(header.allocated_bytes));
         }
         Ok(())
     }
