@@ -14,7 +14,11 @@ const STAGED_BYTES: u64 = 1 << 20;
 /// Those sizes are multiplied by the host's groups divided by this, up to `MAX_LIMIT_FACTOR`. With many groups, frequent
 /// checkpoints would rewrite a page for each send, and store messages that are about to be acknowledged.
 const GROUPS_PER_LIMIT: usize = 12_288;
-const MAX_LIMIT_FACTOR: usize = 16;
+const MAX_LIMIT_FACTOR: u64 = 16;
+/// On a busy host the factor is at least that with which the log lasts this long, up to `MAX_BUSY_FACTOR`. That is twice
+/// the longest period of cursor reports, so most messages are acknowledged before a checkpoint would store them.
+const BUSY_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_BUSY_FACTOR: u64 = 4;
 /// They also vary by this much either way. The replicas of a shard would otherwise stall together, and so stall its sends.
 const JITTER_PERCENT: u64 = 35;
 /// A step takes about a millisecond.
@@ -38,11 +42,14 @@ impl Default for CheckpointLimits {
 }
 
 impl CheckpointLimits {
-    /// `seed` must differ between hosts, and between the checkpoints of one host.
-    pub fn new(table: &ReplicaTable, seed: u64) -> Self {
+    /// Returns the limits after a checkpoint of `log_bytes`, which took `elapsed` to accumulate. `seed` must differ
+    /// between hosts, and between the checkpoints of one host.
+    pub fn new(table: &ReplicaTable, (log_bytes, elapsed): (u64, Duration), seed: u64) -> Self {
         let group_count: usize = table.iter_copies().map(|copy| copy.groups.len()).sum();
-        let factor = (group_count / GROUPS_PER_LIMIT).clamp(1, MAX_LIMIT_FACTOR);
-        Self { percent: factor as u64 * (100 - JITTER_PERCENT + seed % (2 * JITTER_PERCENT + 1)) }
+        let busy_factor =
+            (log_bytes * BUSY_INTERVAL.as_secs() / elapsed.as_secs().max(1) / LOG_BYTES).clamp(1, MAX_BUSY_FACTOR);
+        let factor = ((group_count / GROUPS_PER_LIMIT) as u64).clamp(busy_factor, MAX_LIMIT_FACTOR);
+        Self { percent: factor * (100 - JITTER_PERCENT + seed % (2 * JITTER_PERCENT + 1)) }
     }
 
     pub fn is_reached(self, disk: &Disk) -> bool {
