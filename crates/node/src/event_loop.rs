@@ -104,6 +104,9 @@ impl<'a> EventLoop<'a> {
         let has_events = self.flush_outputs(now);
         let ack_deadline = has_events.then(|| self.defer_acks(now)).flatten();
         moderation::set_catching_up(self.instance.peer.is_catching_up());
+        moderation::set_live_peer_count(
+            self.instance.peer.get_directory().map(|directory| directory.live_peer_count()),
+        );
         self.update_readiness();
         let hint_deadline = self.hint_writer.save_if_due(&self.instance.peer, now);
         let deadlines = [self.instance.peer.poll_timeout(), self.drain_deadline, hint_deadline, ack_deadline];

@@ -28,6 +28,8 @@ const SAMPLE_DURATION: Duration = Duration::from_millis(40);
 const SAMPLE_WAKE_UP_COUNT: u32 = 8;
 /// Bounds the effect of one stall of the machine.
 const MAX_DELAY_SAMPLE: Duration = Duration::from_micros(800);
+/// A smaller cluster cannot fill the run queues with wake-ups. Other programs do, and a pause would only add latency.
+const MIN_PEER_COUNT: usize = 32;
 
 thread_local! {
     static MODERATOR: RefCell<Option<Moderator>> = const { RefCell::new(None) };
@@ -68,6 +70,13 @@ pub(crate) fn get_commit_interval() -> Duration {
     interval.unwrap_or_default().min(MAX_COMMIT_INTERVAL)
 }
 
+/// Makes this thread ignore its run-queue delay while the cluster is known to be small.
+pub(crate) fn set_live_peer_count(live_peer_count: Option<usize>) {
+    update_moderator(|moderator| {
+        moderator.is_cluster_small = live_peer_count.is_some_and(|count| count < MIN_PEER_COUNT)
+    });
+}
+
 /// Returns for how many microseconds this thread has paused.
 pub(crate) fn get_pause_microseconds() -> u64 {
     MODERATOR
@@ -83,6 +92,7 @@ struct Moderator {
     load: LoadEstimate,
     activity: ShardActivity,
     is_catching_up: bool,
+    is_cluster_small: bool,
     wake_up_time: Instant,
     total_pause: Duration,
     /// The start of the current sample, and the counts since then.
@@ -99,6 +109,7 @@ impl Moderator {
             load: LoadEstimate::default(),
             activity: ShardActivity::Idle,
             is_catching_up: false,
+            is_cluster_small: false,
             wake_up_time: now,
             total_pause: Duration::ZERO,
             sample_time: now,
@@ -113,6 +124,7 @@ impl Moderator {
         self.wake_up_count += 1;
         if self.wake_up_count >= SAMPLE_WAKE_UP_COUNT && now - self.sample_time >= SAMPLE_DURATION {
             let delay = self.scheduler.as_mut().and_then(SchedulerStatistics::read_mean_delay);
+            let delay = delay.filter(|_| !self.is_cluster_small);
             self.load.add_sample(delay.unwrap_or_default(), (now - self.sample_time) / self.input_count.max(1));
             (self.sample_time, self.wake_up_count, self.input_count) = (now, 0, 0);
         }
