@@ -10,6 +10,8 @@ mod configuration;
 mod connection;
 mod member_list;
 mod output;
+#[cfg(target_os = "linux")]
+mod scheduling;
 mod signal;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, builder::FalseyValueParser};

@@ -61,7 +61,7 @@ pub use listcast_group::{
 };
 pub use listcast_peer::{ClusterStatus, FatalError, MulticastSource, PeerRoles, PeerStatus, Trace, TraceHop};
 pub use listcast_wire::PeerId;
-pub use moderation::moderate_wake_ups;
+pub use moderation::{MIN_MODERATED_PEER_COUNT, moderate_wake_ups};
 pub use options::{DEFAULT_SITE, InitOptions, NodeOptions};
 pub use pipeline::{MAX_PIPELINE_REQUESTS, RequestSender, ResultReceiver, TaggedResult};
 pub use rotation::SecretFingerprints;

@@ -29,7 +29,7 @@ const SAMPLE_WAKE_UP_COUNT: u32 = 8;
 /// Bounds the effect of one stall of the machine.
 const MAX_DELAY_SAMPLE: Duration = Duration::from_micros(800);
 /// A smaller cluster cannot fill the run queues with wake-ups. Other programs do, and a pause would only add latency.
-const MIN_PEER_COUNT: usize = 32;
+pub const MIN_MODERATED_PEER_COUNT: usize = 32;
 
 thread_local! {
     static MODERATOR: RefCell<Option<Moderator>> = const { RefCell::new(None) };
@@ -73,7 +73,7 @@ pub(crate) fn get_commit_interval() -> Duration {
 /// Makes this thread ignore its run-queue delay while the cluster is known to be small.
 pub(crate) fn set_live_peer_count(live_peer_count: Option<usize>) {
     update_moderator(|moderator| {
-        moderator.is_cluster_small = live_peer_count.is_some_and(|count| count < MIN_PEER_COUNT)
+        moderator.is_cluster_small = live_peer_count.is_some_and(|count| count < MIN_MODERATED_PEER_COUNT)
     });
 }
 

@@ -57,14 +57,14 @@ pub struct NodeArguments {
 }
 
 pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
-    #[cfg(target_os = "linux")]
-    disable_wake_up_preemption();
     let mut stop_signal = StopSignal::install()?;
     // The API is bound first, so that a node that cannot serve never joins the cluster.
     let api_address = arguments.api.unwrap_or((Ipv4Addr::LOCALHOST, arguments.listen.port()).into());
     let listener = TcpListener::bind(api_address).await.with_context(|| format!("cannot bind --api {api_address}"))?;
     let data_directory = arguments.data_directory.clone();
     let node = Node::start(arguments.into_node_options()).await?;
+    #[cfg(target_os = "linux")]
+    tokio::spawn(crate::scheduling::select_scheduling_policy(node.clone()));
     let addresses = NodeAddresses { listen: node.local_address(), api: listener.local_addr()? };
     let server = ApiServer::start(listener, node.clone(), load_api_token(&data_directory)?);
     if let Err(error) = write_addresses(&data_directory, addresses) {
@@ -133,19 +133,4 @@ fn write_addresses(data_directory: &Path, addresses: NodeAddresses) -> std::io::
     let temporary_path = path.with_extension("tmp");
     fs::write(&temporary_path, serde_json::to_vec(&addresses)?)?;
     fs::rename(temporary_path, path)
-}
-
-/// Selects the batch scheduling policy, unless the operator has chosen another than the default.
-///
-/// Otherwise each datagram to a node on the same core preempts its sender in the middle of a fan-out. An idle core still
-/// runs the node at once.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "the standard library has no scheduling interface")]
-fn disable_wake_up_preemption() {
-    // SAFETY: Both calls affect only the calling thread, and the parameter outlives the call that reads it.
-    unsafe {
-        if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
-            libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
-        }
-    }
 }
