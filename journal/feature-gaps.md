@@ -29,6 +29,23 @@ with a load average of 8 to 45. Variants ran alternately. Differences under abou
 - **Acks.** With 100,000 groups a restart of the node took only 0.2 s, so the repeated acks cost little time. But about 131,000
   calls fill the limit on unresolved operations, after which sends are refused.
 
+## A node beside a busy program
+
+Two measures for many nodes per core also applied to one node beside any busy program: wake-up moderation, and the batch
+scheduling policy. Measured through HTTP on two cores that a compiler shared at idle priority, at a load average of 90 to
+175, with three alternating runs of `--features sends`:
+
+| change | case | before | after |
+|---|---|---|---|
+| No moderation below 32 live peers | send 0 B, 64 connections | 464, 462, 472 µs | 208, 208, 228 µs |
+| The default policy, without moderation in both | send 0 B, one at a time | 14, 12, 12 ms | 1.7, 3.6, 3.3 ms |
+| Both | send 0 B with a key, one at a time | 20, 22, 22 ms | 2.6, 3.3, 3.4 ms |
+| | the same, 64 connections | 450, 404, 391 µs | 124, 147, 153 µs |
+
+The first guess was that moderation caused the latency too; removing it left 16 ms, which is four scheduler ticks. With 8
+and 24 nodes on those cores at 1,500 sends/s, moderation changed the deliveries per CPU-second by -10% to +31% in six pairs, and p99 in both directions.
+The cluster's size is only a proxy for the nodes per core: a large cluster with one node per busy machine still pays.
+
 ## Wrong guesses
 
 - **JSON.** Small messages arrive as fast through JSON as through the binary protocol, at about 1 µs each. Only base64 mattered.
@@ -36,6 +53,13 @@ with a load average of 8 to 45. Variants ran alternately. Differences under abou
   skipping the lookup in the previous period, reusing redb's read transaction, and a cache of 2 MiB. The second lookup is
   cheap while its table is empty. The cost is the one leaf page that a random key misses, of which about 4 µs is redb
   scanning its 131 write buffer stripes. A Bloom filter would avoid the read, but its memory grows with the retention period.
+  - A lookup among 90,000 stored keys takes 8.3 to 9.9 µs of CPU for a random key, and 1.2 to 1.6 µs for an ascending key
+    or in the empty period. So the documentation recommends ascending keys, and the benchmark has both.
+  - The stripes are scanned because redb 5.0 follows each durable commit with a non-durable one, which has no public
+    switch. A second, empty commit should clear that state, for one more fsync per checkpoint; it was not tried.
+  - A filter of 1 MiB holds 800,000 keys, which is 80 s at the rates where the read matters. It would help only the benchmark.
+- **The CLI** spends 4.1 of its 5.5 ms of CPU before it connects; `/bin/true` takes 1.6 ms. `send --lines` stays at one
+  round trip per line, because with a pipeline a failure would not leave a prefix of the lines saved.
 - **Verifying the store at open.** Restarting all storage nodes with 100,000 groups and 200 MB takes 1.4 s, against 0.37 s
   when empty. It is linear, and it is what detects damage, so it stays.
 

@@ -47,3 +47,21 @@ The last is only mitigated: such a process restarts once it hears from the real 
 One clean range of 100,000 seeds did not exhaust the bugs. After the speed work, 97,856 seeds from 1,000,000 found two more, both now
 in `crates/sim/tests/seeds.rs`: in 1038454 a shard stayed blocked, and in 1028663 two rolled-back controllers elected a leader. Seeds
 1087560 and 1011051 were undecided. The range was repeated after the fixes; `docs/testing.md` has the result.
+
+## Membership events
+
+The checkers ignored `joined` and `left`, so a shard that forgot an unannounced leave passed every seed. `MembershipEvents`
+catches that planted bug in 10 seeds. It does not demand the `joined` of a membership without a message, which a failover
+may lose: repeating it would cost a new primary one status per member of every group.
+
+Three new ranges, of 80,000 seeds in all and on different commits, then gave four failures:
+
+| seed | cause | change |
+|---|---|---|
+| 24,942 | The checker: it tried every order of about 40 unknown sends before one read | It drops a state whose last sequence exceeds that of a pending read; 72 s became 0.7 s |
+| 101,174 | A second subscription repeated `joined`, an ack settled the interval, and `left` was not repeated | Repeating a `joined` withdraws the confirmation of its leave |
+| 114,683 | A delayed report of a full disk was applied after its revocation, so the peer got no replica again | A peer repeats its condition after a confirmation of an earlier one |
+| 109,440 | The founder's log was cut back to its start, and it was partitioned from every peer | None: the fault model excludes it |
+
+Both fixes leave a smaller race: a cursor report that is in flight during the new subscription, and a delayed condition
+whose confirmation is lost. A counter in the condition would close the second.
