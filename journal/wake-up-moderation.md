@@ -64,5 +64,6 @@ The experiment held a multicast in `answer_call` instead of returning the destin
 18 ms instead of 25. The busiest node went from 0.34 to 0.61 cores. The sender stays the source: the gain is small, and
 the cost falls on the process that limits a shard.
 
-Not built: backups that acknowledge to the sender, and other acknowledgment or cursor delays. The fan-out limit was varied
+See [acknowledgment-paths.md](acknowledgment-paths.md) for backups that acknowledge to the sender, and for the delays.
+The fan-out limit was varied
 only as above, not by payload size.

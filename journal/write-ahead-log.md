@@ -29,7 +29,7 @@ and covers several writes at once. 512 B blocks may save a little CPU but raised
 not every device accepts them.
 
 A sync costs four wake-ups: the log thread's start, its two waits, and the event loop. io_uring with a linked write and
-sync could remove the first three from the process. It has not been tried; container runtimes often block it.
+sync could remove the first three from the process. See [inline-sync.md](inline-sync.md) for why that saves no CPU.
 
 ## Layout
 
