@@ -1,7 +1,7 @@
 //! Chooses the relays of a large group's multicasts.
 
 use listcast_group::GroupName;
-use listcast_wire::{RelaySeed, Time};
+use listcast_wire::{DestinationSet, RelaySeed, Time};
 use std::time::Duration;
 
 /// In a smaller group, the members soon have keys for all their neighbors, whichever relays a sender chooses.
@@ -12,10 +12,12 @@ const ROTATION_INTERVAL: Duration = Duration::from_secs(300);
 const SHARED_SEND_INTERVAL: Duration = Duration::from_millis(20);
 const SHARED_BURST_DURATION: Duration = Duration::from_secs(1);
 
-/// Returns the seed with which all multicasts to `name` take the same paths.
-pub(super) fn get_relay_seed(name: &GroupName, now: Time) -> Option<RelaySeed> {
+/// Gives a large set the seed with which all multicasts to `name` take the same paths.
+pub(super) fn share_relays(destinations: DestinationSet, name: &GroupName, now: Time) -> DestinationSet {
     let rotation_count = (now - Time(0)).as_secs() / ROTATION_INTERVAL.as_secs();
-    RelaySeed::new((name.get_hash().wrapping_add(rotation_count) % 255) as u8 + 1)
+    let relay_seed = RelaySeed::new((name.get_hash().wrapping_add(rotation_count) % 255) as u8 + 1);
+    let is_large = destinations.indexes().len() >= MIN_SHARED_MEMBER_COUNT;
+    destinations.with_relay_seed(relay_seed.filter(|_| is_large))
 }
 
 /// Limits the rate of the sends that one group's shared relays carry.
@@ -26,9 +28,9 @@ pub(super) struct SharedRelayBudget {
 }
 
 impl SharedRelayBudget {
-    /// Returns whether the next send to `member_count` members uses the shared relays.
-    pub fn take_send(&mut self, now: Time, member_count: usize) -> bool {
-        let is_shared = member_count >= MIN_SHARED_MEMBER_COUNT && self.full_time - now < SHARED_BURST_DURATION;
+    /// Returns whether the next send may use the shared relays.
+    pub fn take_send(&mut self, now: Time) -> bool {
+        let is_shared = self.full_time - now < SHARED_BURST_DURATION;
         if is_shared {
             self.full_time = self.full_time.max(now) + SHARED_SEND_INTERVAL;
         }

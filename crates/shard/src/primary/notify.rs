@@ -3,7 +3,7 @@
 //! Directory events only trigger it sooner. All of this state is soft, and a new primary rebuilds it from the cursors.
 
 use super::Leader;
-use super::fan_out::{SharedRelayBudget, get_relay_seed};
+use super::fan_out::{SharedRelayBudget, share_relays};
 use super::fetch::create_status;
 use crate::outbox::ShardOutput;
 use crate::state::blocks::read_messages;
@@ -83,6 +83,7 @@ impl Leader<'_> {
         let storage = &*self.environment.disk.storage;
         if let Some(stored) = read_messages(storage, self.copy.id, (name, group), (sequence, sequence), 1)?.pop() {
             let message = Broadcast::Message { group: name.clone(), size_class, message: stored.message };
+            let destinations = share_relays(destinations, name, self.context.now);
             self.environment.statistics.repair_multicast_count += 1;
             self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, message }, None);
         }
@@ -109,9 +110,9 @@ impl Leader<'_> {
         let destinations =
             cached.map(|(_, destinations)| destinations).or_else(|| self.get_destinations(name, sequence))?;
         fan_outs.destinations = Some((directory_version, destinations.clone()));
-        let is_shared = fan_outs.budget.take_send(self.context.now, destinations.indexes().len());
+        let is_shared = fan_outs.budget.take_send(self.context.now);
         self.primary.watches.groups.get_mut(name)?.fan_outs = Some(fan_outs);
-        Some(destinations.with_relay_seed(get_relay_seed(name, self.context.now).filter(|_| is_shared)))
+        Some(if is_shared { share_relays(destinations, name, self.context.now) } else { destinations })
     }
 
     /// Returns whether the group is large, and this primary has given the sender of `sequence` its destinations.
@@ -212,8 +213,8 @@ impl Leader<'_> {
         if !self.is_backlogged() {
             self.environment.statistics.notification_count += (members.len() + former_members.len()) as u64;
             if !members.is_empty() {
-                let (destinations, message) =
-                    (members.into_iter().collect(), Broadcast::Head { group: name.clone(), size_class, sequence });
+                let destinations = share_relays(members.into_iter().collect(), &name, self.context.now);
+                let message = Broadcast::Head { group: name.clone(), size_class, sequence };
                 self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, message }, None);
             }
             if !former_members.is_empty() {

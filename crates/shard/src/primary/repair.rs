@@ -3,7 +3,7 @@
 //! A queued fetch gets no answer of its own. The queue is soft state: a member that is still behind fetches again.
 
 use super::Leader;
-use super::fan_out::get_relay_seed;
+use super::fan_out::share_relays;
 use crate::outbox::ShardOutput;
 use crate::state::blocks::read_messages;
 use crate::state::group::{Group, Recipient};
@@ -11,7 +11,7 @@ use listcast_directory::Directory;
 use listcast_group::protocol::{Broadcast, MissingRange, SizeClass};
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::StorageError;
-use listcast_wire::{DestinationSet, Endpoint, Lane, PeerId, Time, Timers};
+use listcast_wire::{Endpoint, Lane, PeerId, Time, Timers};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
@@ -210,7 +210,7 @@ impl Leader<'_> {
             read_messages(&*self.environment.disk.storage, self.copy.id, (name, group), range, MAX_BATCH_BYTES)?;
         let endpoints = repair.take_destinations(requests, (range.0, range.0 + batch.len() as u64 - 1));
         let destination_count = endpoints.len() as u32;
-        let destinations = DestinationSet::from_iter(endpoints).with_relay_seed(get_relay_seed(name, self.context.now));
+        let destinations = share_relays(endpoints.into_iter().collect(), name, self.context.now);
         let message = Broadcast::Repair {
             group: name.clone(),
             size_class: SizeClass::from_member_count(group.member_count),
