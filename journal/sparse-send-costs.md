@@ -81,9 +81,13 @@ A cluster starts with 8 shards, so only the last row has a large fleet's ratio. 
 | Huge pages for the code, through `MADV_COLLAPSE` | No gain (3,356 against 3,273 µs), and 4 MiB more resident memory |
 | Huge pages for the heap | 3 and 5% less CPU, for 2 to 12 MiB more memory per node |
 | Static linking | No gain (3,506 against 3,273 µs) |
+| Profile-guided optimization | Not measured: with fat link-time optimization, the build was stopped after 17 CPU-minutes, in LLVM's SSA updater |
 
-The guess behind the last three was that TLB misses make a wake-up expensive. Huge pages would then have helped more. Fat
+The reference of 3,273 µs shared its executable with a second variant, so a gain of a few percent would have been hidden. The
+guess behind huge pages and static linking was that TLB misses make a wake-up expensive. Huge pages would then have helped more. Fat
 link-time optimization, which release builds have, saved 15% in the same kind of run, so the amount of cold code matters more.
+Profile-guided optimization with thin link-time optimization is therefore the next thing to try. The benchmark kills its nodes, so
+the profile needs continuous mode (`%c`, `-runtime-counter-relocation`), which writes no value profile.
 
 ## What a large fleet adds
 
