@@ -18,6 +18,9 @@ const EXCLUSION_TIME: Duration = Duration::from_secs(10);
 const MAX_DISK_DELAY: Duration = Duration::from_secs(2);
 /// An answer within this time of a decision may have waited in the socket buffer during a pause of the leader.
 const STALE_ANSWER_MARGIN: Duration = Duration::from_millis(10);
+/// A draining voter is removed after this delay. Its shards refuse calls until their entries commit, and those would
+/// otherwise wait behind the changes of the group.
+const LEAVE_DELAY: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fitness {
@@ -144,7 +147,11 @@ impl GroupPlanner {
         self.planned_removal.take_if(|(raft_id, _)| Some(*raft_id) != voter_id);
         voter_id.is_none_or(|raft_id| {
             let (_, decision_time) = *self.planned_removal.get_or_insert((raft_id, now));
-            replica.has_majority_without(raft_id, decision_time + STALE_ANSWER_MARGIN)
+            let is_leaving = removal.is_some_and(|removed| removed.fitness == Fitness::Leaving);
+            replica.has_majority_without(
+                raft_id,
+                decision_time + if is_leaving { LEAVE_DELAY } else { STALE_ANSWER_MARGIN },
+            )
         })
     }
 

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 /// After this time the exit is announced whatever the roles still hold, and they fail over as after a crash.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(6);
+/// The longest time for which the controller role waits for the shards' handover before it starts its own.
+const CONTROLLER_DELAY: Duration = Duration::from_millis(300);
 /// How long a former primary stays for its successors' activation. Until then it redirects senders and counts in their
 /// recovery quorums.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,7 +35,6 @@ impl Peer {
         if self.drain_phase == DrainPhase::Serving {
             self.drain_phase = DrainPhase::HandingOver { deadline: now + HANDOVER_TIMEOUT };
             self.cluster.begin_drain();
-            self.controller.begin_drain(now);
             self.shards.begin_drain();
             self.member.begin_drain();
         }
@@ -47,6 +48,10 @@ impl Peer {
     pub(super) fn advance_drain(&mut self, now: Time) {
         let Some(deadline) = self.drain_phase.poll_timeout() else { return };
         if let Some(context) = self.cluster.get_context(now).filter(|_| now < deadline) {
+            // A change of leader would delay the entries that the shards' callers wait for.
+            if !is_listed_as_primary(&context) || deadline - now <= HANDOVER_TIMEOUT - CONTROLLER_DELAY {
+                self.controller.begin_drain(now);
+            }
             if self.member.has_pending_calls() {
                 return;
             }
