@@ -17,6 +17,8 @@ use std::time::Duration;
 const WITNESS_COUNT: usize = 3;
 /// The time after which a round is decided without the witnesses that have not answered.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(700);
+/// Once a round has evidence, its other witnesses have this long. In a mass failure, some of them are dead too.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(200);
 /// An investigation that has no verdict after this many rounds is dropped.
 const MAX_ROUND_COUNT: u32 = 4;
 /// The limit on open investigations. Further suspicions are dropped, and their reporters repeat them.
@@ -132,6 +134,10 @@ impl Detector {
         investigation.failed_hosts.push(investigation.pending_witnesses.swap_remove(position).host);
         if investigation.failed_hosts.len() >= 2 || investigation.pending_witnesses.is_empty() {
             self.finish_round(now, suspect);
+        } else if investigation.has_evidence()
+            && let Some(investigation) = self.take_investigation(suspect)
+        {
+            self.schedule_investigation(investigation.deadline.min(now + STRAGGLER_TIMEOUT), suspect, investigation);
         }
     }
 
