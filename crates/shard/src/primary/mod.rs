@@ -66,6 +66,8 @@ pub(crate) struct Primary {
     resignation: Option<Resignation>,
     /// Whether the configuration is the target, so that there is nothing to reconfigure.
     is_settled: bool,
+    /// The stalled followers that were replaced since the configuration was last the target.
+    replacement_count: u32,
     /// When recovery or reconfiguration must be evaluated again.
     review_deadline: Option<Time>,
     /// When the next repetition of a report is allowed.
@@ -106,6 +108,7 @@ impl Primary {
             proposal: None,
             resignation: None,
             is_settled: false,
+            replacement_count: 0,
             review_deadline: None,
             next_report_time: context.now,
             watches: notify::Watches::default(),

@@ -16,6 +16,9 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_JOIN_LAG_BYTES: u64 = 256 << 10;
 /// A target without progress for this long is reported, so that the controllers replace it.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Each such replacement quadruples the timeout, this many times at most. If every candidate is slow, as on overloaded
+/// machines, each would otherwise be replaced before its copy is durable.
+const MAX_REPLACEMENT_BACKOFF_COUNT: u32 = 2;
 const SLOW_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Primary {
@@ -51,6 +54,8 @@ impl Primary {
             self.followers.extract_if(.., |follower| !needed.contains(&follower.endpoint)).collect();
         for follower in removed.iter().filter(|follower| context.directory.is_live(follower.endpoint)) {
             self.release_if_unneeded(environment, follower.endpoint);
+            self.replacement_count =
+                (self.replacement_count + u32::from(follower.is_stalled)).min(MAX_REPLACEMENT_BACKOFF_COUNT);
         }
         self.add_followers(context);
         self.is_settled = false;
@@ -122,6 +127,9 @@ impl Leader<'_> {
                 && self.primary.assignment.target.first() == Some(&self.context.local)
                 && self.primary.followers.len() + 1 == self.primary.assignment.get_members().len()
                 && self.primary.followers.iter().all(|follower| is_member(follower) && self.is_ready(follower));
+            if self.primary.is_settled {
+                self.primary.replacement_count = 0;
+            }
         }
     }
 
@@ -213,9 +221,10 @@ impl Leader<'_> {
     fn create_target_report(&self) -> Option<ShardReport> {
         let assignment = &self.primary.assignment;
         let (shard, epoch) = (assignment.shard, assignment.epoch);
+        let timeout = REPLACEMENT_TIMEOUT * 4u32.pow(self.primary.replacement_count);
         let is_stalled = |target: &&Endpoint| {
             let follower = self.primary.find_follower(**target).filter(|follower| follower.is_stalled);
-            follower.is_some_and(|follower| follower.get_waiting_time(self.context.now) >= REPLACEMENT_TIMEOUT)
+            follower.is_some_and(|follower| follower.get_waiting_time(self.context.now) >= timeout)
         };
         if let Some(&replica) = assignment.target.iter().find(is_stalled) {
             return Some(ShardReport::Stalled { shard, epoch, replica });
