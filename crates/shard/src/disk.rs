@@ -62,6 +62,7 @@ impl Disk {
     }
 
     pub fn start_checkpoint(&mut self) {
+        self.storage.set_checkpoint_urgency(self.needs_checkpoint || self.needs_staging);
         self.storage.start_checkpoint();
         self.started_checkpoint_count += 1;
         (self.needs_checkpoint, self.needs_staging) = (false, false);

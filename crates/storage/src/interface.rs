@@ -58,6 +58,9 @@ pub trait Storage: Send {
     /// It implies [`Storage::start_sync`], and must not be called while a checkpoint is running.
     fn start_checkpoint(&mut self);
 
+    /// Sets whether anything waits for the checkpoints that start from now on. Others yield the CPU to the event loops.
+    fn set_checkpoint_urgency(&mut self, _is_urgent: bool) {}
+
     /// Returns whether the last checkpoint has yet to become durable.
     fn is_checkpoint_running(&self) -> bool;
 

@@ -101,8 +101,10 @@ impl LogThread {
         let row_bytes = shared.observed.row_bytes.load(Ordering::Relaxed);
         let metadata = Metadata { storage_id: self.initial_end.headers[0].storage_id, checkpoint, row_bytes };
         let handle = self.shared.spawn_thread("listcast-rows", move || {
-            #[cfg(target_os = "linux")]
-            lower_thread_priority();
+            if !shared.queue.lock().is_checkpoint_urgent {
+                #[cfg(target_os = "linux")]
+                lower_thread_priority();
+            }
             if write_checkpoint(&shared, &changes, metadata).is_some() {
                 // Freeing many rows takes milliseconds, for which no sync should wait.
                 shared.checkpoint_changes.lock().replace(changes.create_placeholder().into());

@@ -210,6 +210,10 @@ impl Storage for FileStorage {
         self.wake_log_thread();
     }
 
+    fn set_checkpoint_urgency(&mut self, is_urgent: bool) {
+        self.shared.queue.lock().is_checkpoint_urgent = is_urgent;
+    }
+
     fn is_checkpoint_running(&self) -> bool {
         self.shared.checkpoint_changes.lock().is_some()
     }

@@ -31,6 +31,8 @@ pub(super) struct Queue {
     pub(super) batch: Batch,
     /// Set by the checkpoint thread once the row store has committed.
     pub(super) is_checkpoint_committed: bool,
+    /// Whether a checkpoint keeps the priority of the process.
+    pub(super) is_checkpoint_urgent: bool,
 }
 
 #[derive(Default)]
