@@ -11,17 +11,22 @@ before are calculated, and those after are simulated (`listcast-scale large-grou
 | Many senders at once | Each held reply has a list of 160 kB: 320 MB for 2,000 senders | A primary that holds a million destinations tells callers to try again | |
 | Retried sends | 2,000 replies of 17 kB need 2.7 s on the uplink. Callers retry after 1 s, and the primary did the fan-out of each retry itself | It does not, if it has handed out that send's destinations | |
 
-The last two rows are not shown at their full size: 2,000 senders to 40,000 members are 80 million deliveries. The runs
-are 50 senders to 40,000 members and 2,000 senders to 2,500, with no fetch and no failed send in either.
+The last two rows were first run only as 50 senders to 40,000 members and 2,000 senders to 2,500, on the guess that 80
+million deliveries were too many to simulate. They take 7 minutes on 8 threads: no fetch, no failed send, and 2.5 s to the
+last member at p99. With 10,000 members it is 0.98 s.
 
 Pacing alone was considered for creation. It takes 6 s, and a send in that time would make every member without a status
 fetch one.
 
+## A join's cost
+
+With one sorted vector, a join cost the primary 51 µs in a group of 6 and 192 µs in a group of 40,000 (measured). The first
+measurement said 18 ms: its window held the cursor reports of the last send. With chunks of 256 recipients, of which a small
+group has one inline, three seeds on a busy machine gave 103 and 87, 59 and 104, and 70 and 92 µs. The noise is as large as
+the difference, and an idle machine has not been measured.
+
 ## Not fixed
 
-- **A join moves half of a sorted vector.** It costs the primary 192 µs in a group of 40,000 and 51 µs in a group of 6
-  (measured), with the same bytes. A chunked vector would remove that, at the price of the hot path's simple slice.
-  The first measurement said 18 ms: its window held the cursor reports of the last send.
 - **A dead sender is noticed through the unacknowledged reply.** A reply that fits one datagram may ask for no
   acknowledgment. Then the ring's pings find the failure: 1 to 2.2 s in four runs, and at most about 4.5 s.
 

@@ -1,0 +1,60 @@
+# Repairing a large group that has fallen behind
+
+**Problem.** A real group of 40,000 still lacked 665,000 deliveries a minute after 15 s at 10 sends/s. A group of 8,000 on 8
+cores showed the same: 74% of the sends acknowledged, and deliveries up to 66 s late (measured). The primary answered each
+fetch by itself, with up to 256 KiB, and members repeated theirs every second. Twelve fetches of one sequence made it multicast
+that one message to everybody, so a hole of 30 messages took many rounds.
+
+`listcast-scale large-faults --peers 12000 --groups 100 --members 8000 --faults dead-senders` makes such a hole.
+
+| variant (simulated) | last member | fetches | multicasts | from the primary | bytes per delivery |
+|---|---|---|---|---|---|
+| before | 26.1 s | 9,508 | 85 | 83 MB | 13,537 |
+| queued fetches, batches, a sample, backoff | 4.8 s | 257 | 9 | 5.8 MB | 4,555 |
+| **the same, with the bounded fetch rate below** | **5.1 s** | **281** | **9** | **6.7 MB** | **4,560** |
+
+The sends themselves take 3 s of those times. docs/large-groups.md has the rules.
+
+## Choices
+
+- **Batches sweep upward and start again.** Serving the lowest request first lets one long backlog starve everybody. Serving
+  the oldest first never merges members that are behind by different amounts. Both were rejected on paper.
+- **Only the members whose timers fire first count as a sample.** Counting all fetches would resend a backlog to 40,000
+  members when three hosts return with 120 of them.
+- **A member names its highest hole.** Otherwise a repair repeats every message that is merely late.
+- **A queued range is checked against the cursor again in each round.** Reading a trimmed message marks the copy as damaged.
+
+## The first version failed at 40,000
+
+It passed at 8,000 real peers and in every simulation. The hole timers still assumed that the primary's multicast arrives within
+the 440 ms in which the number of fetchers grows from 20 to 40,000. On an overloaded machine it does not. In 10 s the members sent
+105,000 fetches, of which the primaries served 3,900, with 284,000 retransmissions, 311,000 detour probes and 40,000 suspicions.
+Sends failed, and a new primary's notification started it again. The simulator cannot show this, because computing takes no time there.
+
+Two more faults showed in that run. Deliveries came in waves 42 s apart: a send whose caller had timed out had no fan-out, and
+only the regular check announced it. And nine members missed the last announcement, so the check failed with 140 deliveries missing.
+
+So the timers are now spread to about 8,000 fetches a second, those fetches are unreliable, and signs of a loss bring three early
+checks. **The price:** an isolated loss in a group of 40,000 is repaired after 2 s on average instead of 0.6 s.
+
+| real peers, 10 sends/s (measured, one run each) | cores | acknowledged | fetches sent | result |
+|---|---|---|---|---|
+| 8,000, before | 3.4 | 74% | | up to 66 s late |
+| 8,000, first version with shared relays | 4.8 | 100% | | complete; slowest 10.6 s |
+| 10,000, final | 7.3 | 100% | 20 | complete; slowest 1.7 s |
+| 40,000, first version | 8 | 7% | 74,452 | **140 missing** after 90 s |
+| 40,000, final | 14 | 45% | 3,170 | complete 80 s after the load |
+
+Other work kept the load average between 100 and 280, so the rows had different shares of the machine, and no change's own gain
+can be read from them. The last two also differ by the transport's and the controllers' overload changes. A third run of 40,000
+never started: all peers asked for admission at once, and the controllers lost their leader about three times a minute. The embedded
+driver now admits 200 per process at a time. The one start since took 199 s, and still had elections.
+
+## Half of the members dead
+
+Relays give up on the branches that use all their retries. With one send there is no later message, so those members waited
+20 to 31 s in a group of 8,000. The early checks make that 4.8 s, and 6.1 s for 40,000 among 150,000 peers (simulated).
+
+## Not fixed
+
+Nothing tells the primary that the fan-out is behind, so it accepts sends that the relays can only queue: 960 MB in the last run.
