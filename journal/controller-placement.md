@@ -43,3 +43,34 @@ The wrong guess was that ring neighbors notice every failure. Peers that start t
 site left a run of dead peers that was reported three at a time, each group with the second of damping: 16.1 s for 30 of
 90 peers. Now a failure casts suspicion on the ring successor and, if that has failed too, on four more: 3.6 s, of which
 the repaired election timer accounts for about 0.3 s. An isolated failure costs one more round of probes.
+
+## Hosts and sites
+
+**Problem.** On real machines the primaries stayed in the founder's site, and its machine stayed the busiest. The reference
+fleet has 0.16 replicas per peer, and a peer with one replica was never a donor. So balanced peers said nothing about
+hosts, and a primary's successor was always taken from its own site.
+
+The imbalance is now the sum of load² / peers over peers, hosts and sites, kept apart for primaries and replicas.
+`hosts_that_start_one_after_another_get_equal_shares` starts 24 hosts of 40 peers, site by site:
+
+| 120 shards | Primaries by site | Primaries per host | Replicas per host |
+|---|---|---|---|
+| Before | 120, 0, 0 | 0 to 22 | 5 to 40 |
+| After | 40, 40, 40 | 4 to 6 | 29 to 31, 24 to 26 and 19 to 21 by site |
+
+The ratio of 6 : 5 : 4 between the sites' replicas follows from the layouts, and is not an imbalance that a move could remove.
+
+| choice | reason |
+|---|---|
+| A move must gain half a step of its host's term | With exact minimization, each peer that leaves a host changes its weight and can justify a move. Rejected on paper |
+| The site's term counts 16 times | Otherwise that threshold tolerates sites that differ by a third where each peer has its own host (calculated) |
+| One combined load | Rejected on paper: the far site holds fewer replicas, so it would get the most primaries and the worst latency |
+| One half of a split moves whole | One move instead of five. A shard with an extra replica is exempt. Not measured by itself |
+| A controller counts as a replica and a primary, from 128 peers | The leader has one thread. In a cluster of eight it would have doubled the load of the one other peer |
+
+**The cost.** With all primaries in the central site, the slowest path of a send would be 130 ms instead of 180 ms
+(calculated). The loss of that site would then fail every shard at once.
+
+**Hot shards never split.** The threshold was 16,000 calls a second, and a 100 Mbit/s uplink replicates about 8,000. No test
+had tried it. While there are more than ten peers per shard it is now 2,000. Smaller clusters keep the old one, because there
+a split only loses batching.
