@@ -86,6 +86,11 @@ impl Follower {
         matches!(self.mode, Mode::Transferring(..)) && !self.is_stalled
     }
 
+    /// Returns whether this follower has the state of a whole copy that is not durable yet.
+    pub fn has_partial_copy(&self) -> bool {
+        matches!(&self.mode, Mode::Transferring(transfer, _) if transfer.is_state_received())
+    }
+
     pub fn get_waiting_time(&self, now: Time) -> Duration {
         self.waiting_since.map_or(Duration::ZERO, |since| now - since)
     }

@@ -221,10 +221,13 @@ impl Leader<'_> {
     fn create_target_report(&self) -> Option<ShardReport> {
         let assignment = &self.primary.assignment;
         let (shard, epoch) = (assignment.shard, assignment.epoch);
-        let timeout = REPLACEMENT_TIMEOUT * 4u32.pow(self.primary.replacement_count);
+        // A learner that has taken part of a copy is probably writing a checkpoint, and a substitute would start over.
+        let get_timeout = |follower: &Follower| {
+            REPLACEMENT_TIMEOUT * 4u32.pow(self.primary.replacement_count.max(follower.has_partial_copy().into()))
+        };
         let is_stalled = |target: &&Endpoint| {
             let follower = self.primary.find_follower(**target).filter(|follower| follower.is_stalled);
-            follower.is_some_and(|follower| follower.get_waiting_time(self.context.now) >= timeout)
+            follower.is_some_and(|follower| follower.get_waiting_time(self.context.now) >= get_timeout(follower))
         };
         if let Some(&replica) = assignment.target.iter().find(is_stalled) {
             return Some(ShardReport::Stalled { shard, epoch, replica });
