@@ -114,8 +114,12 @@ impl AdmissionControl {
 
     /// Adapts the window to a call that timed out `latency` after its release.
     pub fn record_timeout(&mut self, key: ShardId, latency: Duration) {
-        if let Some(gate) = self.gates.get_mut(&key).filter(|gate| latency > gate.get_target_latency()) {
+        let Some(gate) = self.gates.get_mut(&key) else { return };
+        if latency > gate.get_target_latency() {
             gate.adapt_window(latency);
+        } else {
+            // The call had too little time left, so the next ones must have more.
+            gate.latest_latency = gate.latest_latency.max(latency);
         }
     }
 
@@ -317,6 +321,16 @@ mod tests {
             });
             assert!(refusal_step.is_some(), "{length} calls of one of {peer_count} peers");
         }
+    }
+
+    #[test]
+    fn timeout_soon_after_the_release_raises_the_time_that_later_calls_need() {
+        let (mut control, timeout, remaining_time) =
+            (AdmissionControl::default(), Duration::from_secs(2), Duration::from_millis(50));
+        control.add_call(SHARD, 1, 20);
+        assert!(!control.is_too_late(SHARD, timeout, remaining_time));
+        control.record_timeout(SHARD, remaining_time);
+        assert!(control.is_too_late(SHARD, timeout, remaining_time));
     }
 
     #[test]
