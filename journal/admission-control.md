@@ -29,9 +29,74 @@ The busiest group has few senders. Their API connections stop reading at 4,096 c
 length while the real one grew in the client. Such a queue is refused if its window stays tiny, which only other peers'
 load causes.
 
+## Calls that time out
+
+[Black-box run 71508](blackbox-checks.md#sustained-overload) showed that the window can stop working. A waiting call was released
+just before its deadline, timed out in flight, and so released the next one. Every call then reached the primary, and no reply
+found its call. The first guess, that the starvation rule could not fire below 74 peers, was true but not the cause.
+
+- A call is no longer released with less than half of its timeout left, unless that is four times the latest latency.
+- A timeout counts as a late reply. At first a timeout shorter than the target latency was ignored, which let the same state
+  return in two runs, after a restart of the whole cluster.
+- The smallest window falls with the square of the lateness, beyond twice the target delay.
+- A starved window refuses at any queue length. The sends that waited for seconds were not in the clients, as guessed earlier,
+  but in queues of 100 to 170 calls behind a window of 2.
+- The fetch timeout doubles up to 8 s, because each repetition queues up to 256 KiB at the primary.
+
+## Peers that rarely call a shard
+
+With 150 nodes per core, no window fills. A primary got 1.3% of a core, which is 650 datagrams a second, and its socket held
+up to 23 s of input. Only a quarter of its datagrams carried a frame. The rest were mostly detour probes and retransmissions,
+enough to keep it overloaded after the load had fallen.
+
+The table has 300 nodes on two cores, one run each. The machine was shared, and its speed varied by a factor of two.
+
+| Design | Unknown sends | Acknowledged 3 to 6 s after the overload |
+|---|--:|--:|
+| The changes above | 1,334 | 71% |
+| Also a limit on all calls of a peer, while several shards take over 500 ms | 1,503 | 79% |
+| Also the four changes below | 6 | 100% |
+| Without refusing calls to a shard that is silent for 1 s during congestion | 98 | 99.7% |
+| Without longer retransmission intervals | 60 | 100% |
+| Without fewer detour probes | 0 | 100% |
+| **Without a small socket buffer for a slow reader** | 3 | 100% |
+
+No single one of the four is necessary. The small buffer was dropped: it loses unacknowledged deliveries too, and the run
+without it had the highest goodput.
+
+## Results
+
+Measured without link-time optimization, alternately, beside a load average of 100 to 450.
+
+```sh
+listcast bench --nodes 64 --groups 5000 --replicas 3 --write-quorum 2 --node-cpus 0-1 --driver-cpus 2-3 \
+    --phase duration=2s,rate=2000 --phase duration=4s,rate=8000 --phase duration=8s,rate=16000 \
+    --phase duration=1s,rate=2000 --phase duration=2s,rate=2000
+```
+
+| | Before | After |
+|---|---|---|
+| Acknowledged sends/s at 8,000 offered, which is past the capacity | 5,183; 5,666; 5,421 | 7,302; 4,439; 5,550 |
+| At 16,000 offered | 6,227; 5,364; 5,929 | 8,080; 5,160; 4,859 |
+| Longest wait of a send there, s | 6.8; 10.0; 7.9 | 4.4; 2.4; 3.3 |
+| Acknowledged in the first second afterwards | 77%; 74%; 71% | 75%; 79%; 79% |
+| In the two seconds after that | 97.6%; 90.9%; 92.7% | 91.9%; 99.95%; 100% |
+
+```sh
+listcast bench --nodes 300 --groups 6000 --nodes-per-host 30 --node-cpus 0-1 --driver-cpus 2-3 --drain-timeout 15s \
+    $(printf -- '--phase duration=%s,max-group-rate=50 ' 3s,rate=500 4s,rate=1000 5s,rate=2000 10s,rate=4000 3s,rate=500 3s,rate=500)
+```
+
+| One run each | Before | After |
+|---|---|---|
+| Acknowledged sends/s at 1,000, 2,000 and 4,000 offered | 913; 990; 881 | 917; 1,148; 1,145 |
+| Unknown sends | 27,542 | 0 |
+| Acknowledged in the two phases afterwards | 20%; 40% | 90%; 100% |
+| Deliveries still missing 15 s after the load | 11,673 | 0 |
+
 ## What remains
 
-- Two to five healthy peers are marked down in 6 s of overload. Giving a witness's pings four times the site's round trip
-  did not change that count and would slow failover, so it was dropped.
-- Accepted sends can wait for seconds, probably in the clients of the busiest senders.
-- A peer that rarely calls a shard never fills its window. In a large fleet, the primary's redirects remain the bound.
+- Accepted sends still wait for seconds at a sudden step to twice the capacity, and refusals last about 1 s longer than the overload.
+- The limit on all calls needs several late shards. One starved primary among thousands is bounded only by its redirects.
+- An application on the nodes' cores gets no more CPU than one node. With 450 nodes on three cores, the benchmark's driver fell
+  2.9 s behind its schedule at 1,500 sends/s, against 13 ms on cores of its own.

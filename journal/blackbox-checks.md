@@ -65,16 +65,25 @@ members joined and removed at random, partial acks, four SIGKILLs of all running
 exactly its ranges, and nothing stayed retained. Admin rules, size limits, idempotency keys, and the paged list of a group of
 40,000 members after 6,199 joins and leaves were also right.
 
-## Open: sustained overload
+## Sustained overload
 
-Run 71508 in `docs/testing.md` failed `Recovery`, and was not repeated. Twenty nodes shared one core with other programs, and
+Run 71508 in `docs/testing.md` failed `Recovery`, and did so again when repeated. Twenty nodes shared one core with other programs, and
 their clients offered 4,000 actions a second to two groups. Live peers were marked down 13 times, and the controllers
 changed members repeatedly. 38,650 messages were saved, but only 10,893 calls of any kind were acknowledged: 232,115 ended
 unknown, and only 806 were refused as `overloaded` (measured). Every safety check passed.
 
-A likely cause, from reading `crates/member/src/admission.rs` and not confirmed by a run: each client stops at 512 concurrent
-actions, so its queue stops growing and gives no evidence of overload. The rule for a queue of constant length needs a window
-of at most 6, but the smallest window is 512 divided by the number of peers, so that rule cannot apply below 74 peers.
+There were three causes, and each showed only once the previous one was fixed.
+
+1. Calls that timed out in flight released others, so the window limited nothing. See [admission control](admission-control.md#calls-that-time-out).
+2. Slow peers were [taken for dead](failure-detection-under-overload.md).
+3. A learner stops acknowledging while it writes a checkpoint. After 4 s it was replaced, often with nearly all of the copy, and
+   its substitute met the same end. A learner with part of a copy now gets 16 s, each replacement quadruples the timeout, and a
+   checkpoint that a copy waits for keeps the normal priority. With the backoff alone the run failed once in one run, and with the
+   priority too in five of five. A window of 24 parts instead of 8 did not help. Only this run covers these three changes.
+
+With all of them, three of three runs without `replace-all` pass. Earlier builds failed in `replace-all` after 272 s, and right
+after it at 580 s. One run with every fault was stopped after about 4 minutes, at the replacement of peer 9 of 20, with no timeout until then and without a check of its history.
+The copy is limited by the learner's checkpoints, one per 2 MiB, and does not take priority over new calls.
 
 ## A clock bound that was too small
 
