@@ -65,5 +65,5 @@ The experiment held a multicast in `answer_call` instead of returning the destin
 the cost falls on the process that limits a shard.
 
 See [acknowledgment-paths.md](acknowledgment-paths.md) for backups that acknowledge to the sender, and for the delays.
-The fan-out limit was varied
-only as above, not by payload size.
+[multicast-source.md](multicast-source.md) repeats this experiment with batching, and varies the fan-out limit by payload
+size.

@@ -1,0 +1,98 @@
+# Many groups: shard size, checkpoints and creation
+
+## Problem
+
+With 256 peers, throughput fell by 60% from 1,000 to a million groups. A shard split at 8,192 groups, because a copy
+encoded it in one piece, and 128 small shards took 1.9 fsyncs per send instead of 0.2.
+
+All figures are measured on an idle 32-core virtual machine, with every delivery checked:
+
+```sh
+listcast bench --nodes 256 --replicas 3 --write-quorum 2 --node-cpus 0-15 --driver-cpus 16-19 \
+  --groups 1000000 --rate 32000,38000 --duration 13s
+```
+
+Wake-up moderation keeps the cores busy at any high rate, so deliveries per CPU-second mostly follow the offered rate. The
+figure that tells variants apart is p99 at a fixed rate, and two runs of one variant can differ by a factor of two.
+
+## Shard size
+
+| Option | Result |
+|---|---|
+| Small shards whose children stay on one replica set | Rejected on paper: every repair scatters them, and a failure starts all their copies at once |
+| Large shards, encoded in one piece | Rejected on paper: 35 MB would stall a primary for about 100 ms (estimated) |
+| **Split at 64 MiB of encoded state, and copy a copy-on-write snapshot in batches** | A million groups stay in 8 shards, at 0.1 to 0.2 fsyncs per send |
+
+The cost is concentration: the largest node has 225 MiB instead of 120, and one shard's failure affects more groups.
+Simulated shards fit one batch, so 2,000 seeds were also run once with batches of one record and a window of one part.
+
+## Checkpoints, change by change
+
+Without link-time optimization. Each figure is one run.
+
+| Change | Groups | Sends/s | p99 without, ms | With | Kept |
+|---|--:|--:|---|---|---|
+| Limits ten times as large, alone | 1,000,000 | 32,000 | 63 | over 1% failed | Only with the next row |
+| Limits that vary by 35%, and a checkpoint thread at nice 10 (not measured apart) | 20,000 | 50,000 | 96 | 52 | Yes |
+| Limits ten times as large, after that | 1,000,000 | 34,000 | 119 | 54 | Yes |
+| A sync of the row store after each MiB | 1,000,000 | 34,000; 40,000 | 54; 201 | 48; 68 | Yes |
+| The same | 20,000 | 52,000 | 143; 58 | 94; 68 | No visible effect |
+| Limits three times as large instead of ten, with that sync | 1,000,000 | 34,000 | 48 | 117 | No |
+| Limits up to four times as large on a busy host, for 20 s | 20,000 | 52,000 | 102; 104 | 1,016; 52 | Yes. The first run is unexplained |
+| No early split of a shard whose calls arrive in batches | 20,000 | 50,000 | 129 | 96 | Yes, though within the noise |
+| mimalloc without huge pages | 20,000 | 54,000 | 193; 82 | 279; 125 | No |
+| The same, after the other changes | 20,000 | 52,000 | 1,016; 52 | 55; 51 | No: unproven, and about 1 MiB more per node |
+| The same | 1,000,000 | 40,000 | 176 | 63 | No, but worth repeating |
+| mimalloc with huge pages | 20,000 | 42,000 | 50; 360 | 52; 44 | No: 11 MiB more per node |
+
+Not measured by themselves: staging in repeated passes, freeing a checkpoint's rows off the log thread, and keeping a
+recycled log file long.
+
+The wrong guess was that rarer checkpoints would help alone. The replicas of a shard have the same log, so they checkpointed
+together, and a quorum hid nothing. Rarer checkpoints only made that stall longer.
+
+A log-structured layout for the groups' rows was not built. A checkpoint of cold groups rewrites a page of the B-tree for
+every few rows, so it is the next thing to try.
+
+## The result
+
+Commits ff48511 and c181c7c, alternately, three runs each, with link-time optimization. Other changes lie between them too.
+
+| Groups | Sends/s | Deliveries/s | p99 before, ms | p99 after, ms | Per CPU-second, after |
+|--:|--:|--:|---|---|---|
+| 1,000 | 56,000 | 516,000 | | 39; 40; 38 | 30,500 to 30,900 |
+| 1,000 | 62,000 | 566,000 | | 61; 43; 52 | 32,200 to 33,300 |
+| 20,000 | 48,000 | 455,000 | 56; 53; 47 | 41; 45; 38 | 26,200 to 27,200 |
+| 20,000 | 52,000 | 491,000 | | 102; 46; 41 | 28,000 to 28,400 |
+| 20,000 | 56,000 | 531,000 | | 61; 56; 53 | 29,900 to 30,000 |
+| 1,000,000 | 32,000 | 309,000 | infinite; infinite; 3,080 | 104; 76; 78 | 18,600 to 19,100 |
+| 1,000,000 | 38,000 | 364,000 | | 60; 102; 76 | 21,400 to 22,000 |
+
+**The target of under 10% is missed.** A million groups sustain 364,000 deliveries/s at a p50 of 23 ms, 29% below 1,000
+groups, and no phase above met the p99 limit of 50 ms. Lower rates were not tried. Two of the three earlier runs with a
+million groups also failed the check, under overload and with `--drain-timeout 10s`; the cause was not examined.
+
+At 20,000 groups the largest node ends at 42 to 44 MiB instead of 25, in a longer run at higher rates.
+
+## Creation
+
+A creation sent each member a datagram with its status. Statuses for one member now wait up to 50 ms under load and share a
+frame, and go earlier with any other output that names the member. A crash in that time loses them, and `joined` then waits
+for the group's next message.
+
+| Variant | 20,000 groups, s | 200,000 groups, s |
+|---|---|---|
+| No batching | 0.37 | 3.22 |
+| Statuses and replies held together for 10 ms | 0.44 | 3.44 |
+| **Statuses alone, for 50 ms** | 0.39 | 3.18 |
+| The same for 200 ms | 0.42 | 2.99 |
+| Held together for 10 ms, with `--create-concurrency 16384` | 0.24 | 2.80 |
+| Statuses alone for 50 ms, with that option | 0.26 | 1.87 |
+| NATS with fsync, with that option | 0.97 | 12.2 |
+
+The guess that the statuses limit creation was wrong. With 2,048 creations in flight, a round trip takes about 31 ms, most
+of it in the pauses of wake-up moderation, and shorter pauses cost more CPU than they save (3.93 s at 3 ms).
+
+In the final runs 20,000 groups took 0.34 to 0.37 s, against 0.37 to 0.41 s before, and a million 13.4 to 13.9 s, against 18
+to 25 s. With 16,384 in flight, 200,000 groups became slower, 2.0 to 2.6 s against 1.6 to 2.1 s, probably because fewer
+primaries share the work. **The target of ten times NATS is missed.**
