@@ -91,3 +91,12 @@ The nine-machine run first failed with 109 `Integrity` and 109 `RealTime` report
 100 ms before its send. The bound was a guess. The fastest delivery from one machine to another took 106.5 ms by their clocks, and the
 fastest in the other direction -102.2 ms: a round trip of 4.3 ms and an offset of 104 ms. All 36 pairs had a positive round trip, and
 every delivered message had a send record. The history passes at 120 ms. Measure the offsets before a run.
+
+## 1,000 processes under churn
+
+Six runs of the command in docs/scale.md were made, the last three on the code that the page reports. The first failed its
+check: two nodes that had got SIGTERM within three seconds of each other exited at their restart, and 301 deliveries to them
+were missing. The run's logs were not kept. The likely cause is that another program took their ephemeral ports while they
+were down, but that is not confirmed. The same seed passed twice afterwards, as did 200 restarts in one more run. The
+benchmark now prints such an error at once, and has `--base-port`. The second and third runs passed with a p99 of up to
+1.5 s under churn, at a load average of up to 280.

@@ -43,3 +43,18 @@ identity over, so it needs the removal in the directory and also the leader's wo
 
 - At full size a sender that is not redirected learns of a new primary up to 1 s late.
 - A cold start of 10,000 peers broke the way snapshots were served. [fleet-start.md](fleet-start.md) has its replacement.
+
+## One datagram a second
+
+Churn of 2% added 2.5 datagrams per peer and second at 150,000 peers, and now adds 1.0 (simulated).
+
+| change | its own gain |
+|---|---|
+| The last hop is unreliable | At 20,000 peers, 1.55 to 0.83 datagrams per peer and second |
+| A restart is a change of 36 bytes instead of 71, and a batch leaves before it needs a second datagram | None at 20,000, where a batch is small. At 150,000 they make it one datagram; not measured apart |
+| The last relays serve up to 32 peers each | None at 20,000. At 150,000 a third of the peers relayed (calculated), and now under a tenth |
+
+The wrong guess was the shape of the tree. The counters then showed one acknowledgment for every frame. The last hop was
+*recoverable*, but a process skips acknowledgments only after it has seen 200, and an idle peer is a relay for 5 s.
+
+The cost is that a batch no longer finds dead peers by the way. An idle one is found by the ring's pings, within 4.6 s.
