@@ -22,6 +22,10 @@ const EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
 /// At the limit, handshakes with further processes do not complete. A seed needs one for each peer of a fleet that
 /// starts at once.
 const MAX_INTRODUCED_LINKS: usize = 1 << 18;
+/// An introduced link takes about 1.7 kB, and a seed has one for each recent joiner, so they are evicted promptly.
+const INTRODUCED_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// The limit on the introduced links that one call examines. An idle seed has only a few calls a second.
+const MAX_INTRODUCED_CHECK_COUNT: usize = 256;
 const MAX_ADDRESSES_PER_LINK: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,7 +109,7 @@ impl LinkTable {
     pub fn insert_introduced(&mut self, now: Time, key_id: KeyId, link: Link) -> LinkId {
         let id = self.insert_entry(link);
         self.by_key_id.insert(key_id, id);
-        self.introduced_checks.push_back((now + EXPIRY_TIMEOUT, id));
+        self.introduced_checks.push_back((now + INTRODUCED_CHECK_INTERVAL, id));
         id
     }
 
@@ -187,10 +191,11 @@ impl LinkTable {
                     self.admitted_checks.push_back((now + IDLE_TIMEOUT, id));
                 }
             }
-            if let Some((_, id)) = self.introduced_checks.pop_front_if(|(time, _)| *time <= now)
-                && !self.evict_if_idle(now, id, EXPIRY_TIMEOUT, usage)
-            {
-                self.introduced_checks.push_back((now + EXPIRY_TIMEOUT, id));
+        }
+        for _ in 0..MAX_INTRODUCED_CHECK_COUNT {
+            let Some((_, id)) = self.introduced_checks.pop_front_if(|(time, _)| *time <= now) else { return };
+            if !self.evict_if_idle(now, id, EXPIRY_TIMEOUT, usage) {
+                self.introduced_checks.push_back((now + INTRODUCED_CHECK_INTERVAL, id));
             }
         }
     }

@@ -90,6 +90,20 @@ fn link_recovers_when_one_side_has_evicted_it() {
 }
 
 #[test]
+fn idle_seed_evicts_the_links_of_all_joiners_with_one_datagram() {
+    let mut network = Network::new_unadmitted(100, 0);
+    (1..100).for_each(|joiner| send_text(&mut network, joiner, 0, "request"));
+    network.run_for_millis(1000);
+    (1..100).for_each(|joiner| send_text(&mut network, joiner, 0, "second request"));
+    network.run_for_millis(100);
+    assert_eq!(network.get_statistics(0).link_count, 99);
+    network.run_for_millis(35_000);
+    send_text(&mut network, 1, 0, "later");
+    network.run_for_millis(100);
+    assert_eq!(network.get_statistics(0).link_count, 1);
+}
+
+#[test]
 fn process_with_two_addresses_has_one_link() {
     let mut network = Network::new_unadmitted(2, 0);
     network.send_to(0, Destination::Address(get_alias(1)), Lane::Control, "alias".into());
