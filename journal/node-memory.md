@@ -25,4 +25,4 @@ The directory itself was left alone. Of its 74 bytes a peer, 48 are a random ID 
 each joiner's introduced link, which is 24 MiB at 14,550 and 245 MiB at 150,000. The first check of a link, after 30 s, finds it
 used a moment too recently, so it lives for 60 s. And each frame evicts at most two, which takes an idle seed up to an hour.
 Checking every 4 s, and up to 256 links per frame, gave 127 MiB three seconds after a start of 60 s, and releases the rest
-within 35 s. That change is not on main.
+within 35 s. That change is on main.

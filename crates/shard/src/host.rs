@@ -277,7 +277,10 @@ impl ShardHost {
             || self.staging.as_mut().is_some_and(|staging| staging.run_step(now, &mut self.table, disk));
         if is_due {
             self.table.replicas.values_mut().for_each(|replica| replica.stage_checkpoint(disk));
-            let log_growth = (disk.storage.get_log_bytes(), now - self.last_checkpoint_time);
+            // The first checkpoint's log may have been replayed, which says nothing about the rate of writes.
+            let log_bytes =
+                if self.environment.statistics.checkpoint_count == 0 { 0 } else { disk.storage.get_log_bytes() };
+            let log_growth = (log_bytes, now - self.last_checkpoint_time);
             disk.start_checkpoint();
             self.checkpoint_limits =
                 CheckpointLimits::new(&self.table, log_growth, FxBuildHasher.hash_one((context.local_id, now.0)));
