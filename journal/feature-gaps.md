@@ -54,7 +54,8 @@ The cluster's size is only a proxy for the nodes per core: a large cluster with 
   cheap while its table is empty. The cost is the one leaf page that a random key misses, of which about 4 µs is redb
   scanning its 131 write buffer stripes. A Bloom filter would avoid the read, but its memory grows with the retention period.
   - A lookup among 90,000 stored keys takes 8.3 to 9.9 µs of CPU for a random key, and 1.2 to 1.6 µs for an ascending key
-    or in the empty period. So the documentation recommends ascending keys, and the benchmark has both.
+    or in the empty period. So the documentation recommends ascending keys, and the benchmark has both. End to end they gain
+    less: 19 to 21 µs per send instead of 25 to 31, against 5 to 7.5 without a key.
   - The stripes are scanned because redb 5.0 follows each durable commit with a non-durable one, which has no public
     switch. A second, empty commit should clear that state, for one more fsync per checkpoint; it was not tried.
   - A filter of 1 MiB holds 800,000 keys, which is 80 s at the rates where the read matters. It would help only the benchmark.
@@ -62,6 +63,11 @@ The cluster's size is only a proxy for the nodes per core: a large cluster with 
   round trip per line, because with a pipeline a failure would not leave a prefix of the lines saved.
 - **Verifying the store at open.** Restarting all storage nodes with 100,000 groups and 200 MB takes 1.4 s, against 0.37 s
   when empty. It is linear, and it is what detects damage, so it stays.
+
+## Open
+
+Restarting all storage nodes with 100,000 groups and 200 MB took 4.5 and 5.0 s in two runs at commits 5ee7c5f and d712331,
+and 0.9 to 1.4 s before. The larger checkpoint limits, which leave a longer log to replay, are the untested suspect.
 
 ## What remains linear
 
