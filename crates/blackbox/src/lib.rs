@@ -15,6 +15,7 @@
 //! | `SendOrder` | Send order is call order, pipelined and across restarts. An unknown send never follows a later one. | Sequences increase along a connection, and from each ended send to the sender's later calls. |
 //! | `Membership` | A member receives nothing outside `first_sequence..=last_sequence`. Only members and admins send. | Each delivery, membership event and saved send lies in an interval in which the peer may have been a member. |
 //! | `Denial` | `not_member`, `group_not_found` and `group_exists` are true, and so is each success. | Some order of the concurrent operations gives the reported state. |
+//! | `Permission` | Only an admin deletes a group or changes another peer's membership, and only an open group admits any peer. | Each such success, and each `forbidden`, fits a creation that can have been the current one. |
 //! | `Delivery` | A saved send reaches every member, also after a leave, a deletion, a crash or a lost disk. An unknown send reaches all or none. | No subscription skips a sequence that the peer is owed, and at the end each is delivered or in a gap notice. |
 //! | `ExactlyOnce` | Within a subscription nothing repeats, and it resumes after the cursor given. | Sequences increase strictly from the cursor. |
 //! | `DurableAck` | An answered `ack` holds even if the node loses its disk. | A subscription without a cursor repeats nothing that an answered ack covers. |

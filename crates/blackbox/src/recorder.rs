@@ -49,6 +49,12 @@ pub struct CommonArguments {
     /// The cluster's retention period
     #[arg(long, default_value = "24h", value_parser = parse_duration)]
     retention: Duration,
+    /// The cluster's replica count. Below the default, a destroyed disk may block a shard: see the recovery rule
+    #[arg(long, default_value_t = 5)]
+    replicas: u8,
+    /// The cluster's write quorum
+    #[arg(long, default_value_t = 4)]
+    write_quorum: u8,
     /// The sites that the nodes are assigned to in turn
     #[arg(long, value_delimiter = ',', default_value = "default")]
     sites: Vec<String>,
@@ -164,7 +170,7 @@ pub async fn run_cluster(arguments: &RunArguments) -> Result<Report> {
     let addresses = AddressPlan::ConsecutiveAddresses(first_address, rand::random_range(10_000..30_000));
     let (cluster, history_path) = common.open_cluster(common.create_cluster_options("node", addresses))?;
     supervise_recording(&cluster, async {
-        cluster.initialize(common.retention)?;
+        cluster.initialize(common.retention, common.replicas, common.write_quorum)?;
         for _ in 0..arguments.nodes {
             cluster.add_node().await?;
         }
@@ -198,7 +204,7 @@ pub async fn record_machine(arguments: &RecordArguments) -> Result<()> {
     })?;
     supervise_recording(&cluster, async {
         if arguments.init {
-            cluster.initialize(common.retention)?;
+            cluster.initialize(common.retention, common.replicas, common.write_quorum)?;
         }
         for _ in 0..arguments.nodes {
             cluster.add_node().await?;

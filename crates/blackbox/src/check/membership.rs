@@ -134,6 +134,7 @@ impl<'a> Membership<'a> {
             let ends = member.clearers.iter().map(|call| (call.call_time, get_end(call)));
             let entitlement = Entitlement { required, allowed, membership_ends: PrefixMaximum::new(ends) };
             check_denials(model, group, peer, &member, report);
+            check_permissions(model, group, &changes, peer, &member, report);
             check_membership_events(model, group, order, peer, &member, report);
             entitlements.insert(peer, entitlement);
         }
@@ -193,6 +194,43 @@ fn check_denials(model: &Model, group: &Group, peer: &str, member: &Flag, report
     for call in group.calls.iter().filter(is_denied_send) {
         if !member.is_value_possible(model, false, call) {
             report.add_violation(Promise::Denial, format!("{}, but the caller was a member", model.format_call(call)));
+        }
+    }
+}
+
+/// Checks the calls of `peer` that may need an admin. The workload changes no admins, so the creator is the only one.
+fn check_permissions(model: &Model, group: &Group, changes: &[&Call], peer: &str, member: &Flag, report: &mut Report) {
+    let collect_creations = |is_selected: &dyn Fn(bool, bool) -> bool| {
+        let mut flag = collect_flag(changes, |operation| matches!(operation, Operation::Create { .. }), |_| false);
+        let is_open = |call: &Call| matches!(call.operation, Operation::Create { open: true, .. });
+        flag.setters.retain(|call| is_selected(call.peer == peer, is_open(call)));
+        flag
+    };
+    let (own, foreign) = (collect_creations(&|is_own, _| is_own), collect_creations(&|is_own, _| !is_own));
+    let joinable = collect_creations(&|is_own, is_open| is_own || is_open);
+    let closed = collect_creations(&|is_own, is_open| !is_own && !is_open);
+    for call in group.calls.iter().filter(|call| call.peer == peer) {
+        let is_forbidden = call.outcome.get_denial() == Some("forbidden");
+        if !is_forbidden && call.get_result().is_none() {
+            continue;
+        }
+        let is_possible = |flag: &Flag, value| flag.is_value_possible(model, value, call);
+        let is_explained = match call.operation {
+            Operation::Join { peer: target } if target == peer => match is_forbidden {
+                true => is_possible(&closed, true) && is_possible(member, false),
+                false => is_possible(&joinable, true) || is_possible(member, true),
+            },
+            Operation::Leave { peer: target } if target == peer => !is_forbidden,
+            Operation::Join { .. } | Operation::Leave { .. } | Operation::Delete if is_forbidden => {
+                is_possible(&foreign, true)
+            }
+            Operation::Join { .. } | Operation::Leave { .. } | Operation::Delete => is_possible(&own, true),
+            _ => !is_forbidden,
+        };
+        if !is_explained {
+            let permission = if is_forbidden { "had" } else { "lacked" };
+            let description = format!("{}, but the caller {permission} the permission", model.format_call(call));
+            report.add_violation(Promise::Permission, description);
         }
     }
 }

@@ -32,6 +32,7 @@ pub enum Promise {
     SendOrder,
     Membership,
     Denial,
+    Permission,
     Delivery,
     ExactlyOnce,
     DurableAck,

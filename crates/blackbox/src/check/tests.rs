@@ -420,3 +420,34 @@ fn reports_what_the_recorder_observed() {
         history.recover_and_assert(&[promise]);
     }
 }
+
+#[test]
+fn only_the_admin_changes_other_peers_and_deletes() {
+    let create_forbidden = || Outcome::Refused("forbidden".into());
+    let (join, leave) = (Operation::Join { peer: "a".into() }, Operation::Leave { peer: "a".into() });
+    for (operation, sequence) in [(join, 2), (leave, 0), (Operation::Delete, 1)] {
+        let cases = [
+            ("a", Outcome::Acknowledged(sequence), &[][..]),
+            ("a", create_forbidden(), &[Promise::Permission]),
+            ("b", Outcome::Acknowledged(sequence), &[Promise::Permission]),
+            ("b", create_forbidden(), &[]),
+        ];
+        for (caller, outcome, expected) in cases {
+            let mut history = History::new();
+            history.call(caller, operation.clone(), outcome);
+            history.recover_and_assert(expected);
+        }
+    }
+}
+
+#[test]
+fn only_an_open_group_admits_any_peer() {
+    for (open, is_admitted) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut history = History::new();
+        history.call("a", Operation::Delete, Outcome::Acknowledged(1));
+        history.call("a", Operation::Create { members: Vec::new(), open }, Outcome::Acknowledged(2));
+        let outcome = if is_admitted { Outcome::Acknowledged(2) } else { Outcome::Refused("forbidden".into()) };
+        history.call("b", Operation::Join { peer: "b".into() }, outcome);
+        history.recover_and_assert(if open == is_admitted { &[] } else { &[Promise::Permission] });
+    }
+}

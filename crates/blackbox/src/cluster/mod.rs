@@ -81,13 +81,14 @@ impl Cluster {
     }
 
     /// Runs `listcast init` for the first node, unless its data directory exists.
-    pub fn initialize(&self, retention: Duration) -> Result<()> {
+    pub fn initialize(&self, retention: Duration, replica_count: u8, write_quorum: u8) -> Result<()> {
         let directory = self.options.data_directory.join(format!("{}-0", self.options.name));
         if directory.exists() {
             return Ok(());
         }
         let mut command = Command::new(&self.options.binary);
         command.arg("init").arg("--data-dir").arg(directory).arg("--secret-file").arg(&self.options.secret_file);
+        command.args(["--replicas", &replica_count.to_string(), "--write-quorum", &write_quorum.to_string()]);
         run_command(command.args(["--retention", &format!("{}s", retention.as_secs())]))
     }
 

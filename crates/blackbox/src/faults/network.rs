@@ -18,11 +18,15 @@ impl Injector<'_> {
         } else {
             let get_ip = |node: &Node| node.lock_process().address.ip();
             let links = self.choose_links(fault);
-            links.iter().map(|(from, to)| format!("ip saddr {} ip daddr {}", get_ip(from), get_ip(to))).collect()
+            let pairs: Vec<_> = links.iter().map(|(from, to)| format!("{} . {}", get_ip(from), get_ip(to))).collect();
+            Vec::from_iter((!pairs.is_empty()).then(|| format!("ip saddr . ip daddr {{ {} }}", pairs.join(", "))))
         };
         let rules: String = conditions.iter().map(|condition| format!("meta l4proto udp {condition} drop; ")).collect();
         let table = format!("table ip blackbox {{ chain input {{ type filter hook input priority 0; {rules}}}; }}");
-        run_command(Command::new("nft").arg(table))?;
+        // The links of 80 nodes exceed the size limit of an argument.
+        let table_path = self.cluster.options.log_directory.join("faults.nft");
+        std::fs::write(&table_path, table + "\n")?;
+        run_command(Command::new("nft").arg("--file").arg(table_path))?;
         self.sleep_randomly(500, 8_000).await;
         self.cluster.history.report_fault("heal the network".into());
         run_command(Command::new("nft").arg("delete table ip blackbox"))
