@@ -1,6 +1,6 @@
 //! A member's position in one group, and the rule that yields the group's next event.
 
-use listcast_group::protocol::{GroupStatus, Intervals, Message, SizeClass};
+use listcast_group::protocol::{GroupStatus, Interval, Intervals, Message, SizeClass};
 use listcast_group::{Event, GapReason, GroupName, Sequence};
 use listcast_wire::Time;
 
@@ -18,6 +18,8 @@ pub(crate) struct Position {
     announced_index: u64,
     /// The log index of the last leave whose event the application took.
     pub confirmed_leave_index: u64,
+    /// The last sequence of a membership that the shard has dropped between its repeated `Joined` and its `Left`.
+    unannounced_leave: Option<Box<Sequence>>,
     /// The fields of the newest [`GroupStatus`]. `status_index` is 0 before the first one.
     status_index: u64,
     status_sequence: Sequence,
@@ -85,6 +87,15 @@ impl Position {
         self.status_index = status.log_index;
         self.status_sequence = status.last_sequence;
         self.expired_through = status.expired_through;
+        // An earlier subscription has confirmed this leave, so the shard need not keep its interval.
+        let is_dropped = |interval: &&Interval| {
+            (interval.join_index..interval.leave_index).contains(&self.announced_index)
+                && !interval.is_open()
+                && status.intervals.iter().all(|kept| kept.join_index > self.announced_index)
+        };
+        if let Some(interval) = self.intervals.iter().find(is_dropped) {
+            self.unannounced_leave = Some(Box::new(interval.get_last_sequence()));
+        }
         self.intervals = status.intervals;
         if !was_synchronized {
             self.rewind(self.has_given_cursor.then_some(self.delivered));
@@ -106,6 +117,9 @@ impl Position {
     ) -> Option<Event> {
         if !self.is_synchronized() {
             return None;
+        }
+        if let Some(last_sequence) = self.unannounced_leave.take() {
+            return Some(Event::Left { group: group.clone(), last_sequence: *last_sequence });
         }
         if !self.has_given_cursor {
             self.delivered = self.delivered.max(self.acked);
@@ -159,7 +173,6 @@ impl Position {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use listcast_group::protocol::Interval;
 
     #[test]
     fn repeated_join_is_followed_by_its_leave() {
