@@ -15,8 +15,9 @@ deposed leader, or help elect a candidate that lacks a committed entry. It canno
 
 - A process is *current* once it has applied an entry of its leader's term. An election needs a majority of current
   voters, or one vote more than a majority (at most all). Granted votes are withheld from raft-rs until then.
-- An empty disk is the extreme rollback. It votes without state, and an election counts one such vote at most. That is
-  what lets a cluster of 2 or 3 survive a lost disk.
+- An empty disk is the extreme rollback. It votes without state, and an election counts one such vote at most, and only if
+  the other votes overlap every majority even after a rollback. A disk that is known to be old, and not erased, votes as the one
+  rollback. So does an empty one with `--force-controller-vote`.
 - A process that is not current follows only a leader that knew its run ID before the campaign began, or that enrolled
   it. Any other leader gets a notice, removes the member, and may enroll the peer under a new Raft ID.
 - A removed member records its ID, so that its erased log is never taken for a lost disk.
@@ -39,6 +40,14 @@ deposed leader, or help elect a candidate that lacks a committed entry. It canno
   It does so after a restart too; ignoring its log then made it look like a second lost disk (1 of 12,000 seeds).
 - *An answer reaches the process that asked.* In 10 of 3,000 seeds a late refusal reached the next process at the same
   address. A late `Admitted` would have given it a dead endpoint, so that answer now returns the request's nonce.
+- *An empty vote can always count as the one disk fault.* The guarantees allow an empty disk and a rollback together, and shards
+  tolerate that. Simulator seed 7002218 (1 of 100,000) has three controllers: the first is killed, the other two go on and save
+  messages, then one of them is rolled back and the other erased. All three elected a leader with the old assignments, the shard came
+  back shorter, and sequence 1 was assigned twice. The nodes cannot tell that from a restart of all three with one lost disk, which
+  three tests expected to heal by itself. No rule gives both, so the election now refuses, as a 3/2 shard does. Those tests keep their
+  faults and seeds, and force the vote only in a group of at most three with an erased disk and no leader. The cost is an operator's
+  step for a lost disk during a restart of 2 or 3 controllers, or for two of 5. With 5 or 7, the new rule also waits for an absent
+  voter that may hold the only copy.
 
 ## Limits
 

@@ -65,6 +65,7 @@ pub struct Controller {
     drain_deadline: Option<Time>,
     last_flush_time: Time,
     has_forked: bool,
+    is_vote_forced: bool,
     outputs: OutputQueue,
     statistics: ControllerStatistics,
 }
@@ -83,6 +84,7 @@ impl Controller {
             drain_deadline: None,
             last_flush_time: now,
             has_forked: false,
+            is_vote_forced: false,
             outputs: OutputQueue::new(),
             statistics: ControllerStatistics::default(),
         };
@@ -96,9 +98,16 @@ impl Controller {
         Ok(controller)
     }
 
+    /// Lets this process vote although its log is lost. If another voter's disk is rolled back, the election may then
+    /// undo committed entries, and with them saved messages. See `journal/controller-amnesia.md`.
+    pub fn force_vote(&mut self) {
+        self.is_vote_forced = true;
+    }
+
     fn start_replica(&mut self, now: Time, raft_id: RaftId, cluster_id: [u8; 16], store: LogStore) {
         let ControllerOptions { address, random_seed, ref exchange_key, .. } = self.options;
-        let options = ReplicaOptions { raft_id, run_id: get_run_id(exchange_key), cluster_id, address, random_seed };
+        let (run_id, is_vote_forced) = (get_run_id(exchange_key), self.is_vote_forced);
+        let options = ReplicaOptions { raft_id, run_id, cluster_id, address, random_seed, is_vote_forced };
         self.stop_replica();
         self.options.expected_cluster_id = Some(cluster_id);
         match Replica::new(now, options, store) {
@@ -231,7 +240,10 @@ impl Controller {
             let is_authorized = message.authorized_run == Some(get_run_id(&self.options.exchange_key));
             if !message.is_from_leader() || !is_authorized {
                 let notice = Body::Restarted { raft_id: message.to, term: message.term };
-                let body = message.create_empty_vote(sender.peer_id).map_or(notice, |vote| Body::Raft(Box::new(vote)));
+                // A disk that knows only an earlier ID was not erased, so it is the one rollback that is tolerated.
+                let is_rolled_back = raft_id > 0 || self.disk.removed_id > 0;
+                let vote = message.create_empty_vote(sender.peer_id, self.is_vote_forced || is_rolled_back);
+                let body = vote.map_or(notice, |vote| Body::Raft(Box::new(vote)));
                 return self.outputs.push_back(body.into_output(Some(cluster_id), sender.address));
             }
             // A peer has one ID at a time, so the group has removed all its earlier ones.
@@ -258,6 +270,8 @@ impl Controller {
     fn advance_replica(&mut self, now: Time) -> Result<(), StateError> {
         if self.replica.as_ref().is_some_and(|replica| replica.is_rolled_back()) {
             tracing::warn!("other peers know a later state than the controller's disk, which is treated as empty");
+            // This is the one rollback that an election tolerates.
+            self.force_vote();
             self.stop_replica();
         }
         loop {

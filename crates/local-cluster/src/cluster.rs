@@ -216,6 +216,11 @@ impl LocalCluster {
 
     /// Starts a stopped node and returns at once. Call [`Self::wait_until_ready`] before its next start.
     pub fn spawn_node(&self, index: usize) -> Result<()> {
+        self.spawn_node_with_arguments(index, &[])
+    }
+
+    /// Like [`LocalCluster::spawn_node`], with further `arguments` for this start only.
+    pub fn spawn_node_with_arguments(&self, index: usize, arguments: &[&str]) -> Result<()> {
         ensure!(self.get_process_id(index).is_none(), "node {index} is running already");
         let NodeAddresses { listen, api } = self.choose_addresses(index)?;
         let mut command = self.create_command("node", index);
@@ -225,7 +230,7 @@ impl LocalCluster {
         command.arg(format!("--host={}", self.options.format_host(index)));
         command.args(self.options.get_site(index).map(|site| format!("--site={site}")));
         command.args(self.list_seeds(index).iter().map(|seed| format!("--seed={seed}")));
-        command.args(&self.options.node_arguments);
+        command.args(&self.options.node_arguments).args(arguments);
         match fs::remove_file(self.get_data_directory(index).join(NodeAddresses::FILE_NAME)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
             _ => {}

@@ -39,6 +39,7 @@ pub(crate) struct Supervisor {
     pub(crate) restart_count: u64,
     disk_quota: Option<u64>,
     multicast_source: MulticastSource,
+    is_controller_vote_forced: bool,
     directory_cache: Option<DirectoryCache>,
 }
 
@@ -86,6 +87,7 @@ impl Supervisor {
             restart_count: 0,
             disk_quota: options.disk_quota,
             multicast_source: options.multicast_source,
+            is_controller_vote_forced: options.is_controller_vote_forced,
             directory_cache: options.directory_cache,
         })
     }
@@ -98,6 +100,9 @@ impl Supervisor {
         let mut instance = run_blocking(recover).await?;
         self.secrets.apply_to_peer(&mut instance.peer);
         instance.peer.set_multicast_source(self.multicast_source);
+        if self.is_controller_vote_forced {
+            instance.peer.force_controller_vote();
+        }
         if let Some(cache) = &self.directory_cache {
             instance.peer.set_directory_cache(cache.clone());
             let is_own =

@@ -20,11 +20,12 @@ fn fixed_seeds_keep_every_promise() {
     assert!(!totals.contains(&0), "expected deliveries, unknown calls, gap notices and splits, got {totals:?}");
 }
 
-/// Seeds that once failed: a rejection of an earlier epoch that was taken for an empty log, and two controllers whose
-/// logs were cut back to when they were the only voters.
+/// Seeds that once failed: a rejection of an earlier epoch that was taken for an empty log, two controllers whose
+/// logs were cut back to when they were the only voters, an election by a stale, an old and an empty disk, and a
+/// `Left` that did not follow a repeated `Joined`.
 #[test]
 fn regression_seeds_keep_every_promise() {
-    for seed in [1_038_454, 1_028_663] {
+    for seed in [1_038_454, 1_028_663, 7_002_218, 7_076_443] {
         assert_eq!(run_seed(seed).violation, None, "seed {seed}");
     }
 }

@@ -31,6 +31,10 @@ async fn start_blocked_cluster() -> LocalCluster {
     fs::create_dir(cluster.get_data_directory(2)).unwrap();
     fs::rename(&saved_identity_file, &identity_file).unwrap();
     (0..3).for_each(|index| cluster.spawn_node(index).unwrap());
+    let read_log = |index| fs::read_to_string(cluster.get_log_file(index)).unwrap();
+    wait_until(async || (0..2).any(|index| read_log(index).contains("--force-controller-vote"))).await;
+    cluster.kill_node(2).await.unwrap();
+    cluster.spawn_node_with_arguments(2, &["--force-controller-vote"]).unwrap();
     for index in 0..3 {
         cluster.wait_until_ready(index).await.unwrap();
     }

@@ -28,6 +28,7 @@ const MAX_STRETCHED_TIMEOUT: Duration = Duration::from_millis(2500);
 const CONTACT_GAP_DECAY_DIVISOR: u32 = 20;
 /// The election timeout doubles at most this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) struct Election {
     /// The next heartbeat of a leader, or the next campaign of any other member.
@@ -41,6 +42,7 @@ pub(super) struct Election {
     last_contact_time: Time,
     max_contact_gap: Duration,
     transfer_deadline: Time,
+    next_warning_time: Time,
     backoff_exponent: u32,
     /// Votes that raft-rs does not see until they form a safe quorum.
     withheld_votes: BTreeMap<RaftId, (LogCondition, Message)>,
@@ -58,6 +60,7 @@ impl Election {
             last_contact_time: now,
             max_contact_gap: Duration::ZERO,
             transfer_deadline: now,
+            next_warning_time: now,
             backoff_exponent: 0,
             withheld_votes: BTreeMap::new(),
             random: SmallRng::seed_from_u64(random_seed),
@@ -65,12 +68,16 @@ impl Election {
     }
 }
 
-/// Returns whether these votes include a copy of every committed entry, even if one disk is lost or rolled back.
+/// Returns whether these votes include a copy of every committed entry, even if one of their disks is rolled back.
 fn is_safe_quorum(votes: &[LogCondition], voter_count: usize) -> bool {
     let count_votes = |condition| votes.iter().filter(|&&vote| vote == condition).count();
     let majority = voter_count / 2 + 1;
     let current_count = count_votes(LogCondition::Current);
-    let total_count = current_count + count_votes(LogCondition::Restored) + count_votes(LogCondition::Empty).min(1);
+    let intact_count = current_count + count_votes(LogCondition::Restored);
+    // An empty disk holds no entry, so the other votes must overlap every majority, even if one of them is rolled back.
+    let overlap_count = voter_count - majority + 1;
+    let can_count_empty = current_count >= overlap_count || intact_count > overlap_count;
+    let total_count = intact_count + usize::from(can_count_empty && votes.contains(&LogCondition::Empty));
     current_count >= majority || total_count >= voter_count.min(majority + 1)
 }
 
@@ -149,10 +156,21 @@ impl Replica {
         }
         self.election.withheld_votes.insert(vote.from, (condition, vote));
         let votes = self.election.withheld_votes.values().map(|&(condition, _)| condition);
-        if is_safe_quorum(&votes.chain([self.get_log_condition()]).collect::<Vec<_>>(), self.iter_voters().count()) {
+        let (votes, voter_count) =
+            (Vec::from_iter(votes.chain([self.get_log_condition()])), self.iter_voters().count());
+        if is_safe_quorum(&votes, voter_count) {
             for (_, vote) in std::mem::take(&mut self.election.withheld_votes).into_values() {
                 self.step_message(now, vote);
             }
+        } else if votes.len() >= voter_count.min(voter_count / 2 + 2) && now >= self.election.next_warning_time {
+            self.election.next_warning_time = now + WARNING_INTERVAL;
+            let empty_voters = self.election.withheld_votes.iter().filter(|(_, vote)| vote.0 == LogCondition::Empty);
+            let addresses = Vec::from_iter(empty_voters.filter_map(|(id, _)| Some(self.contacts.get(id)?.address)));
+            tracing::warn!(
+                empty_controllers = ?addresses,
+                "too few intact controller logs for a safe election; start every other storage node and, if that is not \
+                 enough, restart the empty controllers with --force-controller-vote"
+            );
         }
     }
 
@@ -253,7 +271,15 @@ mod tests {
         assert!(is_safe_quorum(&[Current; 3], 5));
         assert!(!is_safe_quorum(&[Current, Current, Restored], 5));
         assert!(is_safe_quorum(&[Restored; 4], 5));
-        assert!(is_safe_quorum(&[Restored, Empty], 2));
         assert!(!is_safe_quorum(&[Restored, Empty, Empty], 3));
+    }
+
+    #[test]
+    fn empty_vote_counts_only_if_the_others_tolerate_a_rollback() {
+        assert!(is_safe_quorum(&[Current, Empty], 2));
+        assert!(!is_safe_quorum(&[Restored, Empty], 2));
+        assert!(!is_safe_quorum(&[Current, Restored, Empty], 3));
+        assert!(is_safe_quorum(&[Restored, Restored, Restored, Empty], 4));
+        assert!(!is_safe_quorum(&[Restored, Restored, Restored, Empty], 5));
     }
 }

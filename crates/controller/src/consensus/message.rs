@@ -191,15 +191,16 @@ impl RaftMessage {
     }
 
     /// Returns the vote of a peer whose log is lost, if this is a request for one. It needs no state, because an
-    /// election counts at most one such vote, on top of a quorum that intersects every other.
-    pub fn create_empty_vote(&self, candidate: PeerId) -> Option<Self> {
+    /// election counts at most one such vote, on top of a quorum that intersects every other. With `is_forced`, it
+    /// counts as the vote of a rolled-back disk, of which an election tolerates one.
+    pub fn create_empty_vote(&self, candidate: PeerId, is_forced: bool) -> Option<Self> {
         let msg_type = match self.get_type()? {
             MessageType::MsgRequestPreVote => MessageType::MsgRequestPreVoteResponse,
             MessageType::MsgRequestVote => MessageType::MsgRequestVoteResponse,
             _ => return None,
         };
         let vote = Message { msg_type, to: self.from, from: self.to, term: self.term, ..Message::default() };
-        Self::from_raft(&vote, candidate, LogCondition::Empty)
+        Self::from_raft(&vote, candidate, if is_forced { LogCondition::Restored } else { LogCondition::Empty })
     }
 }
 

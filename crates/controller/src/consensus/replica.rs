@@ -31,6 +31,8 @@ pub(crate) struct ReplicaOptions {
     pub cluster_id: [u8; 16],
     pub address: SocketAddr,
     pub random_seed: u64,
+    /// Whether an empty log votes like a restored one.
+    pub is_vote_forced: bool,
 }
 
 /// The last authenticated origin of a member's messages, which overrides the directory.
@@ -284,8 +286,8 @@ impl Replica {
     pub(super) fn get_log_condition(&self) -> LogCondition {
         match self.get_state() {
             _ if self.is_current => LogCondition::Current,
-            Some(_) => LogCondition::Restored,
-            None => LogCondition::Empty,
+            None if !self.options.is_vote_forced => LogCondition::Empty,
+            _ => LogCondition::Restored,
         }
     }
 

@@ -1,7 +1,7 @@
 //! The Raft group under crashes, partitions and disk faults.
 
 use crate::harness::{Cluster, get_address};
-use listcast_directory::ClusterSettings;
+use listcast_directory::{ClusterSettings, PeerState};
 use listcast_storage::{CrashOutcome, DiskImage};
 use rand::RngExt;
 use std::collections::BTreeSet;
@@ -10,6 +10,18 @@ use std::time::Duration;
 fn count_leaderships(cluster: &Cluster) -> u64 {
     let processes = cluster.nodes.iter().filter_map(|node| node.process.as_ref());
     processes.map(|process| process.controller.statistics().leadership_count).sum()
+}
+
+/// Waits until the cluster has settled after `empty_node` has lost its disk. If `voter_count` is too small to be safe
+/// from a rollback too, and 20 s bring no leader, the vote of that node is forced. Returns whether it was.
+fn settle_after_disk_loss(cluster: &mut Cluster, voter_count: usize, empty_node: Option<usize>) -> bool {
+    let blocked_node = empty_node.filter(|_| voter_count <= 3).filter(|_| {
+        cluster.run_for(Duration::from_secs(20));
+        cluster.find_nodes(|process| process.controller.is_leader()).is_empty()
+    });
+    blocked_node.into_iter().for_each(|node| cluster.get_process(node).controller.force_vote());
+    cluster.wait_until_settled();
+    blocked_node.is_some()
 }
 
 #[test]
@@ -65,8 +77,23 @@ fn a_whole_cluster_restarts_with_one_old_or_empty_disk() {
         (0..node_count).for_each(|node| cluster.kill_node(node));
         cluster.nodes[target].image = if seed % 2 == 0 { old_image } else { DiskImage::default() };
         (0..node_count).for_each(|node| cluster.start_node(node));
-        cluster.wait_until_settled();
+        let was_forced = settle_after_disk_loss(&mut cluster, node_count, (seed % 2 == 1).then_some(target));
+        assert_eq!(was_forced, node_count <= 3 && seed % 2 == 1, "{node_count} nodes, seed {seed}");
     }
+}
+
+#[test]
+fn a_stale_log_a_rollback_and_an_empty_disk_elect_no_leader() {
+    let mut cluster = Cluster::start_settled(2, 3, 1);
+    let old_image = cluster.get_process(1).disk.capture_image(CrashOutcome::default());
+    cluster.kill_node(0);
+    // Only the other two disks hold the entry that marks node 0 down.
+    cluster.wait_until(|cluster| cluster.get_state(0) == Some(PeerState::Down));
+    (1..3).for_each(|node| cluster.kill_node(node));
+    (cluster.nodes[1].image, cluster.nodes[2].image) = (old_image, DiskImage::default());
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(count_leaderships(&cluster), 0);
 }
 
 #[test]
@@ -145,6 +172,7 @@ fn run_random_faults(seed: u64) -> Cluster {
         cluster.loss_rate = [0.0, 0.02, 0.2][cluster.random.random_range(0..3)];
         cluster.sync_time = Duration::from_millis([1, 20, 200][cluster.random.random_range(0..3)]);
         let mut disk_fault_budget = BTreeSet::from([cluster.random.random_range(0..node_count)]);
+        let mut empty_node = None;
         for _ in 0..25 {
             let node = cluster.random.random_range(0..node_count);
             match cluster.random.random_range(0..8) {
@@ -156,11 +184,15 @@ fn run_random_faults(seed: u64) -> Cluster {
                 }
                 _ if cluster.nodes[node].process.is_none() => {
                     backups[node].push(cluster.nodes[node].image.clone());
-                    if disk_fault_budget.remove(&node) {
+                    let has_disk_fault = disk_fault_budget.remove(&node);
+                    if has_disk_fault {
                         cluster.nodes[node].image =
                             backups[node][cluster.random.random_range(0..backups[node].len())].clone();
                     }
                     cluster.start_node(node);
+                    if has_disk_fault && !cluster.get_process(node).controller.is_controller() {
+                        empty_node = Some(node);
+                    }
                 }
                 _ => {}
             }
@@ -175,7 +207,8 @@ fn run_random_faults(seed: u64) -> Cluster {
             }
         }
         cluster.run_for(Duration::from_secs(3));
-        cluster.wait_until_settled();
+        let voter_count = cluster.directory.controllers().len();
+        settle_after_disk_loss(&mut cluster, voter_count, empty_node);
     }
     cluster
 }

@@ -165,6 +165,11 @@ impl Peer {
         self.shards.set_multicast_source(source);
     }
 
+    /// Lets this peer vote for a controller leader although its log is lost, which may lose saved messages.
+    pub fn force_controller_vote(&mut self) {
+        self.controller.force_vote();
+    }
+
     /// Replaces the addresses at which the peer looks for its cluster.
     pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
         self.controller.set_seeds(seeds.clone());
