@@ -262,9 +262,10 @@ impl ShardHost {
         if std::mem::take(&mut disk.needs_sync) {
             disk.storage.start_sync();
         }
-        let staged_bytes = disk.storage.get_staged_bytes();
+        disk.storage.set_unstaged_bytes(disk.unstored_bytes as u64);
+        let pending_bytes = disk.storage.get_staged_bytes() + disk.unstored_bytes as u64;
         let is_full = disk.storage.get_health() == StorageHealth::Full;
-        let can_free_space = is_full && staged_bytes > 0 && !disk.storage.is_checkpoint_running();
+        let can_free_space = is_full && pending_bytes > 0 && !disk.storage.is_checkpoint_running();
         self.checkpoint_deadline = can_free_space.then(|| self.last_checkpoint_time + FULL_CHECKPOINT_INTERVAL);
         if disk.storage.is_checkpoint_running() {
             return;

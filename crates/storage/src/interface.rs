@@ -64,6 +64,9 @@ pub trait Storage: Send {
     /// Returns whether the last checkpoint has yet to become durable.
     fn is_checkpoint_running(&self) -> bool;
 
+    /// Sets the size of the data that the caller holds in memory and has yet to stage. It counts toward a quota.
+    fn set_unstaged_bytes(&mut self, _byte_count: u64) {}
+
     /// Returns whether the storage can take more data.
     fn get_health(&self) -> StorageHealth;
 }

@@ -9,8 +9,8 @@ use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 
 const PAYLOAD_BYTES: usize = 4096;
 const QUOTA_BYTES: usize = 6 << 20;
-/// Messages count toward the quota from the checkpoint that stores them. One starts per 4 MiB, and one may be running.
-const MAX_EXCESS_BYTES: usize = 8 << 20;
+/// A message counts toward the quota from the flush that follows its call, wherever it is stored.
+const MAX_EXCESS_BYTES: usize = 1 << 20;
 
 #[tokio::test]
 async fn sends_are_refused_at_the_quota_until_the_backlog_is_consumed() {

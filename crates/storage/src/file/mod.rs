@@ -57,6 +57,7 @@ pub struct FileStorage {
     appended_count: u64,
     log_bytes: u64,
     staged: Changes,
+    unstaged_bytes: u64,
     /// The size of the rows when the last checkpoint started.
     checkpoint_start_row_bytes: u64,
     /// `Some` until the first write.
@@ -82,6 +83,7 @@ impl FileStorage {
             unsubmitted: Vec::new(),
             appended_count: 0,
             staged: Changes::default(),
+            unstaged_bytes: 0,
             checkpoint_start_row_bytes: 0,
             unstarted_thread: Some(LogThread::new(shared.clone(), recovered.log_end, recovered.checkpoint)),
             log_thread: None,
@@ -218,12 +220,16 @@ impl Storage for FileStorage {
         self.shared.checkpoint_changes.lock().is_some()
     }
 
+    fn set_unstaged_bytes(&mut self, byte_count: u64) {
+        self.unstaged_bytes = byte_count;
+    }
+
     fn get_health(&self) -> StorageHealth {
         // The observed size includes a checkpoint's rows from its commit on, which is before the checkpoint ends.
         let row_bytes = match &*self.shared.checkpoint_changes.lock() {
             Some(changes) => self.checkpoint_start_row_bytes + changes.get_put_bytes(),
             None => self.shared.observed.row_bytes.load(Ordering::Relaxed),
         };
-        self.health_check.get_health(&self.shared, row_bytes + self.staged.get_put_bytes())
+        self.health_check.get_health(&self.shared, row_bytes + self.staged.get_put_bytes() + self.unstaged_bytes)
     }
 }
