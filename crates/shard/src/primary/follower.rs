@@ -47,6 +47,8 @@ pub(super) struct Follower {
     /// The smoothed time from an append to its durable ack.
     pub ack_latency: Duration,
     pub is_stalled: bool,
+    /// Whether a transfer has timed out since this follower last had a durable copy. That restarts its waiting time.
+    pub has_timed_out: bool,
 }
 
 impl Follower {
@@ -64,6 +66,7 @@ impl Follower {
             timed_append: None,
             ack_latency: Duration::from_millis(30),
             is_stalled: false,
+            has_timed_out: false,
         }
     }
 
@@ -128,7 +131,7 @@ impl Follower {
                 self.received_index = self.received_index.max(received_index);
                 self.durable_index = self.durable_index.max(durable_index);
                 if durable_index > 0 {
-                    self.mode = Mode::Streaming;
+                    (self.mode, self.has_timed_out) = (Mode::Streaming, false);
                 }
             }
             _ => {}
@@ -183,7 +186,10 @@ impl Follower {
             Mode::Transferring(_, progress_time) if is_tail_available && now - progress_time < TRANSFER_TIMEOUT => {
                 return;
             }
-            Mode::Streaming | Mode::Transferring(..) => (Mode::Probing, 0),
+            Mode::Streaming | Mode::Transferring(..) => {
+                self.has_timed_out |= is_tail_available;
+                (Mode::Probing, 0)
+            }
             Mode::Probed(Some(position)) if copy.log.get_position(position.index) == Some(position) => {
                 (Mode::Streaming, position.index)
             }

@@ -227,7 +227,9 @@ impl Leader<'_> {
         };
         let is_stalled = |target: &&Endpoint| {
             let follower = self.primary.find_follower(**target).filter(|follower| follower.is_stalled);
-            follower.is_some_and(|follower| follower.get_waiting_time(self.context.now) >= get_timeout(follower))
+            follower.is_some_and(|follower| {
+                follower.has_timed_out || follower.get_waiting_time(self.context.now) >= get_timeout(follower)
+            })
         };
         if let Some(&replica) = assignment.target.iter().find(is_stalled) {
             return Some(ShardReport::Stalled { shard, epoch, replica });

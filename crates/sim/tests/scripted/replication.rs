@@ -1,6 +1,6 @@
 //! The cost of replication, and the fallback to the replica that a write quorum does not need.
 
-use listcast_sim::{Fault, Simulation};
+use listcast_sim::{DiskCondition, Fault, Simulation};
 
 use crate::support::*;
 
@@ -38,6 +38,28 @@ fn loss_of_any_backup_stalls_sends_for_less_than_50_simulated_milliseconds() -> 
             simulation.advance_time(10 * MILLISECOND)?;
         }
         simulation.check_convergence()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn second_learner_with_a_stalled_disk_is_replaced_too() -> TestResult {
+    for healthy_position in 0..3 {
+        let mut simulation = start_cluster(1, 2, |configuration| configuration.storage_size_shift = 10)?;
+        let added_peers = (0..3).map(|_| simulation.add_peer(true)).collect::<Result<Vec<_>, _>>()?;
+        simulation.advance_time(SECOND * 30)?;
+        simulation.apply_fault(Fault::Kill(RECEIVER))?;
+        start_sends(&mut simulation, 600);
+        simulation.advance_time(SECOND * 30)?;
+        let primary = simulation.find_primary(GROUP).unwrap();
+        let (backups, mut others): (Vec<_>, Vec<_>) = (STORAGE_PEERS.chain(added_peers))
+            .filter(|peer| *peer != primary)
+            .partition(|peer| simulation.get_counter(*peer, "shard_groups") > 0);
+        let healthy_peer = others.remove(healthy_position);
+        let stall_disk = |peer| Fault::SetDiskCondition(peer, DiskCondition::Stalled);
+        apply_faults(&mut simulation, others.into_iter().map(stall_disk).chain([Fault::Kill(backups[0])]))?;
+        simulation.advance_time(SECOND * 60)?;
+        assert_eq!(simulation.get_counter(healthy_peer, "shard_groups"), 1, "position {healthy_position}");
     }
     Ok(())
 }
