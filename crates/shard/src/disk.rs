@@ -61,8 +61,9 @@ impl Disk {
         self.started_checkpoint_count + 1
     }
 
-    pub fn start_checkpoint(&mut self) {
-        self.storage.set_checkpoint_urgency(self.needs_checkpoint || self.needs_staging);
+    /// With `is_receiving_copy`, the checkpoint is urgent even if nothing waits yet: the copy will before it ends.
+    pub fn start_checkpoint(&mut self, is_receiving_copy: bool) {
+        self.storage.set_checkpoint_urgency(self.needs_checkpoint || is_receiving_copy);
         self.storage.start_checkpoint();
         self.started_checkpoint_count += 1;
         (self.needs_checkpoint, self.needs_staging) = (false, false);

@@ -282,7 +282,7 @@ impl ShardHost {
             let log_bytes =
                 if self.environment.statistics.checkpoint_count == 0 { 0 } else { disk.storage.get_log_bytes() };
             let log_growth = (log_bytes, now - self.last_checkpoint_time);
-            disk.start_checkpoint();
+            disk.start_checkpoint(self.table.replicas.values().any(|replica| replica.is_receiving_copy()));
             self.checkpoint_limits =
                 CheckpointLimits::new(&self.table, log_growth, FxBuildHasher.hash_one((context.local_id, now.0)));
             (self.last_checkpoint_time, self.checkpoint_deadline, self.staging) = (now, None, None);

@@ -216,6 +216,10 @@ impl Replica {
         primary_timeout.into_iter().chain(self.inquiry_deadline).min()
     }
 
+    pub fn is_receiving_copy(&self) -> bool {
+        matches!(&self.role, Role::Backup(backup) if backup.incoming.is_some())
+    }
+
     /// Returns the copy, and the one that is being received.
     fn iter_copies(&mut self) -> impl Iterator<Item = &mut ShardCopy> {
         let incoming = if let Role::Backup(backup) = &mut self.role { backup.incoming.as_mut() } else { None };

@@ -4,15 +4,17 @@
 
 use crate::disk::Disk;
 use crate::message::TransferPart;
-use crate::state::blocks::read_messages;
+use crate::state::blocks::{put_messages, read_messages};
 use crate::state::copy::ShardCopy;
+use crate::state::group::StoredMessage;
 use crate::state::rows::{self, Table};
 use crate::state::snapshot::{MessageRange, Snapshot, apply_batch};
 use bytes::Bytes;
 use listcast_directory::{Context, ShardId};
 use listcast_group::Sequence;
 use listcast_storage::{Row, StorageError};
-use listcast_wire::encode;
+use listcast_wire::{decode, encode};
+use std::collections::{BTreeMap, VecDeque};
 
 const PART_BYTES: usize = 64 << 10;
 /// A batch of the state ends with the group that reaches this size, so most batches are one part.
@@ -178,15 +180,21 @@ impl IncomingTransfer {
                 }
             }
             (TransferPart::Rows(rows), Some(copy)) => {
+                // Messages arrive one per row. As blocks they cost a checkpoint much less.
+                let mut messages = BTreeMap::<_, VecDeque<StoredMessage>>::new();
                 for (key, value) in rows {
                     let (table, name, suffix) = rows::parse_key(&key)?;
-                    let is_obsolete = table == Table::MESSAGES && {
-                        let sequence = Sequence::from_be_bytes(suffix.try_into().ok()?);
-                        !copy.groups.get(&name).is_some_and(|group| group.is_retained(sequence))
-                    };
-                    if !is_obsolete {
+                    if table != Table::MESSAGES {
                         disk.storage.put_row(&table.get_key(copy.id, &name, suffix), value);
+                        continue;
                     }
+                    let stored: StoredMessage = decode(&value).ok()?;
+                    if copy.groups.get(&name).is_some_and(|group| group.is_retained(stored.message.sequence)) {
+                        messages.entry(name).or_default().push_back(stored);
+                    }
+                }
+                for (name, messages) in messages {
+                    put_messages(&mut *disk.storage, copy.id, &name, messages);
                 }
             }
             (TransferPart::End { index }, Some(_)) => self.end_index = Some(index),

@@ -21,7 +21,7 @@ fn get_span(sequence: Sequence) -> (Sequence, Sequence) {
     (first, first + (SPAN_LENGTH - 1))
 }
 
-/// Stages `messages`, which are in sequence order and newer than the group's blocks.
+/// Stages `messages`, which are retained and in none of the group's blocks. Consecutive ones share a block.
 pub(crate) fn put_messages(
     storage: &mut dyn Storage,
     copy_id: CopyId,
