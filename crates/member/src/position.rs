@@ -70,11 +70,9 @@ impl Position {
         self.has_given_cursor = cursor.is_some();
         self.delivered = cursor.unwrap_or(self.acked);
         let started = self.intervals.iter().take_while(|interval| interval.first_sequence <= self.delivered);
-        self.announced_index = started.last().map_or(0, |interval| interval.join_index);
-        // A leave before the interval in which the subscription resumes is never announced, so it counts as confirmed.
-        let leave_indexes = self.intervals.iter().map(|interval| interval.leave_index);
-        let skipped_index = leave_indexes.filter(|&index| index < self.announced_index).max().unwrap_or(0);
-        self.confirmed_leave_index = self.confirmed_leave_index.max(skipped_index);
+        // Messages can overtake the status of a leave and rejoin, so a leave before `delivered` may still be unannounced.
+        let unconfirmed = started.clone().find(|interval| interval.leave_index > self.confirmed_leave_index);
+        self.announced_index = unconfirmed.or(started.last()).map_or(0, |interval| interval.join_index);
     }
 
     pub fn apply_status(&mut self, now: Time, status: GroupStatus) {
