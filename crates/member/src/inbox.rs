@@ -67,7 +67,7 @@ impl Inbox {
 
     pub fn subscribe(&mut self, context: &Context, cursors: Vec<(GroupName, Sequence)>) {
         self.positions.retain(|_, position| {
-            position.is_synchronized() || position.head > 0 || position.acked > 0 || position.unverified_ack.is_some()
+            position.is_synchronized() || position.head > 0 || position.acked > 0 || position.has_unverified_ack()
         });
         self.positions.values_mut().for_each(|position| position.rewind(None));
         for (group, cursor) in cursors {
@@ -103,7 +103,7 @@ impl Inbox {
     pub fn record_ack(&mut self, context: &Context, group: &GroupName, sequence: Sequence) -> bool {
         let Some(position) = self.positions.get_mut(group) else { return false };
         if sequence > position.head {
-            position.unverified_ack = Some(Box::new((sequence, context.now + DEFAULT_TIMEOUT)));
+            position.set_unverified_ack(sequence, context.now + DEFAULT_TIMEOUT);
             return false;
         }
         if let Some(subscription) = &mut self.subscription {
@@ -130,7 +130,7 @@ impl Inbox {
     /// Forgets an ack of a sequence that the shard does not know.
     pub fn discard_unverified_ack(&mut self, group: &GroupName) {
         if let Some(position) = self.positions.get_mut(group) {
-            position.unverified_ack = None;
+            position.discard_unverified_ack();
         }
     }
 

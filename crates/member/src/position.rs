@@ -4,22 +4,28 @@ use listcast_group::protocol::{GroupStatus, Interval, Intervals, Message, SizeCl
 use listcast_group::{Event, GapReason, GroupName, Sequence};
 use listcast_wire::Time;
 
+/// The fields that are seldom set. They share one allocation, which keeps an idle membership within 200 bytes.
+#[derive(Default, PartialEq)]
+struct RareFields {
+    /// An ack above the head that the shard has been asked to verify, and the deadline of that call.
+    unverified_ack: Option<(Sequence, Time)>,
+    /// The last sequence of a membership that the shard has dropped between its repeated `Joined` and its `Left`.
+    unannounced_leave: Option<Sequence>,
+}
+
 #[derive(Default)]
 pub(crate) struct Position {
     /// The last sequence that the current subscription has passed.
     pub delivered: Sequence,
     /// The application's last ack, here or as replicated by the shard.
     pub acked: Sequence,
-    /// An ack above `head` that the shard has been asked to verify, and the deadline of that call.
-    pub unverified_ack: Option<Box<(Sequence, Time)>>,
     /// The highest sequence that is known to exist.
     pub head: Sequence,
     /// The log index of the join or leave that the current subscription announced last.
     announced_index: u64,
     /// The log index of the last leave whose event the application took.
     pub confirmed_leave_index: u64,
-    /// The last sequence of a membership that the shard has dropped between its repeated `Joined` and its `Left`.
-    unannounced_leave: Option<Box<Sequence>>,
+    rare_fields: Option<Box<RareFields>>,
     /// The fields of the newest [`GroupStatus`]. `status_index` is 0 before the first one.
     status_index: u64,
     status_sequence: Sequence,
@@ -58,10 +64,31 @@ impl Position {
         let was_informed = self.is_synchronized();
         self.head = self.head.max(sequence);
         // An ack that outlived its call must not cover the messages that are sent later.
-        self.unverified_ack.take_if(|ack| was_informed && ack.1 < now);
-        if let Some(ack) = self.unverified_ack.take_if(|ack| ack.0 <= self.head) {
+        self.take_rare_field(|fields| fields.unverified_ack.take_if(|ack| was_informed && ack.1 < now));
+        let head = self.head;
+        if let Some(ack) = self.take_rare_field(|fields| fields.unverified_ack.take_if(|ack| ack.0 <= head)) {
             self.acked = self.acked.max(ack.0);
         }
+    }
+
+    pub fn has_unverified_ack(&self) -> bool {
+        self.rare_fields.as_ref().is_some_and(|fields| fields.unverified_ack.is_some())
+    }
+
+    /// Records an ack above `head` that the shard must verify by `deadline`.
+    pub fn set_unverified_ack(&mut self, sequence: Sequence, deadline: Time) {
+        self.rare_fields.get_or_insert_default().unverified_ack = Some((sequence, deadline));
+    }
+
+    pub fn discard_unverified_ack(&mut self) {
+        self.take_rare_field(|fields| fields.unverified_ack.take());
+    }
+
+    /// Applies `take` to the rare fields, and frees them if none is left.
+    fn take_rare_field<T>(&mut self, take: impl FnOnce(&mut RareFields) -> Option<T>) -> Option<T> {
+        let value = take(self.rare_fields.as_mut()?);
+        self.rare_fields.take_if(|fields| **fields == RareFields::default());
+        value
     }
 
     /// Starts a subscription after `cursor`, or else after the last ack.
@@ -92,7 +119,7 @@ impl Position {
                 && status.intervals.iter().all(|kept| kept.join_index > self.announced_index)
         };
         if let Some(interval) = self.intervals.iter().find(is_dropped) {
-            self.unannounced_leave = Some(Box::new(interval.get_last_sequence()));
+            self.rare_fields.get_or_insert_default().unannounced_leave = Some(interval.get_last_sequence());
         }
         self.intervals = status.intervals;
         if !was_synchronized {
@@ -116,8 +143,8 @@ impl Position {
         if !self.is_synchronized() {
             return None;
         }
-        if let Some(last_sequence) = self.unannounced_leave.take() {
-            return Some(Event::Left { group: group.clone(), last_sequence: *last_sequence });
+        if let Some(last_sequence) = self.take_rare_field(|fields| fields.unannounced_leave.take()) {
+            return Some(Event::Left { group: group.clone(), last_sequence });
         }
         if !self.has_given_cursor {
             self.delivered = self.delivered.max(self.acked);
