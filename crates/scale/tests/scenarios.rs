@@ -74,8 +74,8 @@ fn large_group_gets_one_copy_per_receiver_under_churn() {
 #[test]
 fn send_to_half_dead_members_causes_no_storm() {
     let report = run_large_fault(LargeFault::HalfDead);
-    // The message, and at most three notifications. Each dead member costs about one more frame.
-    assert_figure(&report, "half dead: multicasts received per delivery", 0.9..=4.0);
+    // Up to 1.2 copies of the message, and one notification. Each dead member costs about one more frame.
+    assert_figure(&report, "half dead: multicasts received per delivery", 0.9..=2.2);
     assert_figure(&report, "half dead: forwarded bytes per delivery", 4096.0..=3.0 * 4096.0);
     assert_figure(&report, "half dead: kB from the sender", 4.0..=200.0);
     assert_figure(&report, "half dead: survivors marked down", 0.0..=0.0);
