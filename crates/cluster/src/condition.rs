@@ -17,6 +17,10 @@ const FLAP_DELAY_PER_PEER: Duration = Duration::from_micros(250);
 const MAX_FLAP_DOUBLINGS: u32 = 5;
 const MAX_FLAP_DELAY: Duration = Duration::from_secs(30);
 
+/// After a change, a delayed request can restore the earlier condition, and its confirmation can be lost. So the
+/// condition is repeated after this time, and whenever the time since the change has doubled.
+const FIRST_REFRESH_DELAY: Duration = Duration::from_secs(180);
+
 /// The fields of [`ToController::Alive`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Condition {
@@ -48,6 +52,9 @@ pub(crate) struct ConditionReporter {
     /// Whether an earlier condition was confirmed since the last request. Requests and answers can both be reordered, so
     /// it may be the one that the controllers applied last.
     is_contradicted: bool,
+    /// The time of the next refresh, and the delay of the one after it.
+    refresh: Option<(Time, Duration)>,
+    has_changed: bool,
     /// A directory before this version may still show a `Down` state that has been reverted.
     confirmed_version: DirectoryVersion,
     phase: Phase,
@@ -72,6 +79,7 @@ impl ConditionReporter {
 
     pub fn set_condition(&mut self, condition: Condition) {
         (self.condition, self.is_unconfirmed, self.retry) = (condition, true, Retry::default());
+        self.has_changed = true;
     }
 
     pub fn begin_exit(&mut self, now: Time) {
@@ -107,6 +115,7 @@ impl ConditionReporter {
         if matches!(self.phase, Phase::Exiting { deadline } if deadline <= now) {
             self.phase = Phase::Exited;
         }
+        self.run_refresh(now);
         let is_marked_down = !directory.is_live(local) && directory.version() >= self.confirmed_version;
         if !std::mem::replace(&mut self.was_marked_down, is_marked_down) && is_marked_down && self.is_running() {
             self.retry = Retry::new(self.record_flap(now, directory.live_peer_count()));
@@ -127,6 +136,14 @@ impl ConditionReporter {
         Some((attempt, message))
     }
 
+    fn run_refresh(&mut self, now: Time) {
+        if std::mem::take(&mut self.has_changed) {
+            self.refresh = Some((now + FIRST_REFRESH_DELAY, FIRST_REFRESH_DELAY));
+        } else if let Some((_, delay)) = self.refresh.filter(|(time, _)| *time <= now) {
+            (self.refresh, self.is_unconfirmed) = (Some((now + delay, delay * 2)), true);
+        }
+    }
+
     /// Returns when the process may ask to be marked up.
     fn record_flap(&mut self, now: Time, peer_count: usize) -> Time {
         let flap_count = self.flaps.filter(|(_, time)| now - *time < FLAP_WINDOW).map_or(0, |(count, _)| count + 1);
@@ -137,7 +154,8 @@ impl ConditionReporter {
     pub fn poll_timeout(&self) -> Option<Time> {
         match self.phase {
             Phase::Exiting { deadline } => self.retry.deadline().map(|retry_time| retry_time.min(deadline)),
-            Phase::Running | Phase::Exited => self.retry.deadline(),
+            Phase::Running => self.retry.deadline().into_iter().chain(self.refresh.map(|(time, _)| time)).min(),
+            Phase::Exited => self.retry.deadline(),
         }
     }
 }
@@ -149,14 +167,28 @@ mod tests {
     use listcast_wire::PeerIndex;
     use rand::SeedableRng;
 
-    #[test]
-    fn condition_is_repeated_after_reordered_confirmations() {
+    fn is_request_due(reporter: &mut ConditionReporter, second: u64) -> bool {
         let mut directory = Directory::new([0; 16], ClusterSettings::default());
         directory.apply_delta(&Delta { version: 1, changes: vec![create_admission(0, "main", 0)] }).unwrap();
         let (local, mut random) = (Endpoint { index: PeerIndex(0), incarnation: 1 }, SmallRng::seed_from_u64(0));
-        let mut is_request_due = |reporter: &mut ConditionReporter, second: u64| {
-            reporter.poll_request(Time(second * 1_000_000), &directory, local, &mut random).is_some()
-        };
+        reporter.poll_request(Time(second * 1_000_000), &directory, local, &mut random).is_some()
+    }
+
+    #[test]
+    fn only_a_changed_condition_is_refreshed_at_doubling_intervals() {
+        let mut reporter = ConditionReporter::default();
+        assert!(!is_request_due(&mut reporter, 0) && reporter.poll_timeout().is_none());
+        reporter.set_condition(Condition::default());
+        for (second, next_second) in [(0, 180), (180, 360), (360, 720), (720, 1440)] {
+            assert!(is_request_due(&mut reporter, second));
+            reporter.handle_alive_confirmed(Condition::default(), 1);
+            assert!(!is_request_due(&mut reporter, second + 1));
+            assert_eq!(reporter.poll_timeout(), Some(Time(next_second * 1_000_000)));
+        }
+    }
+
+    #[test]
+    fn condition_is_repeated_after_reordered_confirmations() {
         let (mut reporter, current) = (ConditionReporter::default(), Condition::default());
         reporter.set_condition(current);
         assert!(is_request_due(&mut reporter, 0));
