@@ -77,8 +77,8 @@ At 20,000 groups the largest node ends at 42 to 44 MiB instead of 25, in a longe
 ## Creation
 
 A creation sent each member a datagram with its status. Statuses for one member now wait up to 50 ms under load and share a
-frame, and go earlier with any other output that names the member. A crash in that time loses them, and `joined` then waits
-for the group's next message.
+frame, and go earlier with any other output that names the member. A crash in that time loses them, and an
+[audit](membership-audit.md) repeats them.
 
 | Variant | 20,000 groups, s | 200,000 groups, s |
 |---|---|---|

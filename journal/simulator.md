@@ -51,8 +51,8 @@ in `crates/sim/tests/seeds.rs`: in 1038454 a shard stayed blocked, and in 102866
 ## Membership events
 
 The checkers ignored `joined` and `left`, so a shard that forgot an unannounced leave passed every seed. `MembershipEvents`
-catches that planted bug in 10 seeds. It does not demand the `joined` of a membership without a message, which a failover
-may lose: repeating it would cost a new primary one status per member of every group.
+catches that planted bug in 10 seeds. At first it did not demand the `joined` of a membership without a message, which a failover
+could lose. Since the [audits](membership-audit.md), it does.
 
 Three new ranges, of 80,000 seeds in all and on different commits, then gave four failures:
 
@@ -63,5 +63,10 @@ Three new ranges, of 80,000 seeds in all and on different commits, then gave fou
 | 114,683 | A delayed report of a full disk was applied after its revocation, so the peer got no replica again | A peer repeats its condition after a confirmation of an earlier one |
 | 109,440 | The founder's log was cut back to its start, and it was partitioned from every peer | None: the fault model excludes it |
 
-Both fixes leave a smaller race: a cursor report that is in flight during the new subscription, and a delayed condition
-whose confirmation is lost. A counter in the condition would close the second.
+Both fixes left a smaller race, which no seed has shown. Each now has a unit test.
+
+- A cursor report that is in flight during the new subscription lets the shard drop the interval. The member then announces the leave
+  itself, but forgot it if that subscription ended too. It now keeps a `left` that was queued and not taken.
+- A delayed condition is applied last, and its confirmation is lost. The guess that a counter in the condition closes this was wrong:
+  a new leader would not know the counter unless it were replicated. Instead a peer repeats a changed condition after 3 minutes, and
+  whenever the time since the change has doubled: 18 requests in a year.

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, PeerId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// An operation with the numbers that make it take effect once and in call order.
@@ -71,6 +72,15 @@ pub enum ToShard {
         /// The group.
         group: GroupName,
     },
+    /// Confirms an [`Audit`]. Not answered.
+    AuditAnswer {
+        /// The group of one of its statuses.
+        group: GroupName,
+        /// The log index of that status.
+        log_index: u64,
+        /// Whether the member has the same digest, and so needs no further status.
+        is_digest_equal: bool,
+    },
 }
 
 /// One period of membership: the peer is owed `first_sequence..=last_sequence`, which may be empty.
@@ -121,6 +131,23 @@ impl Interval {
 
 /// A peer's intervals in one group, oldest first.
 pub type Intervals = SmallVec<[Interval; 1]>;
+
+/// Returns the hash of the open interval of `intervals`, or 0 if there is none.
+pub fn hash_membership(intervals: &[Interval]) -> u32 {
+    let interval = intervals.last().filter(|interval| interval.is_open());
+    interval.map_or(0, |interval| xxhash_rust::xxh3::xxh3_64(&interval.join_index.to_le_bytes()) as u32)
+}
+
+/// Repeats statuses that may have been lost. Answered by [`ToShard::AuditAnswer`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    /// Memberships without a message. There is at least one, and all have the same log index.
+    pub statuses: Vec<GroupStatus>,
+    /// The hashes of the shard's groups.
+    pub hash_range: RangeInclusive<u64>,
+    /// The XOR of the receiver's [`hash_membership`] over those groups.
+    pub digest: u32,
+}
 
 /// The committed state of one peer in one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,6 +221,8 @@ pub enum ToMember {
         /// The live members.
         result: Result<DestinationSet, ErrorCode>,
     },
+    /// Sent, until it is answered, after a change of the primary or the loss of a status.
+    Audit(Audit),
 }
 
 /// The body of a multicast. Every destination is owed the sequence that it names.

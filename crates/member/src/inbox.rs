@@ -1,12 +1,15 @@
 //! The receiving side: reorders arrivals, repairs holes and queues events for the subscriber.
 
+use crate::digests::MembershipDigests;
 use crate::fetch_queue::FetchQueue;
 use crate::holes::Holes;
 use crate::outbox::Outbox;
 use crate::position::Position;
 use crate::reports::{ReportSchedule, send_reports};
 use listcast_directory::Context;
-use listcast_group::protocol::{Broadcast, CursorReport, GroupStatus, Message, MissingRange, SizeClass, ToShard};
+use listcast_group::protocol::{
+    Audit, Broadcast, CursorReport, GroupStatus, Message, MissingRange, SizeClass, ToShard,
+};
 use listcast_group::{DEFAULT_TIMEOUT, Event, GroupName, Sequence};
 use listcast_wire::{Lane, Time};
 use rand::SeedableRng;
@@ -45,6 +48,7 @@ struct Subscription {
 pub(crate) struct Inbox {
     /// Boxed, because over half of the table's slots are vacant after it has grown.
     positions: FxHashMap<GroupName, Box<Position>>,
+    digests: MembershipDigests,
     subscription: Option<Box<Subscription>>,
     reports: ReportSchedule,
     /// Groups whose `Left` event was taken since the last flush.
@@ -57,6 +61,7 @@ impl Inbox {
     pub fn new(random_seed: u64) -> Self {
         Self {
             positions: FxHashMap::default(),
+            digests: MembershipDigests::new(),
             subscription: None,
             reports: ReportSchedule::default(),
             left_groups: Vec::new(),
@@ -66,6 +71,7 @@ impl Inbox {
     }
 
     pub fn subscribe(&mut self, context: &Context, cursors: Vec<(GroupName, Sequence)>) {
+        self.unsubscribe();
         self.positions.retain(|_, position| {
             position.is_synchronized() || position.head > 0 || position.acked > 0 || position.has_unverified_ack()
         });
@@ -80,7 +86,13 @@ impl Inbox {
     }
 
     pub fn unsubscribe(&mut self) {
-        self.subscription = None;
+        for event in self.subscription.take().into_iter().flat_map(|subscription| subscription.ready) {
+            if let Event::Left { group, last_sequence } = event
+                && let Some(position) = self.positions.get_mut(&group)
+            {
+                position.restore_leave(last_sequence);
+            }
+        }
     }
 
     pub fn has_subscriber(&self) -> bool {
@@ -193,7 +205,9 @@ impl Inbox {
                 .intervals
                 .iter()
                 .any(|interval| (1..=position.confirmed_leave_index).contains(&interval.leave_index));
+        let previous_hash = position.get_membership_hash();
         position.apply_status(context.now, status);
+        self.digests.replace_membership(&group, previous_hash, position.get_membership_hash());
         if position.is_settled() && !was_settled {
             self.settled_groups.push_back((context.now + SETTLED_LIFETIME, group.clone()));
         }
@@ -211,6 +225,14 @@ impl Inbox {
         if is_report_lost {
             self.schedule_report(context, &group);
         }
+    }
+
+    /// Applies the statuses of `audit`, and returns its answer.
+    pub fn handle_audit(&mut self, context: &Context, audit: Audit) -> Option<ToShard> {
+        let (group, log_index) = audit.statuses.first().map(|status| (status.group.clone(), status.log_index))?;
+        audit.statuses.into_iter().for_each(|status| self.handle_status(context, status, None));
+        let is_digest_equal = self.digests.get_digest(&audit.hash_range) == audit.digest;
+        Some(ToShard::AuditAnswer { group, log_index, is_digest_equal })
     }
 
     pub fn handle_redirect(&mut self, context: &Context, group: &GroupName) {

@@ -11,6 +11,7 @@ mod ack_queue;
 mod admission;
 mod calls;
 mod congestion;
+mod digests;
 mod fetch_queue;
 mod holes;
 mod inbox;

@@ -140,6 +140,11 @@ impl Member {
             ToMember::Statuses(statuses) => {
                 statuses.into_iter().for_each(|status| self.inbox.handle_status(context, status, None));
             }
+            ToMember::Audit(audit) => {
+                if let Some(answer) = self.inbox.handle_audit(context, audit) {
+                    self.outbox.send_to_shard(from, Lane::Unreliable, answer);
+                }
+            }
             ToMember::Messages { status, messages } => self.inbox.handle_status(context, status, Some(messages)),
             ToMember::Destinations { token, result } => {
                 let index = self.destination_requests.iter().position(|(_, requested, _)| *requested == token);

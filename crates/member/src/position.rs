@@ -1,6 +1,6 @@
 //! A member's position in one group, and the rule that yields the group's next event.
 
-use listcast_group::protocol::{GroupStatus, Interval, Intervals, Message, SizeClass};
+use listcast_group::protocol::{GroupStatus, Interval, Intervals, Message, SizeClass, hash_membership};
 use listcast_group::{Event, GapReason, GroupName, Sequence};
 use listcast_wire::Time;
 
@@ -56,6 +56,10 @@ impl Position {
     /// Returns whether the status shows one current membership, so that messages alone bring the member up to date.
     pub fn needs_only_messages(&self) -> bool {
         matches!(self.intervals[..], [interval] if interval.is_open())
+    }
+
+    pub fn get_membership_hash(&self) -> u32 {
+        hash_membership(&self.intervals)
     }
 
     /// Raises `head` to `sequence`, and accepts an unverified ack of a message that has thereby turned out to exist.
@@ -124,6 +128,16 @@ impl Position {
         self.intervals = status.intervals;
         if !was_synchronized {
             self.rewind(self.has_given_cursor.then_some(self.delivered));
+        }
+    }
+
+    /// Handles a `Left` that was still queued when its subscription ended. If the shard drops its interval, nothing
+    /// else would repeat it. The `Joined` of a later membership supersedes it.
+    pub fn restore_leave(&mut self, last_sequence: Sequence) {
+        if self.intervals.is_empty() {
+            self.rare_fields.get_or_insert_default().unannounced_leave = Some(last_sequence);
+        } else if let Some(index) = self.find_leave_index(last_sequence).checked_sub(1) {
+            self.announced_index = index;
         }
     }
 

@@ -2,7 +2,9 @@
 
 use listcast_directory::testing::create_admission;
 use listcast_directory::{Change, ClusterSettings, Context, Delta, Directory, ShardId};
-use listcast_group::protocol::{Broadcast, Call, GroupStatus, Interval, Message, SizeClass, ToMember, ToShard};
+use listcast_group::protocol::{
+    Audit, Broadcast, Call, GroupStatus, Interval, Message, SizeClass, ToMember, ToShard, hash_membership,
+};
 use listcast_group::{Event, GroupName, Operation, Outcome, Request, Response, Sequence, SubscribeOptions};
 use listcast_member::{Member, MemberOutput};
 use listcast_wire::{DestinationSet, Endpoint, PeerId, PeerIndex, Time};
@@ -306,4 +308,46 @@ fn ack_after_a_restart_survives_a_long_outage_and_the_multicast_of_an_older_mess
     harness.advance_time(Duration::from_secs(1));
     let messages = harness.take_shard_messages();
     assert!(matches!(&messages[..], [ToShard::Report(reports)] if reports[0].cursor == 4), "{messages:?}");
+}
+
+#[test]
+fn repeated_leave_survives_a_delayed_report_and_the_end_of_its_subscription() {
+    for is_status_first in [true, false] {
+        let (mut harness, group, mut interval) = (Harness::new(), get_group(0), Interval::open(1, 1));
+        interval.close(1, 3);
+        let status = create_status(group.clone(), 3, 1, &[interval]);
+        let left = Event::Left { group: group.clone(), last_sequence: 1 };
+        // The second subscription takes the repeated `Joined` and the message, but not the `Left`.
+        for event_count in [3, 2] {
+            harness.call_member(|member, context| member.subscribe(context, SubscribeOptions::default()));
+            harness.deliver_message(ToMember::Messages { status: status.clone(), messages: vec![create_message(1)] });
+            (0..event_count).for_each(|_| _ = harness.member.poll_event().unwrap());
+        }
+        harness.call_member(|member, context| member.ack(context, &group, 1));
+        if !is_status_first {
+            harness.member.unsubscribe();
+        }
+        // The first subscription's report arrives after the ack, so the shard drops the interval.
+        harness.deliver_message(ToMember::Statuses(vec![create_status(group, 5, 1, &[])]));
+        harness.call_member(|member, context| member.subscribe(context, SubscribeOptions::default()));
+        assert_eq!(harness.member.poll_event(), Some(left), "is_status_first: {is_status_first}");
+    }
+}
+
+#[test]
+fn audit_digest_is_equal_once_every_current_membership_of_the_shard_is_known() {
+    let (mut harness, hash_range) = (Harness::new(), ShardId::from_hash(0, 1).get_hash_range());
+    let create_join = |index: u64| create_status(get_group(index as usize), 100, 0, &[Interval::open(1, index)]);
+    let (mut statuses, others): (Vec<_>, Vec<_>) =
+        (1..40).map(create_join).partition(|status| hash_range.contains(&status.group.get_hash()));
+    harness.deliver_message(ToMember::Statuses([&others, &statuses[2..]].concat()));
+    let left_group = statuses.pop().unwrap().group;
+    harness.deliver_message(ToMember::Statuses(vec![create_status(left_group, 101, 0, &[])]));
+    let digest = statuses.iter().fold(0, |digest, status| digest ^ hash_membership(&status.intervals));
+    for (index, is_digest_equal) in [(0, false), (0, false), (1, true), (1, true)] {
+        let audit = Audit { statuses: vec![statuses[index].clone()], hash_range: hash_range.clone(), digest };
+        harness.deliver_message(ToMember::Audit(audit));
+        let expected = ToShard::AuditAnswer { group: statuses[index].group.clone(), log_index: 100, is_digest_equal };
+        assert_eq!(harness.take_shard_messages(), [expected]);
+    }
 }

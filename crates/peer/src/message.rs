@@ -22,3 +22,10 @@ pub(crate) enum Message {
     ToMember(ToMember),
     Replica(ReplicaMessage),
 }
+
+impl Message {
+    /// Returns whether the shards must be told of the loss of this message.
+    pub fn has_statuses(&self) -> bool {
+        matches!(self, Self::ToMember(ToMember::Statuses(_)))
+    }
+}

@@ -37,11 +37,13 @@ impl Network {
         Bytes::copy_from_slice(&self.buffer)
     }
 
-    pub fn send_to_endpoint(&mut self, context: &Context, to: Endpoint, lane: Lane, message: Message) {
+    /// Returns false if the transport's queue is full.
+    pub fn send_to_endpoint(&mut self, context: &Context, to: Endpoint, lane: Lane, message: Message) -> bool {
         if to == context.local {
-            return self.loopback.push_back(message);
+            self.loopback.push_back(message);
+            return true;
         }
-        self.send_message(context.now, Some(context.directory), Destination::Admitted(to), lane, &message);
+        self.send_message(context.now, Some(context.directory), Destination::Admitted(to), lane, &message)
     }
 
     /// Uses the admitted link if `directory` has the recipient's process as live, and its address otherwise.
@@ -99,10 +101,9 @@ impl Network {
         to: Destination,
         lane: Lane,
         message: &Message,
-    ) {
+    ) -> bool {
         let frame = self.encode_value(message);
-        if let Err(error) = self.transport.send_frame(now, directory, to, lane, frame) {
-            tracing::debug!(?to, ?lane, %error, "dropped a message");
-        }
+        let result = self.transport.send_frame(now, directory, to, lane, frame);
+        result.inspect_err(|error| tracing::debug!(?to, ?lane, %error, "dropped a message")).is_ok()
     }
 }

@@ -162,6 +162,17 @@ impl ShardHost {
         }
     }
 
+    /// Handles statuses for the member `to` that the transport has given up on or had no room for.
+    pub fn handle_lost_statuses(&mut self, context: &Context, to: Endpoint) {
+        let Some(record) = context.directory.get_peer(to.index) else { return };
+        for (&key, replica) in &mut self.table.replicas {
+            if let Role::Primary(primary) = &mut replica.role {
+                primary.handle_lost_statuses(context.now, record.peer_id);
+                self.touched.push(key);
+            }
+        }
+    }
+
     /// Handles a message from another replica.
     pub fn handle_replica_message(&mut self, context: &Context, from: Endpoint, message: ReplicaMessage) {
         self.replica_active_until = context.now + ACTIVITY_DURATION;

@@ -236,7 +236,9 @@ impl Replica {
 pub(crate) fn get_routing_group(message: &ToShard) -> Option<&GroupName> {
     match message {
         ToShard::Call(call) => Some(&call.group),
-        ToShard::Fetch { group, .. } | ToShard::GetDestinations { group, .. } => Some(group),
+        ToShard::Fetch { group, .. } | ToShard::GetDestinations { group, .. } | ToShard::AuditAnswer { group, .. } => {
+            Some(group)
+        }
         ToShard::Report(reports) => reports.first().map(|report| &report.group),
     }
 }
@@ -249,7 +251,9 @@ pub(crate) fn redirect_message(
     message: &ToShard,
     primary: Option<Endpoint>,
 ) {
-    if let Some(group) = get_routing_group(message).filter(|_| !matches!(message, ToShard::Report(_))) {
+    if let Some(group) =
+        get_routing_group(message).filter(|_| !matches!(message, ToShard::Report(_) | ToShard::AuditAnswer { .. }))
+    {
         environment.send_redirect(context, to, group.clone(), primary);
     }
 }

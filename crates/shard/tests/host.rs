@@ -4,12 +4,14 @@ use listcast_directory::testing::create_admission;
 use listcast_directory::{
     Assignment, Change, ClusterSettings, Context, Delta, Directory, ShardDirective, ShardId, ShardReport,
 };
-use listcast_group::protocol::{Broadcast, Call, CursorReport, MissingRange, ToMember, ToShard};
+use listcast_group::protocol::{
+    Audit, Broadcast, Call, CursorReport, MissingRange, ToMember, ToShard, hash_membership,
+};
 use listcast_group::{ErrorCode, GroupName, Operation, Response, SessionId, SessionTag};
 use listcast_shard::{MulticastSource, ShardHost, ShardOutput};
 use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage, Storage};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const HOST: u8 = 0;
@@ -127,6 +129,45 @@ impl Harness {
     fn send_message(&mut self, message: ToShard) {
         let from = self.get_endpoint(CALLER);
         self.call_host(|host, context| host.handle_member_message(context, from, PeerId([CALLER; 16]), message));
+    }
+
+    fn take_audits(&mut self) -> Vec<Audit> {
+        let get_audit = |output| match output {
+            ShardOutput::ToMember { message: ToMember::Audit(audit), .. } => Some(audit),
+            _ => None,
+        };
+        self.outputs.drain(..).filter_map(get_audit).collect()
+    }
+
+    /// Answers every audit for `second_count` seconds, and returns them.
+    fn answer_audits(&mut self, second_count: u32, is_digest_equal: bool) -> Vec<Audit> {
+        let mut audits = Vec::new();
+        for _ in 0..second_count * 10 {
+            self.advance_time(Duration::from_millis(100));
+            for audit in self.take_audits() {
+                let (group, log_index) = (audit.statuses[0].group.clone(), audit.statuses[0].log_index);
+                self.send_message(ToShard::AuditAnswer { group, log_index, is_digest_equal });
+                audits.push(audit);
+            }
+        }
+        audits
+    }
+
+    /// Makes `CALLER` a member of `group_count` groups without a message, and replaces the primary.
+    fn restart_with_silent_groups(&mut self, group_count: u64) {
+        for counter in 2..=group_count {
+            let operation = Operation::Create { members: vec![PeerId([CALLER; 16])], is_open: true };
+            let group = format!("group-{counter}").parse().unwrap();
+            self.send_message(ToShard::Call(Call {
+                counter,
+                previous: None,
+                floor: counter,
+                session: None,
+                group,
+                operation,
+            }));
+        }
+        self.restart_host(self.disk.capture_image(CrashOutcome::KEEP_ALL));
     }
 
     /// Returns the result of a call of `CALLER`, or `Unavailable` if it has none.
@@ -404,4 +445,42 @@ fn commit_interval_delays_a_small_batch_but_not_the_first_or_a_full_one() {
     (0..7).for_each(|_| assert_eq!(harness.run_call(Operation::Describe, None), Err(ErrorCode::Unavailable)));
     harness.run_call(Operation::Describe, None).unwrap();
     assert_eq!(count_replies(&harness), 8);
+}
+
+#[test]
+fn failover_of_100_000_groups_costs_an_informed_member_one_page() {
+    let mut harness = Harness::new(DAY);
+    harness.restart_with_silent_groups(100_000);
+    let audits = harness.answer_audits(600, true);
+    assert_eq!(audits.iter().map(|audit| audit.statuses.len()).collect::<Vec<_>>(), [64]);
+    assert_eq!(audits[0].statuses[63].group.as_str(), "group-100000");
+    assert_eq!(harness.host.poll_timeout(), None);
+}
+
+#[test]
+fn audit_is_repeated_with_backoff_and_pages_through_all_silent_memberships() {
+    let mut harness = Harness::new(DAY);
+    harness.restart_with_silent_groups(1000);
+    harness.advance_time(Duration::from_secs(60));
+    assert_eq!(harness.take_audits().len(), 6);
+    let audits = harness.answer_audits(600, false);
+    let statuses: Vec<_> = audits.iter().flat_map(|audit| &audit.statuses).collect();
+    let groups: BTreeSet<_> = statuses.iter().map(|status| &status.group).collect();
+    assert_eq!((statuses.len(), groups.len()), (1000, 1000));
+    assert_eq!(audits[0].digest, statuses.iter().fold(0, |digest, next| digest ^ hash_membership(&next.intervals)));
+}
+
+#[test]
+fn members_whose_status_was_multicast_are_audited_at_a_bounded_rate() {
+    let mut harness = Harness::new(DAY);
+    harness.run_call(Operation::Delete, None).unwrap();
+    (10..210).for_each(|number| harness.admit_peer(number));
+    let members = (10..210).map(|number| PeerId([number; 16])).collect();
+    harness.run_call(Operation::Create { members, is_open: true }, None).unwrap();
+    harness.advance_time(Duration::from_millis(1500));
+    assert_eq!(harness.take_audits().len(), 128);
+    // From the first message on, the cursors account for the memberships.
+    harness.run_call(create_send(), None).unwrap();
+    harness.advance_time(Duration::from_secs(60));
+    assert_eq!(harness.take_audits(), []);
 }

@@ -56,6 +56,11 @@ impl Peer {
             }
             TransportEvent::Undelivered { endpoint, frames } => {
                 if let Some(context) = self.cluster.get_context(now) {
+                    if frames.iter().any(|frame| listcast_wire::decode(frame).as_ref().is_ok_and(Message::has_statuses))
+                    {
+                        self.shards.handle_lost_statuses(&context, endpoint);
+                        self.unflushed.shards = true;
+                    }
                     self.forwarder.handle_undelivered(&context, endpoint, frames);
                 }
             }

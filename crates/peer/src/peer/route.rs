@@ -100,7 +100,12 @@ impl Peer {
         while let Some(output) = self.shards.poll_output() {
             match output {
                 ShardOutput::ToMember { to, lane, message } => {
-                    self.network.send_to_endpoint(&context, to, lane, Message::ToMember(message));
+                    let message = Message::ToMember(message);
+                    let has_statuses = message.has_statuses();
+                    if !self.network.send_to_endpoint(&context, to, lane, message) && has_statuses {
+                        self.shards.handle_lost_statuses(&context, to);
+                        self.unflushed.shards = true;
+                    }
                 }
                 ShardOutput::ToReplica { to, lane, message } => {
                     self.network.send_to_endpoint(&context, to, lane, Message::Replica(message));

@@ -1,5 +1,6 @@
 //! The primary of one shard in one epoch.
 
+mod audit;
 mod calls;
 mod expiry;
 mod fan_out;
@@ -73,6 +74,7 @@ pub(crate) struct Primary {
     /// When the next repetition of a report is allowed.
     next_report_time: Time,
     watches: notify::Watches,
+    audits: audit::Audits,
     pushes: push::PushQueue,
     repairs: repair::Repairs,
     tick: expiry::TickTimer,
@@ -112,6 +114,7 @@ impl Primary {
             review_deadline: None,
             next_report_time: context.now,
             watches: notify::Watches::default(),
+            audits: audit::Audits::default(),
             pushes: push::PushQueue::default(),
             repairs: repair::Repairs::default(),
             tick: expiry::TickTimer::default(),
@@ -211,8 +214,15 @@ impl Primary {
             }
             ToShard::Report(reports) => return leader.handle_reports(from, from_id, reports),
             ToShard::GetDestinations { token, group } => return leader.handle_get_destinations(from, token, &group),
+            ToShard::AuditAnswer { log_index, is_digest_equal, .. } => {
+                return self.audits.handle_answer(context.now, from_id, log_index, is_digest_equal);
+            }
         };
         leader.check_read(result);
+    }
+
+    pub fn handle_lost_statuses(&mut self, now: Time, peer: PeerId) {
+        self.audits.request_audit(now, peer, self.commit_index);
     }
 
     /// Handles a message of this epoch from another replica.
@@ -249,7 +259,13 @@ impl Primary {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         let service_timeouts = self.is_serving().then(|| {
-            [self.watches.poll_timeout(), self.pushes.poll_timeout(), self.repairs.poll_timeout(), self.tick.deadline]
+            [
+                self.watches.poll_timeout(),
+                self.audits.poll_timeout(),
+                self.pushes.poll_timeout(),
+                self.repairs.poll_timeout(),
+                self.tick.deadline,
+            ]
         });
         let timeouts = [self.get_release_time(), self.get_spare_release_time(), self.review_deadline]
             .into_iter()
@@ -284,6 +300,7 @@ impl Leader<'_> {
     fn flush(&mut self) -> Result<(), StorageError> {
         if self.primary.is_serving() {
             self.run_watches();
+            self.run_audits();
             self.run_pushes();
             self.run_repairs()?;
             self.run_tick()?;

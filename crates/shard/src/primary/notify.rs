@@ -7,6 +7,7 @@ use super::fan_out::{SharedRelayBudget, share_relays};
 use super::fetch::create_status;
 use crate::outbox::ShardOutput;
 use crate::state::blocks::read_messages;
+use crate::state::group::{Group, Recipient};
 use listcast_directory::DirectoryUpdate;
 use listcast_group::protocol::{Broadcast, GroupStatus, SizeClass, ToMember, get_report_period};
 use listcast_group::{GroupName, Sequence};
@@ -61,6 +62,26 @@ pub(super) struct Watches {
 impl Watches {
     pub fn poll_timeout(&self) -> Option<Time> {
         self.checks.get_earliest()
+    }
+}
+
+/// Calls `visit` for each group in which one of `peers` has an interval, with that peer's value.
+pub(super) fn visit_recipients<'a, T>(
+    groups: &'a FxHashMap<GroupName, Group>,
+    peers: &mut FxHashMap<PeerId, T>,
+    mut visit: impl FnMut(&mut T, &'a GroupName, &'a Group, &'a Recipient),
+) {
+    for (name, group) in groups {
+        let mut visit_match = |found: Option<(&mut T, &'a Recipient)>| {
+            if let Some((value, recipient)) = found.filter(|(_, recipient)| !recipient.intervals.is_empty()) {
+                visit(value, name, group, recipient);
+            }
+        };
+        if group.recipients.len() > 8 * peers.len() {
+            peers.iter_mut().for_each(|(&peer, value)| visit_match(Some(value).zip(group.find_recipient(peer))));
+        } else {
+            group.recipients.iter().for_each(|next| visit_match(peers.get_mut(&next.peer).zip(Some(next))));
+        }
     }
 }
 
@@ -172,6 +193,7 @@ impl Leader<'_> {
         let watches = &mut self.primary.watches;
         *watches = Watches::default();
         for (name, group) in &self.copy.groups {
+            self.primary.audits.request_group_audit(self.context.now, group);
             if group.recipients.iter().any(|recipient| recipient.is_behind(group.last_sequence)) {
                 let early_check_count =
                     if group.member_count >= MIN_CACHED_MEMBER_COUNT { EARLY_CHECK_COUNT } else { 0 };
@@ -259,28 +281,23 @@ impl Leader<'_> {
         let directory = self.context.directory;
         let find_arrival =
             |&index: &PeerIndex| Some((directory.get_peer(index)?.peer_id, directory.get_live_endpoint(index)?));
-        let arrivals: FxHashMap<PeerId, Endpoint> = indexes.iter().filter_map(find_arrival).collect();
+        let mut arrivals: FxHashMap<PeerId, Endpoint> = indexes.iter().filter_map(find_arrival).collect();
         if arrivals.is_empty() {
             return;
         }
         let mut statuses: BTreeMap<Endpoint, Vec<GroupStatus>> = BTreeMap::new();
         let mut behind_groups = Vec::new();
-        for (name, group) in &self.copy.groups {
-            let is_large = group.recipients.len() > 8 * arrivals.len();
-            let searched = arrivals.keys().take_while(|_| is_large).filter_map(|&peer| group.find_recipient(peer));
-            let scanned = group.recipients.iter().take_while(|_| !is_large);
-            for recipient in searched.chain(scanned) {
-                let Some(&endpoint) = arrivals.get(&recipient.peer).filter(|_| !recipient.intervals.is_empty()) else {
-                    continue;
-                };
-                let status = create_status(name, self.copy.log.get_last_index(), group.last_sequence, Some(recipient));
-                statuses.entry(endpoint).or_default().push(status);
-                behind_groups.extend(recipient.is_behind(group.last_sequence).then(|| name.clone()));
-            }
-        }
+        visit_recipients(&self.copy.groups, &mut arrivals, |&mut endpoint, name, group, recipient| {
+            let status = create_status(name, self.copy.log.get_last_index(), group.last_sequence, Some(recipient));
+            statuses.entry(endpoint).or_default().push(status);
+            behind_groups.extend(recipient.is_behind(group.last_sequence).then(|| name.clone()));
+        });
         behind_groups.iter().for_each(|name| self.watch_group(name, None));
-        if statuses.is_empty() || self.is_backlogged() {
+        if statuses.is_empty() {
             return;
+        }
+        if self.is_backlogged() {
+            return arrivals.into_keys().for_each(|peer| self.primary.handle_lost_statuses(self.context.now, peer));
         }
         self.append_barrier();
         for (to, statuses) in statuses {

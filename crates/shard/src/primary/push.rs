@@ -13,7 +13,7 @@ use std::time::Duration;
 
 const BATCH_LENGTH: usize = 64;
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
-/// Further statuses are dropped. A member fetches its status with the group's next message, and a leave is repeated.
+/// Further statuses are dropped. An audit repeats a join, and a notification a leave.
 const MAX_QUEUE_LENGTH: usize = 2 * MAX_GROUP_MEMBERS;
 
 /// The statuses that wait for their turn.
@@ -57,6 +57,8 @@ impl Leader<'_> {
         let message = Broadcast::Status(Box::new(status));
         let output = ShardOutput::Multicast { destinations: destinations.collect(), lane: Lane::Data, message };
         let others = others.iter().map(|recipient| recipient.peer).collect();
+        // Nothing reports the loss of a multicast.
+        self.primary.audits.request_group_audit(self.context.now, group);
         self.hold_output(output, None);
         others
     }
@@ -69,6 +71,8 @@ impl Leader<'_> {
         } else if queue.peer_count + peers.len() <= MAX_QUEUE_LENGTH {
             queue.peer_count += peers.len();
             queue.entries.push_back((name.clone(), peers));
+        } else {
+            peers.into_iter().for_each(|peer| self.primary.handle_lost_statuses(self.context.now, peer));
         }
     }
 

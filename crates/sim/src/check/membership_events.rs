@@ -30,8 +30,8 @@ pub(super) fn check_event_causes(history: &History) -> Result<(), Violation> {
     Ok(())
 }
 
-/// Fails if `peer`, which is complete, lacks the `Joined` of an acknowledged membership that has a message or has
-/// ended, or the `Left` of one that has ended. A failover may delay the `Joined` of any other membership.
+/// Fails if `peer`, which is complete, lacks the `Joined` of an acknowledged membership, or the `Left` of one that has
+/// ended.
 pub(super) fn check_event_arrival(history: &History, group: GroupNumber, peer: PeerNumber) -> Result<(), Violation> {
     let calls: Vec<&Call> = history.iter_group_calls(group).collect();
     let records: Vec<&SubscriberRecord> = history.records.iter().filter(|record| record.peer == peer).collect();
@@ -42,13 +42,9 @@ pub(super) fn check_event_arrival(history: &History, group: GroupNumber, peer: P
         let last_sequence = (removals.filter_map(|call| get_last_sequence(call)))
             .map(|sequence| if sequence == 0 { Sequence::MAX } else { sequence })
             .min();
-        let has_message = records.iter().any(|record| get_received_sequence(record, group) >= first_sequence);
         let joined = Observation::Joined { group, first_sequence };
         let Some(index) = records.iter().position(|record| record.observation == joined) else {
-            if has_message || last_sequence.is_some() {
-                return Promise::MembershipEvents.fail(format!("peer {peer} lacks {joined:?}, after {join}"));
-            }
-            continue;
+            return Promise::MembershipEvents.fail(format!("peer {peer} lacks {joined:?}, after {join}"));
         };
         if let Some(last_sequence) = last_sequence
             && !records[index..].iter().any(|record| is_left(record, group, first_sequence - 1..=last_sequence))
@@ -76,19 +72,6 @@ pub(super) fn check_last_event(history: &History, group: GroupNumber, peer: Peer
             Promise::MembershipEvents.fail(format!("the last event of a former member is {record:?}"))
         }
         _ => Ok(()),
-    }
-}
-
-/// Returns the highest sequence of `group` that `record` delivers, or 0.
-fn get_received_sequence(record: &SubscriberRecord, group: GroupNumber) -> Sequence {
-    match record.observation {
-        Observation::Message { group: other, sequence, .. }
-        | Observation::Gap { group: other, last_sequence: sequence, .. }
-            if other == group =>
-        {
-            sequence
-        }
-        _ => 0,
     }
 }
 

@@ -215,7 +215,8 @@ fn delivery_outside_membership_is_rejected() {
 #[test]
 fn missing_membership_event_is_rejected() {
     let mut builder = Builder::new();
-    builder.acknowledge_call(2, Action::Join { peer: 2 }, Response::Joined { first_sequence: 1 }).assert_valid();
+    builder.acknowledge_call(2, Action::Join { peer: 2 }, Response::Joined { first_sequence: 1 });
+    builder.assert_broken(Promise::MembershipEvents);
     builder.save_message(7, 1).deliver_message(&[0, 1, 2], 7, 1).assert_broken(Promise::MembershipEvents);
     builder.announce_join(&[2], 1).assert_valid();
     builder.acknowledge_call(0, Action::Delete, Response::Deleted { last_sequence: 1 });
@@ -238,7 +239,8 @@ fn stale_denial_is_rejected() {
     let denial = CallResult::Refused(ErrorCode::NotMember);
     let join = builder.start_call(0, Action::Join { peer: 2 });
     builder.record_call(2, create_send(7), denial.clone());
-    builder.end_call(join, CallResult::Acknowledged(Response::Joined { first_sequence: 1 })).assert_valid();
+    builder.end_call(join, CallResult::Acknowledged(Response::Joined { first_sequence: 1 }));
+    builder.announce_join(&[2], 1).assert_valid();
     builder.record_call(2, create_send(8), denial).assert_broken(Promise::Linearizable);
 }
 

@@ -1,6 +1,7 @@
 //! Scripted histories, which `docs/testing.md` maps to the failures that they model.
 
 mod extra_replica;
+mod membership_events;
 mod protocol_hazards;
 mod public_failures;
 mod replication;
