@@ -6,7 +6,7 @@
 use crate::ClusterMessage;
 use crate::follower::Follower;
 use listcast_directory::Directory;
-use listcast_wire::{DirectoryVersion, Time};
+use listcast_wire::{DirectoryVersion, RateBudget, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use std::collections::VecDeque;
@@ -31,11 +31,10 @@ pub(crate) struct SnapshotServer {
     pinned: Vec<(Directory, Time)>,
     /// Each client with the time of its last request.
     downloads: Vec<(SocketAddr, Time)>,
-    /// When the answers so far have been paid for, at [`TIME_PER_RECORD`].
-    idle_time: Time,
+    answer_budget: RateBudget,
     /// Whether this peer leads the controllers. Everybody asks it first, and its link has more urgent work.
     pub is_leader: bool,
-    /// The same as `idle_time` for whole downloads, which are limited only at the leader.
+    /// When the last download has been paid for, at [`TIME_PER_RECORD`]. Only the leader waits for that.
     download_idle_time: Time,
     /// The newest first.
     recent_clients: VecDeque<SocketAddr>,
@@ -53,7 +52,7 @@ impl SnapshotServer {
         let Some(directory) = follower.directory() else {
             return Some(ClusterMessage::Deltas { deltas: Vec::new(), latest_version: 0 });
         };
-        if self.idle_time - now > MAX_BURST_TIME {
+        if self.answer_budget.is_exhausted(now, MAX_BURST_TIME) {
             return Some(self.create_referral(directory, client, random));
         }
         let history = follower.history();
@@ -105,7 +104,7 @@ impl SnapshotServer {
 
     fn record_answer(&mut self, now: Time, client: SocketAddr, record_count: usize) {
         if record_count > 0 {
-            self.idle_time = self.idle_time.max(now) + TIME_PER_RECORD * record_count as u32;
+            self.answer_budget.charge_cost(now, TIME_PER_RECORD * record_count as u32);
             self.recent_clients.truncate(MAX_RECENT_CLIENT_COUNT - 1);
             self.recent_clients.push_front(client);
         }

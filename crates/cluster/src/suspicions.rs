@@ -1,7 +1,7 @@
 //! Reporting silent peers to the controllers at a limited rate.
 
 use listcast_directory::Directory;
-use listcast_wire::{Endpoint, Time};
+use listcast_wire::{Endpoint, RateBudget, Time};
 use std::time::Duration;
 
 /// Further suspicions are dropped. A peer that suspects this many others is probably the one that is cut off.
@@ -34,8 +34,7 @@ struct Suspicion {
 pub(crate) struct Suspicions {
     entries: Vec<Suspicion>,
     next_batch_time: Time,
-    /// The time at which the report budget is full again.
-    budget_full_time: Time,
+    report_budget: RateBudget,
 }
 
 impl Suspicions {
@@ -76,12 +75,11 @@ impl Suspicions {
             now + MIN_BATCH_INTERVAL.max(BATCH_INTERVAL_PER_PEER * directory.live_peer_count() as u32);
         let mut endpoints = Vec::new();
         for entry in self.entries.iter_mut().filter(|entry| entry.is_pending) {
-            if self.budget_full_time - now >= burst {
+            if !self.report_budget.try_charge_cost(now, interval, burst) {
                 // If the peer stays silent, new evidence comes.
                 entry.is_pending = false;
                 continue;
             }
-            self.budget_full_time = self.budget_full_time.max(now) + interval;
             (entry.is_pending, entry.next_report_time) = (false, now + entry.repeat_interval);
             entry.repeat_interval = (entry.repeat_interval * 2).min(MAX_REPEAT_INTERVAL);
             endpoints.push(entry.endpoint);

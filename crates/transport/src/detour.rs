@@ -5,7 +5,7 @@
 //! path.
 
 use listcast_directory::Directory;
-use listcast_wire::{PeerIndex, Time};
+use listcast_wire::{PeerIndex, RateBudget, Time};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -92,8 +92,7 @@ pub(crate) struct RelaySelector {
     pub working_relays: RecentPeers<3>,
     pub recent_senders: RecentPeers<6>,
     random: SmallRng,
-    /// The time at which the probe budget is full again.
-    budget_full_at: Time,
+    probe_budget: RateBudget,
 }
 
 impl RelaySelector {
@@ -102,7 +101,7 @@ impl RelaySelector {
             working_relays: RecentPeers::default(),
             recent_senders: RecentPeers::default(),
             random: SmallRng::seed_from_u64(seed),
-            budget_full_at: Time(0),
+            probe_budget: RateBudget::default(),
         }
     }
 
@@ -133,12 +132,12 @@ impl RelaySelector {
         let interval = interval.mul_f32(stretch).min(MAX_STRETCHED_INTERVAL);
         let mut relays = Vec::new();
         for index in known.chain(scanned) {
-            if relays.len() == round_size || self.budget_full_at - now >= burst {
+            if relays.len() == round_size || self.probe_budget.is_exhausted(now, burst) {
                 return relays;
             }
             let is_untried = !ends.contains(&index) && !path.tried_relays.contains(&index);
             if is_untried && directory.get_peer(index).is_some_and(|record| record.is_live()) {
-                self.budget_full_at = self.budget_full_at.max(now) + interval;
+                self.probe_budget.charge_cost(now, interval);
                 path.tried_relays.push(index);
                 relays.push(index);
             }

@@ -20,6 +20,12 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     buffer.into()
 }
 
+/// Returns the length of the encoding of `value`, without writing it.
+pub fn get_encoded_length<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("every sequence has a known length")
+}
+
 /// Decodes a value from the start of `bytes`.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     Ok(postcard::from_bytes(bytes)?)

@@ -1,7 +1,7 @@
 //! Chooses the relays of a large group's multicasts.
 
 use listcast_group::GroupName;
-use listcast_wire::{DestinationSet, RelaySeed, Time};
+use listcast_wire::{DestinationSet, RateBudget, RelaySeed, Time};
 use std::time::Duration;
 
 /// In a smaller group, the members soon have keys for all their neighbors, whichever relays a sender chooses.
@@ -20,20 +20,7 @@ pub(super) fn share_relays(destinations: DestinationSet, name: &GroupName, now: 
     destinations.with_relay_seed(relay_seed.filter(|_| is_large))
 }
 
-/// Limits the rate of the sends that one group's shared relays carry.
-#[derive(Default)]
-pub(super) struct SharedRelayBudget {
-    /// The time at which the budget is full again.
-    full_time: Time,
-}
-
-impl SharedRelayBudget {
-    /// Returns whether the next send may use the shared relays.
-    pub fn take_send(&mut self, now: Time) -> bool {
-        let is_shared = self.full_time - now < SHARED_BURST_DURATION;
-        if is_shared {
-            self.full_time = self.full_time.max(now) + SHARED_SEND_INTERVAL;
-        }
-        is_shared
-    }
+/// Returns whether the next send to the group that has `budget` may use the shared relays.
+pub(super) fn try_charge_shared_send(budget: &mut RateBudget, now: Time) -> bool {
+    budget.try_charge_cost(now, SHARED_SEND_INTERVAL, SHARED_BURST_DURATION)
 }

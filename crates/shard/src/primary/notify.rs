@@ -3,7 +3,7 @@
 //! Directory events only trigger it sooner. All of this state is soft, and a new primary rebuilds it from the cursors.
 
 use super::Leader;
-use super::fan_out::{SharedRelayBudget, share_relays};
+use super::fan_out::{share_relays, try_charge_shared_send};
 use super::fetch::create_status;
 use crate::outbox::ShardOutput;
 use crate::state::blocks::read_messages;
@@ -12,7 +12,9 @@ use listcast_directory::DirectoryUpdate;
 use listcast_group::protocol::{Broadcast, GroupStatus, SizeClass, ToMember, get_report_period};
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::StorageError;
-use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, PeerId, PeerIndex, Time, TimerBatches};
+use listcast_wire::{
+    DestinationSet, DirectoryVersion, Endpoint, Lane, PeerId, PeerIndex, RateBudget, Time, TimerBatches,
+};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -50,7 +52,7 @@ struct FanOuts {
     first_sequence: Sequence,
     /// The live members, and the directory version at which they were looked up.
     destinations: Option<(DirectoryVersion, DestinationSet)>,
-    budget: SharedRelayBudget,
+    budget: RateBudget,
 }
 
 #[derive(Default)]
@@ -125,13 +127,13 @@ impl Leader<'_> {
         let directory_version = self.context.directory.version();
         let previous = self.primary.watches.groups.get_mut(name)?.fan_outs.take();
         let mut fan_outs = previous.unwrap_or_else(|| {
-            Box::new(FanOuts { first_sequence: sequence, destinations: None, budget: SharedRelayBudget::default() })
+            Box::new(FanOuts { first_sequence: sequence, destinations: None, budget: RateBudget::default() })
         });
         let cached = fan_outs.destinations.take().filter(|(version, _)| *version == directory_version);
         let destinations =
             cached.map(|(_, destinations)| destinations).or_else(|| self.get_destinations(name, sequence))?;
         fan_outs.destinations = Some((directory_version, destinations.clone()));
-        let is_shared = fan_outs.budget.take_send(self.context.now);
+        let is_shared = try_charge_shared_send(&mut fan_outs.budget, self.context.now);
         self.primary.watches.groups.get_mut(name)?.fan_outs = Some(fan_outs);
         Some(if is_shared { share_relays(destinations, name, self.context.now) } else { destinations })
     }
