@@ -1,13 +1,10 @@
 //! The local copy of the directory.
 
 use crate::ClusterStatistics;
+use crate::early_deltas::EarlyDeltas;
 use crate::history::History;
 use listcast_directory::{Delta, Directory, DirectoryCache, DirectoryUpdate};
 use listcast_wire::{DirectoryVersion, Time};
-use std::collections::BTreeMap;
-
-/// Beyond this number of deltas after a gap, the newest are dropped and fetched again later.
-const MAX_EARLY_DELTAS: usize = 4096;
 
 /// Applies deltas in order, and records what the other roles must be told.
 #[derive(Default)]
@@ -16,7 +13,7 @@ pub(crate) struct Follower {
     directory: Option<Directory>,
     cache: Option<DirectoryCache>,
     history: History,
-    early_deltas: BTreeMap<DirectoryVersion, Delta>,
+    early_deltas: EarlyDeltas,
     update: Option<DirectoryUpdate>,
 }
 
@@ -67,12 +64,9 @@ impl Follower {
         if delta.version == self.version() + 1 {
             self.apply_delta(now, &delta, statistics);
         } else {
-            self.early_deltas.insert(delta.version, delta);
+            self.early_deltas.insert_delta(delta);
         }
         self.apply_early_deltas(now, statistics);
-        if self.early_deltas.len() > MAX_EARLY_DELTAS {
-            self.early_deltas.pop_last();
-        }
     }
 
     /// Returns whether `snapshot` belongs to this cluster and is ahead of the directory.
@@ -89,7 +83,6 @@ impl Follower {
             snapshot.attach_cache(cache);
         }
         statistics.snapshots_installed += 1;
-        self.early_deltas.retain(|&version, _| version > snapshot.version());
         self.directory = Some(snapshot);
         (self.history, self.update) = (History::default(), Some(DirectoryUpdate::new_reset()));
         self.apply_early_deltas(now, statistics);
@@ -111,20 +104,17 @@ impl Follower {
     fn apply_delta(&mut self, now: Time, delta: &Delta, statistics: &mut ClusterStatistics) {
         let Some(directory) = &mut self.directory else { return };
         self.update.get_or_insert_default().record_delta(directory, delta);
-        if let Err(error) = directory.apply_delta(delta) {
-            return tracing::warn!(%error, "dropped an invalid directory delta");
+        match directory.apply_delta(delta) {
+            Ok(Some(encoding)) => self.history.record_delta(now, &encoding),
+            Ok(None) => {}
+            Err(error) => return tracing::warn!(%error, "dropped an invalid directory delta"),
         }
-        self.history.record_delta(now, directory, delta);
         statistics.deltas_applied += 1;
     }
 
     fn apply_early_deltas(&mut self, now: Time, statistics: &mut ClusterStatistics) {
-        while let Some(delta) = self.early_deltas.remove(&(self.version() + 1)) {
+        while let Some(delta) = self.early_deltas.take_delta(self.version() + 1) {
             self.apply_delta(now, &delta, statistics);
-        }
-        if self.early_deltas.is_empty() {
-            // An emptied map keeps its root node.
-            self.early_deltas = BTreeMap::new();
         }
     }
 }

@@ -24,14 +24,10 @@ pub(crate) struct History {
 }
 
 impl History {
-    /// Records `delta`, which `directory` has just applied.
-    pub fn record_delta(&mut self, now: Time, directory: &Directory, delta: &Delta) {
-        if directory.cache().is_some() {
-            return;
-        }
-        let entry: Box<[u8]> = listcast_wire::encode(delta).as_ref().into();
-        self.byte_count += entry.len() + ENTRY_OVERHEAD_BYTES;
-        self.entries.push_back((now, entry));
+    /// Records the `encoding` of the delta that the directory has just applied.
+    pub fn record_delta(&mut self, now: Time, encoding: &[u8]) {
+        self.byte_count += encoding.len() + ENTRY_OVERHEAD_BYTES;
+        self.entries.push_back((now, encoding.into()));
         self.release_expired(now);
     }
 

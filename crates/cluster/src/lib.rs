@@ -12,6 +12,7 @@ mod admission;
 mod catch_up;
 mod cluster;
 mod condition;
+mod early_deltas;
 mod follower;
 mod history;
 mod leader;

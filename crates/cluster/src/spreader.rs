@@ -34,7 +34,7 @@ pub(crate) struct Spreader {
 impl Spreader {
     pub fn add_delta(&mut self, delta: Delta) {
         self.change_count += delta.changes.len().max(1);
-        self.byte_count += listcast_wire::encode(&delta).len();
+        self.byte_count += listcast_wire::get_encoded_length(&delta);
         self.fitting_count += usize::from(self.byte_count <= DATAGRAM_BODY_BYTES);
         self.deltas.push(delta);
     }

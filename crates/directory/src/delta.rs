@@ -78,6 +78,18 @@ pub struct Delta {
     pub changes: Vec<Change>,
 }
 
+impl Delta {
+    /// Returns the heap bytes that the delta owns.
+    pub fn get_heap_bytes(&self) -> usize {
+        let get_owned_bytes = |change: &Change| match change {
+            Change::Admit { site_name, .. } => site_name.capacity(),
+            Change::SetControllers { controllers } => controllers.capacity() * size_of::<PeerIndex>(),
+            _ => 0,
+        };
+        self.changes.capacity() * size_of::<Change>() + self.changes.iter().map(get_owned_bytes).sum::<usize>()
+    }
+}
+
 /// Why a delta was refused. The directory is unchanged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DeltaError {

@@ -6,6 +6,7 @@ use crate::{
     Change, ClusterSettings, Delta, DeltaError, DirectoryCache, HostId, Location, PeerRecord, PeerState, ShardId,
     SiteId,
 };
+use bytes::Bytes;
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -67,22 +68,23 @@ impl Directory {
         self.cache.as_ref()
     }
 
-    /// Advances to `delta.version`. After an error the directory is unchanged.
-    pub fn apply_delta(&mut self, delta: &Delta) -> Result<(), DeltaError> {
+    /// Advances to `delta.version`. After an error the directory is unchanged. Returns the encoding of `delta`, unless
+    /// an attached cache retains the delta.
+    pub fn apply_delta(&mut self, delta: &Delta) -> Result<Option<Bytes>, DeltaError> {
         let previous_hash = self.contents.history_hash;
         if let Some(successor) = self.cache.as_ref().and_then(|cache| cache.find_successor(previous_hash, delta)) {
             self.contents = successor;
-            return Ok(());
+            return Ok(None);
         }
         self.validate_delta(delta)?;
         let contents = Arc::make_mut(&mut self.contents);
         contents.version = delta.version;
-        contents.history_hash = xxh3_64_with_seed(&listcast_wire::encode(delta), previous_hash);
+        let encoding = listcast_wire::encode(delta);
+        contents.history_hash = xxh3_64_with_seed(&encoding, previous_hash);
         delta.changes.iter().for_each(|change| contents.apply_change(change));
-        if let Some(cache) = &self.cache {
-            cache.intern_contents(&mut self.contents, Some((previous_hash, delta.clone())));
-        }
-        Ok(())
+        let Some(cache) = &self.cache else { return Ok(Some(encoding)) };
+        cache.intern_contents(&mut self.contents, Some((previous_hash, delta.clone())));
+        Ok(None)
     }
 
     /// Returns the error that [`Self::apply_delta`] would return.

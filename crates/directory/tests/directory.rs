@@ -178,12 +178,12 @@ fn directories_with_one_cache_share_equal_versions_only() {
     leader.attach_cache(&cache);
     let (mut follower, mut diverged) = (leader.clone(), leader.clone());
     let deltas: Vec<_> = (10..20).map(|index| apply_changes(&mut leader, [admit_peer(index)])).collect();
-    deltas.iter().for_each(|delta| follower.apply_delta(delta).unwrap());
+    deltas.iter().for_each(|delta| _ = follower.apply_delta(delta).unwrap());
     let mut joiner = copy_by_snapshot(&leader);
     joiner.attach_cache(&cache);
     assert!(follower.shares_contents(&leader) && joiner.shares_contents(&leader));
     apply_changes(&mut diverged, []);
-    deltas[1..].iter().for_each(|delta| diverged.apply_delta(delta).unwrap());
+    deltas[1..].iter().for_each(|delta| _ = diverged.apply_delta(delta).unwrap());
     assert_eq!(diverged.peer_count(), leader.peer_count() - 1);
 }
 
