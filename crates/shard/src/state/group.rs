@@ -92,7 +92,10 @@ pub(crate) struct Group {
     #[serde(skip)]
     pub unstored: VecDeque<StoredMessage>,
     #[serde(skip)]
-    untrimmed_change_count: usize,
+    untrimmed_change_count: u32,
+    /// The tag of a peer that the last trim found to be owed the oldest message. No other peer's report can free that.
+    #[serde(skip)]
+    slowest_peer_tag: Option<u16>,
     /// Whether the group's row is out of date.
     #[serde(skip)]
     pub is_dirty: bool,
@@ -180,8 +183,10 @@ impl Group {
             recipient.progress_clock = clock;
         }
         recipient.cursor = cursor;
-        self.untrimmed_change_count += 1;
-        self.untrimmed_change_count * RECIPIENTS_PER_TRIM >= self.recipients.len()
+        self.untrimmed_change_count = self.untrimmed_change_count.saturating_add(1);
+        self.slowest_peer_tag.take_if(|tag| *tag == get_peer_tag(peer));
+        self.slowest_peer_tag.is_none()
+            && self.untrimmed_change_count as usize * RECIPIENTS_PER_TRIM >= self.recipients.len()
     }
 
     pub fn expire_messages(&mut self, through: Sequence, stalled_before: ClockMillis) {
@@ -194,6 +199,8 @@ impl Group {
     pub fn trim_messages(&mut self) -> (usize, SequenceRanges) {
         self.untrimmed_change_count = 0;
         let owed = self.get_owed_ranges();
+        let slowest = owed.first().and_then(|&(first, _)| self.recipients.iter().find(|next| next.is_owed(first)));
+        self.slowest_peer_tag = slowest.map(|recipient| get_peer_tag(recipient.peer));
         let first_unstored = self.unstored.front().map_or(Sequence::MAX, |stored| stored.message.sequence);
         let (mut freed_bytes, mut obsolete) = (0, SequenceRanges::new());
         for (first, last) in subtract_ranges(&self.retained, &owed) {
@@ -248,6 +255,11 @@ impl Group {
             || (self.recipients.len() > self.member_count
                 && self.recipients.iter().any(|next| next.intervals.is_empty()))
     }
+}
+
+/// A collision only causes a needless trim.
+fn get_peer_tag(peer: PeerId) -> u16 {
+    u16::from_le_bytes([peer.0[0], peer.0[15]])
 }
 
 /// Adds a range that starts at or after the start of the last one.
