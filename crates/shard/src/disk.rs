@@ -24,7 +24,7 @@ pub(crate) struct Disk {
     /// Whether an appended record is waited for.
     pub needs_sync: bool,
     pub needs_checkpoint: bool,
-    /// Whether a transfer waits for a checkpoint to take the staged rows. Other work goes on while that one is staged.
+    /// Requests a checkpoint that is staged in steps, while other work goes on.
     pub needs_staging: bool,
     /// The size of the messages in memory that the next checkpoint would have to store.
     pub unstored_bytes: usize,

@@ -83,7 +83,8 @@ pub struct ShardHost {
     last_checkpoint_time: Time,
     /// When a full disk is due for a checkpoint.
     checkpoint_deadline: Option<Time>,
-    checkpoint_limits: CheckpointLimits,
+    /// `None` from the start of a checkpoint's staging to its completion.
+    checkpoint_limits: Option<CheckpointLimits>,
     staging: Option<Staging>,
     pacer: OutputPacer,
     is_drained: bool,
@@ -109,9 +110,8 @@ impl ShardHost {
         for end in record_ends {
             replay_record(&mut table, &mut disk, &log_bytes[std::mem::replace(&mut start, end)..end])?;
         }
-        // The replayed records may have survived in the page cache alone.
         for copy in table.replicas.values_mut().filter_map(|replica| replica.copy.as_mut()) {
-            copy.persist_by_checkpoint(&mut disk);
+            copy.finish_replay(&mut disk);
         }
         Ok(Self {
             table,
@@ -129,7 +129,7 @@ impl ShardHost {
             timers: Timers::default(),
             last_checkpoint_time: Time::default(),
             checkpoint_deadline: None,
-            checkpoint_limits: CheckpointLimits::default(),
+            checkpoint_limits: None,
             staging: None,
             pacer: OutputPacer::default(),
             is_drained: false,
@@ -281,21 +281,21 @@ impl ShardHost {
         if disk.storage.is_checkpoint_running() {
             return;
         }
-        if disk.needs_staging || self.checkpoint_limits.is_reached(disk) {
-            self.staging.get_or_insert_with(|| Staging::new(now, &self.table, self.checkpoint_limits));
+        if self.staging.is_none() {
+            let create_limits =
+                || CheckpointLimits::new(&self.table, FxBuildHasher.hash_one((context.local_id, now.0)));
+            let limits = self.checkpoint_limits.get_or_insert_with(create_limits);
+            if disk.needs_staging || limits.poll_due(now, disk) {
+                (self.staging, self.checkpoint_limits) = (Some(Staging::new(now, &self.table, limits)), None);
+            }
         }
         let is_due = disk.needs_checkpoint
             || self.checkpoint_deadline.take_if(|deadline| *deadline <= now).is_some()
             || self.staging.as_mut().is_some_and(|staging| staging.run_step(now, &mut self.table, disk));
         if is_due {
             self.table.replicas.values_mut().for_each(|replica| replica.stage_checkpoint(disk));
-            // The first checkpoint's log may have been replayed, which says nothing about the rate of writes.
-            let log_bytes =
-                if self.environment.statistics.checkpoint_count == 0 { 0 } else { disk.storage.get_log_bytes() };
-            let log_growth = (log_bytes, now - self.last_checkpoint_time);
             disk.start_checkpoint(self.table.replicas.values().any(|replica| replica.is_receiving_copy()));
-            self.checkpoint_limits =
-                CheckpointLimits::new(&self.table, log_growth, FxBuildHasher.hash_one((context.local_id, now.0)));
+            self.checkpoint_limits = None;
             (self.last_checkpoint_time, self.checkpoint_deadline, self.staging) = (now, None, None);
             self.environment.statistics.checkpoint_count += 1;
             self.touched.append(&mut self.waiting);
@@ -310,7 +310,8 @@ impl ShardHost {
     /// Returns when [`ShardHost::flush`] must run next.
     pub fn poll_timeout(&self) -> Option<Time> {
         let step_time = self.staging.as_ref().map(|staging| staging.next_step_time);
-        [self.timers.get_earliest(), self.checkpoint_deadline, step_time, self.pacer.poll_timeout()]
+        let deferral_end = self.checkpoint_limits.as_ref().and_then(|limits| limits.deadline);
+        [self.timers.get_earliest(), self.checkpoint_deadline, deferral_end, step_time, self.pacer.poll_timeout()]
             .into_iter()
             .flatten()
             .min()

@@ -15,47 +15,51 @@ const STAGED_BYTES: u64 = 1 << 20;
 /// checkpoints would rewrite a page for each send, and store messages that are about to be acknowledged.
 const GROUPS_PER_LIMIT: usize = 12_288;
 const MAX_LIMIT_FACTOR: u64 = 16;
-/// On a busy host the factor is at least that with which the log lasts this long, up to `MAX_BUSY_FACTOR`. That is twice
-/// the longest period of cursor reports, so most messages are acknowledged before a checkpoint would store them.
-const BUSY_INTERVAL: Duration = Duration::from_secs(10);
-const MAX_BUSY_FACTOR: u64 = 4;
-/// They also vary by this much either way. The replicas of a shard would otherwise stall together, and so stall its sends.
+/// A checkpoint is deferred for this long, unless a size reaches `BURST_FACTOR` times its constant. That is twice the
+/// longest period of cursor reports, so most messages are acknowledged before a checkpoint would store them.
+const DEFERRAL: Duration = Duration::from_secs(10);
+const BURST_FACTOR: u64 = 4;
+/// Sizes and deferral vary by this much either way. A shard's replicas would otherwise stall together, and so stall its sends.
 const JITTER_PERCENT: u64 = 35;
 /// A step takes about a millisecond.
 const STEP_GROUP_COUNT: usize = 96;
+const STEP_MESSAGE_BYTES: usize = 512 << 10;
 const STEP_INTERVAL: Duration = Duration::from_millis(2);
 /// More groups make the steps larger, so that the log and the messages in memory grow little during a pass.
 const MAX_STEP_COUNT: usize = 64;
 /// The last step may stage this many groups.
 const FINAL_GROUP_COUNT: usize = 4 * STEP_GROUP_COUNT;
 
-#[derive(Clone, Copy)]
+/// When the next checkpoint is due.
 pub(crate) struct CheckpointLimits {
-    /// The limits as a percentage of the constants above.
-    percent: u64,
-}
-
-impl Default for CheckpointLimits {
-    fn default() -> Self {
-        Self { percent: 100 }
-    }
+    factor: u64,
+    jitter_percent: u64,
+    /// The end of the deferral, while a limit is exceeded.
+    pub deadline: Option<Time>,
 }
 
 impl CheckpointLimits {
-    /// Returns the limits after a checkpoint of `log_bytes`, which took `elapsed` to accumulate. `seed` must differ
-    /// between hosts, and between the checkpoints of one host.
-    pub fn new(table: &ReplicaTable, (log_bytes, elapsed): (u64, Duration), seed: u64) -> Self {
+    /// `seed` must differ between hosts, and between the checkpoints of one host.
+    pub fn new(table: &ReplicaTable, seed: u64) -> Self {
         let group_count: usize = table.iter_copies().map(|copy| copy.groups.len()).sum();
-        let busy_factor =
-            (log_bytes * BUSY_INTERVAL.as_secs() / elapsed.as_secs().max(1) / LOG_BYTES).clamp(1, MAX_BUSY_FACTOR);
-        let factor = ((group_count / GROUPS_PER_LIMIT) as u64).clamp(busy_factor, MAX_LIMIT_FACTOR);
-        Self { percent: factor * (100 - JITTER_PERCENT + seed % (2 * JITTER_PERCENT + 1)) }
+        Self {
+            factor: ((group_count / GROUPS_PER_LIMIT) as u64).clamp(1, MAX_LIMIT_FACTOR),
+            jitter_percent: 100 - JITTER_PERCENT + seed % (2 * JITTER_PERCENT + 1),
+            deadline: None,
+        }
     }
 
-    pub fn is_reached(self, disk: &Disk) -> bool {
-        disk.storage.get_log_bytes() >= LOG_BYTES * self.percent / 100
-            || disk.storage.get_staged_bytes() >= STAGED_BYTES * self.percent / 100
-            || disk.unstored_bytes as u64 >= UNSTORED_BYTES * self.percent / 100
+    /// Returns whether a checkpoint is due, and updates `deadline`.
+    pub fn poll_due(&mut self, now: Time, disk: &Disk) -> bool {
+        let sizes = [
+            (disk.storage.get_log_bytes(), LOG_BYTES),
+            (disk.storage.get_staged_bytes(), STAGED_BYTES),
+            (disk.unstored_bytes as u64, UNSTORED_BYTES),
+        ];
+        let percent = self.jitter_percent;
+        let is_reached = |factor: u64| sizes.iter().any(|&(size, limit)| size >= limit * factor * percent / 100);
+        self.deadline = is_reached(self.factor).then(|| self.deadline.unwrap_or(now + DEFERRAL * percent as u32 / 100));
+        self.deadline.is_some_and(|deadline| deadline <= now || is_reached(BURST_FACTOR))
     }
 }
 
@@ -73,9 +77,9 @@ fn count_dirty_groups(table: &ReplicaTable) -> usize {
 }
 
 impl Staging {
-    pub fn new(now: Time, table: &ReplicaTable, limits: CheckpointLimits) -> Self {
+    pub fn new(now: Time, table: &ReplicaTable, limits: &CheckpointLimits) -> Self {
         let pass_count = count_dirty_groups(table);
-        let step_group_count = STEP_GROUP_COUNT.max(pass_count * 100 / (MAX_STEP_COUNT * limits.percent as usize));
+        let step_group_count = STEP_GROUP_COUNT.max(pass_count / (MAX_STEP_COUNT * limits.factor as usize));
         Self { pass_count, remaining_count: pass_count, step_group_count, next_step_time: now }
     }
 
@@ -91,12 +95,18 @@ impl Staging {
             }
             (self.pass_count, self.remaining_count) = (dirty_count, dirty_count);
         }
-        let mut group_count = self.step_group_count;
-        self.remaining_count -= group_count;
         self.next_step_time = now + STEP_INTERVAL;
+        let (initial_bytes, mut group_count) = (disk.unstored_bytes, 0);
         for copy in table.replicas.values_mut().filter_map(|replica| replica.copy.as_mut()) {
-            group_count -= copy.stage_groups(disk, group_count);
+            while group_count < self.step_group_count && copy.stage_groups(disk, 1) > 0 {
+                group_count += 1;
+                if initial_bytes - disk.unstored_bytes >= STEP_MESSAGE_BYTES {
+                    self.remaining_count -= group_count;
+                    return false;
+                }
+            }
         }
+        self.remaining_count -= self.step_group_count;
         false
     }
 }

@@ -205,6 +205,24 @@ fn fetch_answers_that_wait_for_a_commit_have_a_bounded_size() {
 }
 
 #[test]
+fn burst_is_stored_only_if_it_stays_unacknowledged_or_keeps_growing() {
+    // The first checkpoint stores the new shard.
+    for (send_count, is_acknowledged, expected_counts) in [(1500, true, [1, 1]), (1500, false, [1, 2])] {
+        let mut harness = Harness::new(DAY);
+        (0..send_count).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
+        if is_acknowledged {
+            harness.run_call(Operation::Ack { sequence: send_count }, None).unwrap();
+        }
+        let initial_count = harness.host.statistics().checkpoint_count;
+        harness.advance_time(Duration::from_secs(15));
+        assert_eq!([initial_count, harness.host.statistics().checkpoint_count], expected_counts);
+    }
+    let mut harness = Harness::new(DAY);
+    (0..6000).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
+    assert!(harness.host.statistics().checkpoint_count > 1);
+}
+
+#[test]
 fn copy_with_a_missing_group_row_stays_damaged_across_restarts() {
     let mut harness = Harness::new(DAY);
     harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));

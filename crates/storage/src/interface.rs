@@ -26,6 +26,7 @@ pub enum StorageHealth {
 /// since that checkpoint started that includes every durable one.
 pub trait Storage: Send {
     /// Passes each log record that survived the previous run to `visit`, in order. Called once, before any write.
+    /// Those records and the rows are durable, even if the previous run had not synced them.
     fn replay_log(&mut self, visit: &mut dyn FnMut(&dyn Storage, &[u8])) -> Result<(), StorageError>;
 
     /// Buffers `record` and returns the number of records appended in this run, this one included.

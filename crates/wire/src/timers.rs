@@ -63,10 +63,13 @@ impl<K> Default for TimerBatches<K> {
     }
 }
 
+/// A longer batch would save few wake-ups, and delay other inputs by milliseconds.
+const FULL_BATCH_LENGTH: usize = 1024;
+
 impl<K> TimerBatches<K> {
     /// Adds `key` to a batch that is due at most `slack` after `earliest`.
     pub fn insert(&mut self, key: K, earliest: Time, slack: Duration) {
-        match self.batches.range_mut(earliest..=earliest + slack).next() {
+        match self.batches.range_mut(earliest..=earliest + slack).find(|(_, batch)| batch.len() < FULL_BATCH_LENGTH) {
             Some((_, batch)) => batch.push(key),
             None => self.batches.entry(earliest + slack).or_default().push(key),
         }
@@ -80,5 +83,18 @@ impl<K> TimerBatches<K> {
     /// Returns the earliest deadline.
     pub fn get_earliest(&self) -> Option<Time> {
         self.batches.keys().next().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_batch_takes_no_later_key() {
+        let mut batches = TimerBatches::default();
+        (0..2500).for_each(|key| batches.insert(key, Time(key), Duration::from_secs(1)));
+        let lengths = std::iter::from_fn(|| batches.pop_due(Time(1_002_500))).map(|batch| batch.len());
+        assert_eq!(lengths.collect::<Vec<_>>(), [1024, 1024, 452]);
     }
 }

@@ -36,7 +36,7 @@ pub(crate) struct ShardCopy {
     pub shared: SharedState,
     pub groups: FxHashMap<GroupName, Group>,
     /// The groups with [`Group::is_dirty`]. May also hold groups that were removed.
-    pub dirty_groups: Vec<GroupName>,
+    pub dirty_groups: VecDeque<GroupName>,
     /// Whether the header row is out of date.
     pub is_dirty: bool,
     /// Whether a read has failed. A damaged copy counts as absent until a whole copy replaces it.
@@ -65,7 +65,7 @@ impl ShardCopy {
             log,
             shared,
             groups: FxHashMap::default(),
-            dirty_groups: Vec::new(),
+            dirty_groups: VecDeque::new(),
             is_dirty: false,
             is_damaged: false,
             is_partial: false,
@@ -80,6 +80,13 @@ impl ShardCopy {
         self.is_dirty = true;
         let (durable_index, checkpoint_count) = (self.log.get_last_index(), disk.request_checkpoint());
         self.durability = Durability { durable_index, unsynced: VecDeque::new(), checkpoint_count };
+    }
+
+    /// Records that the present state was recovered from the storage, and so is durable. A checkpoint follows, for which
+    /// nothing waits.
+    pub fn finish_replay(&mut self, disk: &mut Disk) {
+        self.durability.durable_index = self.log.get_last_index();
+        (self.is_dirty, disk.needs_staging) = (true, true);
     }
 
     pub fn poll_durable_index(&mut self, disk: &Disk) -> u64 {
@@ -238,7 +245,7 @@ impl ShardCopy {
         self.snapshots.preserve_group(name, &self.groups);
         let group = self.groups.get_mut(name)?;
         if !std::mem::replace(&mut group.is_dirty, true) {
-            self.dirty_groups.push(name.clone());
+            self.dirty_groups.push_back(name.clone());
         }
         Some(group)
     }
@@ -283,7 +290,7 @@ impl ShardCopy {
         let mut other = Self::new(high, self.id, self.log.clone(), self.shared.clone());
         let is_high = |name: &GroupName| high.contains_hash(name.get_hash());
         other.groups = self.groups.extract_if(|name, _| is_high(name)).collect();
-        other.dirty_groups = self.dirty_groups.extract_if(.., |name| is_high(name)).collect();
+        (other.dirty_groups, self.dirty_groups) = self.dirty_groups.drain(..).partition(is_high);
         (other.is_dirty, other.is_damaged, other.durability) = (true, self.is_damaged, self.durability.clone());
         other.is_partial = self.is_partial;
         (self.shard, self.is_dirty) = (low, true);

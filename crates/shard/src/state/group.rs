@@ -316,6 +316,21 @@ mod tests {
         assert!(group.find_recipient(peer).unwrap().intervals.is_empty());
     }
 
+    #[test]
+    fn only_the_report_of_the_slowest_peer_causes_another_trim() {
+        let mut group = Group::default();
+        (0..10).for_each(|number| group.add_member(PeerId([number; 16]), 1, 0));
+        add_next_message(&mut group);
+        let mut retained_counts = Vec::new();
+        for number in (0..10).rev() {
+            if group.apply_report(PeerId([number; 16]), &create_report(1, 0), 0) {
+                group.trim_messages();
+                retained_counts.push(group.get_retained_count());
+            }
+        }
+        assert_eq!(retained_counts, [1, 0]);
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
