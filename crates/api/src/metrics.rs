@@ -1,7 +1,7 @@
 //! Prometheus metrics. No label depends on a group or on any other text of a user.
 
 use listcast_group::{Operation, OperationError, Outcome, Response};
-use listcast_node::{ClusterStatus, PeerStatus};
+use listcast_node::{ClusterStatus, PeerStatus, get_counter_help};
 use prometheus::{
     Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
     core::Collector,
@@ -92,29 +92,37 @@ impl Metrics {
     pub fn encode_text(&self, status: &PeerStatus, cluster: Option<&ClusterStatus>) -> String {
         let mut text = TextEncoder::new().encode_to_string(&self.registry.gather()).unwrap_or_default();
         let gauges = [
-            ("ready", u64::from(status.is_ready)),
-            ("live_peer_count", status.live_peer_count as u64),
-            ("directory_version", status.directory_version),
-            ("controller", u64::from(status.roles.is_controller)),
-            ("controller_leader", u64::from(status.roles.is_controller_leader)),
+            ("ready", u64::from(status.is_ready), "1 if the peer is admitted and can serve."),
+            ("live_peer_count", status.live_peer_count as u64, "Peers that the local directory does not mark down."),
+            ("directory_version", status.directory_version, "The version of the local directory."),
+            ("controller", u64::from(status.roles.is_controller), "1 if the peer is a controller."),
+            ("controller_leader", u64::from(status.roles.is_controller_leader), "1 if the peer leads the controllers."),
         ];
-        for (name, value) in gauges.into_iter().chain(cluster.into_iter().flat_map(list_cluster_gauges)) {
-            let _ = writeln!(text, "# TYPE listcast_{name} gauge\nlistcast_{name} {value}");
+        for gauge in gauges.into_iter().chain(cluster.into_iter().flat_map(list_cluster_gauges)) {
+            write_sample(&mut text, "gauge", gauge);
         }
         // The roles' statistics mix counters and gauges.
-        for (name, value) in &status.counters {
-            let _ = writeln!(text, "# TYPE listcast_{name} untyped\nlistcast_{name} {value}");
+        for (name, &value) in &status.counters {
+            write_sample(&mut text, "untyped", (name, value, get_counter_help(name).unwrap_or_default()));
         }
         text
     }
 }
 
-fn list_cluster_gauges(cluster: &ClusterStatus) -> [(&'static str, u64); 4] {
+/// A metric's name without the prefix, its value and its help text.
+type Sample<'a> = (&'a str, u64, &'static str);
+
+fn write_sample(text: &mut String, metric_type: &str, (name, value, help): Sample) {
+    let _ = writeln!(text, "# HELP listcast_{name} {}", help.replace('\\', r"\\").replace('\n', " "));
+    let _ = writeln!(text, "# TYPE listcast_{name} {metric_type}\nlistcast_{name} {value}");
+}
+
+fn list_cluster_gauges(cluster: &ClusterStatus) -> [Sample<'static>; 4] {
     [
-        ("shard_count", cluster.shard_count as u64),
-        ("unavailable_shard_count", cluster.unavailable_shard_count as u64),
-        ("under_replicated_shard_count", cluster.under_replicated_shard_count as u64),
-        ("moving_shard_count", cluster.moving_shard_count as u64),
+        ("shard_count", cluster.shard_count as u64, "Shards in the cluster."),
+        ("unavailable_shard_count", cluster.unavailable_shard_count as u64, "Shards that cannot serve."),
+        ("under_replicated_shard_count", cluster.under_replicated_shard_count as u64, "Shards with too few replicas."),
+        ("moving_shard_count", cluster.moving_shard_count as u64, "Shards that are moving to other peers."),
     ]
 }
 

@@ -1,6 +1,7 @@
 //! What the mechanisms share: the output queue, the random generator and the counters.
 
 use crate::ClusterMessage;
+use documented::DocumentedFields;
 use listcast_directory::control::{Recipient, ToController};
 use listcast_directory::{Delta, Directory, ShardDirective};
 use listcast_wire::Endpoint;
@@ -34,7 +35,7 @@ pub enum ClusterOutput {
 }
 
 /// Counters since the process started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, DocumentedFields)]
 pub struct ClusterStatistics {
     /// Messages sent to controllers and seeds.
     pub controller_requests: u64,

@@ -5,6 +5,7 @@ use crate::leader::{Leader, can_replace_voter};
 use crate::output::OutputQueue;
 use crate::state::{RaftId, StateError, get_run_id};
 use crate::{ConsensusMessage, ControllerOutput};
+use documented::DocumentedFields;
 use listcast_directory::Directory;
 use listcast_directory::control::{FromController, Sender, ToController};
 use listcast_storage::{Storage, StorageError};
@@ -38,7 +39,7 @@ pub struct ControllerOptions {
 }
 
 /// Counters since the process started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, DocumentedFields)]
 pub struct ControllerStatistics {
     /// The requests received from peers.
     pub request_count: u64,

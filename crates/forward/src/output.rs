@@ -2,6 +2,7 @@
 
 use crate::Trace;
 use bytes::Bytes;
+use documented::DocumentedFields;
 use listcast_wire::{DirectoryVersion, Endpoint, Lane};
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +42,7 @@ pub enum ForwardOutput {
 }
 
 /// Counters since the forwarder was created.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, DocumentedFields)]
 pub struct ForwardStatistics {
     /// Multicasts that started here.
     pub originated_count: u64,
@@ -49,23 +50,23 @@ pub struct ForwardStatistics {
     pub received_frame_count: u64,
     /// Bodies delivered locally.
     pub delivered_count: u64,
-    /// Those that were sent to all peers.
+    /// Delivered bodies that were sent to all peers.
     pub cluster_wide_count: u64,
     /// Frames passed to the transport.
     pub sent_frame_count: u64,
-    /// Their total length.
+    /// Bytes passed to the transport.
     pub sent_bytes: u64,
-    /// Those that went to another site.
+    /// Frames that went to another site.
     pub cross_site_frame_count: u64,
     /// Listed destinations that were down, removed or restarted.
     pub skipped_destination_count: u64,
     /// Unacknowledged frames that were sent again on another path.
     pub rerouted_frame_count: u64,
-    /// Unacknowledged frames that were not, because a retry limit was reached.
+    /// Unacknowledged frames that were not rerouted, because a retry limit was reached.
     pub abandoned_frame_count: u64,
     /// Frames that waited for a newer directory.
     pub held_frame_count: u64,
-    /// Frames dropped because `max_held_bytes` or `hold_timeout` was exceeded.
+    /// Frames dropped because too many were waiting for a newer directory, or it did not arrive in time.
     pub stale_directory_drop_count: u64,
     /// Frames dropped at the hop limit.
     pub hop_limit_drop_count: u64,

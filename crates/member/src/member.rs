@@ -4,6 +4,7 @@ use crate::ack_queue::AckQueue;
 use crate::calls::{Calls, describe_error};
 use crate::inbox::Inbox;
 use crate::outbox::{MemberOutput, Outbox};
+use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::protocol::{Broadcast, ToMember, ToShard};
 use listcast_group::{
@@ -17,7 +18,7 @@ use std::time::Duration;
 const DESTINATIONS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Counters since the member started, and its current sizes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, DocumentedFields)]
 pub struct MemberStatistics {
     /// Operations submitted.
     pub call_count: u64,

@@ -1,6 +1,7 @@
 //! Drives one peer instance: takes a batch of inputs, flushes once, passes the outputs on, and waits.
 
 use crate::commands::Callers;
+use crate::counters::Counters;
 use crate::handle::Lifecycle;
 use crate::hints::HintWriter;
 use crate::inbox::{Command, StopMode};
@@ -28,12 +29,6 @@ pub(crate) enum Exit {
     /// The directory has removed this process.
     Removed,
     StorageFailed(String),
-}
-
-#[derive(Default)]
-struct Counters {
-    iteration_count: u64,
-    send_error_count: u64,
 }
 
 pub(crate) struct EventLoop<'a> {
@@ -117,13 +112,13 @@ impl<'a> EventLoop<'a> {
     fn apply_commands(&mut self, now: Time) {
         let PeerInstance { peer, monitors } = &mut *self.instance;
         let add_counters = |mut status: PeerStatus| {
-            let node_counters = [
-                ("node_iteration_count", self.counters.iteration_count),
-                ("node_pause_microseconds", moderation::get_pause_microseconds()),
-                ("node_send_error_count", self.counters.send_error_count),
-                ("node_restart_count", self.supervisor.restart_count),
-            ];
-            for (name, value) in monitors.iter().flat_map(|monitor| monitor.get_counters()).chain(node_counters) {
+            let counters = Counters {
+                pause_microseconds: moderation::get_pause_microseconds(),
+                restart_count: self.supervisor.restart_count,
+                ..self.counters
+            };
+            listcast_peer::add_counters(&mut status.counters, "node", counters);
+            for (name, value) in monitors.iter().flat_map(|monitor| monitor.get_counters()) {
                 *status.counters.entry(name.into()).or_default() += value;
             }
             status

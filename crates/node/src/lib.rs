@@ -32,6 +32,7 @@
 
 mod address;
 mod commands;
+mod counters;
 mod data_directory;
 mod error;
 mod event_loop;
@@ -50,6 +51,7 @@ mod subscription;
 mod supervisor;
 mod timer;
 
+pub use counters::get_counter_help;
 pub use error::NodeError;
 pub use handle::Node;
 pub use init::{InitOutcome, init_cluster};

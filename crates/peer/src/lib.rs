@@ -9,12 +9,14 @@
 //! - A message to the local process is neither encoded nor encrypted.
 //! - Every submitted token is completed exactly once.
 
+mod counters;
 mod message;
 mod network;
 mod options;
 mod peer;
 mod status;
 
+pub use counters::{add_counters, get_counter_help};
 pub use listcast_cluster::FatalError;
 pub use listcast_directory::control::ClusterStatus;
 pub use listcast_forward::{Trace, TraceHop};

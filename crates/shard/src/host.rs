@@ -10,6 +10,7 @@ use crate::staging::{CheckpointLimits, Staging};
 use crate::state::persistence::load_copies;
 use crate::state::rows::decode_row;
 use bytes::Bytes;
+use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate, ShardDirective, ShardId};
 use listcast_group::protocol::{CursorReport, ToShard};
 use listcast_storage::{Storage, StorageError, StorageHealth};
@@ -38,7 +39,7 @@ pub enum ShardActivity {
 }
 
 /// Counters since the host started, and its current sizes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, DocumentedFields)]
 pub struct ShardStatistics {
     /// Log entries appended as a primary.
     pub entry_count: u64,
@@ -60,11 +61,11 @@ pub struct ShardStatistics {
     pub checkpoint_count: u64,
     /// Shards served as a primary now.
     pub primaries: u64,
-    /// Copies held now.
+    /// Copies of shards held now.
     pub replicas: u64,
-    /// Groups in those copies.
+    /// Groups in the copies held now.
     pub groups: u64,
-    /// Messages in those copies.
+    /// Messages in the copies held now.
     pub retained_messages: u64,
 }
 

@@ -1,6 +1,7 @@
 //! The values that the transport exchanges with its caller.
 
 use bytes::Bytes;
+use documented::DocumentedFields;
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -88,21 +89,21 @@ pub struct Transmit {
 pub struct QueueFull;
 
 /// Counters since the start of the process, and current sizes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, DocumentedFields)]
 pub struct TransportStatistics {
     /// Datagrams of every kind that were transmitted.
     pub datagrams_sent: u64,
-    /// Their UDP payload bytes.
+    /// UDP payload bytes transmitted.
     pub bytes_sent: u64,
     /// Datagrams that arrived, valid or not.
     pub datagrams_received: u64,
-    /// Their UDP payload bytes.
+    /// UDP payload bytes that arrived.
     pub bytes_received: u64,
-    /// Frames accepted by `send_frame`.
+    /// Frames accepted for sending.
     pub frames_sent: u64,
     /// Frames delivered to the caller.
     pub frames_received: u64,
-    /// Frames refused with [`QueueFull`].
+    /// Frames refused because a send queue was full.
     pub frames_refused: u64,
     /// Reliable frames that the transport gave up on.
     pub frames_undelivered: u64,

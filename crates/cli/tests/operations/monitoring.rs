@@ -25,6 +25,17 @@ async fn alert_rules_use_only_exported_metrics() {
 }
 
 #[tokio::test]
+async fn every_metric_has_a_help_text() {
+    let cluster = start_cluster(1).await;
+    let metrics = cluster.get_text(0, "/metrics").await.unwrap();
+    let list_names = |prefix: &str| -> Vec<_> {
+        metrics.lines().filter_map(|line| Some(line.strip_prefix(prefix)?.trim_end().split_once(' ')?.0)).collect()
+    };
+    assert!(list_names("# TYPE ").contains(&"listcast_storage_sync_count"));
+    assert_eq!(list_names("# HELP "), list_names("# TYPE "));
+}
+
+#[tokio::test]
 async fn every_log_line_is_a_json_object() {
     let options =
         LocalClusterOptions { node_arguments: vec!["--json".into(), "--log=info".into()], ..create_options(1) };

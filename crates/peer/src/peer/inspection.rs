@@ -3,6 +3,7 @@
 use super::Peer;
 use super::application::get_serving_context;
 use super::drain::DrainPhase;
+use crate::counters::{PeerStatistics, StorageStatistics, add_counters};
 use crate::{ClusterStatus, PeerRoles, PeerStatus};
 use listcast_cluster::QueryError;
 use listcast_directory::{Context, Directory, Epoch, ShardId};
@@ -10,7 +11,6 @@ use listcast_forward::{Forwarder, Trace, TraceId};
 use listcast_group::{ErrorCode, GroupName, OperationError};
 use listcast_storage::StorageHealth;
 use listcast_wire::{DestinationSet, PeerId, Time};
-use serde::Serialize;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
@@ -143,10 +143,10 @@ impl Peer {
     }
 
     fn collect_counters(&self) -> BTreeMap<String, u64> {
-        let mut counters = BTreeMap::from([
-            ("peer_malformed_frame_count".into(), self.malformed_frame_count),
-            ("storage_full".into(), u64::from(self.shards.get_storage_health() == StorageHealth::Full)),
-        ]);
+        let mut counters = BTreeMap::new();
+        let full = u64::from(self.shards.get_storage_health() == StorageHealth::Full);
+        add_counters(&mut counters, "storage", StorageStatistics { full });
+        add_counters(&mut counters, "peer", PeerStatistics { malformed_frame_count: self.malformed_frame_count });
         add_counters(&mut counters, "transport", self.network.transport.statistics());
         add_counters(&mut counters, "forward", self.forwarder.statistics());
         add_counters(&mut counters, "cluster", self.cluster.statistics());
@@ -161,12 +161,5 @@ fn get_error_code(error: QueryError) -> ErrorCode {
     match error {
         QueryError::TooManyPending => ErrorCode::Overloaded,
         QueryError::TimedOut | QueryError::Conflict => ErrorCode::Unavailable,
-    }
-}
-
-/// Adds each integer field of `statistics` as `<role>_<field>`.
-fn add_counters(counters: &mut BTreeMap<String, u64>, role: &str, statistics: impl Serialize) {
-    if let Ok(serde_json::Value::Object(fields)) = serde_json::to_value(statistics) {
-        counters.extend(fields.iter().filter_map(|(name, value)| Some((format!("{role}_{name}"), value.as_u64()?))));
     }
 }

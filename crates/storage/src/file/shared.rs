@@ -5,6 +5,7 @@ use super::disk::Disk;
 use super::recovery::DAMAGE_MARKER_FILE;
 use super::row_store::{RowStore, StoreError};
 use crate::StorageError;
+use documented::DocumentedFieldsOpt;
 use parking_lot::Mutex;
 use std::io;
 use std::path::PathBuf;
@@ -35,14 +36,20 @@ pub(super) struct Queue {
     pub(super) is_checkpoint_urgent: bool,
 }
 
-#[derive(Default)]
+#[derive(Default, DocumentedFieldsOpt)]
 pub(super) struct Observed {
     failure: OnceLock<String>,
+    /// Syncs of the write-ahead log.
     pub(super) sync_count: AtomicU64,
+    /// Microseconds spent syncing the write-ahead log.
     pub(super) sync_microseconds: AtomicU64,
+    /// Bytes written to the write-ahead log.
     pub(super) written_log_bytes: AtomicU64,
+    /// Checkpoints completed.
     pub(super) checkpoint_count: AtomicU64,
+    /// Bytes in the row store now.
     pub(super) row_bytes: AtomicU64,
+    /// Disk writes that failed.
     write_error_count: AtomicU64,
 }
 
@@ -55,6 +62,11 @@ impl StorageMonitor {
     /// after a crash.
     pub fn get_failure(&self) -> Option<&str> {
         self.0.failure.get().map(String::as_str)
+    }
+
+    /// Returns the description of the counter `storage_<statistic>`.
+    pub fn get_counter_help(statistic: &str) -> Option<&'static str> {
+        Observed::get_field_docs(statistic).ok()
     }
 
     /// Returns the statistics by name. `storage_row_bytes` is a gauge, and the others count up from the open.

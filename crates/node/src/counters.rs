@@ -1,0 +1,26 @@
+//! The counters that a node adds to those of its peer.
+
+use documented::DocumentedFields;
+use listcast_storage::StorageMonitor;
+use serde::Serialize;
+
+#[derive(Clone, Copy, Default, Serialize, DocumentedFields)]
+pub(crate) struct Counters {
+    /// Iterations of the event loop.
+    pub iteration_count: u64,
+    /// Microseconds for which the node's thread has paused to batch its wake-ups.
+    pub pause_microseconds: u64,
+    /// Failed sends on the UDP socket.
+    pub send_error_count: u64,
+    /// Times that the node has restarted its peer within this process.
+    pub restart_count: u64,
+}
+
+/// Returns the description of the counter `name` of [`crate::Node::get_status`].
+pub fn get_counter_help(name: &str) -> Option<&'static str> {
+    listcast_peer::get_counter_help(name).or_else(|| match name.split_once('_')? {
+        ("node", field) => Counters::get_field_docs(field).ok(),
+        ("storage", field) => StorageMonitor::get_counter_help(field),
+        _ => None,
+    })
+}
