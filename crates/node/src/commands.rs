@@ -122,9 +122,9 @@ impl Callers {
         }
     }
 
-    pub(crate) async fn wait_for_subscriber(&self) {
+    pub(crate) async fn wait_for_subscriber_room(&self) {
         match &self.subscriber {
-            Some(subscriber) => subscriber.wait_until_changed().await,
+            Some(subscriber) => subscriber.wait_for_room().await,
             None => std::future::pending().await,
         }
     }

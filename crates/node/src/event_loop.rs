@@ -10,6 +10,8 @@ use crate::supervisor::{PeerInstance, Supervisor};
 use listcast_peer::{FatalError, PeerStatus};
 use listcast_wire::Time;
 use std::net::SocketAddr;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 use tokio::task::JoinSet;
 
@@ -42,6 +44,7 @@ pub(crate) struct EventLoop<'a> {
     transmit_buffer: Vec<u8>,
     drain_deadline: Option<Time>,
     last_event_time: Option<Time>,
+    ack_deadline: Time,
     is_ready: bool,
     counters: Counters,
 }
@@ -58,6 +61,7 @@ impl<'a> EventLoop<'a> {
             transmit_buffer: Vec::new(),
             drain_deadline: None,
             last_event_time: None,
+            ack_deadline: Time::default(),
             is_ready: false,
             counters: Counters::default(),
         }
@@ -132,7 +136,11 @@ impl<'a> EventLoop<'a> {
     fn defer_acks(&mut self, now: Time) -> Option<Time> {
         self.last_event_time.replace(now).filter(|&time| now - time < ACK_DEFERRAL)?;
         self.supervisor.inbox.defer_acks();
-        Some(now + ACK_DEFERRAL)
+        // The deadline moves in steps, because each move may cost a system call.
+        if self.ack_deadline - now < ACK_DEFERRAL / 2 {
+            self.ack_deadline = now + ACK_DEFERRAL;
+        }
+        Some(self.ack_deadline)
     }
 
     /// Returns whether the subscriber got events.
@@ -201,24 +209,25 @@ impl<'a> EventLoop<'a> {
     }
 
     async fn wait_for_input(&mut self) {
-        // Under load an input is always ready, and other tasks on this thread, the subscriber among them, must run too.
         let mut has_waited = false;
-        let mut input = std::pin::pin!(async {
-            tokio::select! {
-                biased;
-                () = self.supervisor.timer.wait_until_expired() => {}
-                Some(Ok(seeds)) = self.seed_lookup.join_next() => self.instance.peer.set_seeds(seeds),
-                () = self.supervisor.inbox.wait_until_woken() => {}
-                () = self.supervisor.socket.wait_until_readable() => {}
-                () = self.callers.wait_for_subscriber() => {}
-            }
-        });
+        let Supervisor { socket, inbox, timer, .. } = &mut *self.supervisor;
+        let mut subscriber_room = pin!(self.callers.wait_for_subscriber_room());
         std::future::poll_fn(|context| {
-            let poll = input.as_mut().poll(context);
-            has_waited |= poll.is_pending();
-            poll
+            if !self.seed_lookup.is_empty()
+                && let Poll::Ready(Some(Ok(seeds))) = self.seed_lookup.poll_join_next(context)
+            {
+                self.instance.peer.set_seeds(seeds);
+                return Poll::Ready(());
+            }
+            let has_input = timer.poll_expired(context).is_ready()
+                || inbox.poll_woken(context).is_ready()
+                || socket.poll_readable(context).is_ready()
+                || subscriber_room.as_mut().poll(context).is_ready();
+            has_waited |= !has_input;
+            if has_input { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
+        // Under load an input is always ready, and other tasks on this thread, the subscriber among them, must run too.
         if !has_waited {
             tokio::task::yield_now().await;
         }

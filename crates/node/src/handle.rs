@@ -105,6 +105,10 @@ impl Node {
         }
     }
 
+    pub(crate) fn wake_event_loop(&self) {
+        self.0.inbox.wake_event_loop();
+    }
+
     async fn wait_for_lifecycle(&self, predicate: fn(&Lifecycle) -> bool) -> Lifecycle {
         let mut receiver = self.0.lifecycle.clone();
         let lifecycle = receiver.wait_for(predicate).await;

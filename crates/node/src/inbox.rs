@@ -7,9 +7,9 @@ use listcast_directory::{Directory, Epoch, ShardId};
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence, SessionId, SubscribeOptions};
 use listcast_peer::{ClusterStatus, PeerStatus, Trace};
 use listcast_wire::PeerId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use std::collections::VecDeque;
-use tokio::sync::Notify;
+use std::task::{Context, Poll, Waker};
 
 /// The queued size from which commands other than acks are refused as `overloaded`.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -72,7 +72,6 @@ pub(crate) enum StopMode {
 #[derive(Default)]
 pub(crate) struct Inbox {
     queue: Mutex<Queue>,
-    wake_up: Notify,
 }
 
 #[derive(Default)]
@@ -81,8 +80,9 @@ struct Queue {
     queued_bytes: usize,
     stop_mode: Option<StopMode>,
     is_closed: bool,
-    /// Whether the event loop has been woken for the queued commands.
+    /// Whether the event loop has been woken since it last took commands.
     is_woken: bool,
+    waker: Option<Waker>,
     /// Whether the event loop will soon run anyway, so that an ack need not wake it.
     is_ack_deferred: bool,
 }
@@ -104,10 +104,8 @@ impl Inbox {
         queue.queued_bytes += command.estimate_bytes();
         queue.commands.push_back(command);
         let can_wait = is_ack && queue.is_ack_deferred && queue.commands.len() < MAX_DEFERRED_ACK_COUNT;
-        let should_wake = !can_wait && !std::mem::replace(&mut queue.is_woken, true);
-        drop(queue);
-        if should_wake {
-            self.wake_event_loop();
+        if !can_wait {
+            wake_and_unlock(queue);
         }
     }
 
@@ -116,7 +114,8 @@ impl Inbox {
         self.queue.lock().is_ack_deferred = true;
     }
 
-    /// Moves up to `limit` commands to `batch`, and returns the stop request, if any.
+    /// Moves up to `limit` commands to `batch`, and returns the stop request, if any. This consumes the earlier
+    /// wake-ups, so the caller must flush the peer afterwards.
     pub(crate) fn take_commands(&self, batch: &mut Vec<Command>, limit: usize) -> Option<StopMode> {
         let queue = &mut *self.queue.lock();
         for command in queue.commands.drain(..limit.min(queue.commands.len())) {
@@ -126,16 +125,14 @@ impl Inbox {
         (queue.is_woken, queue.is_ack_deferred) = (!queue.commands.is_empty(), false);
         if queue.commands.is_empty() {
             queue.commands.shrink_to(IDLE_CAPACITY);
-        } else {
-            self.wake_event_loop();
         }
         queue.stop_mode
     }
 
     pub(crate) fn request_stop(&self, mode: StopMode) {
-        let queue = &mut *self.queue.lock();
+        let mut queue = self.queue.lock();
         queue.stop_mode = queue.stop_mode.max(Some(mode));
-        self.wake_event_loop();
+        wake_and_unlock(queue);
     }
 
     pub(crate) fn is_stop_requested(&self) -> bool {
@@ -149,12 +146,24 @@ impl Inbox {
     }
 
     pub(crate) fn wake_event_loop(&self) {
-        self.wake_up.notify_one();
+        wake_and_unlock(self.queue.lock());
     }
 
-    pub(crate) async fn wait_until_woken(&self) {
-        self.wake_up.notified().await;
+    pub(crate) fn poll_woken(&self, context: &Context<'_>) -> Poll<()> {
+        let mut queue = self.queue.lock();
+        if queue.is_woken {
+            return Poll::Ready(());
+        }
+        queue.waker.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
+        Poll::Pending
     }
+}
+
+fn wake_and_unlock(mut queue: MutexGuard<'_, Queue>) {
+    queue.is_woken = true;
+    let waker = queue.waker.take();
+    drop(queue);
+    waker.into_iter().for_each(Waker::wake);
 }
 
 #[cfg(test)]
@@ -190,10 +199,7 @@ mod tests {
     #[test]
     fn deferred_acks_wake_the_event_loop_only_together_with_another_command() {
         let inbox = Inbox::default();
-        let is_woken = || {
-            let mut context = std::task::Context::from_waker(std::task::Waker::noop());
-            std::pin::pin!(inbox.wait_until_woken()).poll(&mut context).is_ready()
-        };
+        let is_woken = || inbox.poll_woken(&Context::from_waker(Waker::noop())).is_ready();
         let push_ack = || inbox.push_command(Command::Ack("room".parse().unwrap(), 1));
         inbox.defer_acks();
         push_ack();

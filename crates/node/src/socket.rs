@@ -5,6 +5,7 @@ use quinn_udp::{RecvMeta, UdpSocketState};
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
+use std::task::{Context, Poll};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -46,9 +47,9 @@ impl Socket {
         Ok(Self { socket: AsyncFd::with_interest(socket, Interest::READABLE)?, state, local_address })
     }
 
-    pub(crate) async fn wait_until_readable(&self) {
+    pub(crate) fn poll_readable(&self, context: &mut Context<'_>) -> Poll<()> {
         // An error means that the runtime is shutting down, which also drops the calling task.
-        drop(self.socket.readable().await);
+        self.socket.poll_read_ready(context).map(drop)
     }
 
     /// Passes queued datagrams to `visit` until none is left or it has passed at least `limit`. Returns their number.
@@ -115,7 +116,7 @@ mod tests {
         sender.send_datagrams(receiver.local_address, &contents, 1400).unwrap();
         let mut received = Vec::new();
         while received.len() < contents.len().div_ceil(1400) {
-            receiver.wait_until_readable().await;
+            std::future::poll_fn(|context| receiver.poll_readable(context)).await;
             receiver.receive_datagrams(1, |from, datagram| {
                 assert_eq!(from, sender.local_address);
                 received.push(datagram.to_vec());

@@ -15,7 +15,7 @@ const BUFFERED_EVENT_COUNT: usize = 256;
 pub struct Subscription {
     events: mpsc::Receiver<Event>,
     takeover_error: Arc<OnceLock<OperationError>>,
-    _node: Node,
+    node: Node,
 }
 
 /// The event loop's end of a [`Subscription`].
@@ -33,7 +33,7 @@ impl Node {
         let takeover_error = Arc::<OnceLock<_>>::default();
         let subscriber = Subscriber { events: sender, takeover_error: takeover_error.clone(), is_blocked: false };
         self.call(|reply| Command::Subscribe(options, subscriber, reply)).await?;
-        Ok(Subscription { events: receiver, takeover_error, _node: self.clone() })
+        Ok(Subscription { events: receiver, takeover_error, node: self.clone() })
     }
 }
 
@@ -65,6 +65,13 @@ impl Subscription {
     }
 }
 
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        self.events.close();
+        self.node.wake_event_loop();
+    }
+}
+
 impl Subscriber {
     pub(crate) fn is_closed(&self) -> bool {
         self.events.is_closed()
@@ -83,12 +90,12 @@ impl Subscriber {
         event_count
     }
 
-    /// Returns when the subscription is dropped, or when a buffer that was full is half empty. Cancel safe.
-    pub(crate) async fn wait_until_changed(&self) {
+    /// Returns when a buffer that was full is half empty. Cancel safe.
+    pub(crate) async fn wait_for_room(&self) {
         if self.is_blocked {
             drop(self.events.reserve_many(BUFFERED_EVENT_COUNT / 2).await);
         } else {
-            self.events.closed().await;
+            std::future::pending().await
         }
     }
 

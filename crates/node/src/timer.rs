@@ -2,6 +2,7 @@
 
 use listcast_wire::Time;
 use std::io;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 /// Deadlines are rounded up to a multiple of this, so that close ones share a wake-up and a system call.
@@ -31,10 +32,9 @@ impl Timer {
         }
     }
 
-    /// Cancel safe. It may return early once after the deadline was replaced.
-    pub(crate) async fn wait_until_expired(&mut self) {
-        self.alarm.wait_until_expired().await;
-        self.deadline = None;
+    /// It may be ready early once after the deadline was replaced.
+    pub(crate) fn poll_expired(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.alarm.poll_expired(context).map(|()| self.deadline = None)
     }
 }
 
@@ -64,16 +64,14 @@ impl Alarm {
         .expect("the descriptor and the delay are valid");
     }
 
-    async fn wait_until_expired(&mut self) {
+    fn poll_expired(&mut self, context: &mut Context<'_>) -> Poll<()> {
         // The descriptor is edge-triggered and `timerfd_settime` resets its counter, so it need not be read.
-        if let Ok(mut guard) = self.0.readable().await {
-            guard.clear_ready();
-        }
+        self.0.poll_read_ready(context).map(|guard| guard.into_iter().for_each(|mut guard| guard.clear_ready()))
     }
 }
 
 #[cfg(not(target_os = "linux"))]
-struct Alarm(Option<Instant>);
+struct Alarm(Option<std::pin::Pin<Box<tokio::time::Sleep>>>);
 
 #[cfg(not(target_os = "linux"))]
 impl Alarm {
@@ -82,15 +80,11 @@ impl Alarm {
     }
 
     fn set_delay(&mut self, delay: Option<Duration>) {
-        self.0 = delay.and_then(|delay| Instant::now().checked_add(delay));
+        self.0 = delay.map(|delay| Box::pin(tokio::time::sleep(delay)));
     }
 
-    async fn wait_until_expired(&mut self) {
-        match self.0 {
-            Some(deadline) => tokio::time::sleep_until(deadline.into()).await,
-            None => std::future::pending().await,
-        }
-        self.0 = None;
+    fn poll_expired(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.0.as_mut().map_or(Poll::Pending, |sleep| sleep.as_mut().poll(context)).map(|()| self.0 = None)
     }
 }
 
@@ -105,7 +99,7 @@ mod tests {
             timer.set_deadline(Some(Time(u64::MAX / 2)));
             let deadline = timer.get_time() + Duration::from_millis(delay_milliseconds);
             timer.set_deadline(Some(deadline));
-            timer.wait_until_expired().await;
+            std::future::poll_fn(|context| timer.poll_expired(context)).await;
             assert!(timer.get_time() >= deadline);
         }
     }

@@ -318,6 +318,12 @@ impl ShardHost {
             .min()
     }
 
+    /// Returns whether progress of the storage can give [`ShardHost::flush`] work.
+    pub fn is_waiting_for_disk(&self) -> bool {
+        let disk = &self.environment.disk;
+        !self.waiting.is_empty() || disk.needs_checkpoint || disk.needs_staging || disk.storage.is_checkpoint_running()
+    }
+
     /// Returns the role in which this host has recently received messages.
     pub fn get_activity(&self, now: Time) -> ShardActivity {
         match now {

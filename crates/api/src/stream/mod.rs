@@ -3,6 +3,7 @@
 mod codec;
 mod connection;
 mod socket;
+mod wake_flag;
 
 use crate::http::{ApiError, SharedState};
 use axum::{

@@ -1,9 +1,12 @@
 //! Reads and writes one WebSocket from one task, so that a blocked write does not stop reading.
 
-use super::codec::Codec;
+use super::{codec::Codec, wake_flag::WakeFlag};
 use axum::extract::ws::{Message, WebSocket};
 use futures_util::{SinkExt, StreamExt};
-use std::task::{Context, Poll, ready};
+use std::{
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
 
 pub(super) enum SocketProgress {
     /// The codec has new input, or the socket has accepted all output.
@@ -15,11 +18,13 @@ pub(super) struct FramedSocket<C> {
     socket: WebSocket,
     pub codec: C,
     is_flush_due: bool,
+    /// The library zeroes its read buffer on each poll, even if the socket has no data.
+    read_flag: Arc<WakeFlag>,
 }
 
 impl<C: Codec> FramedSocket<C> {
     pub fn new(socket: WebSocket) -> Self {
-        Self { socket, codec: C::default(), is_flush_due: false }
+        Self { socket, codec: C::default(), is_flush_due: false, read_flag: Arc::default() }
     }
 
     /// Returns whether the kernel has accepted all output.
@@ -42,7 +47,7 @@ impl<C: Codec> FramedSocket<C> {
 
     fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<SocketProgress> {
         while !self.codec.has_input() {
-            match ready!(self.socket.poll_next_unpin(context)) {
+            match ready!(self.read_flag.poll_if_woken(context, |context| self.socket.poll_next_unpin(context))) {
                 Some(Ok(message @ (Message::Text(_) | Message::Binary(_)))) => {
                     self.codec.push_input(message);
                     return Poll::Ready(SocketProgress::Advanced);

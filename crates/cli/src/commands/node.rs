@@ -75,10 +75,11 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         tracing::warn!(%error, "cannot write {}; commands need --api", NodeAddresses::FILE_NAME);
     }
     tracing::info!(peer_id = %node.peer_id(), listen = %addresses.listen, api = %addresses.api, "serving the API");
+    // With a timer in the runtime, each of the event loop's waits would start and cancel a kernel timer.
+    std::thread::Builder::new().name("listcast-trim".into()).spawn(release_free_memory)?;
     tokio::select! {
         _ = node.wait_until_stopped() => {}
         () = log_admission_delay(&node) => {}
-        () = release_free_memory() => {}
         () = stop_signal.wait() => {}
     }
     Ok(server.shutdown().await?)
@@ -100,9 +101,9 @@ async fn log_admission_delay(node: &Node) {
 ///
 /// glibc does that only at the top of the heap, so a node would stay as large as after its last snapshot or backlog.
 #[allow(unsafe_code, reason = "the standard library has no interface to the allocator's free pages")]
-async fn release_free_memory() {
+fn release_free_memory() {
     loop {
-        tokio::time::sleep(MEMORY_RELEASE_INTERVAL).await;
+        std::thread::sleep(MEMORY_RELEASE_INTERVAL);
         // SAFETY: The call takes no pointer, and locks each arena while it works on it.
         #[cfg(all(target_os = "linux", target_env = "gnu"))]
         unsafe {

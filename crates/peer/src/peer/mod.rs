@@ -50,6 +50,11 @@ pub struct Peer {
     shards: ShardHost,
     controller: Controller,
     unflushed: UnflushedRoles,
+    /// The timeouts as of each role's last flush. Most wake-ups then need not touch the memory of these roles.
+    shard_timeout: Option<Time>,
+    controller_timeout: Option<Time>,
+    /// Before this time, only an input makes the shards flush.
+    shards_idle_until: Time,
     /// Set if the last flush stopped at its round limit.
     resume_time: Option<Time>,
     was_controller_leader: bool,
@@ -109,7 +114,10 @@ impl Peer {
             member: Member::new(member_seed),
             shards: ShardHost::open(shard_storage)?,
             controller: Controller::open(now, controller_options, controller_storage)?,
-            unflushed: UnflushedRoles::default(),
+            unflushed: UnflushedRoles { member: true, shards: true, controller: true },
+            shard_timeout: None,
+            controller_timeout: None,
+            shards_idle_until: Time::default(),
             resume_time: None,
             was_controller_leader: false,
             drain_phase: DrainPhase::Serving,
@@ -211,10 +219,10 @@ impl Peer {
             self.resume_time,
             self.network.transport.poll_timeout(),
             self.cluster.poll_timeout(),
-            self.controller.poll_timeout(),
+            self.controller_timeout,
             self.forwarder.poll_timeout(),
             self.member.poll_timeout().filter(|_| is_admitted),
-            self.shards.poll_timeout().filter(|_| is_admitted),
+            self.shard_timeout.filter(|_| is_admitted),
             self.drain_phase.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()

@@ -1,6 +1,6 @@
 //! Flushes the roles and routes their outputs.
 
-use super::{Peer, UnflushedRoles};
+use super::{DrainPhase, Peer, UnflushedRoles};
 use crate::message::Message;
 use listcast_cluster::ClusterOutput;
 use listcast_controller::ControllerOutput;
@@ -12,16 +12,23 @@ use listcast_storage::StorageHealth;
 use listcast_transport::Destination;
 use listcast_wire::{Lane, Time};
 use std::mem::take;
+use std::time::Duration;
 
 /// Local roles that keep answering each other yield to the driver after this many rounds.
 const MAX_FLUSH_ROUNDS: usize = 32;
+/// Idle shards are flushed again after this time, to read the storage's health. It causes no wake-up.
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Peer {
     /// Runs the due timers and the work that inputs and storage progress have made possible.
     pub fn flush(&mut self, now: Time) {
         self.network.transport.handle_timeout(now, self.cluster.get_directory());
         self.forwarder.handle_timeout(now);
-        self.unflushed = UnflushedRoles { member: true, shards: true, controller: true };
+        let is_draining = self.drain_phase != DrainPhase::Serving;
+        self.unflushed.member = true;
+        self.unflushed.shards |= is_draining || now >= self.shards_idle_until;
+        // The role has a timeout whenever this peer is one of the controllers.
+        self.unflushed.controller |= is_draining || self.controller_timeout.is_some();
         self.resume_time = (0..MAX_FLUSH_ROUNDS).all(|_| self.run_round(now)).then_some(now);
     }
 
@@ -70,6 +77,7 @@ impl Peer {
         if !std::mem::replace(&mut self.was_controller_leader, is_leader) && is_leader {
             self.cluster.handle_local_election(now);
         }
+        self.controller_timeout = self.controller.poll_timeout();
     }
 
     fn flush_member(&mut self, now: Time) {
@@ -117,7 +125,11 @@ impl Peer {
             }
         }
         reports.into_iter().for_each(|report| self.cluster.submit_shard_report(now, report));
-        self.cluster.set_storage_full(self.shards.get_storage_health() == StorageHealth::Full);
+        let is_full = self.shards.get_storage_health() == StorageHealth::Full;
+        self.cluster.set_storage_full(is_full);
+        self.shard_timeout = self.shards.poll_timeout();
+        let check_time = if is_full || self.shards.is_waiting_for_disk() { now } else { now + HEALTH_CHECK_INTERVAL };
+        self.shards_idle_until = self.shard_timeout.map_or(check_time, |timeout| timeout.min(check_time));
     }
 
     fn flush_cluster(&mut self, now: Time) {

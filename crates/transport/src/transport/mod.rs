@@ -179,6 +179,12 @@ impl Transport {
         })
     }
 
+    /// Returns the link to `remote` if that is the current process of its peer. A live one's record is not read.
+    fn find_current_link(&self, directory: Option<&Directory>, remote: Endpoint) -> Option<LinkId> {
+        let is_current = directory?.is_live(remote) || find_record(directory, remote).is_some();
+        self.links.find_admitted(remote).filter(|_| is_current)
+    }
+
     /// Creates the link to `remote`, whose current directory entry is `record`.
     fn open_admitted_link(&mut self, now: Time, remote: Endpoint, record: &PeerRecord) -> Option<LinkId> {
         let local = self.local?;

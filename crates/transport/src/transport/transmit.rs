@@ -59,9 +59,9 @@ impl Transport {
             self.deliver_locally(Source::Admitted { endpoint, peer_id: self.peer_id }, frame);
             return Ok(());
         }
-        let id = find_record(directory, endpoint).and_then(|record| {
-            self.links.find_admitted(endpoint).or_else(|| self.open_admitted_link(now, endpoint, &record))
-        });
+        let id = self
+            .find_current_link(directory, endpoint)
+            .or_else(|| self.open_admitted_link(now, endpoint, &find_record(directory, endpoint)?));
         match id {
             Some(id) => {
                 let (link, peer_count) = (&mut self.links[id], directory.map_or(0, Directory::live_peer_count));
