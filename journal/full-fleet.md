@@ -27,7 +27,7 @@ nodes a machine, at the same 50 sends/s per machine.
 | 18 machines | The p99 under churn was four times that without | Pacing the directory's multicast |
 | 97 machines | A large group's p99 was 770 ms under churn | `large-group-relays.md` |
 | 100 machines, three sites | A site needs 29 s to come back after a cut of 24 s | Not fixed |
-| 250 machines | Under churn, the last of 40,000 members takes up to 16 s | Not fixed. The wait that prevents a fetch storm also holds back a member that is alone in missing a message |
+| 250 machines | Under churn, the last of 40,000 members takes up to 16 s | The wait that prevents a fetch storm also holds back a member that is alone in missing a message. [Fixed later](large-group-repair.md#a-few-members-behind), in the simulator only |
 | 250 machines | Restarts download the directory 38 times a second | Not fixed. A copy on disk would need only the deltas |
 | 250 machines | The controllers' leader lost its majority twice, probably on saturated machines | Not fixed. Sends do not depend on it |
 

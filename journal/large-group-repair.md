@@ -55,6 +55,28 @@ driver now admits 200 per process at a time. The one start since took 199 s, and
 Relays give up on the branches that use all their retries. With one send there is no later message, so those members waited
 20 to 31 s in a group of 8,000. The early checks make that 4.8 s, and 6.1 s for 40,000 among 150,000 peers (simulated).
 
+## A few members behind
+
+In the full fleet, the last of 40,000 took 15 s under churn. Simulated churn did not show it, even at 30% a minute: the last
+established member took under 0.4 s. A simulated relay forwards in the instant in which it acknowledges, so its death loses nothing
+that its parent does not reroute. The fault `dead-relays` drops a relay's frames for the 50 ms before its death.
+
+A log of every fetch then showed the cause. Nine deaths left 1 to 23 members without a message, and the last of them waited up to
+4.2 s for its own timer. No fetch was repeated. The simulator has no overload, so the last column forces the timer's overload branch.
+
+| variant (simulated, run I of docs/large-groups.md, one seed) | last member, p50 | p99 | fetches | p99 with that branch |
+|---|---|---|---|---|
+| before | 3,300 ms | 4,282 ms | 66 | 16,373 ms |
+| the first fetch repairs the fetcher's host | 2,221 ms | 4,121 ms | 10 | |
+| **the same, and a departure tells its host to fetch** | **116 ms** | **677 ms** | **66** | **677 ms** |
+
+The guess that the first rule would do was wrong. It cut the wait of 12 or more members from about 4 s to 0.5 s, but four of the nine relays
+had one child. It stays for losses without a departure, and for a relay that serves other hosts. The second rule was not run alone. Its
+latency is that of failure detection, so **the target of 500 ms is still missed**. Under 4% churn it raises the datagrams per
+delivery from 5.70 to 5.73, and adds no fetch.
+
+The timers are unchanged. A member cannot tell whether it is alone, so shorter ones would bring back the storm above.
+
 ## Not fixed
 
 Nothing tells the primary that the fan-out is behind, so it accepts sends that the relays can only queue: 960 MB in the last run.

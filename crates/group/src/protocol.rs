@@ -257,6 +257,15 @@ pub enum Broadcast {
         /// Consecutive messages.
         messages: Vec<Message>,
     },
+    /// A member on the destinations' host has departed. Those that have a hole may fetch at once.
+    RelayFailure {
+        /// The group.
+        group: GroupName,
+        /// The size of the group.
+        size_class: SizeClass,
+        /// The group's newest message.
+        sequence: Sequence,
+    },
 }
 
 /// The binary logarithm of a group's size. Report and fetch timers scale with it, to protect the primary.

@@ -163,6 +163,11 @@ impl Inbox {
                 self.handle_sequence(context, &group, size_class, sequence, None);
                 self.schedule_report(context, &group);
             }
+            Broadcast::RelayFailure { group, size_class, sequence } => {
+                // The newest message may still be on its way, so it gets the usual wait.
+                self.resume_group(context, &group);
+                self.handle_sequence(context, &group, size_class, sequence, None);
+            }
             Broadcast::Status(status) => self.handle_status(context, *status, None),
         }
     }

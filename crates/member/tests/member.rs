@@ -351,3 +351,17 @@ fn audit_digest_is_equal_once_every_current_membership_of_the_shard_is_known() {
         assert_eq!(harness.take_shard_messages(), [expected]);
     }
 }
+
+#[test]
+fn relay_failure_ends_the_wait_for_a_hole_but_not_for_the_newest_message() {
+    for (received_sequence, expected_fetch_count) in [(1, 0), (2, 1)] {
+        let (mut harness, group, size_class) = (Harness::new(), get_group(0), SizeClass::from_member_count(40_000));
+        harness.deliver_message(ToMember::Statuses(vec![create_status(group.clone(), 1, 0, &[Interval::open(1, 1)])]));
+        let message =
+            Broadcast::Message { group: group.clone(), size_class, message: create_message(received_sequence) };
+        for broadcast in [message, Broadcast::RelayFailure { group, size_class, sequence: 2 }] {
+            harness.call_member(|member, context| member.handle_broadcast(context, broadcast));
+        }
+        assert_eq!(harness.member.statistics().fetch_count, expected_fetch_count);
+    }
+}

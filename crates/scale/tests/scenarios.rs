@@ -72,6 +72,13 @@ fn large_group_gets_one_copy_per_receiver_under_churn() {
 }
 
 #[test]
+fn messages_that_relays_acknowledge_and_lose_are_fetched_without_a_storm() {
+    let report = run_large_fault(LargeFault::DeadRelays);
+    assert_figure(&report, "dead relays: shard_fetch_count", 1.0..=200.0);
+    assert_figure(&report, "dead relays: multicasts received per delivery", 0.98..=1.02);
+}
+
+#[test]
 fn send_to_half_dead_members_causes_no_storm() {
     let report = run_large_fault(LargeFault::HalfDead);
     // Up to 1.2 copies of the message, and one notification. Each dead member costs about one more frame.

@@ -2,7 +2,8 @@
 
 use listcast_directory::testing::create_admission;
 use listcast_directory::{
-    Assignment, Change, ClusterSettings, Context, Delta, Directory, ShardDirective, ShardId, ShardReport,
+    Assignment, Change, ClusterSettings, Context, Delta, Directory, DirectoryUpdate, PeerState, ShardDirective,
+    ShardId, ShardReport,
 };
 use listcast_group::protocol::{
     Audit, Broadcast, Call, CursorReport, MissingRange, ToMember, ToShard, hash_membership,
@@ -501,4 +502,59 @@ fn members_whose_status_was_multicast_are_audited_at_a_bounded_rate() {
     harness.run_call(create_send(), None).unwrap();
     harness.advance_time(Duration::from_secs(60));
     assert_eq!(harness.take_audits(), []);
+}
+
+/// Creates a group of 2,200 members with 20 messages.
+fn create_very_large_group() -> Harness {
+    let mut harness = Harness::new(DAY);
+    harness.run_call(Operation::Delete, None).unwrap();
+    let report = CursorReport { group: get_group(), cursor: 0, confirmed_leave_index: u64::MAX, is_progressing: false };
+    harness.send_message(ToShard::Report(vec![report]));
+    // The odd peers share the host of `CALLER`.
+    (10..210).for_each(|number| harness.apply_change(create_admission(number, "main", number % 2)));
+    let offline_peers = (1..2000).map(|number: u128| PeerId(number.to_le_bytes()));
+    let members = (10..210).chain([CALLER]).map(|number| PeerId([number; 16])).chain(offline_peers).collect();
+    harness.run_call(Operation::Create { members, is_open: true }, None).unwrap();
+    (0..20).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
+    harness
+}
+
+#[test]
+fn short_hole_in_a_very_large_group_is_repaired_once_for_the_host_and_within_a_budget() {
+    let mut harness = create_very_large_group();
+    let count_repaired_members = |(first, last_sequence): (u64, u64)| -> usize {
+        let missing = Some(MissingRange { last_sequence, is_sample: false });
+        harness.send_message(ToShard::Fetch { group: get_group(), after: Some(first - 1), max_bytes: 1, missing });
+        harness.advance_time(Duration::from_millis(50));
+        let count_destinations = |output| match output {
+            ShardOutput::Multicast { destinations, message: Broadcast::Repair { .. }, .. } => {
+                destinations.indexes().len()
+            }
+            _ => 0,
+        };
+        harness.outputs.drain(..).map(count_destinations).sum()
+    };
+    let ranges = [(1, 9), (20, 20), (1, 1), (1, 1), (2, 2), (3, 3), (4, 4), (5, 5), (6, 6)];
+    assert_eq!(ranges.map(count_repaired_members), [0, 0, 101, 0, 101, 101, 101, 101, 0]);
+}
+
+#[test]
+fn departure_soon_after_a_send_to_a_very_large_group_is_announced_to_the_host_within_a_budget() {
+    let mut harness = create_very_large_group();
+    let count_notified_members = |(number, delay_ms)| -> usize {
+        let index = PeerIndex(number);
+        harness.advance_time(Duration::from_millis(delay_ms));
+        harness.apply_change(Change::SetState { index, state: PeerState::Down });
+        let update = DirectoryUpdate { departed: vec![index], ..DirectoryUpdate::default() };
+        harness.call_host(|host, context| host.handle_directory_update(context, &update));
+        let count_destinations = |output| match output {
+            ShardOutput::Multicast { destinations, message: Broadcast::RelayFailure { .. }, .. } => {
+                destinations.indexes().len()
+            }
+            _ => 0,
+        };
+        harness.outputs.drain(..).map(count_destinations).sum()
+    };
+    let departures = [(10, 0), (12, 0), (14, 0), (16, 0), (18, 0), (20, 0), (22, 2000), (24, 4000)];
+    assert_eq!(departures.map(count_notified_members), [99, 98, 97, 96, 95, 0, 93, 0]);
 }

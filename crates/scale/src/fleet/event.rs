@@ -18,6 +18,8 @@ pub enum Action {
     Send { group: u32, payload_bytes: usize, phase: u8 },
     /// Kills the process when its next send is acknowledged, before it transmits anything more.
     KillAtAcknowledgment,
+    /// From now on the process acknowledges frames and forwards none, like one that dies before it empties its queues.
+    StopForwarding,
     /// Flushes the process.
     Flush,
 }

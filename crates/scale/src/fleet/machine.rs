@@ -32,6 +32,7 @@ pub struct Process {
     pub wake_time: Option<Time>,
     pub is_draining: bool,
     pub is_killed_at_acknowledgment: bool,
+    pub is_forwarding: bool,
 }
 
 #[derive(Default)]
@@ -88,6 +89,7 @@ impl Machine {
             wake_time: None,
             is_draining: false,
             is_killed_at_acknowledgment: false,
+            is_forwarding: true,
         }));
     }
 

@@ -14,6 +14,7 @@ const SYNC_TIME: Duration = Duration::from_millis(1);
 const CHECKPOINT_TIME: Duration = Duration::from_millis(20);
 /// The shortest time from a flush to the timeout that it sets.
 const TIMER_RESOLUTION: Duration = Duration::from_micros(20);
+const MAX_ACKNOWLEDGMENT_BYTES: usize = 200;
 
 #[derive(Default)]
 pub struct Partition {
@@ -130,6 +131,7 @@ impl Partition {
                 process.application.submit_send(now, &mut process.peer, group, payload_bytes, phase);
             }
             Action::KillAtAcknowledgment => process.is_killed_at_acknowledgment = true,
+            Action::StopForwarding => process.is_forwarding = false,
             Action::Start { .. } | Action::Submit { .. } | Action::Send { .. } | Action::Flush => {}
         }
     }
@@ -180,6 +182,9 @@ impl Partition {
         {
             let destination = find_peer(transmit.destination).filter(|&to| environment.is_reachable(from, to));
             for bytes in self.buffer.chunks(transmit.segment_size.unwrap_or(usize::MAX)) {
+                if !process.is_forwarding && bytes.len() > MAX_ACKNOWLEDGMENT_BYTES {
+                    continue;
+                }
                 usage.sent_datagram_count += 1;
                 usage.sent_bytes += bytes.len() as u64;
                 let departure_time =

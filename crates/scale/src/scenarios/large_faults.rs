@@ -8,6 +8,7 @@ use crate::fleet::Action;
 use crate::{FleetOptions, Report};
 use anyhow::Result;
 use listcast_workload::MAX_PAYLOAD_BYTES;
+use rand::seq::SliceRandom;
 use std::time::Duration;
 
 /// The part of the regular churn that precedes the first send, so that peers already return as fast as they leave.
@@ -33,6 +34,8 @@ pub enum LargeFault {
     DeadSenders,
     /// Peers leave and return at a steady rate, under the regular traffic.
     Churn,
+    /// Each second, a relay dies with a message that it has acknowledged and not forwarded.
+    DeadRelays,
     /// Half of the members die at the instant of one send.
     HalfDead,
 }
@@ -49,7 +52,7 @@ pub struct LargeFaultOptions {
     /// The number of 4 KB sends, ten per second, whose senders die.
     #[arg(long = "dead-senders", default_value_t = 30)]
     pub dead_sender_count: u32,
-    /// The number of 4 KB sends, ten per second, under churn.
+    /// The number of 4 KB sends, ten per second, under churn or while relays die.
     #[arg(long = "large-sends", default_value_t = 200)]
     pub send_count: u32,
     /// The percentage of the peers that leave or join in a minute.
@@ -70,6 +73,7 @@ pub fn run_large_faults(fleet_options: &FleetOptions, options: &LargeFaultOption
         match fault {
             LargeFault::DeadSenders => run.measure_dead_senders(options.dead_sender_count)?,
             LargeFault::Churn => run.measure_churn(options)?,
+            LargeFault::DeadRelays => run.measure_dead_relays(options.send_count)?,
             LargeFault::HalfDead => run.measure_half_dead()?,
         }
     }
@@ -119,6 +123,29 @@ impl Run<'_> {
         })?;
         self.experiment.run_for(CHURN_WARM_UP)?;
         self.experiment.check_deliveries()
+    }
+
+    fn measure_dead_relays(&mut self, send_count: u32) -> Result<()> {
+        const SENDS_PER_FAILURE: u32 = 10;
+        let count_frames = |run: &Self, peer| {
+            run.experiment.fleet.get_peer(peer).map(|peer| peer.get_status().counters["forward_sent_frame_count"])
+        };
+        let members: Vec<_> =
+            self.list_ordinary_members().into_iter().map(|peer| (peer, count_frames(self, peer))).collect();
+        self.schedule_stream(1);
+        self.experiment.check_deliveries()?;
+        let mut relays: Vec<_> =
+            members.into_iter().filter(|&(peer, count)| count_frames(self, peer) > count).collect();
+        relays.shuffle(&mut self.experiment.random);
+        self.measure_fault("dead relays", |run| {
+            run.schedule_stream(send_count);
+            for (position, (relay, _)) in (0..send_count / SENDS_PER_FAILURE).zip(relays) {
+                let time = run.experiment.fleet.now() + SEND_INTERVAL * SENDS_PER_FAILURE * position;
+                run.experiment.fleet.schedule_action(time, relay, Action::StopForwarding);
+                run.experiment.fleet.schedule_action(time + SEND_INTERVAL / 2, relay, Action::Kill);
+            }
+            run.experiment.run_for(SEND_INTERVAL * send_count)
+        })
     }
 
     fn measure_half_dead(&mut self) -> Result<()> {

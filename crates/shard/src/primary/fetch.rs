@@ -42,7 +42,7 @@ impl Leader<'_> {
         max_bytes: u32,
         missing: Option<MissingRange>,
     ) -> Result<(), StorageError> {
-        if after.zip(missing).is_some_and(|(after, missing)| self.queue_repair(&name, peer, after, missing)) {
+        if after.zip(missing).is_some_and(|(after, missing)| self.queue_repair(&name, (from, peer), after, missing)) {
             self.environment.statistics.fetch_count += 1;
             return Ok(());
         }

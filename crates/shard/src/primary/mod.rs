@@ -6,6 +6,7 @@ mod expiry;
 mod fan_out;
 mod fetch;
 mod follower;
+mod host_repair;
 mod load;
 mod notify;
 mod push;
@@ -77,6 +78,7 @@ pub(crate) struct Primary {
     audits: audit::Audits,
     pushes: push::PushQueue,
     repairs: repair::Repairs,
+    host_budgets: host_repair::HostBudgets,
     tick: expiry::TickTimer,
     load: load::LoadMeter,
 }
@@ -117,6 +119,7 @@ impl Primary {
             audits: audit::Audits::default(),
             pushes: push::PushQueue::default(),
             repairs: repair::Repairs::default(),
+            host_budgets: host_repair::HostBudgets::default(),
             tick: expiry::TickTimer::default(),
             load: load::LoadMeter::default(),
         };

@@ -28,6 +28,8 @@ const MIN_MASS_FAILURE_COUNT: usize = 32;
 /// After a sign that a large group's multicast was lost, this many checks come at this interval.
 const EARLY_CHECK_COUNT: u8 = 3;
 const EARLY_CHECK_DELAY: Duration = Duration::from_secs(4);
+/// The time within which the directory normally shows the death of a relay.
+const DEPARTURE_DELAY: Duration = Duration::from_secs(5);
 const MIN_CACHED_MEMBER_COUNT: usize = 128;
 
 /// A group that had a member behind when it was last checked.
@@ -53,6 +55,7 @@ struct FanOuts {
     /// The live members, and the directory version at which they were looked up.
     destinations: Option<(DirectoryVersion, DestinationSet)>,
     budget: RateBudget,
+    last_send_time: Time,
 }
 
 #[derive(Default)]
@@ -127,8 +130,14 @@ impl Leader<'_> {
         let directory_version = self.context.directory.version();
         let previous = self.primary.watches.groups.get_mut(name)?.fan_outs.take();
         let mut fan_outs = previous.unwrap_or_else(|| {
-            Box::new(FanOuts { first_sequence: sequence, destinations: None, budget: RateBudget::default() })
+            Box::new(FanOuts {
+                first_sequence: sequence,
+                destinations: None,
+                budget: RateBudget::default(),
+                last_send_time: Time(0),
+            })
         });
+        fan_outs.last_send_time = self.context.now;
         let cached = fan_outs.destinations.take().filter(|(version, _)| *version == directory_version);
         let destinations =
             cached.map(|(_, destinations)| destinations).or_else(|| self.get_destinations(name, sequence))?;
@@ -269,12 +278,16 @@ impl Leader<'_> {
         }
         let mut departed = update.departed.clone();
         departed.sort_unstable();
-        let mut orphaned_groups = Vec::new();
+        let (mut orphaned_groups, mut active_groups) = (Vec::new(), Vec::new());
         for (name, watch) in &mut self.primary.watches.groups {
+            if watch.fan_outs.as_ref().is_some_and(|sends| self.context.now - sends.last_send_time < DEPARTURE_DELAY) {
+                active_groups.push(name.clone());
+            }
             if watch.last_sender.take_if(|sender| departed.binary_search(sender).is_ok()).is_some() {
                 orphaned_groups.extend(self.copy.groups.get(name).map(|group| (name.clone(), group.last_sequence)));
             }
         }
+        active_groups.iter().for_each(|name| self.announce_relay_failures(name, &departed));
         orphaned_groups.into_iter().try_for_each(|(name, sequence)| self.multicast_message(&name, sequence))
     }
 

@@ -4,14 +4,15 @@
 
 use super::Leader;
 use super::fan_out::share_relays;
+use super::host_repair::{MIN_HOST_REPAIR_MEMBER_COUNT, select_host_recipients};
 use crate::outbox::ShardOutput;
 use crate::state::blocks::read_messages;
 use crate::state::group::{Group, Recipient};
-use listcast_directory::Directory;
+use listcast_directory::{Context, Directory, HostId};
 use listcast_group::protocol::{Broadcast, MissingRange, SizeClass};
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::StorageError;
-use listcast_wire::{Endpoint, Lane, PeerId, Time, Timers};
+use listcast_wire::{Endpoint, Lane, PeerId, RateBudget, Time, Timers};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ const MAX_RANGE_LENGTH: Sequence = 1024;
 /// A sample of this many fetches shows that much of the group is behind: half of 400 members, or 1,500 of 40,000.
 const SAMPLE_LENGTH: usize = 12;
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
+/// A relay that dies loses only the few messages in its queues.
+const MAX_HOST_RANGE_LENGTH: Sequence = 8;
 /// The state of a group is dropped after this many rounds without a fetch or a batch.
 const MAX_IDLE_ROUND_COUNT: u32 = 10;
 
@@ -43,6 +46,10 @@ struct GroupRepair {
     sample_deadline: Time,
     /// The last sequence that was queued for the whole group, which happens at most once per message.
     last_common_sequence: Sequence,
+    /// The holes that the next round queues for all members on a host.
+    host_ranges: FxHashMap<HostId, Range>,
+    /// For each host, the last sequence that was in `host_ranges`.
+    last_host_sequences: FxHashMap<HostId, Sequence>,
     /// The end of the last batch. Batches sweep upward and then start again, so members that are behind by different
     /// amounts come to share them, and none starves.
     sweep_sequence: Sequence,
@@ -101,6 +108,24 @@ impl GroupRepair {
         }
     }
 
+    fn add_host_range(&mut self, host: HostId, (first, last): Range) {
+        let last_sequence = self.last_host_sequences.entry(host).or_default();
+        if *last_sequence < first && last - first < MAX_HOST_RANGE_LENGTH {
+            *last_sequence = last;
+            self.host_ranges.entry(host).or_insert((first, last));
+        }
+    }
+
+    /// Queues each fetcher's hole for the members on its host. They share relays, so a relay's death leaves several with
+    /// that hole, and the last of their timers would fire seconds after the first.
+    fn extend_holes_to_hosts(&mut self, context: &Context, group: &Group, budget: &mut RateBudget) {
+        let hosts = self.host_ranges.iter().map(|(&host, (first, last))| (host, (last - first + 1) as u32));
+        for (host, recipient) in select_host_recipients(context, group, budget, hosts) {
+            self.missing_ranges.entry(recipient.peer).or_insert(self.host_ranges[&host]);
+        }
+        self.host_ranges.clear();
+    }
+
     /// Drops what is no longer owed to a live member. Returns each remaining range with its member and its join.
     fn list_requests(&mut self, group: &Group, directory: &Directory) -> Vec<Request> {
         let create_request = |(peer, range)| {
@@ -150,7 +175,7 @@ impl Leader<'_> {
     pub(super) fn queue_repair(
         &mut self,
         name: &GroupName,
-        peer: PeerId,
+        (from, peer): (Endpoint, PeerId),
         after: Sequence,
         missing: MissingRange,
     ) -> bool {
@@ -164,7 +189,7 @@ impl Leader<'_> {
         {
             return false;
         }
-        let Repairs { groups, rounds } = &mut self.primary.repairs;
+        let Repairs { groups, rounds, .. } = &mut self.primary.repairs;
         let repair = groups.entry(name.clone()).or_insert_with(|| {
             rounds.set(name.clone(), self.context.now + MIN_ROUND_INTERVAL);
             GroupRepair::default()
@@ -172,6 +197,13 @@ impl Leader<'_> {
         repair.idle_round_count = 0;
         if missing.is_sample {
             repair.add_sample(self.context.now, (first, last));
+        }
+        // A member that lacks the newest message too has probably been offline.
+        if group.member_count >= MIN_HOST_REPAIR_MEMBER_COUNT
+            && last < group.last_sequence
+            && let Some(location) = self.context.directory.get_live_location(from.index)
+        {
+            repair.add_host_range(location.host, (first, last));
         }
         if repair.direct_peers.contains(&peer) {
             return false;
@@ -204,6 +236,7 @@ impl Leader<'_> {
     fn multicast_batch(&mut self, name: &GroupName, repair: &mut GroupRepair) -> Result<u32, StorageError> {
         let Some(group) = self.copy.groups.get(name) else { return Ok(0) };
         repair.extend_sample_to_group(group);
+        repair.extend_holes_to_hosts(self.context, group, &mut self.primary.host_budgets.repairs);
         let requests = repair.list_requests(group, self.context.directory);
         let Some(range) = repair.choose_range(&requests, group.last_sequence) else { return Ok(0) };
         let batch =
