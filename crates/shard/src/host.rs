@@ -111,7 +111,7 @@ impl ShardHost {
         for end in record_ends {
             replay_record(&mut table, &mut disk, &log_bytes[std::mem::replace(&mut start, end)..end])?;
         }
-        for copy in table.replicas.values_mut().filter_map(|replica| replica.copy.as_mut()) {
+        for copy in table.iter_copies_mut() {
             copy.finish_replay(&mut disk);
         }
         Ok(Self {
@@ -223,8 +223,11 @@ impl ShardHost {
     fn split_ancestor(&mut self, context: &Context, shard: ShardId) {
         if let Some(ancestor) = self.table.find_ancestor(shard) {
             let hash_range = ancestor.shard.get_hash_range();
+            let has_copy = ancestor.copy.is_some();
             ancestor.end_role(context, &mut self.environment);
             self.table.split_down_to(shard);
+            // The groups of each upper half need new records, which an urgent checkpoint would stage in one step.
+            self.environment.disk.needs_staging |= has_copy;
             self.touched.extend(self.table.replicas.range(hash_range).map(|(key, _)| *key));
         }
     }
@@ -282,21 +285,20 @@ impl ShardHost {
         if disk.storage.is_checkpoint_running() {
             return;
         }
+        let is_urgent =
+            disk.needs_checkpoint || self.checkpoint_deadline.take_if(|deadline| *deadline <= now).is_some();
         if self.staging.is_none() {
             let create_limits =
                 || CheckpointLimits::new(&self.table, FxBuildHasher.hash_one((context.local_id, now.0)));
             let limits = self.checkpoint_limits.get_or_insert_with(create_limits);
-            if disk.needs_staging || limits.poll_due(now, disk) {
-                (self.staging, self.checkpoint_limits) = (Some(Staging::new(now, &self.table, limits)), None);
+            if is_urgent || disk.needs_staging || limits.poll_due(now, disk) {
+                self.staging = Some(Staging::start(now, &mut self.table, disk, limits));
+                self.checkpoint_limits = None;
             }
         }
-        let is_due = disk.needs_checkpoint
-            || self.checkpoint_deadline.take_if(|deadline| *deadline <= now).is_some()
-            || self.staging.as_mut().is_some_and(|staging| staging.run_step(now, &mut self.table, disk));
-        if is_due {
+        if is_urgent || self.staging.as_mut().is_some_and(|staging| staging.run_step(now, &mut self.table, disk)) {
             self.table.replicas.values_mut().for_each(|replica| replica.stage_checkpoint(disk));
             disk.start_checkpoint(self.table.replicas.values().any(|replica| replica.is_receiving_copy()));
-            self.checkpoint_limits = None;
             (self.last_checkpoint_time, self.checkpoint_deadline, self.staging) = (now, None, None);
             self.environment.statistics.checkpoint_count += 1;
             self.touched.append(&mut self.waiting);

@@ -26,6 +26,10 @@ impl ReplicaTable {
         self.replicas.values().filter_map(|replica| replica.copy.as_ref())
     }
 
+    pub fn iter_copies_mut(&mut self) -> impl Iterator<Item = &mut ShardCopy> {
+        self.replicas.values_mut().filter_map(|replica| replica.copy.as_mut())
+    }
+
     pub fn find_by_hash(&mut self, hash: u64) -> Option<&mut Replica> {
         let (_, replica) = self.replicas.range_mut(..=hash).next_back()?;
         replica.shard.contains_hash(hash).then_some(replica)

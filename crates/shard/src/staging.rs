@@ -77,7 +77,8 @@ fn count_dirty_groups(table: &ReplicaTable) -> usize {
 }
 
 impl Staging {
-    pub fn new(now: Time, table: &ReplicaTable, limits: &CheckpointLimits) -> Self {
+    pub fn start(now: Time, table: &mut ReplicaTable, disk: &mut Disk, limits: &CheckpointLimits) -> Self {
+        table.iter_copies_mut().for_each(|copy| copy.compact_groups(disk));
         let pass_count = count_dirty_groups(table);
         let step_group_count = STEP_GROUP_COUNT.max(pass_count / (MAX_STEP_COUNT * limits.factor as usize));
         Self { pass_count, remaining_count: pass_count, step_group_count, next_step_time: now }
@@ -97,7 +98,7 @@ impl Staging {
         }
         self.next_step_time = now + STEP_INTERVAL;
         let (initial_bytes, mut group_count) = (disk.unstored_bytes, 0);
-        for copy in table.replicas.values_mut().filter_map(|replica| replica.copy.as_mut()) {
+        for copy in table.iter_copies_mut() {
             while group_count < self.step_group_count && copy.stage_groups(disk, 1) > 0 {
                 group_count += 1;
                 if initial_bytes - disk.unstored_bytes >= STEP_MESSAGE_BYTES {

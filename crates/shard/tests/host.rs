@@ -230,7 +230,7 @@ fn copy_with_a_missing_group_row_stays_damaged_across_restarts() {
     let mut storage = MemoryStorage::open_automatic(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
     let mut records = Vec::new();
     storage.replay_log(&mut |_, record| records.push(record.to_vec())).unwrap();
-    storage.delete_rows(b"g", b"h");
+    storage.delete_rows(b"l", b"m");
     storage.start_checkpoint();
     records.iter().for_each(|record| _ = storage.append_record(record));
     harness.disk = storage.get_disk();

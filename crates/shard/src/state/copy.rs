@@ -4,6 +4,7 @@ use super::blocks::delete_messages;
 use super::call_history::CallHistory;
 use super::entry::{CallEntry, ClockMillis, Entry, MAX_COUNTER};
 use super::group::{Group, StoredMessage};
+use super::group_log::GroupLog;
 use super::log::LogTail;
 use super::rows::{self, CopyId, Table};
 use super::snapshot::OpenSnapshots;
@@ -35,7 +36,8 @@ pub(crate) struct ShardCopy {
     pub log: LogTail,
     pub shared: SharedState,
     pub groups: FxHashMap<GroupName, Group>,
-    /// The groups with [`Group::is_dirty`]. May also hold groups that were removed.
+    pub(super) group_log: GroupLog,
+    /// The groups with [`Group::is_dirty`], and those whose removal is not in `group_log`.
     pub dirty_groups: VecDeque<GroupName>,
     /// Whether the header row is out of date.
     pub is_dirty: bool,
@@ -65,6 +67,7 @@ impl ShardCopy {
             log,
             shared,
             groups: FxHashMap::default(),
+            group_log: GroupLog::new(id, shard),
             dirty_groups: VecDeque::new(),
             is_dirty: false,
             is_damaged: false,
@@ -232,15 +235,15 @@ impl ShardCopy {
             trim_group(disk, copy_id, name, group);
             let key = Table::TOMBSTONES.get_key(copy_id, name, &group.last_sequence.to_be_bytes());
             disk.storage.put_row(&key, encode(&group.last_sequence));
-            let key = Table::GROUPS.get_key(copy_id, name, &[]);
-            disk.storage.delete_rows(&key, &key);
+            self.group_log.release_record(group);
+            self.modify_group(name);
             self.groups.remove(name);
         } else if group.recipients.len() < recipient_count {
             self.modify_group(name);
         }
     }
 
-    /// Returns the group, and marks its row as out of date.
+    /// Returns the group, and marks its record as out of date.
     pub fn modify_group(&mut self, name: &GroupName) -> Option<&mut Group> {
         self.snapshots.preserve_group(name, &self.groups);
         let group = self.groups.get_mut(name)?;
@@ -291,6 +294,8 @@ impl ShardCopy {
         let is_high = |name: &GroupName| high.contains_hash(name.get_hash());
         other.groups = self.groups.extract_if(|name, _| is_high(name)).collect();
         (other.dirty_groups, self.dirty_groups) = self.dirty_groups.drain(..).partition(is_high);
+        other.groups.values_mut().for_each(|group| self.group_log.release_record(group));
+        other.rewrite_groups_before(u64::MAX);
         (other.is_dirty, other.is_damaged, other.durability) = (true, self.is_damaged, self.durability.clone());
         other.is_partial = self.is_partial;
         (self.shard, self.is_dirty) = (low, true);

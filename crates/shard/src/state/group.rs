@@ -1,6 +1,7 @@
 //! One group: its membership, what each peer is owed, and the messages that are not yet in rows.
 
 use super::entry::{ClockMillis, MAX_COUNTER};
+use super::group_log::RecordLocation;
 use super::recipients::Recipients;
 use listcast_group::protocol::{CursorReport, Interval, Intervals, Message};
 use listcast_group::{MAX_UNCONFIRMED_MEMBERSHIPS, Sequence};
@@ -96,7 +97,9 @@ pub(crate) struct Group {
     /// The tag of a peer that the last trim found to be owed the oldest message. No other peer's report can free that.
     #[serde(skip)]
     slowest_peer_tag: Option<u16>,
-    /// Whether the group's row is out of date.
+    #[serde(skip)]
+    pub record: RecordLocation,
+    /// Whether that record is out of date.
     #[serde(skip)]
     pub is_dirty: bool,
 }

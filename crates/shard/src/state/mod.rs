@@ -5,6 +5,7 @@ pub(crate) mod call_history;
 pub(crate) mod copy;
 pub(crate) mod entry;
 pub(crate) mod group;
+mod group_log;
 pub(crate) mod log;
 pub(crate) mod persistence;
 pub(crate) mod recipients;

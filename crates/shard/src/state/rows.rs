@@ -1,7 +1,7 @@
 //! The keys of a copy's rows, and the reads of them.
 //!
 //! A key is the table's byte, the copy ID, the group's hash, its name with a length byte, and a suffix. The rows of a
-//! shard are therefore one key range per table, and a split moves nothing.
+//! shard are therefore one key range per table, and a split moves no message.
 
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
@@ -14,6 +14,7 @@ pub(crate) type CopyId = u64;
 
 /// The length of the table byte and the copy ID.
 const HASH_OFFSET: usize = 9;
+const SCAN_BYTES: usize = 256 << 10;
 
 /// The first byte of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +23,9 @@ pub(crate) struct Table(u8);
 impl Table {
     /// One row per copy, at the first hash of its shard.
     pub const HEADERS: Self = Self(b'h');
+    /// Chunks of groups, at the first hash of the shard. The suffix is the offset of the chunk's end.
+    pub const GROUP_LOG: Self = Self(b'l');
+    /// One row per group, in format version 1 only.
     pub const GROUPS: Self = Self(b'g');
     /// Blocks of consecutive messages. The suffix is the last sequence.
     pub const MESSAGES: Self = Self(b'm');
@@ -33,7 +37,7 @@ impl Table {
     pub const DISK_ONLY: [Self; 4] = [Self::TOMBSTONES, Self::KEYS[0], Self::KEYS[1], Self::KEYS[2]];
 
     pub fn iter_all() -> impl Iterator<Item = Self> {
-        [Self::HEADERS, Self::GROUPS, Self::MESSAGES].into_iter().chain(Self::DISK_ONLY)
+        [Self::HEADERS, Self::GROUP_LOG, Self::MESSAGES].into_iter().chain(Self::DISK_ONLY)
     }
 
     /// Returns the table of the idempotency keys of retention period number `generation`.
@@ -100,4 +104,18 @@ pub(crate) fn read_sequence(
     last_key: &[u8],
 ) -> Result<Option<Sequence>, StorageError> {
     storage.scan_rows(first_key, last_key, usize::MAX)?.last().map(|(_, value)| decode_row(value)).transpose()
+}
+
+/// Passes the key and value of each row in `first_key..=last_key` to `visit`, in key order.
+pub(crate) fn visit_rows(
+    storage: &dyn Storage,
+    (mut first_key, last_key): (Vec<u8>, Vec<u8>),
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
+    loop {
+        let rows = storage.scan_rows(&first_key, &last_key, SCAN_BYTES)?;
+        let Some((key, _)) = rows.last() else { return Ok(()) };
+        first_key = get_next_key(key);
+        rows.iter().try_for_each(|(key, value)| visit(key, value))?;
+    }
 }
