@@ -1,7 +1,8 @@
 //! The shard role's inputs and outputs: routes messages to replicas, and decides when to sync and checkpoint.
 
+use crate::contention::Contention;
 use crate::disk::{Disk, LogRecord};
-use crate::message::{Body, ReplicaMessage};
+use crate::message::{Body, ReplicaMessage, ToBackup};
 use crate::outbox::{Environment, MulticastSource, ShardOutput};
 use crate::pacing::OutputPacer;
 use crate::replica::{Replica, Role, get_routing_group, redirect_message};
@@ -12,7 +13,7 @@ use crate::state::rows::decode_row;
 use bytes::Bytes;
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate, ShardDirective, ShardId};
-use listcast_group::protocol::{CursorReport, ToShard};
+use listcast_group::protocol::{Broadcast, CursorReport, ToShard};
 use listcast_storage::{Storage, StorageError, StorageHealth};
 use listcast_wire::{Endpoint, PeerId, Time, Timers, decode};
 use rustc_hash::FxBuildHasher;
@@ -25,7 +26,7 @@ const ACTIVITY_DURATION: Duration = Duration::from_millis(50);
 /// On a full disk, deletions free space only at a checkpoint, so those come this often.
 const FULL_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The entries of each shard that a restart keeps for followers.
-const REPLAYED_TAIL_COUNT: u64 = 512;
+const REPLAYED_TAIL_COUNT: u64 = 4096;
 
 /// The role in which a [`ShardHost`] has recently received messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +58,8 @@ pub struct ShardStatistics {
     pub sent_copy_count: u64,
     /// Whole copies that this host installed.
     pub installed_copy_count: u64,
+    /// Periods in which a copy had priority over new calls.
+    pub copy_priority_count: u64,
     /// Checkpoints started.
     pub checkpoint_count: u64,
     /// Shards served as a primary now.
@@ -120,6 +123,7 @@ impl ShardHost {
                 disk,
                 outputs: VecDeque::new(),
                 statistics: ShardStatistics::default(),
+                contention: Contention::default(),
                 is_draining: false,
                 multicast_source: MulticastSource::default(),
                 commit_interval: Duration::ZERO,
@@ -179,9 +183,12 @@ impl ShardHost {
         self.replica_active_until = context.now + ACTIVITY_DURATION;
         let ReplicaMessage { shard, epoch, body } = message;
         self.split_ancestor(context, shard);
+        if let Body::ToBackup { message: ToBackup::Append { entries, .. }, .. } = &body {
+            self.environment.record_inputs(context, entries.iter().map(Bytes::len), || shard);
+        }
         let replica = match body {
             Body::ToBackup { .. } => self.table.get_or_create(shard),
-            Body::ToPrimary { .. } => {
+            Body::ToPrimary { .. } | Body::Yield => {
                 self.table.find_by_hash(get_replica_key(shard)).filter(|found| found.shard == shard)
             }
         };
@@ -189,6 +196,15 @@ impl ShardHost {
             self.touched.push(get_replica_key(shard));
             replica.handle_message(context, &mut self.environment, from, epoch, body);
         }
+    }
+
+    /// Records a multicast that this peer has received, as load that competes with copies. Returns whether there is output.
+    pub fn record_broadcast(&mut self, context: &Context, broadcast: &Broadcast) -> bool {
+        if let Broadcast::Message { group, message, .. } = broadcast {
+            let get_shard = || context.directory.find_shard(group.get_hash());
+            self.environment.record_inputs(context, std::iter::once(message.get_size()), get_shard);
+        }
+        !self.environment.outputs.is_empty()
     }
 
     /// Handles assignments. The directory must have reached their versions.

@@ -11,6 +11,7 @@
 //! - A member of a configuration holds the whole shard, backlog included.
 
 mod backup;
+mod contention;
 mod disk;
 mod host;
 mod message;

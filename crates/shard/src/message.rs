@@ -25,6 +25,8 @@ pub(crate) enum Body {
         round: u64,
         message: ToPrimary,
     },
+    /// Asks the primary for fewer calls, because they compete with a copy that the sender is sending. It has no epoch.
+    Yield,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

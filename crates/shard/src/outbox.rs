@@ -1,6 +1,7 @@
 //! Outgoing messages, and the environment that every handler of this crate receives.
 
 use crate::ShardStatistics;
+use crate::contention::Contention;
 use crate::disk::Disk;
 use crate::message::{Body, ReplicaMessage};
 use listcast_directory::{Context, Epoch, ShardId, ShardReport};
@@ -78,6 +79,7 @@ pub(crate) struct Environment {
     pub disk: Disk,
     pub outputs: VecDeque<ShardOutput>,
     pub statistics: ShardStatistics,
+    pub contention: Contention,
     pub is_draining: bool,
     pub multicast_source: MulticastSource,
     /// The shortest time between two small batches of a primary.

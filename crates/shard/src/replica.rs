@@ -143,6 +143,11 @@ impl Replica {
                 }
                 _ => {}
             },
+            Body::Yield => {
+                if let Role::Primary(primary) = &mut self.role {
+                    primary.handle_yield_request(context.now);
+                }
+            }
         }
     }
 

@@ -16,11 +16,13 @@ use listcast_storage::{Row, StorageError};
 use listcast_wire::{decode, encode};
 use std::collections::{BTreeMap, VecDeque};
 
-const PART_BYTES: usize = 64 << 10;
+pub(crate) const PART_BYTES: usize = 64 << 10;
 /// A batch of the state ends with the group that reaches this size, so most batches are one part.
 const BATCH_BYTES: usize = PART_BYTES * 3 / 4;
-/// The number of parts that may be unacknowledged.
+/// The number of parts that may be unacknowledged. On a saturated uplink, each append waits behind them.
 const WINDOW_PART_COUNT: u64 = 8;
+/// The same while the copy has priority over new calls.
+const PRIORITY_WINDOW_PART_COUNT: u64 = 32;
 
 pub(crate) struct OutgoingTransfer {
     /// Present until its last batch is taken.
@@ -74,8 +76,10 @@ impl OutgoingTransfer {
         &mut self,
         copy: &mut ShardCopy,
         disk: &mut Disk,
+        has_priority: bool,
     ) -> Result<Option<(u64, TransferPart)>, StorageError> {
-        if self.is_end_sent || self.sent_count >= self.acked_count + WINDOW_PART_COUNT {
+        let window_part_count = if has_priority { PRIORITY_WINDOW_PART_COUNT } else { WINDOW_PART_COUNT };
+        if self.is_end_sent || self.sent_count >= self.acked_count + window_part_count {
             return Ok(None);
         }
         let part = if self.is_state_sent() {

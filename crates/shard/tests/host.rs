@@ -241,6 +241,20 @@ fn copy_with_a_missing_group_row_stays_damaged_across_restarts() {
 }
 
 #[test]
+fn draining_primary_activates_no_configuration_while_the_whole_cluster_stops() {
+    let mut harness = Harness::new(DAY);
+    let activation_count = harness.assignment.activation_count;
+    harness.host.begin_drain();
+    (harness.assignment.epoch, harness.assignment.target) = (harness.assignment.epoch + 1, Vec::new());
+    harness.send_assignment();
+    harness.advance_time(Duration::from_secs(1));
+    assert_eq!(harness.assignment.activation_count, activation_count);
+    harness.assignment.target = vec![harness.get_endpoint(CALLER)];
+    harness.send_assignment();
+    assert_eq!(harness.assignment.activation_count, activation_count + 1);
+}
+
+#[test]
 fn memberships_of_a_peer_that_confirms_nothing_are_bounded() {
     let run_membership = |harness: &mut Harness, has_message: bool| {
         harness.run_call(Operation::Join { peer: Some(OFFLINE_PEER) }, None)?;

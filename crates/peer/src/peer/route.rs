@@ -170,6 +170,7 @@ impl Peer {
                 }
                 ForwardOutput::Deliver { body } => match listcast_wire::decode(&body) {
                     Ok(broadcast) => {
+                        self.unflushed.shards |= self.shards.record_broadcast(&context, &broadcast);
                         self.member.handle_broadcast(&context, broadcast);
                         self.unflushed.member = true;
                     }

@@ -3,7 +3,7 @@
 use crate::message::{Body, ToBackup, ToPrimary};
 use crate::outbox::Environment;
 use crate::state::copy::ShardCopy;
-use crate::transfer::OutgoingTransfer;
+use crate::transfer::{OutgoingTransfer, PART_BYTES};
 use listcast_directory::{Assignment, LogPosition};
 use listcast_storage::StorageError;
 use listcast_wire::{Endpoint, Lane, Time};
@@ -46,6 +46,7 @@ pub(super) struct Follower {
     timed_append: Option<(u64, Time)>,
     /// The smoothed time from an append to its durable ack.
     pub ack_latency: Duration,
+    min_ack_latency: Duration,
     pub is_stalled: bool,
     /// Whether a transfer has timed out since this follower last had a durable copy. That restarts its waiting time.
     pub has_timed_out: bool,
@@ -65,6 +66,7 @@ impl Follower {
             retry_count: 0,
             timed_append: None,
             ack_latency: Duration::from_millis(30),
+            min_ack_latency: Duration::MAX,
             is_stalled: false,
             has_timed_out: false,
         }
@@ -92,6 +94,16 @@ impl Follower {
     /// Returns whether this follower has the state of a whole copy that is not durable yet.
     pub fn has_partial_copy(&self) -> bool {
         matches!(&self.mode, Mode::Transferring(transfer, _) if transfer.is_state_received())
+    }
+
+    /// Returns when a running copy started or last had a part acknowledged.
+    pub fn get_copy_progress_time(&self) -> Option<Time> {
+        if let Mode::Transferring(_, progress_time) = self.mode { Some(progress_time) } else { None }
+    }
+
+    /// Returns how much later than at its fastest this follower acknowledges, if it has a whole copy.
+    pub fn get_queueing_delay(&self) -> Option<Duration> {
+        (self.durable_index > 0 && !self.is_stalled).then(|| self.ack_latency.saturating_sub(self.min_ack_latency))
     }
 
     pub fn get_waiting_time(&self, now: Time) -> Duration {
@@ -122,6 +134,7 @@ impl Follower {
                     && self.retry_count <= 1
                 {
                     self.ack_latency = (self.ack_latency * 3 + (now - sent_time)) / 4;
+                    self.min_ack_latency = self.min_ack_latency.min(now - sent_time);
                 }
                 if durable_index > self.durable_index || received_index > self.received_index {
                     self.record_progress(now);
@@ -218,10 +231,12 @@ impl Follower {
         assignment: &Assignment,
         copy: &mut ShardCopy,
         (released_index, trim_index): (u64, u64),
+        has_priority: bool,
     ) -> Result<(), StorageError> {
         while let Mode::Transferring(transfer, _) = &mut self.mode
-            && let Some((number, part)) = transfer.poll_part(copy, &mut environment.disk)?
+            && let Some((number, part)) = transfer.poll_part(copy, &mut environment.disk, has_priority)?
         {
+            environment.contention.traffic.copy_bytes += PART_BYTES as u64;
             self.send_message(environment, assignment, Lane::Bulk, ToBackup::Transfer { number, part });
         }
         let can_append = match &self.mode {
@@ -245,6 +260,7 @@ impl Follower {
             }
             let entries = copy.log.get_entries(self.sent_index, through, MAX_APPEND_BYTES);
             self.sent_index += entries.len() as u64;
+            environment.contention.traffic.call_bytes += copy.log.get_bytes_between(previous.index, self.sent_index);
             if !entries.is_empty() {
                 self.timed_append.get_or_insert((self.sent_index, now));
             }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod calls;
+mod copy_priority;
 mod expiry;
 mod fan_out;
 mod fetch;
@@ -45,6 +46,8 @@ pub(crate) struct Primary {
     phase_start: Time,
     /// The index of this epoch's first entry, or `None` while recovery reads the replicas.
     start_index: Option<u64>,
+    /// How long recovery waits for members that are starting. It takes a pass over the groups, so it is computed once.
+    restart_timeout: Option<Duration>,
     followers: Vec<Follower>,
     round_count: u64,
     /// The entries up to this index may be sent to followers. Later ones wait for a batch.
@@ -53,6 +56,7 @@ pub(crate) struct Primary {
     release_deadline: Option<Time>,
     batch: replication::Batch,
     spares: spares::Spares,
+    copy_priority: copy_priority::CopyPriority,
     commit_index: u64,
     local_durable_index: u64,
     /// Since when the local disk has made no progress with released entries.
@@ -97,12 +101,14 @@ impl Primary {
             assignment,
             phase_start: context.now,
             start_index: None,
+            restart_timeout: None,
             followers: Vec::new(),
             round_count: 0,
             released_index: 0,
             release_deadline: None,
             batch: replication::Batch::default(),
             spares: spares::Spares::default(),
+            copy_priority: copy_priority::CopyPriority::default(),
             commit_index: 0,
             local_durable_index: 0,
             local_waiting_since: None,

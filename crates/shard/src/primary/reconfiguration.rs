@@ -105,7 +105,9 @@ impl Leader<'_> {
         if self.primary.resignation.is_some() || (self.primary.is_settled && !must_leave) {
             return;
         }
-        if self.primary.proposal.is_none() {
+        // While the whole cluster stops, each member that a configuration drops would need a whole copy after the start.
+        let is_cluster_stopping = self.environment.is_draining && self.primary.assignment.target.is_empty();
+        if self.primary.proposal.is_none() && !is_cluster_stopping {
             self.propose_configuration();
         }
         let (shard, epoch) = (self.primary.assignment.shard, self.primary.epoch());

@@ -12,6 +12,10 @@ use std::time::Duration;
 
 /// How long recovery waits for live replicas beyond its quorum. One with a longer log would need a whole copy later.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(150);
+/// After a restart, recovery waits for the other members to start too, for about as long as a whole copy would take. A
+/// member that returns later needs one.
+const RESTART_TIMEOUT_PER_MESSAGE: Duration = Duration::from_micros(40);
+const MAX_RESTART_TIMEOUT: Duration = Duration::from_secs(5);
 const BLOCKED_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A log that is neither absent, damaged nor visibly rolled back.
@@ -32,6 +36,11 @@ fn is_recovery_safe(settings: &ClusterSettings, active: &Configuration, logs: &[
     unrestarted_count >= read_quorum || logs.len() >= member_count.min(read_quorum + 1)
 }
 
+fn get_restart_timeout(copy: &ShardCopy) -> Duration {
+    let message_count: u64 = copy.groups.values().map(|group| group.get_retained_count()).sum();
+    (RESTART_TIMEOUT_PER_MESSAGE * message_count.try_into().unwrap_or(u32::MAX)).min(MAX_RESTART_TIMEOUT)
+}
+
 impl Primary {
     pub(super) fn recover_log(
         &mut self,
@@ -49,6 +58,7 @@ impl Primary {
         let is_member = |endpoint: Endpoint| active.members.iter().any(|member| member.index == endpoint.index);
         let members = self.followers.iter().filter(|follower| is_member(follower.endpoint));
         let has_straggler = members.clone().any(|follower| follower.get_probed_position().is_none());
+        let is_member_absent = has_straggler || members.clone().count() + 1 < active.members.len();
         let answers = members.map(|follower| (follower.endpoint, follower.get_probed_position().flatten()));
         let logs: Vec<IntactLog> = answers
             .chain(is_member(context.local).then_some((context.local, own_position)))
@@ -59,9 +69,15 @@ impl Primary {
         if has_straggler && context.now < straggler_deadline {
             return self.schedule_review(straggler_deadline);
         }
+        let is_restart = is_member_absent && logs.iter().all(|log| !active.members.contains(&log.holder));
+        let restart_deadline = (copy.as_ref().filter(|_| is_restart))
+            .map(|copy| self.phase_start + *self.restart_timeout.get_or_insert_with(|| get_restart_timeout(copy)))
+            .filter(|deadline| context.now < *deadline);
         // The local log is last, so it wins a tie.
         match logs.iter().max_by_key(|log| log.position) {
-            Some(best) if is_recovery_safe(context.directory.settings(), active, &logs) => {
+            Some(best)
+                if restart_deadline.is_none() && is_recovery_safe(context.directory.settings(), active, &logs) =>
+            {
                 self.next_report_time = context.now;
                 if best.holder == context.local {
                     self.adopt_log(context, environment, copy);
@@ -75,6 +91,7 @@ impl Primary {
                 let (shard, best_holder) = (self.assignment.shard, best.map(|log| log.holder));
                 let report = ShardReport::Blocked { shard, epoch: self.epoch(), missing_replicas, best_holder };
                 self.repeat_report(context.now, environment, BLOCKED_REPORT_INTERVAL, report);
+                restart_deadline.into_iter().for_each(|deadline| self.schedule_review(deadline));
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Appends entries, replicates them in batches, and releases the outputs that a commit makes true.
 
 use super::follower::Follower;
-use super::{Leader, Primary};
+use super::{Leader, Primary, copy_priority};
 use crate::outbox::ShardOutput;
 use crate::state::entry::{Entry, get_tick_interval};
 use listcast_directory::Configuration;
@@ -48,6 +48,9 @@ impl Primary {
 
     pub(super) fn get_release_time(&self) -> Option<Time> {
         let deadline = self.release_deadline?;
+        if self.is_throttled() {
+            return Some(deadline.max(self.batch.start_time + copy_priority::THROTTLED_INTERVAL));
+        }
         if !self.is_steady() || self.batch.entry_count >= FULL_BATCH_ENTRY_COUNT {
             return Some(deadline);
         }
@@ -105,12 +108,10 @@ impl Leader<'_> {
 
     pub(super) fn replicate_entries(&mut self) -> Result<(), StorageError> {
         self.advance_commit();
+        self.update_copy_priority();
         let unreleased_bytes = self.copy.log.get_bytes_between(self.primary.released_index, u64::MAX);
-        if self
-            .primary
-            .get_release_time()
-            .is_some_and(|time| time <= self.context.now || unreleased_bytes >= MAX_LAZY_BYTES)
-        {
+        let is_batch_large = unreleased_bytes >= MAX_LAZY_BYTES && !self.primary.is_throttled();
+        if self.primary.get_release_time().is_some_and(|time| time <= self.context.now || is_batch_large) {
             self.release_entries();
             // Another shard's sync may have made the entries durable already.
             self.advance_commit();
@@ -134,7 +135,8 @@ impl Leader<'_> {
             is_copy_running |= is_sequential && follower.is_copying();
             follower.send_probe(context.now, environment, &primary.assignment);
             let released_index = primary.spares.get_released_index(rank, follower).unwrap_or(primary.released_index);
-            follower.send_log(context.now, environment, &primary.assignment, copy, (released_index, trim_index))?;
+            let (indexes, has_priority) = ((released_index, trim_index), primary.copy_priority.has_priority());
+            follower.send_log(context.now, environment, &primary.assignment, copy, indexes, has_priority)?;
             primary.is_settled &= was_fit == (follower.is_stalled, follower.durable_index > 0);
             is_state_sent |= follower.get_needed_index() > Some(primary.released_index);
         }

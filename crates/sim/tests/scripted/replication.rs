@@ -63,3 +63,28 @@ fn second_learner_with_a_stalled_disk_is_replaced_too() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn member_with_a_backlog_that_starts_late_after_a_power_loss_needs_no_copy() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    for _ in 0..100_000 {
+        let send = simulation.create_send(SENDER, 10, false);
+        simulation.start_call(SENDER, GROUP, send, SECOND).unwrap();
+        simulation.advance_time(MILLISECOND / 100)?;
+    }
+    simulation.advance_time(SECOND * 5)?;
+    let late_peer = list_replicas(&simulation)[1];
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::CutPower))?;
+    apply_faults(&mut simulation, STORAGE_PEERS.filter(|peer| *peer != late_peer).map(Fault::Start))?;
+    simulation.schedule_fault(SECOND * 4, Fault::Start(late_peer));
+    simulation.advance_time(SECOND * 10)?;
+    save_message(&mut simulation)?;
+    assert_eq!(STORAGE_PEERS.map(|peer| simulation.get_counter(peer, "shard_sent_copy_count")).sum::<u64>(), 0);
+
+    // A member that never returns only delays the recovery.
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::CutPower))?;
+    apply_faults(&mut simulation, STORAGE_PEERS.filter(|peer| *peer != late_peer).map(Fault::Start))?;
+    simulation.advance_time(SECOND * 10)?;
+    save_message(&mut simulation)
+}
