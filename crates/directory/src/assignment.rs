@@ -152,6 +152,13 @@ pub enum ShardReport {
         /// Whether the target should have one peer more than the cluster's replica count.
         needs_extra_replica: bool,
     },
+    /// The primary cannot activate a configuration before a whole copy has ended, and that copy is making progress.
+    Copying {
+        /// The shard.
+        shard: ShardId,
+        /// The primary's epoch.
+        epoch: Epoch,
+    },
 }
 
 /// A message from the controllers to a shard replica.

@@ -26,6 +26,7 @@ impl ShardTable {
             | ShardReport::Blocked { shard, epoch, .. }
             | ShardReport::Stalled { shard, epoch, .. }
             | ShardReport::Backlog { shard, epoch, .. }
+            | ShardReport::Copying { shard, epoch }
             | ShardReport::Oversized { shard, epoch } => (shard, epoch),
         };
         let Some(assignment) =
@@ -52,6 +53,8 @@ impl ShardTable {
                 self.dirty_shards.insert(shard);
             }
             ShardReport::Oversized { .. } if assignment.is_activated() => self.split_oversized_shard(draft, shard),
+            // Another primary would start the copy over.
+            ShardReport::Copying { .. } if !assignment.is_activated() => self.arm_watch(draft.now, shard),
             ShardReport::Backlog { needs_extra_replica, .. } => {
                 self.set_extra_replica(draft, assignment, needs_extra_replica);
             }

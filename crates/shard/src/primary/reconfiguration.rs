@@ -19,6 +19,8 @@ const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Each such replacement quadruples the timeout, this many times at most. If every candidate is slow, as on overloaded
 /// machines, each would otherwise be replaced before its copy is durable.
 const MAX_REPLACEMENT_BACKOFF_COUNT: u32 = 2;
+/// The controllers replace a primary that has neither activated nor reported a copy for 2 s.
+const COPY_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const SLOW_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Primary {
@@ -121,6 +123,13 @@ impl Leader<'_> {
             self.primary.next_report_time = now;
             self.append_barrier();
             self.primary.release_deadline = Some(now);
+        } else if !self.primary.is_activated() && self.primary.followers.iter().any(Follower::is_copying) {
+            self.primary.repeat_report(
+                now,
+                self.environment,
+                COPY_REPORT_INTERVAL,
+                ShardReport::Copying { shard, epoch },
+            );
         } else if let Some(report) = self.create_target_report() {
             self.primary.repeat_report(now, self.environment, SLOW_REPORT_INTERVAL, report);
         } else {

@@ -25,6 +25,10 @@ struct IntactLog {
     position: LogPosition,
 }
 
+fn count_unrestarted_logs(active: &Configuration, logs: &[IntactLog]) -> usize {
+    logs.iter().filter(|log| active.members.contains(&log.holder)).count()
+}
+
 /// Returns whether every committed entry is in one of `logs`, and no further entry can commit under `active`.
 ///
 /// A process that has not restarted has all that it acknowledged, so `N - W + 1` of those meet every write quorum.
@@ -32,8 +36,7 @@ struct IntactLog {
 fn is_recovery_safe(settings: &ClusterSettings, active: &Configuration, logs: &[IntactLog]) -> bool {
     let member_count = active.members.len();
     let read_quorum = member_count.saturating_sub(settings.get_write_quorum(member_count)) + 1;
-    let unrestarted_count = logs.iter().filter(|log| active.members.contains(&log.holder)).count();
-    unrestarted_count >= read_quorum || logs.len() >= member_count.min(read_quorum + 1)
+    count_unrestarted_logs(active, logs) >= read_quorum || logs.len() >= member_count.min(read_quorum + 1)
 }
 
 fn get_restart_timeout(copy: &ShardCopy) -> Duration {
@@ -69,7 +72,7 @@ impl Primary {
         if has_straggler && context.now < straggler_deadline {
             return self.schedule_review(straggler_deadline);
         }
-        let is_restart = is_member_absent && logs.iter().all(|log| !active.members.contains(&log.holder));
+        let is_restart = is_member_absent && count_unrestarted_logs(active, &logs) == 0;
         let restart_deadline = (copy.as_ref().filter(|_| is_restart))
             .map(|copy| self.phase_start + *self.restart_timeout.get_or_insert_with(|| get_restart_timeout(copy)))
             .filter(|deadline| context.now < *deadline);

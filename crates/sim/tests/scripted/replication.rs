@@ -1,6 +1,6 @@
 //! The cost of replication, and the fallback to the replica that a write quorum does not need.
 
-use listcast_sim::{DiskCondition, Fault, Simulation};
+use listcast_sim::{DiskCondition, DiskDamage, Fault, Simulation};
 
 use crate::support::*;
 
@@ -86,5 +86,23 @@ fn member_with_a_backlog_that_starts_late_after_a_power_loss_needs_no_copy() -> 
     apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::CutPower))?;
     apply_faults(&mut simulation, STORAGE_PEERS.filter(|peer| *peer != late_peer).map(Fault::Start))?;
     simulation.advance_time(SECOND * 10)?;
+    save_message(&mut simulation)
+}
+
+#[test]
+fn primary_that_must_copy_before_it_activates_is_not_replaced() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (2, 2);
+        configuration.uplink_bytes_per_second = 250_000;
+    })?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    // The copy takes about 45 s, and the controllers' longest timeout is 32 s.
+    for _ in 0..2500 {
+        let send = simulation.create_send(SENDER, 4096, false);
+        acknowledge_call(&mut simulation, SENDER, send)?;
+    }
+    let primary = list_replicas(&simulation)[0];
+    apply_faults(&mut simulation, [Fault::DamageDisk(primary, DiskDamage::Erase), Fault::Start(primary)])?;
+    simulation.advance_time(SECOND * 300)?;
     save_message(&mut simulation)
 }
