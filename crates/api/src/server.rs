@@ -1,10 +1,15 @@
 //! Starts and stops the API.
 
 use crate::{http::build_router, state::ApiState};
-use axum::serve::ListenerExt;
+use axum::{
+    Router,
+    serve::{Listener, ListenerExt},
+};
 use listcast_node::{Node, NodeError};
+use listcast_unix_socket::{UnixStream, bind_listener};
 use socket2::{SockRef, TcpKeepalive};
 use std::{
+    fmt::Debug,
     io,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -19,21 +24,34 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A running API server.
 pub struct ApiServer {
     state: Arc<ApiState>,
+    router: Router,
 }
 
 impl ApiServer {
     /// Serves the API of `node` on `listener`, in tasks of the current runtime. `token` is the bearer token.
     pub fn start(listener: TcpListener, node: Node, token: String) -> Self {
         let state = Arc::new(ApiState::new(node, token));
+        let server = Self { router: build_router(state.clone()), state };
         let listener = listener.tap_io(|stream| {
             if let Err(error) = configure_stream(stream) {
                 tracing::debug!(%error, "cannot set the options of an API connection");
             }
         });
-        let server = axum::serve(listener, build_router(state.clone()))
-            .with_graceful_shutdown(state.stopped.clone().cancelled_owned());
-        state.tasks.spawn(server.into_future());
-        Self { state }
+        server.serve_listener(listener);
+        server
+    }
+
+    /// Also serves the API on an abstract Unix socket, and returns its name. Fails outside Linux.
+    pub fn add_unix_socket(&self) -> io::Result<String> {
+        let name = format!("listcast-{}-{}", self.state.node.peer_id(), std::process::id());
+        self.serve_listener(UnixListener(bind_listener(&name)?));
+        Ok(name)
+    }
+
+    fn serve_listener(&self, listener: impl Listener<Addr: Debug>) {
+        let server = axum::serve(listener, self.router.clone())
+            .with_graceful_shutdown(self.state.stopped.clone().cancelled_owned());
+        self.state.tasks.spawn(server.into_future());
     }
 
     /// Drains and stops the node while the API still answers, then closes the connections. Fails if an error
@@ -47,6 +65,26 @@ impl ApiServer {
             tracing::debug!("an API client did not read its last results");
         }
         result
+    }
+}
+
+struct UnixListener(tokio::net::UnixListener);
+
+impl Listener for UnixListener {
+    type Io = UnixStream;
+    type Addr = ();
+
+    async fn accept(&mut self) -> (UnixStream, ()) {
+        loop {
+            match Listener::accept(&mut self.0).await.0.try_into() {
+                Ok(stream) => return (stream, ()),
+                Err(error) => tracing::debug!(%error, "cannot register an API connection"),
+            }
+        }
+    }
+
+    fn local_addr(&self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -41,7 +41,7 @@ impl ConnectionArguments {
 
     /// Sends one HTTP request without a body. It is never retried: a repeated drain could stop a restarted node.
     pub async fn call_route<T: DeserializeOwned>(&self, method: Method, path: &str) -> anyhow::Result<T> {
-        let Credentials { address, token } = self.load_credentials()?;
+        let Credentials { address, token, .. } = self.load_credentials()?;
         let has_effect = !method.is_safe();
         let convert_error = |error: reqwest::Error| {
             let is_unknown = has_effect && !error.is_connect() && !error.is_builder();

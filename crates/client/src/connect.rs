@@ -3,6 +3,7 @@
 use crate::{ClientOptions, options::Credentials};
 use listcast_frames::{MAX_FRAME_BYTES, PEER_ID_HEADER, binary::SUBPROTOCOL};
 use listcast_group::{ErrorCode, OperationError};
+use listcast_unix_socket::UnixStream;
 use listcast_wire::PeerId;
 use socket2::{SockRef, TcpKeepalive};
 use std::{io, path::PathBuf, time::Duration};
@@ -11,6 +12,7 @@ use tokio_tungstenite::{
     WebSocketStream, client_async_with_config,
     tungstenite::{self, ClientRequestBuilder, http::StatusCode, protocol::WebSocketConfig},
 };
+use tokio_util::either::Either;
 
 const READ_BUFFER_BYTES: usize = 16 << 10;
 const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
@@ -18,7 +20,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 
-pub(crate) type Socket = WebSocketStream<TcpStream>;
+pub(crate) type Socket = WebSocketStream<Stream>;
+type Stream = Either<UnixStream, TcpStream>;
 
 /// Why a client has no connection.
 #[derive(Debug, thiserror::Error)]
@@ -88,7 +91,7 @@ pub(crate) async fn open_first_socket(options: &ClientOptions) -> Result<(Socket
 
 /// Makes one connection attempt, and returns the socket and the node's peer ID.
 pub(crate) async fn open_socket(options: &ClientOptions) -> Result<(Socket, PeerId), ConnectError> {
-    let Credentials { address, token } = options.load_credentials()?;
+    let Credentials { address, socket_name, token } = options.load_credentials()?;
     let uri = format!("ws://{address}/v1/stream").parse::<tungstenite::http::Uri>().ok();
     let Some(uri) = uri.filter(|uri| uri.port().is_some() && uri.path() == "/v1/stream") else {
         return Err(ConnectError::InvalidAddress(address));
@@ -97,7 +100,7 @@ pub(crate) async fn open_socket(options: &ClientOptions) -> Result<(Socket, Peer
         .with_header("Authorization", format!("Bearer {token}"))
         .with_sub_protocol(SUBPROTOCOL);
     let timeout = options.connect_timeout.max(Duration::from_secs(1));
-    match time::timeout(timeout, perform_handshake(&address, request)).await {
+    match time::timeout(timeout, perform_handshake(&address, socket_name.as_deref(), request)).await {
         Ok(Ok(connection)) => Ok(connection),
         Ok(Err(tungstenite::Error::Http(response))) if response.status() == StatusCode::UNAUTHORIZED => {
             Err(ConnectError::Unauthorized(address))
@@ -107,11 +110,26 @@ pub(crate) async fn open_socket(options: &ClientOptions) -> Result<(Socket, Peer
     }
 }
 
-async fn perform_handshake(address: &str, request: ClientRequestBuilder) -> tungstenite::Result<(Socket, PeerId)> {
+async fn open_stream(address: &str, socket_name: Option<&str>) -> io::Result<Stream> {
+    // The socket is unreachable from another network namespace, such as that of a container that mounts the directory.
+    if let Some(name) = socket_name
+        && let Ok(stream) = UnixStream::connect(name).await
+    {
+        return Ok(Either::Left(stream));
+    }
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_INTERVAL);
     SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+    Ok(Either::Right(stream))
+}
+
+async fn perform_handshake(
+    address: &str,
+    socket_name: Option<&str>,
+    request: ClientRequestBuilder,
+) -> tungstenite::Result<(Socket, PeerId)> {
+    let stream = open_stream(address, socket_name).await?;
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_frame_size(Some(MAX_FRAME_BYTES))

@@ -38,6 +38,8 @@ enum Target {
 pub struct Credentials {
     /// The API's `HOST:PORT`.
     pub address: String,
+    /// The name of the API's abstract Unix socket, which the client tries before `address`.
+    pub socket_name: Option<String>,
     /// The bearer token.
     pub token: String,
 }
@@ -54,11 +56,15 @@ impl ClientOptions {
         let url = address.to_string();
         let address = url.trim().trim_start_matches("http://").trim_start_matches("ws://");
         let address = address.trim_end_matches('/').trim_end_matches("/v1/stream").to_owned();
-        Self::with_target(Target::Fixed(Credentials { address, token: token.as_ref().trim().to_owned() }))
+        Self::with_target(Target::Fixed(Credentials {
+            address,
+            socket_name: None,
+            token: token.as_ref().trim().to_owned(),
+        }))
     }
 
     /// Targets the node of `data_directory`. Each connection attempt reads the address and the token from it, so the
-    /// client follows a node that restarts on another port or with a new token.
+    /// client follows a node that restarts on another port or with a new token. It prefers the node's Unix socket to TCP.
     pub fn from_data_directory(data_directory: impl Into<PathBuf>) -> Self {
         Self::with_target(Target::DataDirectory(data_directory.into()))
     }
@@ -84,7 +90,7 @@ impl ClientOptions {
                 let addresses: NodeAddresses = serde_json::from_str(&read_text(&path)?)
                     .map_err(|error| ConnectError::File { path, cause: error.into() })?;
                 let token = read_text(&directory.join(TOKEN_FILE_NAME))?.trim().to_owned();
-                Ok(Credentials { address: addresses.api.to_string(), token })
+                Ok(Credentials { address: addresses.api.to_string(), socket_name: addresses.api_socket, token })
             }
         }
     }

@@ -27,12 +27,15 @@ pub const TOKEN_FILE_NAME: &str = "api.token";
 const MAX_MESSAGE_BYTES: usize = 512;
 
 /// The addresses that a node has bound.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeAddresses {
     /// The UDP address for other peers.
     pub listen: SocketAddr,
     /// The TCP address of the local API.
     pub api: SocketAddr,
+    /// The name of the abstract Unix socket that serves the same API, on Linux.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub api_socket: Option<String>,
 }
 
 impl NodeAddresses {

@@ -160,7 +160,8 @@ impl LocalCluster {
 
     /// Returns the addresses and the token of a node that has started at least once.
     pub fn get_node(&self, index: usize) -> Result<NodeInfo> {
-        let addresses = self.lock_nodes()[index].addresses.with_context(|| format!("node {index} has no address"))?;
+        let addresses =
+            self.lock_nodes()[index].addresses.clone().with_context(|| format!("node {index} has no address"))?;
         let token_file = self.get_data_directory(index).join(TOKEN_FILE_NAME);
         let token = fs::read_to_string(&token_file).with_context(|| format!("cannot read {}", token_file.display()))?;
         Ok(NodeInfo { listen_address: addresses.listen, api_address: addresses.api, api_token: token.trim().into() })
@@ -222,7 +223,7 @@ impl LocalCluster {
     /// Like [`LocalCluster::spawn_node`], with further `arguments` for this start only.
     pub fn spawn_node_with_arguments(&self, index: usize, arguments: &[&str]) -> Result<()> {
         ensure!(self.get_process_id(index).is_none(), "node {index} is running already");
-        let NodeAddresses { listen, api } = self.choose_addresses(index)?;
+        let NodeAddresses { listen, api, .. } = self.choose_addresses(index)?;
         let mut command = self.create_command("node", index);
         command.args([format!("--listen={listen}"), format!("--api={api}")]);
         command
@@ -274,7 +275,7 @@ impl LocalCluster {
     }
 
     fn choose_addresses(&self, index: usize) -> Result<NodeAddresses> {
-        let (listen_port, api_port) = match (self.options.base_port, self.lock_nodes()[index].addresses) {
+        let (listen_port, api_port) = match (self.options.base_port, &self.lock_nodes()[index].addresses) {
             (Some(base_port), _) => {
                 let api_port = u16::try_from(usize::from(base_port) + 2 * index + 1);
                 let api_port =
@@ -285,6 +286,7 @@ impl LocalCluster {
             (None, None) => (0, 0),
         };
         Ok(NodeAddresses {
+            api_socket: None,
             listen: (self.options.listen_ip, listen_port).into(),
             api: (Ipv4Addr::LOCALHOST, api_port).into(),
         })
@@ -295,7 +297,7 @@ impl LocalCluster {
         let nodes = self.lock_nodes();
         let others = self.options.seeds.iter().cloned();
         let running = nodes.iter().enumerate().filter(|&(other, node)| other != index && node.process.is_some());
-        let addresses = running.filter_map(|(_, node)| node.addresses).take(LOCAL_SEED_COUNT);
+        let addresses = running.filter_map(|(_, node)| node.addresses.as_ref()).take(LOCAL_SEED_COUNT);
         addresses.map(|addresses| SocketAddr::new(ip, addresses.listen.port()).to_string()).chain(others).collect()
     }
 

@@ -13,8 +13,8 @@ use std::sync::Arc;
 impl Backend for LocalCluster {
     fn connect_application(&self, index: usize) -> BoxFuture<'_, Result<Arc<dyn Connection>>> {
         Box::pin(async move {
-            let node = self.get_node(index)?;
-            Ok(Arc::new(Client::connect(ClientOptions::new(node.api_address, node.api_token)).await?) as _)
+            let options = ClientOptions::from_data_directory(self.get_data_directory(index));
+            Ok(Arc::new(Client::connect(options).await?) as _)
         })
     }
 

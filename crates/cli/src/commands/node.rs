@@ -68,9 +68,12 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let node = Node::start(arguments.into_node_options()).await?;
     #[cfg(target_os = "linux")]
     tokio::spawn(crate::scheduling::select_scheduling_policy(node.clone()));
-    let addresses = NodeAddresses { listen: node.local_address(), api: listener.local_addr()? };
+    let api = listener.local_addr()?;
     let server = ApiServer::start(listener, node.clone(), load_api_token(&data_directory)?);
-    if let Err(error) = write_addresses(&data_directory, addresses) {
+    let api_socket =
+        server.add_unix_socket().inspect_err(|error| tracing::debug!(%error, "the API has no Unix socket"));
+    let addresses = NodeAddresses { listen: node.local_address(), api, api_socket: api_socket.ok() };
+    if let Err(error) = write_addresses(&data_directory, &addresses) {
         // A node on a full disk still has data to serve.
         tracing::warn!(%error, "cannot write {}; commands need --api", NodeAddresses::FILE_NAME);
     }
@@ -133,9 +136,9 @@ impl NodeArguments {
 }
 
 /// Renames a complete file into position, so that no reader sees a partial one.
-fn write_addresses(data_directory: &Path, addresses: NodeAddresses) -> std::io::Result<()> {
+fn write_addresses(data_directory: &Path, addresses: &NodeAddresses) -> std::io::Result<()> {
     let path = data_directory.join(NodeAddresses::FILE_NAME);
     let temporary_path = path.with_extension("tmp");
-    fs::write(&temporary_path, serde_json::to_vec(&addresses)?)?;
+    fs::write(&temporary_path, serde_json::to_vec(addresses)?)?;
     fs::rename(temporary_path, path)
 }

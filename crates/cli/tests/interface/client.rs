@@ -71,3 +71,22 @@ async fn takeover_ends_the_subscription_and_not_the_client() {
     assert_eq!(await_in_time(subscription.recv()).await.unwrap_err().code, ErrorCode::TakenOver);
     assert_eq!(first.send(&room, "a").await, Ok(1));
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn either_socket_suffices_and_both_need_the_token() {
+    let cluster = start_cluster(1).await;
+    let (source, copy) = (cluster.get_data_directory(0), tempfile::tempdir().unwrap());
+    for (field, unreachable_value) in [("api", "127.0.0.1:0"), ("api_socket", "listcast-test-absent")] {
+        let text = std::fs::read_to_string(source.join("addresses.json")).unwrap();
+        let mut addresses: serde_json::Value = text.parse().unwrap();
+        addresses[field] = unreachable_value.into();
+        std::fs::write(copy.path().join("addresses.json"), addresses.to_string()).unwrap();
+        let connect = || Client::connect(ClientOptions::from_data_directory(copy.path()));
+        std::fs::write(copy.path().join("api.token"), "wrong").unwrap();
+        assert!(matches!(connect().await, Err(listcast_client::ConnectError::Unauthorized(_))), "without {field}");
+        std::fs::copy(source.join("api.token"), copy.path().join("api.token")).unwrap();
+        let client = connect().await.unwrap();
+        assert_eq!(client.get_status().await.unwrap()["peer_id"], client.peer_id().to_string());
+    }
+}
