@@ -3,8 +3,9 @@
 use super::changes::Changes;
 use super::disk::sync_directory;
 use super::log_writer::{LogEnd, LogWriter};
-use super::row_store::{Checkpoint, Metadata, RowStore};
+use super::row_store::{Checkpoint, Metadata, ROW_STORE_FILE, RowStore, StoreError};
 use super::shared::{Batch, Shared};
+use std::fs::OpenOptions;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
@@ -146,13 +147,24 @@ fn write_checkpoint(shared: &Shared, changes: &Changes, metadata: Metadata) -> O
         Some(rows) => rows,
         None => create_row_store(shared)?,
     };
+    let apply_queue = || {
+        let result = shared.retry_write(|| rows.file.apply_queue())?;
+        result.map_err(|error| shared.report_store_error(StoreError::Io(error))).ok()
+    };
+    apply_queue()?;
     let row_bytes = rows.commit_changes(changes, metadata).map_err(|error| shared.report_store_error(error)).ok()?;
+    apply_queue()?;
     shared.observed.row_bytes.store(row_bytes, Ordering::Relaxed);
     Some(())
 }
 
 fn create_row_store(shared: &Shared) -> Option<&RowStore> {
-    let rows = RowStore::open(&shared.directory).map_err(|error| shared.report_store_error(error)).ok()?;
-    shared.retry_write(|| sync_directory(&shared.directory))?;
+    let file = shared.retry_write(|| {
+        let path = shared.directory.join(ROW_STORE_FILE);
+        let file = OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path)?;
+        sync_directory(&shared.directory)?;
+        Ok(file)
+    })?;
+    let rows = RowStore::open(file, shared.disk.clone()).map_err(|error| shared.report_store_error(error)).ok()?;
     Some(shared.rows.get_or_init(|| rows))
 }

@@ -4,6 +4,7 @@
 //! of its own. `docs/disk-format.md` describes the files.
 
 mod changes;
+mod deferred_file;
 mod disk;
 mod health;
 mod log_format;

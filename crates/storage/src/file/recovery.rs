@@ -8,7 +8,7 @@ use super::log_format::{
 use super::log_writer::LogEnd;
 use super::row_store::{Checkpoint, ROW_STORE_FILE, RowStore, StoreError, is_damage};
 use bytes::Bytes;
-use std::fs::{self, File};
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -93,7 +93,7 @@ fn verify_directory(directory: &Path, disk: &Arc<dyn Disk>) -> Result<Recovered,
     ensure(is_pair, "the two log files do not belong together")?;
 
     // A crash during the first checkpoint may leave any row store or none, so the log decides whether one is needed.
-    let (rows, store_damage) = match RowStore::open(directory) {
+    let (rows, store_damage) = match open_row_store(directory, disk) {
         Ok(rows) => (Some(rows).filter(|rows| rows.initial_metadata.checkpoint.number > 0), None),
         Err(StoreError::Damaged(cause)) => (None, Some(cause)),
         Err(StoreError::Io(cause)) => return Err(classify_error(&directory.join(ROW_STORE_FILE), cause)),
@@ -108,7 +108,18 @@ fn verify_directory(directory: &Path, disk: &Arc<dyn Disk>) -> Result<Recovered,
             }
             (error, _) => error,
         })?;
+    // If there is no space for redb's repairs, the next checkpoint writes them.
+    if let Some(Ok(Err(cause))) = rows.as_ref().map(|rows| rows.file.apply_queue()) {
+        return Err(RecoveryError::Open(OpenError::Io { path: directory.join(ROW_STORE_FILE), cause }));
+    }
     Ok(Recovered { rows, checkpoint, payloads, log_end })
+}
+
+fn open_row_store(directory: &Path, disk: &Arc<dyn Disk>) -> Result<RowStore, StoreError> {
+    let file = OpenOptions::new().read(true).write(true).open(directory.join(ROW_STORE_FILE))?;
+    // A killed process may have left writes in the page cache, and what is recovered counts as durable.
+    disk.sync_file(&file)?;
+    RowStore::open(file, disk.clone())
 }
 
 fn read_header(path: &Path) -> Result<FileHeader, RecoveryError> {
