@@ -24,7 +24,7 @@ const BASE_PORT: u16 = 17_400;
 const PHASES: [&str; 2] = ["checkpointed", "logged"];
 const MESSAGE_COUNT: Sequence = 10;
 const ACKED_SEQUENCE: Sequence = 4;
-/// Enough messages of 4 KiB to cause a checkpoint.
+/// Two backlogs of this many messages of 4 KiB cause a checkpoint.
 const BACKLOG_COUNT: Sequence = 1100;
 
 fn get_fixture_directory() -> PathBuf {
@@ -83,9 +83,11 @@ async fn write_fixture() {
     let cluster = LocalCluster::start(options).await.unwrap();
     let clients = connect_clients(&cluster).await;
     write_groups(&clients, PHASES[0]).await;
-    let backlog = name_group(PHASES[0], "backlog");
-    clients[0].create_group(&backlog, vec![clients[1].peer_id()], false).await.unwrap();
-    send_range(&clients[0], &backlog, 1..=BACKLOG_COUNT).await;
+    for (purpose, member) in [("backlog", &clients[1]), ("second-backlog", &clients[2])] {
+        let backlog = name_group(PHASES[0], purpose);
+        clients[0].create_group(&backlog, vec![member.peer_id()], false).await.unwrap();
+        send_range(&clients[0], &backlog, 1..=BACKLOG_COUNT).await;
+    }
     wait_until(async || read_counters(&cluster, "storage_row_bytes").await.iter().all(|&size| size > 1 << 20)).await;
     let checkpoint_counts = read_counters(&cluster, "shard_checkpoint_count").await;
     write_groups(&clients, PHASES[1]).await;
