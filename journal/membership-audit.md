@@ -20,3 +20,6 @@ docs/architecture.md has the rules. A member of 100,000 such groups gets one fra
 
 **The price.** In a fleet, a shard has about as many members as memberships, so the digest saves nothing there. If none of 13,000
 has a message, a failover costs 125 exchanges a second for 100 s (extrapolated). That was not measured on real machines.
+
+With `listcast bench` (measured, on a busy machine), 200,000 groups on 16 nodes caused no audit. 30,000 groups on 100 nodes, some large
+enough for a multicast status, caused 988 audits within 2.1 s of the start. Their 38 rounds took 4 ms each on average, and 15 ms at most.
