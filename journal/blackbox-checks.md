@@ -83,11 +83,11 @@ There were three causes, and each showed only once the previous one was fixed.
 
 With all of them, three of three runs without `replace-all` pass. Earlier builds failed in `replace-all` after 272 s, and right
 after it at 580 s. One run with every fault was stopped after about 4 minutes, at the replacement of peer 9 of 20, with no timeout until then and without a check of its history.
-The copy is limited by the learner's checkpoints, one per 2 MiB, and does not take priority over new calls.
+The copy seemed limited by the learner's checkpoints, one per 2 MiB, and did not take priority over new calls.
 
 Run to its end with every fault, it failed twice, at the replacement of peer 11 and of peer 10. After the fixes in
 [the final check](final-check.md) it passes all 20 replacements and fails at the next fault, with one shard under-replicated after
-60 s and healed 3 s after the load. **This is open.** The next thing to try is a primary that admits fewer calls while a copy runs.
+60 s and healed 3 s after the load. [The priority of a copy](copy-priority.md) fixed that.
 
 ## A clock bound that was too small
 
