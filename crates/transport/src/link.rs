@@ -72,6 +72,7 @@ pub(crate) struct Link {
     pub receiver: Receiver,
     pub path: PathState,
     pub unacknowledged_budget: UnacknowledgedBudget,
+    pub is_last_ack_repair: bool,
     /// The latest time of a queued frame or an authentic packet.
     pub last_used_at: Time,
     pub last_heard_at: Option<Time>,
@@ -96,6 +97,7 @@ impl Link {
             channel,
             path: PathState::default(),
             unacknowledged_budget: UnacknowledgedBudget::default(),
+            is_last_ack_repair: false,
             last_used_at: now,
             last_heard_at: None,
             next_hello_at: now,

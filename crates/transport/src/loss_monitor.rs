@@ -28,15 +28,18 @@ pub(crate) struct UnacknowledgedBudget {
 }
 
 pub(crate) struct LossMonitor {
-    /// The loss-free acknowledgments that are still needed.
+    /// The loss-free acknowledgments that are still needed after the start, and after the latest repair.
+    initial_probation_count: u32,
     probation_count: u32,
+    /// The repairs since `probation_count` was last zero, without the retracted ones.
+    repair_count: u32,
     /// The acknowledgments that may be skipped before another frame must be acknowledged.
     skip_credit: u32,
 }
 
 impl Default for LossMonitor {
     fn default() -> Self {
-        Self { probation_count: INITIAL_PROBATION_COUNT, skip_credit: 0 }
+        Self { initial_probation_count: INITIAL_PROBATION_COUNT, probation_count: 0, repair_count: 0, skip_credit: 0 }
     }
 }
 
@@ -44,6 +47,14 @@ impl LossMonitor {
     /// Records an acknowledgment. `is_repair` says that it covers a segment whose first transmission never arrived.
     pub fn record_ack(&mut self, is_repair: bool) {
         self.probation_count = if is_repair { PROBATION_COUNT } else { self.probation_count.saturating_sub(1) };
+        self.repair_count =
+            if self.probation_count == 0 { 0 } else { self.repair_count.saturating_add(is_repair.into()) };
+        self.initial_probation_count = self.initial_probation_count.saturating_sub(1);
+    }
+
+    /// Withdraws a repair after the receiver has reported a duplicate: the first transmission had arrived.
+    pub fn retract_repair(&mut self) {
+        self.repair_count = self.repair_count.saturating_sub(1);
     }
 
     /// Records a frame that will be acknowledged.
@@ -59,7 +70,8 @@ impl LossMonitor {
         budget: &mut UnacknowledgedBudget,
         size: usize,
     ) -> bool {
-        if self.probation_count > 0 || peer_count < MIN_PEER_COUNT || self.skip_credit == 0 {
+        let is_on_probation = self.initial_probation_count > 0 || self.repair_count > 0;
+        if is_on_probation || peer_count < MIN_PEER_COUNT || self.skip_credit == 0 {
             return false;
         }
         if now >= budget.window_end {
@@ -98,6 +110,19 @@ mod tests {
         monitor.record_ack(true);
         (1..PROBATION_COUNT).for_each(|_| monitor.record_ack(false));
         assert_eq!(count_skipped_acks(&mut monitor, 100), 0);
+    }
+
+    #[test]
+    fn probation_ends_once_every_repair_is_retracted_or_old() {
+        let mut monitor = create_trusting_monitor();
+        (0..2).for_each(|_| monitor.record_ack(true));
+        monitor.retract_repair();
+        assert_eq!(count_skipped_acks(&mut monitor, 100), 0);
+        (0..PROBATION_COUNT).for_each(|_| monitor.record_ack(false));
+        assert_eq!(count_skipped_acks(&mut monitor, 100), SAMPLE_INTERVAL - 1);
+        monitor.record_ack(true);
+        monitor.retract_repair();
+        assert_eq!(count_skipped_acks(&mut monitor, 100), SAMPLE_INTERVAL - 1);
     }
 
     #[test]

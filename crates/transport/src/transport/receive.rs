@@ -190,6 +190,12 @@ impl Transport {
         link.last_used_at = now;
         link.last_heard_at = Some(now);
         let is_repair = header.ack.is_some_and(|ack| link.sender.is_repair(now, ack));
+        if let Some(ack) = header.ack
+            && std::mem::replace(&mut link.is_last_ack_repair, is_repair)
+            && ack.has_duplicate
+        {
+            self.loss_monitor.retract_repair();
+        }
         let stall_duration = link.sender.get_stall_duration(now).filter(|_| !is_repair);
         let sample = header.ack.and_then(|ack| link.sender.handle_ack(now, ack, &mut self.queued_bytes));
         link.path.is_searching &= sample.is_none();
