@@ -86,8 +86,7 @@ A cluster starts with 8 shards, so only the last row has a large fleet's ratio. 
 The reference of 3,273 µs shared its executable with a second variant, so a gain of a few percent would have been hidden. The
 guess behind huge pages and static linking was that TLB misses make a wake-up expensive. Huge pages would then have helped more. Fat
 link-time optimization, which release builds have, saved 15% in the same kind of run, so the amount of cold code matters more.
-Profile-guided optimization with thin link-time optimization is therefore the next thing to try. The benchmark kills its nodes, so
-the profile needs continuous mode (`%c`, `-runtime-counter-relocation`), which writes no value profile.
+[wake-up-path.md](wake-up-path.md) repeats these on idle machines, where each gains 2 to 3%, and measures profile-guided optimization.
 
 ## What a large fleet adds
 
