@@ -8,6 +8,7 @@ use crate::pacing::OutputPacer;
 use crate::replica::{Replica, Role, get_routing_group, redirect_message};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_replica_key};
 use crate::staging::{CheckpointLimits, Staging};
+use crate::state::copy::ShardCopy;
 use crate::state::persistence::load_copies;
 use crate::state::rows::decode_row;
 use bytes::Bytes;
@@ -296,13 +297,24 @@ impl ShardHost {
         disk.storage.set_unstaged_bytes(disk.unstored_bytes as u64);
         let pending_bytes = disk.storage.get_staged_bytes() + disk.unstored_bytes as u64;
         let is_full = disk.storage.get_health() == StorageHealth::Full;
-        let can_free_space = is_full && pending_bytes > 0 && !disk.storage.is_checkpoint_running();
+        // A changed group may have acknowledged messages that only a checkpoint trims.
+        let can_shrink = |copy: &ShardCopy| !copy.dirty_groups.is_empty() || copy.get_reclaimable_bytes().is_some();
+        let can_free_space = is_full
+            && !disk.storage.is_checkpoint_running()
+            && (pending_bytes > 0 || self.table.iter_copies().any(can_shrink));
         self.checkpoint_deadline = can_free_space.then(|| self.last_checkpoint_time + FULL_CHECKPOINT_INTERVAL);
         if disk.storage.is_checkpoint_running() {
             return;
         }
-        let is_urgent =
-            disk.needs_checkpoint || self.checkpoint_deadline.take_if(|deadline| *deadline <= now).is_some();
+        let must_free_space = self.checkpoint_deadline.take_if(|deadline| *deadline <= now).is_some();
+        // One copy per checkpoint bounds the pause, and the space that the row store needs before it frees any.
+        if must_free_space
+            && let Some(copy) = self.table.iter_copies_mut().max_by_key(|copy| copy.get_reclaimable_bytes())
+            && copy.get_reclaimable_bytes().is_some()
+        {
+            copy.rewrite_group_log(disk);
+        }
+        let is_urgent = disk.needs_checkpoint || must_free_space;
         if self.staging.is_none() {
             let create_limits =
                 || CheckpointLimits::new(&self.table, FxBuildHasher.hash_one((context.local_id, now.0)));

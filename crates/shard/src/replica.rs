@@ -232,6 +232,9 @@ impl Replica {
     }
 
     pub fn stage_checkpoint(&mut self, disk: &mut Disk) {
+        // The installed copy was compacted when the staging started.
+        let installed_count = usize::from(self.copy.is_some());
+        self.iter_copies().skip(installed_count).for_each(|copy| copy.compact_groups(disk));
         self.iter_copies().for_each(|copy| _ = copy.stage_groups(disk, usize::MAX));
         self.copy.iter_mut().for_each(|copy| copy.stage_header(disk));
     }

@@ -132,6 +132,12 @@ impl Harness {
         self.call_host(|host, context| host.handle_member_message(context, from, PeerId([CALLER; 16]), message));
     }
 
+    /// Returns the size of the durable rows whose keys start with the byte `table`.
+    fn get_stored_bytes(&self, table: u8) -> usize {
+        let storage = MemoryStorage::open(self.disk.capture_image(CrashOutcome::KEEP_ALL));
+        storage.scan_rows(&[table], &[table + 1], usize::MAX).unwrap().iter().map(|(_, value)| value.len()).sum()
+    }
+
     fn take_audits(&mut self) -> Vec<Audit> {
         let get_audit = |output| match output {
             ShardOutput::ToMember { message: ToMember::Audit(audit), .. } => Some(audit),
@@ -221,6 +227,55 @@ fn burst_is_stored_only_if_it_stays_unacknowledged_or_keeps_growing() {
     let mut harness = Harness::new(DAY);
     (0..6000).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
     assert!(harness.host.statistics().checkpoint_count > 1);
+}
+
+#[test]
+fn ack_frees_the_messages_after_those_of_an_offline_former_member() {
+    let mut harness = Harness::new(DAY);
+    let peer = Some(OFFLINE_PEER);
+    for operation in
+        [Operation::Join { peer }, create_send(), Operation::Ack { sequence: 1 }, Operation::Leave { peer }]
+    {
+        harness.run_call(operation, None).unwrap();
+    }
+    for sequence in 2..5 {
+        harness.run_call(create_send(), None).unwrap();
+        harness.run_call(Operation::Ack { sequence }, None).unwrap();
+        assert_eq!(harness.host.statistics().retained_messages, 1);
+    }
+}
+
+#[test]
+fn full_storage_deletes_the_messages_that_the_last_ack_of_a_large_group_releases() {
+    let mut harness = Harness::new(DAY);
+    harness.run_call(create_send(), None).unwrap();
+    for number in 10..250 {
+        harness.run_call(Operation::Join { peer: Some(PeerId([number; 16])) }, None).unwrap();
+    }
+    harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+    assert!(harness.get_stored_bytes(b'm') > 0);
+    harness.disk.set_full(true);
+    harness.run_call(Operation::Ack { sequence: 1 }, None).unwrap();
+    harness.advance_time(Duration::from_secs(5));
+    assert_eq!(harness.get_stored_bytes(b'm'), 0);
+}
+
+#[test]
+fn full_storage_deletes_obsolete_group_records_and_then_stays_idle() {
+    let mut harness = Harness::new(DAY);
+    harness.restart_with_silent_groups(3);
+    harness.call_count = 3;
+    let live_bytes = harness.get_stored_bytes(b'l');
+    harness.run_call(create_send(), None).unwrap();
+    harness.run_call(Operation::Ack { sequence: 1 }, None).unwrap();
+    harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+    assert!(harness.get_stored_bytes(b'l') > live_bytes * 5 / 4);
+    let checkpoint_count = harness.host.statistics().checkpoint_count;
+    harness.disk.set_full(true);
+    assert_eq!(harness.run_call(create_send(), None), Err(ErrorCode::StorageFull));
+    harness.advance_time(Duration::from_secs(60));
+    assert_eq!(harness.get_stored_bytes(b'l'), live_bytes);
+    assert_eq!(harness.host.statistics().checkpoint_count, checkpoint_count + 1);
 }
 
 #[test]

@@ -94,7 +94,7 @@ pub(crate) struct Group {
     pub unstored: VecDeque<StoredMessage>,
     #[serde(skip)]
     untrimmed_change_count: u32,
-    /// The tag of a peer that the last trim found to be owed the oldest message. No other peer's report can free that.
+    /// The tag of a member that the last trim found to be owed every message. No other peer's report can free one.
     #[serde(skip)]
     slowest_peer_tag: Option<u16>,
     #[serde(skip)]
@@ -153,6 +153,7 @@ impl Group {
         if let Some(interval) = interval.filter(|interval| interval.is_open()) {
             interval.close(self.last_sequence, log_index);
             self.member_count -= 1;
+            self.slowest_peer_tag.take_if(|tag| *tag == get_peer_tag(peer));
         }
     }
 
@@ -161,7 +162,7 @@ impl Group {
         for interval in intervals.filter(|interval| interval.is_open()) {
             interval.close(self.last_sequence, log_index);
         }
-        self.member_count = 0;
+        (self.member_count, self.slowest_peer_tag) = (0, None);
     }
 
     /// Appends the next message, and returns the memory that it takes.
@@ -202,7 +203,11 @@ impl Group {
     pub fn trim_messages(&mut self) -> (usize, SequenceRanges) {
         self.untrimmed_change_count = 0;
         let owed = self.get_owed_ranges();
-        let slowest = owed.first().and_then(|&(first, _)| self.recipients.iter().find(|next| next.is_owed(first)));
+        let slowest = owed.first().and_then(|&(first, _)| {
+            let is_member_since_first =
+                |next: &Recipient| next.get_open_interval().is_some_and(|open| open.first_sequence <= first);
+            self.recipients.iter().find(|next| next.is_owed(first) && is_member_since_first(next))
+        });
         self.slowest_peer_tag = slowest.map(|recipient| get_peer_tag(recipient.peer));
         let first_unstored = self.unstored.front().map_or(Sequence::MAX, |stored| stored.message.sequence);
         let (mut freed_bytes, mut obsolete) = (0, SequenceRanges::new());

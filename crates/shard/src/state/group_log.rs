@@ -112,12 +112,24 @@ impl GroupLog {
     /// If over half of the log is obsolete, stages the deletion of its oldest part and returns the new first offset. The
     /// groups with a lower one must be appended again before the next checkpoint.
     pub fn trim_records(&mut self, storage: &mut dyn Storage) -> Option<u64> {
-        (self.offsets.end - self.offsets.start > 2 * self.live_bytes).then(|| {
-            self.flush_records(storage);
-            self.offsets.start = self.offsets.end - self.live_bytes * 3 / 2;
-            storage.delete_rows(&self.get_chunk_key(0), &self.get_chunk_key(self.offsets.start));
-            self.offsets.start
-        })
+        (self.get_obsolete_bytes() > self.live_bytes).then(|| self.retain_suffix(storage, self.live_bytes * 3 / 2))
+    }
+
+    /// Like [`Self::trim_records`], but always deletes the chunks before the last `byte_count` bytes.
+    pub fn retain_suffix(&mut self, storage: &mut dyn Storage, byte_count: u64) -> u64 {
+        self.flush_records(storage);
+        self.offsets.start = self.offsets.end - byte_count;
+        storage.delete_rows(&self.get_chunk_key(0), &self.get_chunk_key(self.offsets.start));
+        self.offsets.start
+    }
+
+    /// Returns the bytes that a rewrite of all groups would free, if that is over an eighth of what it would write.
+    pub fn get_reclaimable_bytes(&self) -> Option<u64> {
+        Some(self.get_obsolete_bytes()).filter(|&obsolete_bytes| obsolete_bytes > self.live_bytes / 8)
+    }
+
+    fn get_obsolete_bytes(&self) -> u64 {
+        (self.offsets.end - self.offsets.start).saturating_sub(self.live_bytes)
     }
 
     /// Stages the first `length` bytes of the open chunk, which end at the log's end.

@@ -38,6 +38,17 @@ impl ShardCopy {
         }
     }
 
+    /// Returns the bytes that [`Self::rewrite_group_log`] would free, unless they are too few.
+    pub fn get_reclaimable_bytes(&self) -> Option<u64> {
+        self.group_log.get_reclaimable_bytes().filter(|_| !self.is_damaged)
+    }
+
+    /// Drops the whole group log, and marks every group as changed.
+    pub fn rewrite_group_log(&mut self, disk: &mut Disk) {
+        self.group_log.retain_suffix(&mut *disk.storage, 0);
+        self.rewrite_groups_before(u64::MAX);
+    }
+
     pub(super) fn rewrite_groups_before(&mut self, offset: u64) {
         self.is_dirty = true;
         for (name, group) in self.groups.iter_mut().filter(|(_, group)| group.record.offset < offset) {
@@ -167,11 +178,13 @@ fn delete_existing_rows(storage: &mut dyn Storage, first_key: &[u8], last_key: &
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::backup::Backup;
+    use crate::replica::{Replica, Role};
     use crate::state::entry::{CallEntry, Entry};
     use bytes::Bytes;
     use listcast_group::{GroupName, Operation};
     use listcast_storage::{CrashOutcome, MemoryDisk, MemoryStorage};
-    use listcast_wire::PeerId;
+    use listcast_wire::{Endpoint, PeerId, PeerIndex};
     use proptest::prelude::*;
     use std::collections::BTreeMap;
 
@@ -252,6 +265,23 @@ mod tests {
     }
 
     #[test]
+    fn group_log_of_an_incoming_copy_is_compacted() {
+        let (mut host, mut replica) = (Host::new(), Replica::new(ShardId::ROOT, None));
+        for _ in 0..20 {
+            host.change_group(29);
+            let mut backup = Backup::new(Endpoint { index: PeerIndex(0), incarnation: 1 }, ShardId::ROOT, 1);
+            backup.incoming.get_or_insert_default().copy = host.copies.pop();
+            replica.role = Role::Backup(Box::new(backup));
+            replica.stage_checkpoint(&mut host.disk);
+            host.disk.storage.start_checkpoint();
+            let Role::Backup(backup) = &mut replica.role else { unreachable!() };
+            host.copies.extend(backup.incoming.take().unwrap().copy);
+        }
+        let chunk_count = host.disk.storage.scan_rows(b"l", b"m", usize::MAX).unwrap().len();
+        assert!(chunk_count <= 3, "{chunk_count} records of one group");
+    }
+
+    #[test]
     fn format_version_1_is_converted_by_one_checkpoint() {
         let (mut source, mut host) = (Host::new(), Host::new());
         (0..20).for_each(|number| source.change_group(number));
@@ -293,6 +323,7 @@ mod tests {
                         let high = host.copies[index].split_off(children);
                         host.copies.insert(index + 1, high);
                     }
+                    7 if number < 10 => host.copies[index].rewrite_group_log(&mut host.disk),
                     _ => host.change_group(number),
                 }
             }
