@@ -24,7 +24,8 @@ deposed leader, or help elect a candidate that lacks a committed entry. It canno
 - The group never shrinks below 2 voters, unless the cluster has one replica. On 1 or 2 hosts, voters share hosts.
 - A sole voter first asks its seeds, for up to 1.5 s. If one knows a later state, or has joined a cluster that this log
   has never led, the voter treats its disk as empty. If no seed answers in that time, a founder restored to its initial
-  state does start a second cluster.
+  state does start a second cluster. If its log names a learner, it waits without a timeout for a learner or for a peer with a
+  directory (simulator seed 8008679).
 
 ## Wrong guesses
 

@@ -99,10 +99,12 @@ impl Controller {
         Ok(controller)
     }
 
-    /// Lets this process vote although its log is lost. If another voter's disk is rolled back, the election may then
-    /// undo committed entries, and with them saved messages. See `journal/controller-amnesia.md`.
+    /// Lets this process vote although its log is lost, or lead as a sole voter although its learners are silent. If a
+    /// voter's disk is rolled back, the election may then undo committed entries, and with them saved messages.
+    /// See `journal/controller-amnesia.md`.
     pub fn force_vote(&mut self) {
         self.is_vote_forced = true;
+        self.replica.iter_mut().for_each(|replica| replica.options.is_vote_forced = true);
     }
 
     fn start_replica(&mut self, now: Time, raft_id: RaftId, cluster_id: [u8; 16], store: LogStore) {
@@ -129,6 +131,7 @@ impl Controller {
             if let ToController::Admit(admission) = &request {
                 replica.observe_sender(&sender);
                 let has_joined = admission.expected_cluster_id == Some(replica.options.cluster_id);
+                replica.observe_learner(&sender);
                 if has_joined && sender.peer_id != self.options.peer_id {
                     replica.observe_former_admission();
                 }

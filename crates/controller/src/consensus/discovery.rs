@@ -32,6 +32,8 @@ pub(super) struct Discovery {
     /// The addresses of this round that have not answered.
     unanswered: BTreeSet<SocketAddr>,
     is_rolled_back: bool,
+    /// Whether a learner, or a peer with a directory, has been heard since the start.
+    has_heard_cluster: bool,
     /// The highest directory version that another peer has announced. Every published version is committed.
     announced_version: DirectoryVersion,
 }
@@ -45,6 +47,7 @@ impl Discovery {
             contacted: BTreeSet::new(),
             unanswered: BTreeSet::new(),
             is_rolled_back: false,
+            has_heard_cluster: false,
             announced_version: 0,
         }
     }
@@ -93,7 +96,9 @@ impl Replica {
         outputs: &mut OutputQueue,
     ) {
         self.discovery.unanswered.remove(&sender.address);
+        self.observe_learner(sender);
         if has_joined {
+            self.discovery.has_heard_cluster |= announcement.directory_version > 0;
             self.discovery.announced_version = self.discovery.announced_version.max(announcement.directory_version);
             self.check_for_rollback(announcement.commit_index.max(INITIAL_INDEX + 1), announcement.directory_version);
         }
@@ -132,6 +137,18 @@ impl Replica {
             self.node.raft.raft_log.maybe_append(commit_index, commit_term, last.index, &entries);
             self.observe_role(now);
         }
+    }
+
+    /// Takes note of a message from `sender`, which may be a learner on a new address or with an empty disk.
+    pub fn observe_learner(&mut self, sender: &Sender) {
+        self.discovery.has_heard_cluster |=
+            self.get_members().iter().any(|member| !member.is_voter && member.peer_id == sender.peer_id);
+    }
+
+    /// Returns whether this sole voter must not lead yet. Its log may be old, and its learners may have become voters.
+    pub(super) fn is_awaiting_learner(&self) -> bool {
+        let may_lead = self.is_current || self.discovery.has_heard_cluster || self.options.is_vote_forced;
+        !may_lead && self.is_sole_voter() && self.get_members().len() > 1
     }
 
     /// Takes note that another peer was admitted to this cluster at some time, which a new founder cannot have done.

@@ -187,7 +187,18 @@ impl Replica {
         if self.node.raft.state != StateRole::Follower && self.election.backoff_exponent < max_exponent {
             self.election.backoff_exponent += 1;
         }
-        if self.is_voter() && is_log_durable && !self.is_awaiting_rollback_check(now) && !self.lacks_announced_version()
+        if self.is_awaiting_learner() {
+            if !self.is_awaiting_rollback_check(now) && now >= self.election.next_warning_time {
+                self.election.next_warning_time = now + WARNING_INTERVAL;
+                tracing::warn!(
+                    "no other peer answers, and this controller's log may be old; start the other storage nodes or, if \
+                     they are permanently lost, restart this one with --force-controller-vote"
+                );
+            }
+        } else if self.is_voter()
+            && is_log_durable
+            && !self.is_awaiting_rollback_check(now)
+            && !self.lacks_announced_version()
         {
             self.election.withheld_votes.clear();
             if let Err(error) = self.node.campaign() {

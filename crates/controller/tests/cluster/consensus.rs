@@ -131,6 +131,42 @@ fn a_founder_restored_to_its_initial_state_starts_no_second_cluster() {
     }
 }
 
+/// Runs until the founder has a learner, which it has not promoted yet.
+fn wait_for_learner(cluster: &mut Cluster) {
+    while cluster.find_nodes(|process| process.controller.is_controller()).len() < 2 {
+        cluster.run_for(Duration::from_micros(100));
+    }
+}
+
+#[test]
+fn isolated_founder_whose_old_log_names_a_learner_does_not_lead() {
+    let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
+    cluster.add_nodes(3);
+    wait_for_learner(&mut cluster);
+    let image = cluster.get_process(0).disk.capture_image(CrashOutcome::KEEP_ALL);
+    cluster.wait_until_settled();
+    cluster.kill_node(0);
+    (cluster.nodes[0].image, cluster.nodes[0].partition) = (image, 1);
+    cluster.start_node(0);
+    cluster.run_for(Duration::from_secs(30));
+    assert!(!cluster.get_process(0).controller.is_leader());
+    cluster.nodes[0].partition = 0;
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn sole_voter_whose_learner_is_lost_leads_when_forced() {
+    let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
+    cluster.add_nodes(2);
+    wait_for_learner(&mut cluster);
+    let image = cluster.get_process(0).disk.capture_image(CrashOutcome::KEEP_ALL);
+    (0..2).for_each(|node| cluster.kill_node(node));
+    cluster.nodes[0].image = image;
+    cluster.start_node(0);
+    cluster.get_process(0).controller.force_vote();
+    cluster.wait_until(|cluster| cluster.get_process(0).controller.is_leader());
+}
+
 #[test]
 fn every_original_peer_can_be_replaced() {
     for (node_count, is_orderly) in [(2, true), (3, true), (3, false), (9, true), (9, false)] {
