@@ -1,0 +1,105 @@
+# An independent check of the changes after a945cf0
+
+## Method
+
+The product changes from a945cf0 to df8015c and in 726c073, except for the help texts of metrics, were read by someone who had not
+written them, against these promises:
+
+| promise | checked by |
+|---|---|
+| A saved send reaches each member exactly once, through kills, full restarts, and empty or old disks | black-box runs, simulator |
+| Send order is call order; one order explains all results, denials included; membership boundaries are exact | the same |
+| A refused call has no effect; a retry takes effect once; a call ends within its timeout | the same |
+| A gap notice comes only after expiry or an ack; a confirmed ack holds | the same |
+| The cluster heals once faults end; no panic; SIGTERM ends a node within 10 s | the same |
+| Saved data survives power loss; every acknowledged membership is announced | simulator only |
+| A full storage drops nothing, and takes sends again once space is free | black-box runs, the tests below |
+| A rolling upgrade loses nothing, and older data directories open | the upgrade run, the fixtures |
+| Queues are bounded, and malformed bytes cause no panic | reading only; no fuzzing was repeated |
+
+## Findings
+
+Each test failed before its fix. The black-box runs found none of these.
+
+**1. A rolled-back founder started a second cluster** (simulator seed 8008679; in code that this range did not change). Its log was cut
+back to when it was the sole voter and had a learner, and it received nothing. After 1.5 s it elected itself, formed an empty shard with
+a new peer, and answered `not_member` to a member. The fault model excluded only the `init` image, and this log does show that other voters
+may exist. Such a voter now waits for a learner or a peer with a directory. The cost: if it restarts in that state and all those are lost
+for good, it needs `--force-controller-vote`. A log from before the first learner is still not detected, and `guarantees.md` now says so.
+Test: `isolated_founder_whose_old_log_names_a_learner_does_not_lead`.
+
+**2. Obsolete group records could keep a storage at its quota for good** (new with the group log). Compaction began only when half of a
+log was obsolete, and a full storage without staged rows took no checkpoint. A full storage now rewrites one shard's groups a second,
+while over a ninth of that log is obsolete. The cost, only while full: that shard is staged in one step, and up to 8 bytes are written per
+byte freed. Test: `full_storage_deletes_obsolete_group_records_and_then_stays_idle`. One node with 300 groups of 500 members (3.6 MB), a
+quota of 1.5 times that, one leave in each of 270 groups and no message (measured, one run each):
+
+| binary | rows | a send |
+|---|---|---|
+| a945cf0 | 3.6 MB | saved |
+| df8015c | 6.9 MB | `storage_full` |
+| fixed | 5.0 MB | saved |
+
+**3. An offline former member stopped the trimming of its group** (new with trimming by the slowest peer). It was owed the oldest message,
+so no other report caused a trim, although it was not owed the later ones. They stayed until a checkpoint or a tick. Only a member that is
+owed every message now counts as the slowest. Test: `ack_frees_the_messages_after_those_of_an_offline_former_member`.
+
+**4. In a full storage, the last acks of a large group freed nothing** (older). Such a group is trimmed once per several reports, and
+without a trim no row was staged, so no checkpoint came. A changed group now causes one. Test:
+`full_storage_deletes_the_messages_that_the_last_ack_of_a_large_group_releases`.
+
+**5. The group log of an incoming copy was not compacted** until the copy was installed, so a busy group added a record at each checkpoint
+of the transfer. Test: `group_log_of_an_incoming_copy_is_compacted`.
+
+## Runs
+
+Seven nodes, one run each, on a loaded machine (measured). Only 94003 had its data on a disk; the others used a tmpfs. All pass.
+
+| seed | binary | run | saved | deliveries |
+|---|---|---|---|---|
+| 94001 | df8015c | 5 min, `--rate 600 --groups 3000`; kills, crash loops, full restarts, empty and old disks, the quota | 1,206,323 | 7,283,098 |
+| 94002 | df8015c | 5 min, `--rate 200 --groups 1000 --namespaces`, three sites, the default faults | 596,576 | 3,928,470 |
+| 94003 | df8015c | 3 min, `--rate 200 --groups 500 --retention 8s`; absence, kills, full restarts, the quota: 943 `expired` gaps | 368,254 | 2,250,765 |
+| 94004 | fixed | 3 min, `--rate 400 --groups 3000 --namespaces`; also full disks, replacements, one-way partitions | 689,003 | 4,142,542 |
+| 94010 | a945cf0, then df8015c | 4 min, `record --attach`, `--rate 300 --groups 4000`: the upgrade | 686,610 | 3,972,419 |
+
+In the upgrade, one node was killed so that the others held about 100,000 messages each. Those six were restarted on the new binary one
+at a time under load, and then all killed at once. The seventh returned with them, on its old data. The old binary exits on a converted
+directory with a decoding error, and does not move it aside, so there is no downgrade.
+
+Of 50,000 simulator seeds from 8,000,000, one fails at df8015c (finding 1), and none with the fixes (simulated). "Fixed" is df8015c with
+the five fixes, without 726c073. Two new planted bugs show that the simulator reads group logs after restarts. The first has an effect
+only after a compaction:
+
+| bug | checker | seeds |
+|---|---|---|
+| `compact-without-rewriting-groups` | `Progress` | 12 |
+| `load-obsolete-group-record` | `Linearizable` | 6 |
+
+## Wrong guesses
+
+- *In seed 8008679 a refused leave took effect.* It was never transmitted. The denial came from the second cluster.
+- *`finish_replay` trusts the page cache.* Recovery syncs the row store and each log file before it reads them.
+- *Compaction or a split revives a deleted group.* Only a prefix is dropped, a removal follows its group's record, and loading filters by hash.
+- *A short read of the Unix socket hides the end of the stream.* tokio never clears the closed state.
+- *An idle role misses a wake-up.* Each input of the shards marks them unflushed, and they flush at every wake-up while they wait for the disk.
+- *A learner with a stalled disk lets `Copying` block a shard forever.* The report stops after 1.5 s without progress.
+
+## Not fixed
+
+Both come from reading, and neither was reproduced.
+
+- A learner that promptly rejected every new transfer would never count as stalled, so its primary would keep reporting `Copying`. No
+  cause of that was found within the fault model.
+- After a node's death, another local user can bind its abstract socket and receive a client's token, as with its loopback port.
+
+## Changed tests
+
+| change | verdict |
+|---|---|
+| `MembershipEvents` demands the `joined` of a silent membership; `missing_membership_event_is_rejected` | Stricter |
+| `stale_denial_is_rejected` announces its join | As strict: the same denial must fail |
+| `copy_with_a_missing_group_row` deletes the group log instead of the rows | As strict, with `any_missing_chunk_is_damage` |
+| The fixture writer adds a second backlog | As strict: the earlier fixture is kept beside the new one |
+| `directories_with_one_cache` ignores a new return value | As strict |
+| The scale simulator's `StopForwarding` | Adds a fault; the others are unchanged |
