@@ -24,6 +24,8 @@ const SPARSE_BUSY_HALF_CALL_COUNT: u32 = 2000;
 const MIN_SPARSE_PEERS_PER_SHARD: usize = 10;
 /// Calls that arrive this many at a time share their wake-ups, datagrams and fsyncs, which an early split would undo.
 const BATCHED_CALL_COUNT: u32 = 3;
+/// A split stalls the shard for about 2 µs per group, so an early one needs another consecutive window per this many.
+const GROUPS_PER_BUSY_WINDOW: usize = 4096;
 /// Beyond this many shards per peer, a split for load finds no idle peer to move to.
 const MAX_BUSY_SHARDS_PER_PEER: usize = 1;
 /// A backlog gets an extra replica once its messages could have this size, which takes minutes to copy. It loses the
@@ -37,6 +39,8 @@ pub(super) struct LoadMeter {
     /// The number of distinct times at which those calls arrived, and the last one.
     batch_count: u32,
     batch_time: Time,
+    /// The consecutive windows that have called for an early split.
+    sparse_busy_window_count: usize,
     /// The calls since the size was last measured.
     unmeasured_call_count: usize,
 }
@@ -64,8 +68,11 @@ impl Leader<'_> {
         if self.context.now >= meter.window_end {
             let is_sparse = MIN_SPARSE_PEERS_PER_SHARD * directory.shard_count() < directory.live_peer_count()
                 && meter.call_counts.iter().sum::<u32>() < BATCHED_CALL_COUNT * meter.batch_count;
-            let busy_count = if is_sparse { SPARSE_BUSY_HALF_CALL_COUNT } else { BUSY_HALF_CALL_COUNT };
-            let is_busy = meter.call_counts.iter().all(|&count| count >= busy_count)
+            let half_call_count = meter.call_counts[0].min(meter.call_counts[1]);
+            let is_sparse_busy = is_sparse && half_call_count >= SPARSE_BUSY_HALF_CALL_COUNT;
+            meter.sparse_busy_window_count = if is_sparse_busy { meter.sparse_busy_window_count + 1 } else { 0 };
+            let is_busy = (half_call_count >= BUSY_HALF_CALL_COUNT
+                || meter.sparse_busy_window_count > self.copy.groups.len() / GROUPS_PER_BUSY_WINDOW)
                 && directory.shard_count() < MAX_BUSY_SHARDS_PER_PEER * directory.live_peer_count();
             (meter.window_end, meter.call_counts, meter.batch_count) = (self.context.now + WINDOW, [0; 2], 0);
             if meter.unmeasured_call_count * MEASURED_GROUPS_PER_CALL >= self.copy.groups.len() {

@@ -292,7 +292,8 @@ impl ShardCopy {
     pub fn split_off(&mut self, [low, high]: [ShardId; 2]) -> Self {
         let mut other = Self::new(high, self.id, self.log.clone(), self.shared.clone());
         let is_high = |name: &GroupName| high.contains_hash(name.get_hash());
-        other.groups = self.groups.extract_if(|name, _| is_high(name)).collect();
+        other.groups.reserve(self.groups.len() / 2);
+        other.groups.extend(self.groups.extract_if(|name, _| is_high(name)));
         (other.dirty_groups, self.dirty_groups) = self.dirty_groups.drain(..).partition(is_high);
         other.groups.values_mut().for_each(|group| self.group_log.release_record(group));
         other.rewrite_groups_before(u64::MAX);
