@@ -26,6 +26,8 @@ const MIN_INPUT_COUNT: u32 = 2;
 /// A sample spans at least this time and this many wake-ups.
 const SAMPLE_DURATION: Duration = Duration::from_millis(40);
 const SAMPLE_WAKE_UP_COUNT: u32 = 8;
+/// Without an interval, a sample also ends at this many inputs, so that pauses begin before a burst has filled the run queues.
+const BURST_INPUT_COUNT: u32 = 16;
 /// Bounds the effect of one stall of the machine.
 const MAX_DELAY_SAMPLE: Duration = Duration::from_micros(800);
 /// A smaller cluster cannot fill the run queues with wake-ups. Other programs do, and a pause would only add latency.
@@ -118,11 +120,18 @@ impl Moderator {
         }
     }
 
+    fn is_sample_complete(&self, now: Instant) -> bool {
+        (self.wake_up_count >= SAMPLE_WAKE_UP_COUNT && now - self.sample_time >= SAMPLE_DURATION)
+            || (self.input_count >= BURST_INPUT_COUNT
+                && !self.is_cluster_small
+                && self.load.get_full_interval().is_zero())
+    }
+
     /// Returns the remainder of the interval that began with the latest wake-up.
     fn choose_pause(&mut self) -> Duration {
         let now = Instant::now();
         self.wake_up_count += 1;
-        if self.wake_up_count >= SAMPLE_WAKE_UP_COUNT && now - self.sample_time >= SAMPLE_DURATION {
+        if self.is_sample_complete(now) {
             let delay = self.scheduler.as_mut().and_then(SchedulerStatistics::read_mean_delay);
             let delay = delay.filter(|_| !self.is_cluster_small);
             self.load.add_sample(delay.unwrap_or_default(), (now - self.sample_time) / self.input_count.max(1));
@@ -212,6 +221,14 @@ mod tests {
         assert_eq!(load.get_interval(ShardActivity::Idle), Duration::ZERO);
         add_samples(&mut load, 50, 50, 100);
         assert_eq!(load.get_interval(ShardActivity::Idle), Duration::ZERO);
+    }
+
+    #[test]
+    fn burst_ends_a_sample_early_until_the_pauses_begin() {
+        let mut moderator = Moderator { input_count: BURST_INPUT_COUNT, ..Moderator::new() };
+        assert!(moderator.is_sample_complete(moderator.sample_time));
+        add_samples(&mut moderator.load, 2, 2000, 100);
+        assert!(!moderator.is_sample_complete(moderator.sample_time));
     }
 
     #[test]

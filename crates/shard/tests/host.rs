@@ -516,6 +516,28 @@ fn shard_asks_for_a_split_by_the_size_of_its_state() {
 }
 
 #[test]
+fn early_split_needs_a_longer_load_the_more_groups_the_shard_has() {
+    for (group_count, expected_seconds) in [(100, 2..=4), (13_000, 8..=10)] {
+        let mut harness = Harness::new(DAY);
+        (2..20).for_each(|number| harness.admit_peer(number));
+        for number in 0..group_count {
+            harness.submit_call(&format!("room-{number}"), Operation::Create { members: Vec::new(), is_open: true });
+        }
+        harness.advance_time(Duration::from_secs(5));
+        let request_index = (0..48_000).position(|index| {
+            harness.outputs.clear();
+            harness.advance_time(Duration::from_micros(250));
+            harness.submit_call(&format!("room-{}", index % 100), Operation::Describe);
+            harness
+                .outputs
+                .iter()
+                .any(|output| matches!(output, ShardOutput::ToController(ShardReport::Oversized { .. })))
+        });
+        assert!(request_index.is_some_and(|index| expected_seconds.contains(&(index / 4000))), "{request_index:?}");
+    }
+}
+
+#[test]
 fn commit_interval_delays_a_small_batch_but_not_the_first_or_a_full_one() {
     let mut harness = Harness::new(DAY);
     harness.host.set_commit_interval(Duration::from_millis(8));
