@@ -64,10 +64,11 @@ The cluster's size is only a proxy for the nodes per core: a large cluster with 
 - **Verifying the store at open.** Restarting all storage nodes with 100,000 groups and 200 MB takes 1.4 s, against 0.37 s
   when empty. It is linear, and it is what detects damage, so it stays.
 
-## Open
+## A slower restart
 
 Restarting all storage nodes with 100,000 groups and 200 MB took 4.5 and 5.0 s in two runs at commits 5ee7c5f and d712331,
-and 0.9 to 1.4 s before. At e09389c, with a small change to the quota, three runs took 4.2, 2.5 and 1.7 s. The larger checkpoint limits, which leave a longer log to replay, are the untested suspect.
+and 0.9 to 1.4 s before. At e09389c, with a small change to the quota, three runs took 4.2, 2.5 and 1.7 s. The larger checkpoint limits, which leave a longer log to replay, were the suspect.
+The time went to the checkpoint of that log, for which the replicas [no longer wait](many-groups.md#the-rest-of-the-tail).
 
 ## What remains linear
 

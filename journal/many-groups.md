@@ -51,8 +51,7 @@ recycled log file long.
 The wrong guess was that rarer checkpoints would help alone. The replicas of a shard have the same log, so they checkpointed
 together, and a quorum hid nothing. Rarer checkpoints only made that stall longer.
 
-A log-structured layout for the groups' rows was not built. A checkpoint of cold groups rewrites a page of the B-tree for
-every few rows, so it is the next thing to try.
+A checkpoint of cold groups rewrote a page of the B-tree for every few rows. [group-log.md](group-log.md) compares the layouts.
 
 ## The result
 
@@ -73,6 +72,32 @@ groups, and no phase above met the p99 limit of 50 ms. Lower rates were not trie
 million groups also failed the check, under overload and with `--drain-timeout 10s`; the cause was not examined.
 
 At 20,000 groups the largest node ends at 42 to 44 MiB instead of 25, in a longer run at higher rates.
+
+## The rest of the tail
+
+Timers around the event loop's steps showed what remained after the group log. Idle 32-core machines, no link-time optimization.
+
+| Finding | Change | Its own gain |
+|---|---|---|
+| In two of three runs, one window of small batches split shards of 125,000 groups. Each split stalled its replicas for 70 to 370 ms, and copies followed | An early split needs one more busy window per 4,096 groups | The slowest delivery at 28,000 sends/s was 460 to 960 ms in 10 of 12 runs, and then at most 225 ms in 6 of 6 (not alternated) |
+| Moderation needed two samples of 40 ms and 8 wake-ups, and the run queues filled meanwhile | Without an interval, 16 inputs end a sample | 20,000 groups, 4 s at 42,000 sends/s: slowest delivery of the first second 157, 109 and 147 ms before; 59, 92 and 86 after. None at 58,000 |
+| The first two checkpoints had the smallest limits, and the first had no jitter | A checkpoint is deferred by 10 s or until four times the limit, always with jitter | Not measured apart |
+| A staging step could copy megabytes, and a primary checked 8,000 groups at once | Steps end at 512 KiB, and timer batches at 1,024 keys | Not measured apart |
+| A restarted replica acknowledged nothing before a checkpoint, although the open syncs what it recovers | That checkpoint runs in the background | Restart of all storage nodes with 100,000 groups and 200 MB: 7.4, 5.9 and 4.8 s before; 0.82, 0.91 and 0.96 after (busy machine, with the two rows above) |
+
+These did not help, at 20,000 groups and 58,000 sends/s (p99 in ms; each pair alternated):
+
+| Variant | Without | With |
+|---|---|---|
+| A longest pause of 7 ms instead of 10 | 57; 76; 48 | 96; 54; 90 |
+| Of 5 ms | 57; 76; 48 | 606; 242; 295 |
+| Backups pause twice as long | 147; 168; 123 | 70; 176; 127 |
+
+A longest pause of 12 ms gave 113, 78 and 66 ms against 147, 168 and 123. It adds 3 ms to p50 and passed no higher rate, so it was not kept.
+
+A suspected regression between c181c7c and a945cf0 was small. In six alternating runs each, with thin link-time optimization, nothing
+differed up to 48,000 sends/s. At 52,000, p50 was 10% higher and deliveries per CPU-second 1.7% lower, and neither commit passed the p99
+limit in any run. The commit that causes it was not searched for.
 
 ## Creation
 
@@ -96,3 +121,9 @@ of it in the pauses of wake-up moderation, and shorter pauses cost more CPU than
 In the final runs 20,000 groups took 0.34 to 0.37 s, against 0.37 to 0.41 s before, and a million 13.4 to 13.9 s, against 18
 to 25 s. With 16,384 in flight, 200,000 groups became slower, 2.0 to 2.6 s against 1.6 to 2.1 s, probably because fewer
 primaries share the work. **The target of ten times NATS is missed.**
+
+Ten times NATS is 0.12 s for 20,000 groups. The work of a creation and its wake-ups add up to about 0.1 s on 20 fully used cores
+(estimated), so the target is at the roofline. A longest pause of 5 ms gave 0.31 to 0.35 s instead of 0.36 to 0.39, and costs the sends far more.
+
+About one creation of 20,000 groups in 40 takes 3 s. Ninety-five runs with debug logs did not repeat it. One of them showed a peer without
+a directory for 0.7 s after its admission, which was marked down meanwhile, so a race in the cluster's first second is the suspect.
