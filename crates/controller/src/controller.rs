@@ -131,7 +131,6 @@ impl Controller {
             if let ToController::Admit(admission) = &request {
                 replica.observe_sender(&sender);
                 let has_joined = admission.expected_cluster_id == Some(replica.options.cluster_id);
-                replica.observe_learner(&sender);
                 if has_joined && sender.peer_id != self.options.peer_id {
                     replica.observe_former_admission();
                 }

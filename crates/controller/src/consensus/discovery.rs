@@ -32,7 +32,7 @@ pub(super) struct Discovery {
     /// The addresses of this round that have not answered.
     unanswered: BTreeSet<SocketAddr>,
     is_rolled_back: bool,
-    /// Whether a learner, or a peer with a directory, has been heard since the start.
+    /// Whether a learner, or a peer with a directory, has sent an announcement since the start.
     has_heard_cluster: bool,
     /// The highest directory version that another peer has announced. Every published version is committed.
     announced_version: DirectoryVersion,
@@ -139,8 +139,9 @@ impl Replica {
         }
     }
 
-    /// Takes note of a message from `sender`, which may be a learner on a new address or with an empty disk.
-    pub fn observe_learner(&mut self, sender: &Sender) {
+    /// Takes note of an announcement from `sender`, which may be a learner on a new address or with an empty disk.
+    /// No other message counts, because only an announcement can reveal a rollback.
+    fn observe_learner(&mut self, sender: &Sender) {
         self.discovery.has_heard_cluster |=
             self.get_members().iter().any(|member| !member.is_voter && member.peer_id == sender.peer_id);
     }

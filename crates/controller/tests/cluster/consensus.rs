@@ -1,6 +1,7 @@
 //! The Raft group under crashes, partitions and disk faults.
 
 use crate::harness::{Cluster, get_address};
+use listcast_directory::control::ToController;
 use listcast_directory::{ClusterSettings, PeerState};
 use listcast_storage::{CrashOutcome, DiskImage};
 use rand::RngExt;
@@ -138,8 +139,8 @@ fn wait_for_learner(cluster: &mut Cluster) {
     }
 }
 
-#[test]
-fn isolated_founder_whose_old_log_names_a_learner_does_not_lead() {
+/// Returns a cluster whose founder has restarted in a partition of its own, with an old log that names only a learner.
+fn start_with_isolated_old_founder() -> Cluster {
     let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
     cluster.add_nodes(3);
     wait_for_learner(&mut cluster);
@@ -148,6 +149,29 @@ fn isolated_founder_whose_old_log_names_a_learner_does_not_lead() {
     cluster.kill_node(0);
     (cluster.nodes[0].image, cluster.nodes[0].partition) = (image, 1);
     cluster.start_node(0);
+    cluster
+}
+
+#[test]
+fn isolated_founder_whose_old_log_names_a_learner_does_not_lead() {
+    let mut cluster = start_with_isolated_old_founder();
+    cluster.run_for(Duration::from_secs(30));
+    assert!(!cluster.get_process(0).controller.is_leader());
+    cluster.nodes[0].partition = 0;
+    cluster.wait_until_settled();
+}
+
+/// In a one-way partition, admission requests reach the founder, but its discovery messages get no answer.
+#[test]
+fn admission_request_of_a_learner_does_not_let_an_old_founder_lead() {
+    let mut cluster = start_with_isolated_old_founder();
+    for node in 1..3 {
+        cluster.kill_node(node);
+        cluster.start_node(node);
+        let (now, process) = (cluster.now, cluster.get_process(node));
+        let (sender, request) = (process.sender, ToController::Admit(process.admission.clone()));
+        cluster.get_process(0).controller.handle_request(now, None, sender, request);
+    }
     cluster.run_for(Duration::from_secs(30));
     assert!(!cluster.get_process(0).controller.is_leader());
     cluster.nodes[0].partition = 0;
