@@ -161,6 +161,13 @@ fn isolated_founder_whose_old_log_names_a_learner_does_not_lead() {
     cluster.wait_until_settled();
 }
 
+/// The harness itself sends requests only to leaders.
+fn deliver_admission_to_founder(cluster: &mut Cluster, node: usize) {
+    let (now, process) = (cluster.now, cluster.get_process(node));
+    let (sender, request) = (process.sender, ToController::Admit(process.admission.clone()));
+    cluster.get_process(0).controller.handle_request(now, None, sender, request);
+}
+
 /// In a one-way partition, admission requests reach the founder, but its discovery messages get no answer.
 #[test]
 fn admission_request_of_a_learner_does_not_let_an_old_founder_lead() {
@@ -168,13 +175,27 @@ fn admission_request_of_a_learner_does_not_let_an_old_founder_lead() {
     for node in 1..3 {
         cluster.kill_node(node);
         cluster.start_node(node);
-        let (now, process) = (cluster.now, cluster.get_process(node));
-        let (sender, request) = (process.sender, ToController::Admit(process.admission.clone()));
-        cluster.get_process(0).controller.handle_request(now, None, sender, request);
+        deliver_admission_to_founder(&mut cluster, node);
     }
     cluster.run_for(Duration::from_secs(30));
     assert!(!cluster.get_process(0).controller.is_leader());
     cluster.nodes[0].partition = 0;
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn sole_voter_leads_after_its_learner_returns_on_a_new_address() {
+    let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
+    cluster.add_nodes(2);
+    wait_for_learner(&mut cluster);
+    let image = cluster.get_process(0).disk.capture_image(CrashOutcome::KEEP_ALL);
+    (0..2).for_each(|node| cluster.kill_node(node));
+    (cluster.nodes[0].image, cluster.nodes[1].address) = (image, get_address(100));
+    cluster.nodes[1].image = DiskImage::default();
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(10));
+    assert!(!cluster.get_process(0).controller.is_leader());
+    deliver_admission_to_founder(&mut cluster, 1);
     cluster.wait_until_settled();
 }
 
