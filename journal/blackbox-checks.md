@@ -104,3 +104,10 @@ were missing. The run's logs were not kept. The likely cause is that another pro
 were down, but that is not confirmed. The same seed passed twice afterwards, as did 200 restarts in one more run. The
 benchmark now prints such an error at once, and has `--base-port`. The second and third runs passed with a p99 of up to
 1.5 s under churn, at a load average of up to 280.
+
+## Nine machines
+
+At commit 6cdee28, nine machines ran for 110 s with two power losses of the whole cluster, power losses of single machines,
+symmetric and one-way partitions, a clock step of three days, loss, duplication, reordering and a slow disk. The history has
+60,448 saved messages and 505,883 deliveries, and passes with `--clock-error 120ms`. The clocks differed by up to 104 ms
+(measured from the fastest deliveries in both directions), so a bound of 100 ms gives false reports.

@@ -103,3 +103,48 @@ Both come from reading, and neither was reproduced.
 | The fixture writer adds a second backlog | As strict: the earlier fixture is kept beside the new one |
 | `directories_with_one_cache` ignores a new return value | As strict |
 | The scale simulator's `StopForwarding` | Adds a fault; the others are unchanged |
+
+## A third pass, at 9a4a055
+
+Another reader, who had written none of the code, checked the five fixes above and the commits from 726c073 to 9a4a055 against the
+same promises. Both findings are gaps in fix 1. They came from reading, and no simulator seed or black-box run found them.
+
+**6. An admission request let a rolled-back founder lead** (fixed in 924eb8e). Any admission request of its learner ended the founder's
+wait, but only an announcement has the commit index and directory version that reveal a rollback. So a one-way partition and a restart
+of the learner, with an intact disk, were enough. Now the request only supplies the address, and the announcement ends the wait. The cost
+is one discovery round, at most 2 s. Test, which fails without the fix: `admission_request_of_a_learner_does_not_let_an_old_founder_lead`.
+Nobody but its author has read this fix.
+
+**7. So does an announcement of a learner with an empty disk** (reproduced, **not fixed**). In the controller's test cluster, a founder
+with such a log shared a partition with erased peers, and issued a conflicting assignment. The disk image must be from between the
+addition of the first learner and its promotion. The founder cannot tell this from a power loss before the learner's first write, from
+which the cluster must recover without an operator. `guarantees.md` implied that the case was covered, and now excludes it, so the
+documented fault model is narrower. A fix would have the peer store its enrollment before the founder logs it. That was not built.
+
+### Runs of the third pass
+
+Each ran once, and all pass. Black-box figures are measured, without link-time optimization, as saved messages / deliveries. `P` is
+`kill,terminate,pause,crash-loop,restart-all`, and `N` is `partition,one-way-partition,partial-partition,loss`.
+
+| options | seed | 9a4a055 | seed | 924eb8e |
+|---|---|---|---|---|
+| `--nodes 20 --rate 200 --groups 2`, all nodes on one core | 71508 | 506,596 / 8,839,424 | 71508 | 346,641 / 6,012,520 |
+| `--duration 10m --namespaces --sites a,b,c` | 95001 | 640,152 / 4,326,780 | 96001 | 668,930 / 4,528,533 |
+| `--duration 2m --namespaces --replicas 3 --write-quorum 2 --faults P,quota,N` | 95002 | 115,499 / 738,228 | 96002 | 111,409 / 734,425 |
+| `--duration 2m --retention 8s --faults offline,kill,pause` | 95003 | 141,994 / 925,939 | 96003 | 140,449 / 914,138 |
+| `--duration 1s --faults backlog,replace,kill` | 95004 | 248,553 / 640,635 | 96004 | 230,828 / 675,456 |
+| `--duration 2m --namespaces --nodes 80 --groups 2 --rate 2 --faults P,N,empty-disk` | 95005 | 34,138 / 2,658,004 | 96005 | 31,767 / 2,473,084 |
+| `--rate 1000 --groups 3000 --faults kill,restart-all,empty-disk,rollback` | 95006 | 419,645 / 2,420,513 | 96006 | 305,060 / 1,758,075 |
+| `--namespaces --nodes 9 --rate 400 --groups 2 --sites a,b,c --faults P,N,empty-disk,rollback,truncate,bit-flip,quota,full-disk` | 95007 | 547,236 / 4,626,689 | 96007 | 493,905 / 4,176,812 |
+| `--duration 3m --rate 300 --groups 4000 --faults terminate,kill`, the upgrade | | not run | 96010 | 475,534 / 2,789,274 |
+
+Only 71508 had its data on a disk. Its clients shared their cores with the other runs and, at 924eb8e, with two builds, so the counts
+are no comparison of throughput. In the upgrade, `--binary` was a script that started a945cf0 for 30 s and 924eb8e afterwards. The seven
+nodes changed versions at their next restarts, over 24 s.
+
+The 100,000 simulator seeds from 9,000,000 pass at both commits, with identical totals, so no seed depends on the changed line.
+`sole_voter_leads_after_its_learner_returns_on_a_new_address` shows that the wait still ends.
+
+At 924eb8e, all 35 planted bugs are caught, the model check's first row
+holds with 8,346,290 states, and the README's demo, installation and quick start work. The planted bugs at 9a4a055 were stopped during
+their first build, in favor of the fixed commit.
