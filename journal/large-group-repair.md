@@ -79,4 +79,16 @@ The timers are unchanged. A member cannot tell whether it is alone, so shorter o
 
 ## Not fixed
 
+The departure rule slows the repair of a whole group. Each dead sender is a departure, so its host is told to fetch at once.
+Run F, simulated with one seed:
+
+| variant | faults | last member | fetches | multicasts | from the primary |
+|---|---|---|---|---|---|
+| `0c58ca7` | `churn,dead-senders` | 7.7 s | 3,019 | 9 | 6.3 MB |
+| `9a4a055` | `churn,dead-senders` | 8.4 s | 2,492 | 85 | 78 MB |
+| `9a4a055` | `dead-senders` | 11.6 s | 1,663 | 75 | 60 MB |
+| the same without `announce_relay_failures` | `dead-senders` | 6.0 s | 4,824 | 13 | 8.9 MB |
+
+Removing the first-fetch rule as well changes nothing.
+
 Nothing tells the primary that the fan-out is behind, so it accepts sends that the relays can only queue: 960 MB in the last run.
