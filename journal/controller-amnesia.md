@@ -49,6 +49,11 @@ deposed leader, or help elect a candidate that lacks a committed entry. It canno
   faults and seeds, and force the vote only in a group of at most three with an erased disk and no leader. The cost is an operator's
   step for a lost disk during a restart of 2 or 3 controllers, or for two of 5. With 5 or 7, the new rule also waits for an absent
   voter that may hold the only copy.
+- *One vote more than a majority covers a candidate that is one change behind.* Not with two voters. In seed 1901 of the controller's
+  random faults (1 of 3,000), the candidate had stored a promotion but not its commit. The other voter and the new one went on, the former
+  was rolled back, and the directory forked. A candidate with such an entry, whose votes would not be safe in the larger group, now
+  needs an answer from the promoted peer that shows no later commit. The commit index is not synced, so if that peer also crashed within
+  one entry of its promotion, it cannot show that entry.
 
 ## Limits
 

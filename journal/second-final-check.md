@@ -120,6 +120,8 @@ with such a log shared a partition with erased peers, and issued a conflicting a
 addition of the first learner and its promotion. The founder cannot tell this from a power loss before the learner's first write, from
 which the cluster must recover without an operator. `guarantees.md` implied that the case was covered, and now excludes it, so the
 documented fault model is narrower. A fix would have the peer store its enrollment before the founder logs it. That was not built.
+Two simpler rules were tried. Ignoring a learner without a log or a directory left 3 of 15,000 simulator seeds without a ready founder,
+and ignoring only one without a cluster ID left 5 of 30,000. Neither was kept.
 
 ### Runs of the third pass
 

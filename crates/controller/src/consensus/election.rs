@@ -81,6 +81,14 @@ fn is_safe_quorum(votes: &[LogCondition], voter_count: usize) -> bool {
     current_count >= majority || total_count >= voter_count.min(majority + 1)
 }
 
+/// Returns whether a safe quorum stays safe if one more voter has been added without the knowledge of the candidate.
+///
+/// A majority of the larger group may hold only half of an even `voter_count`. One of those must vote with its whole log.
+fn is_safe_after_promotion(votes: &[LogCondition], voter_count: usize) -> bool {
+    let intact_count = votes.iter().filter(|&&vote| vote != LogCondition::Empty).count();
+    intact_count - usize::from(votes.contains(&LogCondition::Restored)) > voter_count / 2
+}
+
 impl Replica {
     pub(super) fn reset_election_timer(&mut self, now: Time) {
         let is_earlier_voter = |&id: &RaftId| id < self.options.raft_id && id != self.election.last_leader_id;
@@ -158,7 +166,16 @@ impl Replica {
         let votes = self.election.withheld_votes.values().map(|&(condition, _)| condition);
         let (votes, voter_count) =
             (Vec::from_iter(votes.chain([self.get_log_condition()])), self.iter_voters().count());
-        if is_safe_quorum(&votes, voter_count) {
+        let is_safe = is_safe_quorum(&votes, voter_count);
+        if is_safe && !is_safe_after_promotion(&votes, voter_count) && self.is_awaiting_promoted_learner() {
+            if now >= self.election.next_warning_time {
+                self.election.next_warning_time = now + WARNING_INTERVAL;
+                tracing::warn!(
+                    "a new controller may have a newer log than this one; start every other storage node or, if one is \
+                     permanently lost, restart this one with --force-controller-vote"
+                );
+            }
+        } else if is_safe {
             for (_, vote) in std::mem::take(&mut self.election.withheld_votes).into_values() {
                 self.step_message(now, vote);
             }
@@ -275,7 +292,17 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use super::LogCondition::{Current, Empty, Restored};
-    use super::is_safe_quorum;
+    use super::{is_safe_after_promotion, is_safe_quorum};
+
+    #[test]
+    fn promotion_can_leave_one_faulty_disk_as_the_only_overlap() {
+        assert!(is_safe_after_promotion(&[Current, Current], 2));
+        assert!(!is_safe_after_promotion(&[Current, Restored], 2));
+        assert!(!is_safe_after_promotion(&[Current, Empty], 2));
+        assert!(is_safe_after_promotion(&[Restored; 3], 3));
+        assert!(is_safe_after_promotion(&[Restored; 4], 4));
+        assert!(!is_safe_after_promotion(&[Restored, Restored, Restored, Empty], 4));
+    }
 
     #[test]
     fn restarted_voters_need_one_vote_more_than_a_majority() {

@@ -299,8 +299,8 @@ fn run_random_faults(seed: u64) -> Cluster {
 fn random_faults_neither_fork_nor_stop_the_directory() {
     let seed_count = std::env::var("LISTCAST_CONTROLLER_SEEDS").map_or(60, |count| count.parse().unwrap());
     let is_failed = |&seed: &u64| std::panic::catch_unwind(|| run_random_faults(seed)).is_err();
-    // In these, crashes interrupt the removal of a voter.
-    let regression_seeds = [1211, 1221, 3664, 5223, 7032, 9112, 11511];
+    // In these, crashes interrupt the removal of a voter or, in 1901, a promotion.
+    let regression_seeds = [1211, 1221, 1901, 3664, 5223, 7032, 9112, 11511];
     assert_eq!((0..seed_count).chain(regression_seeds).filter(is_failed).collect::<Vec<_>>(), [], "these seeds failed");
 }
 
