@@ -1,6 +1,7 @@
 //! The Raft group under crashes, partitions and disk faults.
 
 use crate::harness::{Cluster, get_address};
+use crate::votes::needs_forced_vote;
 use listcast_directory::control::ToController;
 use listcast_directory::{ClusterSettings, PeerState};
 use listcast_storage::{CrashOutcome, DiskImage};
@@ -13,16 +14,24 @@ fn count_leaderships(cluster: &Cluster) -> u64 {
     processes.map(|process| process.controller.statistics().leadership_count).sum()
 }
 
-/// Waits until the cluster has settled after `empty_node` has lost its disk. If `voter_count` is too small to be safe
-/// from a rollback too, and 20 s bring no leader, the vote of that node is forced. Returns whether it was.
-fn settle_after_disk_loss(cluster: &mut Cluster, voter_count: usize, empty_node: Option<usize>) -> bool {
-    let blocked_node = empty_node.filter(|_| voter_count <= 3).filter(|_| {
-        cluster.run_for(Duration::from_secs(20));
-        cluster.find_nodes(|process| process.controller.is_leader()).is_empty()
+/// Waits until the cluster has settled after a disk fault of `faulty_node`. Its vote is forced if 20 s bring no leader
+/// and the election shows the documented refusal. Returns whether it was. `is_refusal_likely` runs the whole 20 s first.
+fn settle_after_disk_fault(cluster: &mut Cluster, mut faulty_node: Option<usize>, is_refusal_likely: bool) -> bool {
+    let (force_time, mut was_forced) = (cluster.now + Duration::from_secs(20), false);
+    if is_refusal_likely {
+        cluster.run_for(force_time - cluster.now);
+    }
+    cluster.wait_until(|cluster| {
+        if let Some(node) = faulty_node.take_if(|_| cluster.now >= force_time)
+            && cluster.find_nodes(|process| process.controller.is_leader()).is_empty()
+            && needs_forced_vote(cluster, node)
+        {
+            cluster.get_process(node).controller.force_vote();
+            was_forced = true;
+        }
+        cluster.poll_settled()
     });
-    blocked_node.into_iter().for_each(|node| cluster.get_process(node).controller.force_vote());
-    cluster.wait_until_settled();
-    blocked_node.is_some()
+    was_forced
 }
 
 #[test]
@@ -78,8 +87,9 @@ fn a_whole_cluster_restarts_with_one_old_or_empty_disk() {
         (0..node_count).for_each(|node| cluster.kill_node(node));
         cluster.nodes[target].image = if seed % 2 == 0 { old_image } else { DiskImage::default() };
         (0..node_count).for_each(|node| cluster.start_node(node));
-        let was_forced = settle_after_disk_loss(&mut cluster, node_count, (seed % 2 == 1).then_some(target));
-        assert_eq!(was_forced, node_count <= 3 && seed % 2 == 1, "{node_count} nodes, seed {seed}");
+        let is_refusal_expected = node_count <= 3 && seed % 2 == 1;
+        let was_forced = settle_after_disk_fault(&mut cluster, Some(target), is_refusal_expected);
+        assert_eq!(was_forced, is_refusal_expected, "{node_count} nodes, seed {seed}");
     }
 }
 
@@ -253,7 +263,7 @@ fn run_random_faults(seed: u64) -> Cluster {
         cluster.loss_rate = [0.0, 0.02, 0.2][cluster.random.random_range(0..3)];
         cluster.sync_time = Duration::from_millis([1, 20, 200][cluster.random.random_range(0..3)]);
         let mut disk_fault_budget = BTreeSet::from([cluster.random.random_range(0..node_count)]);
-        let mut empty_node = None;
+        let (mut faulty_node, mut has_lost_replica) = (None, false);
         for _ in 0..25 {
             let node = cluster.random.random_range(0..node_count);
             match cluster.random.random_range(0..8) {
@@ -271,8 +281,9 @@ fn run_random_faults(seed: u64) -> Cluster {
                             backups[node][cluster.random.random_range(0..backups[node].len())].clone();
                     }
                     cluster.start_node(node);
-                    if has_disk_fault && !cluster.get_process(node).controller.is_controller() {
-                        empty_node = Some(node);
+                    if has_disk_fault {
+                        faulty_node = Some(node);
+                        has_lost_replica = !cluster.get_process(node).controller.is_controller();
                     }
                 }
                 _ => {}
@@ -288,8 +299,8 @@ fn run_random_faults(seed: u64) -> Cluster {
             }
         }
         cluster.run_for(Duration::from_secs(3));
-        let voter_count = cluster.directory.controllers().len();
-        settle_after_disk_loss(&mut cluster, voter_count, empty_node);
+        let is_refusal_likely = has_lost_replica && cluster.directory.controllers().len() <= 3;
+        settle_after_disk_fault(&mut cluster, faulty_node, is_refusal_likely);
     }
     cluster
 }
@@ -301,7 +312,10 @@ fn random_faults_neither_fork_nor_stop_the_directory() {
     let is_failed = |&seed: &u64| std::panic::catch_unwind(|| run_random_faults(seed)).is_err();
     // In these, crashes interrupt the removal of a voter or, in 1901, a promotion.
     let regression_seeds = [1211, 1221, 1901, 3664, 5223, 7032, 9112, 11511];
-    assert_eq!((0..seed_count).chain(regression_seeds).filter(is_failed).collect::<Vec<_>>(), [], "these seeds failed");
+    // These need a forced vote after an unpublished removal or, in 2232 and 2751, a rollback to before the first snapshot.
+    let forced_vote_seeds = [714, 902, 2232, 2751, 2792];
+    let seeds = (0..seed_count).chain(regression_seeds).chain(forced_vote_seeds);
+    assert_eq!(seeds.filter(is_failed).collect::<Vec<_>>(), [0_u64; 0], "these seeds failed");
 }
 
 #[test]

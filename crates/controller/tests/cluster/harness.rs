@@ -8,13 +8,15 @@ use listcast_storage::{CrashOutcome, DiskImage, MemoryStorage};
 use listcast_wire::{PeerId, Time, decode, encode};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 pub const CLUSTER_ID: [u8; 16] = [7; 16];
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+/// The retention of `Cluster::recent_messages`, which exceeds the longest election timeout.
+const MESSAGE_RETENTION: Duration = Duration::from_secs(5);
 /// One-way delays between three sites with round trips of 30, 60 and 80 ms.
 const SITE_DELAYS_MS: [[u64; 3]; 3] = [[0, 15, 30], [15, 0, 40], [30, 40, 0]];
 
@@ -45,6 +47,13 @@ pub struct Node {
     is_disk_busy: bool,
 }
 
+pub struct SentMessage {
+    time: Time,
+    pub from: usize,
+    pub to: usize,
+    pub message: ConsensusMessage,
+}
+
 pub struct Cluster {
     pub now: Time,
     pub nodes: Vec<Node>,
@@ -57,6 +66,7 @@ pub struct Cluster {
     pub loss_rate: f64,
     pub sync_time: Duration,
     pub site_count: usize,
+    pub recent_messages: VecDeque<SentMessage>,
     deltas: Vec<Delta>,
     revisions: BTreeMap<(ShardId, u64), Assignment>,
     owners: BTreeMap<SocketAddr, usize>,
@@ -89,6 +99,7 @@ impl Cluster {
             loss_rate: 0.0,
             sync_time: Duration::from_millis(2),
             site_count,
+            recent_messages: VecDeque::new(),
             deltas: Vec::new(),
             revisions: BTreeMap::new(),
             owners: BTreeMap::new(),
@@ -333,8 +344,9 @@ impl Cluster {
                     self.transmit_input(node, to.address, Input::Answer(message));
                 }
                 ControllerOutput::ToController { address, message, .. } => {
-                    let message = decode(&encode(&message)).expect("a consensus message decodes");
-                    self.transmit_input(node, address, Input::Consensus(sender, message));
+                    let decoded = decode(&encode(&message)).expect("a consensus message decodes");
+                    self.transmit_input(node, address, Input::Consensus(sender, decoded));
+                    self.record_message(node, address, message);
                 }
                 ControllerOutput::Delta { delta, .. } => self.record_delta(delta),
             }
@@ -350,6 +362,12 @@ impl Cluster {
             self.nodes[node].timer = Some(deadline);
             self.schedule_local((deadline - now).max(Duration::from_micros(1)), node, Input::Timeout);
         }
+    }
+
+    fn record_message(&mut self, from: usize, address: SocketAddr, message: ConsensusMessage) {
+        let time = self.now;
+        while self.recent_messages.pop_front_if(|sent| time - sent.time > MESSAGE_RETENTION).is_some() {}
+        self.recent_messages.extend(self.owners.get(&address).map(|&to| SentMessage { time, from, to, message }));
     }
 
     fn record_delta(&mut self, delta: Delta) {
@@ -407,25 +425,26 @@ impl Cluster {
         self.status.clone()
     }
 
-    /// Waits until every running node is admitted, every shard is on its target and the controller group is complete.
     #[track_caller]
     pub fn wait_until_settled(&mut self) -> Duration {
-        self.wait_until(|cluster| {
-            let version = cluster.directory.version();
-            let Some(status) = cluster.query_status() else { return false };
-            let running_nodes = cluster.find_nodes(|process| process.refusal.is_none());
-            let staying_nodes = cluster.find_nodes(|process| process.refusal.is_none() && !process.is_draining);
-            let hosts: BTreeSet<_> = staying_nodes.iter().map(|&node| cluster.nodes[node].host).collect();
-            let is_admitted =
-                |&node: &usize| cluster.get_endpoint(node).is_some_and(|own| cluster.directory.is_live(own));
-            let voter_count = status.controllers.iter().filter(|controller| controller.is_voter).count();
-            version == cluster.directory.version()
-                && running_nodes.iter().all(is_admitted)
-                && status.live_peer_count == running_nodes.len()
-                && status.unavailable_shard_count + status.under_replicated_shard_count + status.moving_shard_count == 0
-                && voter_count >= hosts.len().min(7)
-                && voter_count == cluster.find_nodes(|process| process.controller.is_controller()).len()
-        })
+        self.wait_until(Self::poll_settled)
+    }
+
+    /// Returns whether every running node is admitted, every shard is on its target and the controller group is complete.
+    pub fn poll_settled(&mut self) -> bool {
+        let version = self.directory.version();
+        let Some(status) = self.query_status() else { return false };
+        let running_nodes = self.find_nodes(|process| process.refusal.is_none());
+        let staying_nodes = self.find_nodes(|process| process.refusal.is_none() && !process.is_draining);
+        let hosts: BTreeSet<_> = staying_nodes.iter().map(|&node| self.nodes[node].host).collect();
+        let is_admitted = |&node: &usize| self.get_endpoint(node).is_some_and(|own| self.directory.is_live(own));
+        let voter_count = status.controllers.iter().filter(|controller| controller.is_voter).count();
+        version == self.directory.version()
+            && running_nodes.iter().all(is_admitted)
+            && status.live_peer_count == running_nodes.len()
+            && status.unavailable_shard_count + status.under_replicated_shard_count + status.moving_shard_count == 0
+            && voter_count >= hosts.len().min(7)
+            && voter_count == self.find_nodes(|process| process.controller.is_controller()).len()
     }
 }
 

@@ -5,3 +5,4 @@ mod harness;
 mod membership;
 mod model_peer;
 mod placement;
+mod votes;
