@@ -150,3 +150,28 @@ The 100,000 simulator seeds from 9,000,000 pass at both commits, with identical 
 At 924eb8e, all 35 planted bugs are caught, the model check's first row
 holds with 8,346,290 states, and the README's demo, installation and quick start work. The planted bugs at 9a4a055 were stopped during
 their first build, in favor of the fixed commit.
+
+## A fourth pass, at e4e091c
+
+A new reader reviewed 924eb8e and e4e091c. The black-box runs, with the options above and seeds 97001 to 97007, 97010 and 71508, each ran
+once and pass; `docs/testing.md` has the counts. Three of 100,000 simulator seeds fail. **This pass fixed none of these findings.**
+
+**8. A peer that knows no other live peer does not rejoin** (seed 9564576, one replica; also at df8015c). A relay peer saw both storage
+peers exit, and was then marked down during a partition. It has nobody to ping, and nobody contacts it, so its calls are refused until the
+run ends. With a trial change that refreshes the directory in that state, the seed passes.
+
+**9. A truncated log lets a founder form a second cluster** (seed 9598071; also at df8015c). Two of three peers were permanently lost, and
+the founder's log was cut to before its first learner was committed. It led with new peers, and answered `group_not_found` for a created
+group. `guarantees.md` excludes such a rollback, but does not say that a truncation can cause it.
+
+**10. A rollback during a promotion can still fork the directory.** e4e091c compares the promoted peer's commit index, not the end of its
+log, so it misses an entry that the peer stored and only the leader knew to be committed. A script cut off the second voter once it had
+stored the promotion, rolled the leader back 2.2 ms later, and restarted all three: 1 of 500 timings forks (simulated). None of 1,000 did
+with a restart of only the leader. `controller-amnesia.md` notes the gap, but the fault model includes this case.
+
+**11. The checker leaves seed 9507518 undecided.** With only its state limit raised, it finds a valid order after 3,408,097 states.
+
+**12. The controller's fault test missed five documented refusals.** In seeds 714, 902 and 2792 the directory listed four voters and the
+log three. In 2232 and 2751 the restored image had a Raft ID but no log. The test now reads the voters and their logs from the pre-votes,
+and all five settle after one forced vote. So the refusal also affects larger clusters whose group has shrunk. All 155,271 seeds that ran
+pass, with 28,947 forced votes in four rounds per seed (simulated).
