@@ -175,3 +175,8 @@ with a restart of only the leader. `controller-amnesia.md` notes the gap, but th
 log three. In 2232 and 2751 the restored image had a Raft ID but no log. The test now reads the voters and their logs from the pre-votes,
 and all five settle after one forced vote. So the refusal also affects larger clusters whose group has shrunk. All 155,271 seeds that ran
 pass, with 28,947 forced votes in four rounds per seed (simulated).
+
+Two fixes were then tried and dropped. For 8, a refresh when the directory has no live peer at all does not help, presumably because the
+peer still sees itself as live. For 9, waiting on an unapplied `AddLearner` too cures the seed, but leaves 5 of 20,000 others without a
+leader. A fix for 10 needs the end of the log in the announcement. The changed test of 12 was read by someone other than its author: it
+keeps the faults and seeds, and forces a vote only on the evidence of the election.
