@@ -164,15 +164,7 @@ impl Harness {
     fn restart_with_silent_groups(&mut self, group_count: u64) {
         for counter in 2..=group_count {
             let operation = Operation::Create { members: vec![PeerId([CALLER; 16])], is_open: true };
-            let group = format!("group-{counter}").parse().unwrap();
-            self.send_message(ToShard::Call(Call {
-                counter,
-                previous: None,
-                floor: counter,
-                session: None,
-                group,
-                operation,
-            }));
+            self.submit_call(&format!("group-{counter}"), operation);
         }
         self.restart_host(self.disk.capture_image(CrashOutcome::KEEP_ALL));
     }
