@@ -3,7 +3,7 @@
 use crate::outbox::{Outbox, create_address_recipient, find_recipient};
 use listcast_directory::Directory;
 use listcast_directory::control::{Recipient, Sender, ToController};
-use listcast_wire::Time;
+use listcast_wire::{Endpoint, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use std::net::SocketAddr;
@@ -17,6 +17,8 @@ const MAX_REDIRECT_DELAY_STEPS: u32 = 50;
 const MAX_LEARNED_CONTROLLERS: usize = 16;
 /// The number of addresses that a repeated request is sent to besides the presumed leader.
 const CANDIDATES_PER_ATTEMPT: usize = 2;
+/// The mean number of peers that search in a ring round while the directory has no live leader.
+const SEARCHING_PEER_COUNT: usize = 8;
 
 /// Where requests to the controllers go.
 pub(crate) struct LeaderLocator {
@@ -27,6 +29,7 @@ pub(crate) struct LeaderLocator {
     listed_leader: Option<Recipient>,
     /// A leader that the directory does not list yet, and when to stop believing in it.
     hint: Option<(SocketAddr, Time)>,
+    is_local_leader: bool,
     redirect_count: u32,
     next_candidate_index: usize,
     /// When the pending requests are repeated because the presumed leader changed.
@@ -41,6 +44,7 @@ impl LeaderLocator {
             learned_controllers: Vec::new(),
             listed_leader: None,
             hint: None,
+            is_local_leader: false,
             redirect_count: 0,
             next_candidate_index: 0,
             resend_time: None,
@@ -89,9 +93,32 @@ impl LeaderLocator {
         self.redirect_count = (self.redirect_count + 1).min(MAX_REDIRECT_DELAY_STEPS);
     }
 
-    /// Records that the local controller has become the leader.
-    pub fn handle_local_election(&mut self, now: Time) {
-        (self.hint, self.resend_time) = (Some((self.local_address, now + HINT_LIFETIME)), Some(now));
+    /// Records whether the local controller is the leader, and returns whether it has just been elected.
+    pub fn set_local_leader(&mut self, now: Time, is_leader: bool) -> bool {
+        let is_elected = !std::mem::replace(&mut self.is_local_leader, is_leader) && is_leader;
+        if is_elected {
+            (self.hint, self.resend_time) = (Some((self.local_address, now + HINT_LIFETIME)), Some(now));
+        }
+        is_elected
+    }
+
+    /// Returns whether `local` calls [`Self::ping_candidates`] in this ring round, because the directory's leader is marked
+    /// down, or is `local` and has stepped down.
+    pub fn is_search_due(&self, directory: &Directory, local: Endpoint, random: &mut SmallRng) -> bool {
+        match self.listed_leader {
+            _ if self.is_local_leader => false,
+            Some(leader) => leader.endpoint == Some(local),
+            None => random.random_range(0..directory.live_peer_count().max(1)) < SEARCHING_PEER_COUNT,
+        }
+    }
+
+    /// Pings controllers and seeds by address, whatever their state in `directory`. A pong reveals a newer version.
+    /// Peers that are marked down receive no delta, so their pings to each other cannot reveal it.
+    pub fn ping_candidates(&mut self, now: Time, directory: &Directory, outbox: &mut Outbox) {
+        for _ in 0..CANDIDATES_PER_ATTEMPT {
+            let Some(address) = self.take_candidate(Some(directory), &mut outbox.random) else { return };
+            outbox.send_ping(now, create_address_recipient(address), directory);
+        }
     }
 
     /// Returns whether the pending requests should be repeated now.

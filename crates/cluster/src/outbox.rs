@@ -4,7 +4,7 @@ use crate::ClusterMessage;
 use documented::DocumentedFields;
 use listcast_directory::control::{Recipient, ToController};
 use listcast_directory::{Delta, Directory, ShardDirective};
-use listcast_wire::Endpoint;
+use listcast_wire::{Endpoint, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::Serialize;
@@ -49,7 +49,7 @@ pub struct ClusterStatistics {
     pub snapshots_installed: u64,
     /// Snapshot chunks sent to other peers.
     pub snapshot_chunks_served: u64,
-    /// Pings sent as a ring watcher or as a witness.
+    /// Pings sent as a ring watcher, as a witness, or in search of a newer directory.
     pub pings_sent: u64,
     /// Processes reported to the controllers as silent, repetitions included.
     pub suspicions_reported: u64,
@@ -72,6 +72,11 @@ impl Outbox {
 
     pub fn send_to_peer(&mut self, to: Recipient, message: ClusterMessage) {
         self.outputs.push_back(ClusterOutput::ToPeer { to, message });
+    }
+
+    pub fn send_ping(&mut self, now: Time, to: Recipient, directory: &Directory) {
+        self.statistics.pings_sent += 1;
+        self.send_to_peer(to, ClusterMessage::Ping { timestamp: now.0, version: directory.version() });
     }
 
     pub fn send_to_controller(&mut self, to: Recipient, message: ToController) {

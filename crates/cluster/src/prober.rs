@@ -1,6 +1,5 @@
 //! Pinging peers: the ring neighbors periodically, and any peer when the controllers ask for a witness.
 
-use crate::ClusterMessage;
 use crate::outbox::{Outbox, find_recipient};
 use crate::ring::get_watched_peers;
 use listcast_directory::control::{Recipient, ToController};
@@ -96,7 +95,6 @@ impl Prober {
 
     /// Sends the pings that are due, and returns the watched peers that have answered none.
     pub fn flush(&mut self, now: Time, directory: &Directory, local: Endpoint, outbox: &mut Outbox) -> Vec<Endpoint> {
-        self.start_round(now, directory, local, outbox);
         let mut silent_peers = Vec::new();
         let mut probes = std::mem::take(&mut self.probes);
         probes.retain_mut(|probe| {
@@ -118,8 +116,7 @@ impl Prober {
                 (probe.ping_count, probe.deadline) = (probe.ping_count + 1, now + wait_time);
                 return probe.ping_count < ping_limit;
             };
-            outbox.send_to_peer(recipient, ClusterMessage::Ping { timestamp: now.0, version: directory.version() });
-            outbox.statistics.pings_sent += 1;
+            outbox.send_ping(now, recipient, directory);
             probe.ping_count += 1;
             probe.deadline = now + wait_time;
             true
@@ -140,9 +137,10 @@ impl Prober {
         }
     }
 
-    fn start_round(&mut self, now: Time, directory: &Directory, local: Endpoint, outbox: &mut Outbox) {
+    /// Starts the probes of the watched peers if a round is due, and returns whether it was.
+    pub fn start_round(&mut self, now: Time, directory: &Directory, local: Endpoint, outbox: &mut Outbox) -> bool {
         if self.next_round_time.is_some_and(|time| now < time) {
-            return;
+            return false;
         }
         self.failed_probes.retain(|probe| now - probe.deadline < LATE_PONG_TIMEOUT);
         // The first round waits an interval, by which time the neighbors have learned of this process.
@@ -155,6 +153,7 @@ impl Prober {
         let interval =
             (RING_INTERVAL_PER_PEER * directory.live_peer_count() as u32).clamp(MIN_RING_INTERVAL, MAX_RING_INTERVAL);
         self.next_round_time = Some(now + interval.mul_f64(outbox.random.random_range(0.9..1.1)));
+        true
     }
 
     fn estimate_round_trip(&self, directory: &Directory, local: Endpoint, target: Endpoint) -> Duration {

@@ -3,7 +3,7 @@
 use listcast_cluster::{Cluster, ClusterMessage, ClusterOptions, ClusterOutput};
 use listcast_directory::control::{AdmissionRequest, FromController, Refusal, Sender, ToController};
 use listcast_directory::{
-    Assignment, Change, ClusterSettings, Delta, Directory, HostId, ShardDirective, ShardId, ShardReport,
+    Assignment, Change, ClusterSettings, Delta, Directory, HostId, PeerState, ShardDirective, ShardId, ShardReport,
 };
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -54,7 +54,8 @@ fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
         expected_cluster_id: None,
         replaced_incarnation: None,
     };
-    let mut cluster = Cluster::new(Time(0), ClusterOptions { peer_id, admission, seeds: Vec::new(), random_seed: 1 });
+    let options = ClusterOptions { peer_id, admission, seeds: Vec::new(), random_seed: index.into() };
+    let mut cluster = Cluster::new(Time(0), options);
     let admitted = FromController::Admitted {
         nonce: 1,
         cluster_id: CLUSTER_ID,
@@ -229,4 +230,38 @@ fn refusals_of_a_stale_leader_do_not_end_the_process() {
         cluster.handle_controller_message(Time(0), create_sender(3), FromController::Refused(refusal));
     }
     assert!(cluster.is_ready() && !cluster.needs_restart());
+}
+
+/// Runs the timers of `cluster` for 10 s with peer `seed_index` as its seed, and returns the number of pings to it.
+fn count_seed_pings(cluster: &mut Cluster, seed_index: u32) -> usize {
+    let seed = create_sender(seed_index).address;
+    cluster.set_seeds(vec![seed]);
+    let mut outputs = Vec::new();
+    while let Some(now) = cluster.poll_timeout().filter(|&now| now < Time(0) + Duration::from_secs(10)) {
+        outputs.extend(take_outputs(cluster, now));
+    }
+    let is_seed_ping = |output: &&ClusterOutput| match output {
+        ClusterOutput::ToPeer { to, message: ClusterMessage::Ping { .. } } => to.address == seed,
+        _ => false,
+    };
+    outputs.iter().filter(is_seed_ping).count()
+}
+
+#[test]
+fn only_live_peer_searches_for_a_newer_directory_unless_it_leads() {
+    for is_leader in [true, false] {
+        let mut cluster = admit_peer(0, Some(&create_directory(1)));
+        cluster.set_local_leader(Time(0), is_leader);
+        assert_eq!(count_seed_pings(&mut cluster, 1) == 0, is_leader);
+        assert_eq!(cluster.needs_seeds(), !is_leader);
+    }
+}
+
+#[test]
+fn few_peers_of_a_large_cluster_search_for_its_leader() {
+    let mut directory = create_directory(500);
+    let changes = vec![Change::SetState { index: PeerIndex(0), state: PeerState::Down }];
+    directory.apply_delta(&Delta { version: 2, changes }).unwrap();
+    let ping_count: usize = (1..500).map(|index| count_seed_pings(&mut admit_peer(index, Some(&directory)), 0)).sum();
+    assert!((1..50).contains(&ping_count), "{ping_count} pings");
 }

@@ -181,7 +181,7 @@ impl<'a> EventLoop<'a> {
             tracing::info!(is_ready, "the peer's readiness changed");
             self.supervisor.lifecycle.send_replace(if is_ready { Lifecycle::Ready } else { Lifecycle::NotReady });
         }
-        if !is_ready && self.seed_lookup.is_empty() && self.supervisor.seeds.has_dns_name() {
+        if self.instance.peer.needs_seeds() && self.seed_lookup.is_empty() && self.supervisor.seeds.has_dns_name() {
             let seeds = self.supervisor.seeds.clone();
             self.seed_lookup.spawn(async {
                 tokio::time::sleep(SEED_RESOLVE_INTERVAL).await;

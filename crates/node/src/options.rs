@@ -33,7 +33,7 @@ pub struct NodeOptions {
     /// The `HOST:PORT` at which other peers reach this one. The default is the bound address or, if its IP address is
     /// unspecified, the local address on the route to a seed, or else this machine's only non-loopback address.
     pub advertise: Option<String>,
-    /// The `HOST:PORT` of peers to join through. Names are resolved again while the node is not ready.
+    /// The `HOST:PORT` of peers to join through. Names are resolved again while the node searches for the controllers.
     pub seeds: Vec<String>,
     /// The zone or region. The default is [`DEFAULT_SITE`].
     pub site: Option<String>,

@@ -63,7 +63,15 @@ impl Cluster {
 
     fn detect_failures(&mut self, now: Time, requests: &mut Requests) {
         let Some((local, directory)) = self.local.zip(self.follower.directory()) else { return };
-        for endpoint in self.prober.flush(now, directory, local, &mut self.outbox) {
+        let is_new_round = self.prober.start_round(now, directory, local, &mut self.outbox);
+        let silent_peers = self.prober.flush(now, directory, local, &mut self.outbox);
+        let is_search_due = (is_new_round && self.leader.is_search_due(directory, local, &mut self.outbox.random))
+            || silent_peers.iter().any(|peer| directory.controllers().contains(&peer.index));
+        self.is_searching = is_search_due || (self.is_searching && !is_new_round);
+        if is_search_due {
+            self.leader.ping_candidates(now, directory, &mut self.outbox);
+        }
+        for endpoint in silent_peers {
             self.suspect_peer(now, endpoint);
         }
         if let Some(endpoints) =

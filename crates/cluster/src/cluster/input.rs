@@ -164,10 +164,9 @@ impl Cluster {
         }
     }
 
-    /// Handles the election of the local controller as the leader.
-    pub fn handle_local_election(&mut self, now: Time) {
-        self.leader.handle_local_election(now);
-        self.is_dirty = true;
+    /// Sets whether the local controller is the leader.
+    pub fn set_local_leader(&mut self, now: Time, is_leader: bool) {
+        self.is_dirty |= self.leader.set_local_leader(now, is_leader);
     }
 
     /// Fetches directory `version` at once from `endpoint`, which has that version, or else from any peer.

@@ -48,6 +48,8 @@ pub struct Cluster {
     /// Whether an input has arrived since the last flush.
     is_dirty: bool,
     is_directory_offered: bool,
+    /// Whether this peer has searched for the controllers in the current ring round.
+    is_searching: bool,
     deadline: Option<Time>,
     outbox: Outbox,
     leader: LeaderLocator,
@@ -74,6 +76,7 @@ impl Cluster {
             update: None,
             is_dirty: true,
             is_directory_offered: false,
+            is_searching: false,
             deadline: Some(now),
             outbox: Outbox::new(options.random_seed),
             leader: LeaderLocator::new(options.admission.address, options.seeds),
@@ -155,6 +158,11 @@ impl Cluster {
         let successors = directory.iter_live_successors(local.index).map(|endpoint| endpoint.index);
         let others = successors.filter(|index| !directory.controllers().contains(index)).take(REMEMBERED_PEER_COUNT);
         controllers.chain(others).filter_map(|index| Some(directory.get_peer(index)?.address)).collect()
+    }
+
+    /// Returns whether the process may depend on its seeds to reach the controllers.
+    pub fn needs_seeds(&self) -> bool {
+        self.is_searching || !self.is_ready()
     }
 
     /// Replaces the seeds, for example after their names were resolved again.

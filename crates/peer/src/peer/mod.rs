@@ -57,7 +57,6 @@ pub struct Peer {
     shards_idle_until: Time,
     /// Set if the last flush stopped at its round limit.
     resume_time: Option<Time>,
-    was_controller_leader: bool,
     drain_phase: DrainPhase,
     /// Requests that never reached the member.
     rejections: VecDeque<(u64, OperationError)>,
@@ -119,7 +118,6 @@ impl Peer {
             controller_timeout: None,
             shards_idle_until: Time::default(),
             resume_time: None,
-            was_controller_leader: false,
             drain_phase: DrainPhase::Serving,
             rejections: VecDeque::new(),
             traces: Traces::default(),
@@ -176,6 +174,11 @@ impl Peer {
     /// Lets this peer vote for a controller leader although its log is lost, which may lose saved messages.
     pub fn force_controller_vote(&mut self) {
         self.controller.force_vote();
+    }
+
+    /// Returns whether the driver should resolve the seeds' names again and call [`Self::set_seeds`].
+    pub fn needs_seeds(&self) -> bool {
+        self.cluster.needs_seeds()
     }
 
     /// Replaces the addresses at which the peer looks for its cluster.

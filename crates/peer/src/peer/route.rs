@@ -73,10 +73,7 @@ impl Peer {
             self.cluster.offer_directory(now, directory);
             self.publish_directory_update(now);
         }
-        let is_leader = self.controller.is_leader();
-        if !std::mem::replace(&mut self.was_controller_leader, is_leader) && is_leader {
-            self.cluster.handle_local_election(now);
-        }
+        self.cluster.set_local_leader(now, self.controller.is_leader());
         self.controller_timeout = self.controller.poll_timeout();
     }
 

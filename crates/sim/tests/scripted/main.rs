@@ -6,4 +6,5 @@ mod membership_events;
 mod protocol_hazards;
 mod public_failures;
 mod replication;
+mod stale_directory;
 mod support;
