@@ -1,10 +1,35 @@
 //! The sequential specification of one group. It shares no code with the shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use listcast_group::{ErrorCode, Response, Sequence};
 
 use crate::history::{Action, Call, PeerNumber};
+
+/// The first and last sequences that acknowledged joins and leaves have returned, each with the peer that it concerns.
+#[derive(Default)]
+pub(super) struct ObservedBoundaries {
+    first_sequences: BTreeSet<(PeerNumber, Sequence)>,
+    last_sequences: BTreeSet<(PeerNumber, Sequence)>,
+}
+
+impl ObservedBoundaries {
+    pub fn new(calls: &[&Call]) -> Self {
+        let mut observed = Self::default();
+        for call in calls {
+            match (&call.action, call.get_response()) {
+                (&Action::Join { peer }, Some(&Response::Joined { first_sequence })) => {
+                    observed.first_sequences.insert((peer, first_sequence));
+                }
+                (&Action::Leave { peer }, Some(&Response::Left { last_sequence })) => {
+                    observed.last_sequences.insert((peer, last_sequence));
+                }
+                _ => {}
+            }
+        }
+        observed
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct GroupModel {
@@ -12,8 +37,8 @@ pub(super) struct GroupModel {
     admin: Option<PeerNumber>,
     is_open: bool,
     pub last_sequence: Sequence,
-    /// The first sequence of each current member.
-    pub members: BTreeMap<PeerNumber, Sequence>,
+    /// The first sequence of each current member, or `None` if it equals that of no response.
+    pub members: BTreeMap<PeerNumber, Option<Sequence>>,
     /// The last sequence of each peer's latest ended membership.
     former_members: BTreeMap<PeerNumber, Sequence>,
 }
@@ -43,7 +68,7 @@ impl GroupModel {
         let expected = match &call.action {
             Action::Create { members, is_open } => {
                 (self.admin, self.is_open) = (Some(call.peer), *is_open);
-                self.members = members.iter().map(|peer| (*peer, first_sequence)).collect();
+                self.members = members.iter().map(|peer| (*peer, Some(first_sequence))).collect();
                 Response::Created { first_sequence }
             }
             Action::Delete => {
@@ -52,9 +77,10 @@ impl GroupModel {
                     .extend(std::mem::take(&mut self.members).into_keys().map(|peer| (peer, last_sequence)));
                 Response::Deleted { last_sequence }
             }
-            Action::Join { peer } => {
-                Response::Joined { first_sequence: *self.members.entry(*peer).or_insert(first_sequence) }
-            }
+            Action::Join { peer } => match *self.members.entry(*peer).or_insert(Some(first_sequence)) {
+                Some(first_sequence) => Response::Joined { first_sequence },
+                None => return response.is_none(),
+            },
             Action::Leave { peer } => {
                 if self.members.remove(peer).is_some() {
                     self.former_members.insert(*peer, last_sequence);
@@ -76,6 +102,15 @@ impl GroupModel {
             }
         };
         response.is_none_or(|response| *response == expected)
+    }
+
+    /// Erases the first and last sequences that are not in `observed`. They can explain no response, so models that
+    /// differ only in them accept the same calls.
+    pub fn erase_unobserved_boundaries(&mut self, observed: &ObservedBoundaries) {
+        for (&peer, first_sequence) in &mut self.members {
+            first_sequence.take_if(|sequence| !observed.first_sequences.contains(&(peer, *sequence)));
+        }
+        self.former_members.retain(|&peer, sequence| observed.last_sequences.contains(&(peer, *sequence)));
     }
 
     fn member_count(&self) -> u32 {

@@ -9,7 +9,7 @@ use fixedbitset::FixedBitSet;
 use listcast_group::{ErrorCode, Response, Sequence};
 use rustc_hash::FxHashMap;
 
-use super::group_model::GroupModel;
+use super::group_model::{GroupModel, ObservedBoundaries};
 use super::messages::GroupLog;
 use super::subscriptions::Coverage;
 use super::{Promise, Violation};
@@ -66,6 +66,7 @@ struct Search<'a> {
     group: GroupNumber,
     log: &'a GroupLog,
     coverage: &'a Coverage,
+    boundaries: ObservedBoundaries,
     steps: Vec<Step<'a>>,
     /// The steps with a definite result.
     required: FixedBitSet,
@@ -139,7 +140,12 @@ impl Search<'_> {
             self.check_next_message(model, step)?;
         }
         let mut next = model.clone();
-        if next.apply_call(step.call) { Ok(next) } else { Err("expected another response".to_owned()) }
+        if !next.apply_call(step.call) {
+            return Err("expected another response".to_owned());
+        }
+        // Otherwise every position of an unknown join or leave among the sends would be a separate state.
+        next.erase_unobserved_boundaries(&self.boundaries);
+        Ok(next)
     }
 
     /// Checks that the step's message can have the next sequence, and that exactly the members received that.
@@ -233,5 +239,6 @@ pub(super) fn check_group(
     required.extend((0..calls.len()).filter(|index| calls[*index].get_end().is_some()));
     let last_received = coverage.iter_receivers(group).filter_map(|(_, received)| received.last());
     let final_sequence = last_received.chain(log.messages.keys()).copied().max().unwrap_or(0);
-    Search { group, log, coverage, steps, required, final_sequence }.find_order()
+    let boundaries = ObservedBoundaries::new(&calls);
+    Search { group, log, coverage, boundaries, steps, required, final_sequence }.find_order()
 }

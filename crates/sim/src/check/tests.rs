@@ -271,6 +271,29 @@ fn read_after_many_unknown_sends_is_decided() {
 }
 
 #[test]
+fn unknown_joins_before_many_sends_are_decided() {
+    let mut builder = Builder::new();
+    for peer in 2..8 {
+        builder.record_call(peer, Action::Join { peer }, CallResult::Unknown);
+    }
+    for message in 1..=60 {
+        builder.save_message(message, message as Sequence);
+    }
+    let check_joins = |first_sequences: [Sequence; 2]| {
+        let mut builder = builder.clone();
+        for first_sequence in first_sequences {
+            builder.acknowledge_call(0, Action::Join { peer: 7 }, Response::Joined { first_sequence });
+        }
+        check_history(&builder.history, &[])
+    };
+    assert_eq!(check_joins([2, 2]), Ok(()));
+    for first_sequences in [[2, 3], [62, 62]] {
+        let violation = check_joins(first_sequences).unwrap_err();
+        assert!(violation.details.starts_with("group 0: no order continues"), "{violation}");
+    }
+}
+
+#[test]
 fn recreated_group_must_continue_its_sequences() {
     let create = Action::Create { members: vec![], is_open: false };
     let mut builder = Builder::new();
