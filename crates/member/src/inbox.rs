@@ -51,7 +51,7 @@ pub(crate) struct Inbox {
     digests: MembershipDigests,
     subscription: Option<Box<Subscription>>,
     reports: ReportSchedule,
-    /// Groups whose `Left` event was taken since the last flush.
+    /// Groups in which a leave was confirmed since the last flush.
     left_groups: Vec<GroupName>,
     settled_groups: VecDeque<(Time, GroupName)>,
     rng: SmallRng,
@@ -275,12 +275,14 @@ impl Inbox {
         let event = subscription.ready.pop_front()?;
         subscription.ready_bytes -= get_event_size(&event);
         subscription.has_taken_event = true;
-        if let Event::Left { group, last_sequence } = &event
+        if let Event::Joined { group, .. } | Event::Left { group, .. } = &event
             && let Some(position) = self.positions.get_mut(group)
         {
-            position.confirmed_leave_index =
-                position.confirmed_leave_index.max(position.find_leave_index(*last_sequence));
-            self.left_groups.push(group.clone());
+            let is_leave_confirmed = match event {
+                Event::Left { last_sequence, .. } => position.handle_left_taken(last_sequence),
+                _ => position.handle_joined_taken(),
+            };
+            self.left_groups.extend(is_leave_confirmed.then(|| group.clone()));
         }
         Some(event)
     }

@@ -11,6 +11,8 @@ struct RareFields {
     unverified_ack: Option<(Sequence, Time)>,
     /// The last sequence of a membership that the shard has dropped between its repeated `Joined` and its `Left`.
     unannounced_leave: Option<Sequence>,
+    /// The log index of a leave whose `Left` was taken, and that is confirmed once the next `Joined` is taken.
+    deferred_leave_index: Option<u64>,
 }
 
 #[derive(Default)]
@@ -98,6 +100,7 @@ impl Position {
     /// Starts a subscription after `cursor`, or else after the last ack.
     pub fn rewind(&mut self, cursor: Option<Sequence>) {
         self.intervals.retain(|interval| !interval.is_settled(self.acked, self.confirmed_leave_index));
+        self.take_rare_field(|fields| fields.deferred_leave_index.take());
         self.has_given_cursor = cursor.is_some();
         self.delivered = cursor.unwrap_or(self.acked);
         let started = self.intervals.iter().take_while(|interval| interval.first_sequence <= self.delivered);
@@ -141,8 +144,28 @@ impl Position {
         }
     }
 
+    /// Records that the application took `Left { last_sequence }`, and returns whether that confirms the leave. It does
+    /// not if the cursor may be inside the next membership: only an unconfirmed leave makes a new process announce that.
+    pub fn handle_left_taken(&mut self, last_sequence: Sequence) -> bool {
+        let leave_index = self.find_leave_index(last_sequence);
+        let next = self.intervals.iter().find(|interval| interval.join_index > leave_index);
+        if next.is_some_and(|next| next.first_sequence <= self.delivered) {
+            self.rare_fields.get_or_insert_default().deferred_leave_index = Some(leave_index);
+            return false;
+        }
+        self.confirmed_leave_index = self.confirmed_leave_index.max(leave_index);
+        true
+    }
+
+    /// Records that the application took a `Joined`, and returns whether that confirms the previous leave.
+    pub fn handle_joined_taken(&mut self) -> bool {
+        let Some(leave_index) = self.take_rare_field(|fields| fields.deferred_leave_index.take()) else { return false };
+        self.confirmed_leave_index = self.confirmed_leave_index.max(leave_index);
+        true
+    }
+
     /// Returns the log index of the leave that `Left { last_sequence }` announces.
-    pub fn find_leave_index(&self, last_sequence: Sequence) -> u64 {
+    fn find_leave_index(&self, last_sequence: Sequence) -> u64 {
         let announced = self.intervals.iter().filter(|interval| interval.leave_index <= self.announced_index);
         let matching = announced.filter(|interval| interval.get_last_sequence() == last_sequence);
         matching.map(|interval| interval.leave_index).max().unwrap_or(0)
@@ -201,7 +224,10 @@ impl Position {
                 Event::Joined { group: group.clone(), first_sequence }
             })
         } else {
-            (last_sequence <= self.delivered).then(|| {
+            // If messages of a later membership have overtaken its status, the `Left` waits for that status.
+            let is_overtaken =
+                self.intervals.last() == Some(interval) && self.status_sequence < self.delivered.min(self.head);
+            (last_sequence <= self.delivered && !is_overtaken).then(|| {
                 self.announced_index = interval.leave_index;
                 Event::Left { group: group.clone(), last_sequence }
             })

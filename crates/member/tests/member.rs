@@ -365,3 +365,34 @@ fn relay_failure_ends_the_wait_for_a_hole_but_not_for_the_newest_message() {
         assert_eq!(harness.member.statistics().fetch_count, expected_fetch_count);
     }
 }
+
+#[test]
+fn leave_is_confirmed_only_after_the_joined_of_a_membership_whose_message_overtook_it() {
+    let (mut harness, group, mut interval) = (Harness::new(), get_group(0), Interval::open(1, 1));
+    let take_confirmed_index = |harness: &mut Harness| {
+        harness.advance_time(Duration::ZERO);
+        harness.advance_time(Duration::from_secs(1));
+        let get_index = |message| match message {
+            ToShard::Report(reports) => Some(reports[0].confirmed_leave_index),
+            _ => None,
+        };
+        harness.take_shard_messages().into_iter().filter_map(get_index).max().unwrap_or(0)
+    };
+    let status = create_status(group.clone(), 2, 1, &[interval]);
+    harness.deliver_message(ToMember::Messages { status, messages: vec![create_message(1)] });
+    let broadcast =
+        Broadcast::Message { group: group.clone(), size_class: SizeClass::default(), message: create_message(2) };
+    harness.call_member(|member, context| member.handle_broadcast(context, broadcast));
+    assert_eq!(std::iter::from_fn(|| harness.member.poll_event()).count(), 3);
+
+    // After a confirmation, a new process whose cursor is 2 would not announce the second membership.
+    interval.close(1, 3);
+    harness.deliver_message(ToMember::Statuses(vec![create_status(group.clone(), 3, 1, &[interval])]));
+    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (None, 0));
+    let status = create_status(group.clone(), 4, 1, &[interval, Interval::open(2, 4)]);
+    harness.deliver_message(ToMember::Statuses(vec![status]));
+    let left = Event::Left { group: group.clone(), last_sequence: 1 };
+    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (Some(left), 0));
+    let joined = Event::Joined { group, first_sequence: 2 };
+    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (Some(joined), 3));
+}
