@@ -5,9 +5,9 @@ use super::message::{Announcement, Body, LogEntry};
 use super::persistence::INITIAL_INDEX;
 use super::replica::Replica;
 use crate::output::OutputQueue;
-use crate::state::{MemberChange, RaftId};
+use crate::state::RaftId;
 use listcast_directory::control::Sender;
-use listcast_wire::{DirectoryVersion, PeerId, Time};
+use listcast_wire::{DirectoryVersion, Time};
 use raft::eraftpb::Entry;
 use raft::{GetEntriesContext, Storage};
 use std::collections::BTreeSet;
@@ -31,8 +31,6 @@ pub(super) struct Discovery {
     contacted: BTreeSet<SocketAddr>,
     /// The addresses of this round that have not answered.
     unanswered: BTreeSet<SocketAddr>,
-    /// The members whose answer in this round shows no commit beyond the local log.
-    covered_members: BTreeSet<PeerId>,
     is_rolled_back: bool,
     /// Whether a learner, or a peer with a directory, has sent an announcement since the start.
     has_heard_cluster: bool,
@@ -48,7 +46,6 @@ impl Discovery {
             rollback_check_deadline: now + ROLLBACK_CHECK_TIMEOUT,
             contacted: BTreeSet::new(),
             unanswered: BTreeSet::new(),
-            covered_members: BTreeSet::new(),
             is_rolled_back: false,
             has_heard_cluster: false,
             announced_version: 0,
@@ -63,7 +60,6 @@ impl Replica {
 
     pub(super) fn run_discovery_timer(&mut self, now: Time, seeds: &[SocketAddr], outputs: &mut OutputQueue) {
         let Some(deadline) = self.get_discovery_deadline() else {
-            self.discovery.covered_members.clear();
             self.discovery.round_interval = MIN_ROUND_INTERVAL;
             self.discovery.next_round_time = now + MIN_ROUND_INTERVAL;
             return;
@@ -73,7 +69,6 @@ impl Replica {
             self.discovery.round_interval = MAX_ROUND_INTERVAL.min(2 * self.discovery.round_interval);
             self.discovery.contacted.clear();
             self.discovery.unanswered.clear();
-            self.discovery.covered_members.clear();
             let mut addresses = self.get_member_addresses();
             addresses.extend(self.contacts.values().rev().take(8).map(|contact| contact.address));
             addresses.extend(seeds.iter().take(MAX_ADDRESS_COUNT / 2));
@@ -102,11 +97,6 @@ impl Replica {
     ) {
         self.discovery.unanswered.remove(&sender.address);
         self.observe_learner(sender);
-        if announcement.commit_index <= self.node.store().get_last_index()
-            && self.get_members().iter().any(|member| member.peer_id == sender.peer_id)
-        {
-            self.discovery.covered_members.insert(sender.peer_id);
-        }
         if has_joined {
             self.discovery.has_heard_cluster |= announcement.directory_version > 0;
             self.discovery.announced_version = self.discovery.announced_version.max(announcement.directory_version);
@@ -160,16 +150,6 @@ impl Replica {
     pub(super) fn is_awaiting_learner(&self) -> bool {
         let may_lead = self.is_current || self.discovery.has_heard_cluster || self.options.is_vote_forced;
         !may_lead && self.is_sole_voter() && self.get_members().len() > 1
-    }
-
-    /// Returns whether the log promotes a learner that may since have committed more entries as a voter.
-    pub(super) fn is_awaiting_promoted_learner(&self) -> bool {
-        let batches = self.node.store().get_unapplied_entries().iter().filter_map(|entry| decode_batch(entry).ok());
-        let mut promoted = batches.filter_map(|batch| match batch.member_change? {
-            MemberChange::Promote(raft_id) => self.get_members().iter().find(|member| member.raft_id == raft_id),
-            _ => None,
-        });
-        !self.options.is_vote_forced && promoted.any(|member| !self.discovery.covered_members.contains(&member.peer_id))
     }
 
     /// Takes note that another peer was admitted to this cluster at some time, which a new founder cannot have done.

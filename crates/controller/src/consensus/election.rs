@@ -1,11 +1,11 @@
-//! Election and heartbeat timers, and the quorum rule for voters that have restarted.
+//! Election and heartbeat timers.
 
 use super::message::LogCondition;
 use super::replica::{Follower, Replica};
 use crate::state::{RaftId, RunId};
 use listcast_wire::Time;
 use raft::StateRole;
-use raft::eraftpb::{Message, MessageType};
+use raft::eraftpb::Message;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeMap;
@@ -45,7 +45,7 @@ pub(super) struct Election {
     next_warning_time: Time,
     backoff_exponent: u32,
     /// Votes that raft-rs does not see until they form a safe quorum.
-    withheld_votes: BTreeMap<RaftId, (LogCondition, Message)>,
+    pub withheld_votes: BTreeMap<RaftId, (LogCondition, Message)>,
     random: SmallRng,
 }
 
@@ -66,27 +66,15 @@ impl Election {
             random: SmallRng::seed_from_u64(random_seed),
         }
     }
-}
 
-/// Returns whether these votes include a copy of every committed entry, even if one of their disks is rolled back.
-fn is_safe_quorum(votes: &[LogCondition], voter_count: usize) -> bool {
-    let count_votes = |condition| votes.iter().filter(|&&vote| vote == condition).count();
-    let majority = voter_count / 2 + 1;
-    let current_count = count_votes(LogCondition::Current);
-    let intact_count = current_count + count_votes(LogCondition::Restored);
-    // An empty disk holds no entry, so the other votes must overlap every majority, even if one of them is rolled back.
-    let overlap_count = voter_count - majority + 1;
-    let can_count_empty = current_count >= overlap_count || intact_count > overlap_count;
-    let total_count = intact_count + usize::from(can_count_empty && votes.contains(&LogCondition::Empty));
-    current_count >= majority || total_count >= voter_count.min(majority + 1)
-}
-
-/// Returns whether a safe quorum stays safe if one more voter has been added without the knowledge of the candidate.
-///
-/// A majority of the larger group may hold only half of an even `voter_count`. One of those must vote with its whole log.
-fn is_safe_after_promotion(votes: &[LogCondition], voter_count: usize) -> bool {
-    let intact_count = votes.iter().filter(|&&vote| vote != LogCondition::Empty).count();
-    intact_count - usize::from(votes.contains(&LogCondition::Restored)) > voter_count / 2
+    /// Returns `true` at most once per `WARNING_INTERVAL`.
+    pub fn take_warning_permit(&mut self, now: Time) -> bool {
+        let is_due = now >= self.next_warning_time;
+        if is_due {
+            self.next_warning_time = now + WARNING_INTERVAL;
+        }
+        is_due
+    }
 }
 
 impl Replica {
@@ -150,47 +138,6 @@ impl Replica {
         self.step_message(now, request);
     }
 
-    pub(super) fn handle_granted_vote(&mut self, now: Time, vote: Message, condition: LogCondition, run_id: RunId) {
-        let is_expected = match (self.node.raft.state, vote.msg_type) {
-            (StateRole::PreCandidate, MessageType::MsgRequestPreVoteResponse) => vote.term == self.get_term() + 1,
-            (StateRole::Candidate, MessageType::MsgRequestVoteResponse) => {
-                let is_authorized = self.election.authorized_runs.get(&vote.from) == Some(&run_id);
-                vote.term == self.get_term() && (is_authorized || condition == LogCondition::Current)
-            }
-            _ => false,
-        };
-        if !is_expected || now > self.election.deadline || !self.iter_voters().any(|raft_id| raft_id == vote.from) {
-            return;
-        }
-        self.election.withheld_votes.insert(vote.from, (condition, vote));
-        let votes = self.election.withheld_votes.values().map(|&(condition, _)| condition);
-        let (votes, voter_count) =
-            (Vec::from_iter(votes.chain([self.get_log_condition()])), self.iter_voters().count());
-        let is_safe = is_safe_quorum(&votes, voter_count);
-        if is_safe && !is_safe_after_promotion(&votes, voter_count) && self.is_awaiting_promoted_learner() {
-            if now >= self.election.next_warning_time {
-                self.election.next_warning_time = now + WARNING_INTERVAL;
-                tracing::warn!(
-                    "a new controller may have a newer log than this one; start every other storage node or, if one is \
-                     permanently lost, restart this one with --force-controller-vote"
-                );
-            }
-        } else if is_safe {
-            for (_, vote) in std::mem::take(&mut self.election.withheld_votes).into_values() {
-                self.step_message(now, vote);
-            }
-        } else if votes.len() >= voter_count.min(voter_count / 2 + 2) && now >= self.election.next_warning_time {
-            self.election.next_warning_time = now + WARNING_INTERVAL;
-            let empty_voters = self.election.withheld_votes.iter().filter(|(_, vote)| vote.0 == LogCondition::Empty);
-            let addresses = Vec::from_iter(empty_voters.filter_map(|(id, _)| Some(self.contacts.get(id)?.address)));
-            tracing::warn!(
-                empty_controllers = ?addresses,
-                "too few intact controller logs for a safe election; start every other storage node and, if that is not \
-                 enough, restart the empty controllers with --force-controller-vote"
-            );
-        }
-    }
-
     pub(super) fn run_election_timer(&mut self, now: Time) {
         if now < self.election.deadline {
             return;
@@ -205,8 +152,7 @@ impl Replica {
             self.election.backoff_exponent += 1;
         }
         if self.is_awaiting_learner() {
-            if !self.is_awaiting_rollback_check(now) && now >= self.election.next_warning_time {
-                self.election.next_warning_time = now + WARNING_INTERVAL;
+            if !self.is_awaiting_rollback_check(now) && self.election.take_warning_permit(now) {
                 tracing::warn!(
                     "no other peer answers, and this controller's log may be old; start the other storage nodes or, if \
                      they are permanently lost, restart this one with --force-controller-vote"
@@ -217,6 +163,7 @@ impl Replica {
             && !self.is_awaiting_rollback_check(now)
             && !self.lacks_announced_version()
         {
+            self.warn_if_votes_are_unsafe(now);
             self.election.withheld_votes.clear();
             if let Err(error) = self.node.campaign() {
                 tracing::debug!(%error, "could not start an election");
@@ -286,38 +233,5 @@ impl Replica {
 
     pub fn is_transferring_leadership(&self) -> bool {
         self.node.raft.lead_transferee.is_some()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::LogCondition::{Current, Empty, Restored};
-    use super::{is_safe_after_promotion, is_safe_quorum};
-
-    #[test]
-    fn promotion_can_leave_one_faulty_disk_as_the_only_overlap() {
-        assert!(is_safe_after_promotion(&[Current, Current], 2));
-        assert!(!is_safe_after_promotion(&[Current, Restored], 2));
-        assert!(!is_safe_after_promotion(&[Current, Empty], 2));
-        assert!(is_safe_after_promotion(&[Restored; 3], 3));
-        assert!(is_safe_after_promotion(&[Restored; 4], 4));
-        assert!(!is_safe_after_promotion(&[Restored, Restored, Restored, Empty], 4));
-    }
-
-    #[test]
-    fn restarted_voters_need_one_vote_more_than_a_majority() {
-        assert!(is_safe_quorum(&[Current; 3], 5));
-        assert!(!is_safe_quorum(&[Current, Current, Restored], 5));
-        assert!(is_safe_quorum(&[Restored; 4], 5));
-        assert!(!is_safe_quorum(&[Restored, Empty, Empty], 3));
-    }
-
-    #[test]
-    fn empty_vote_counts_only_if_the_others_tolerate_a_rollback() {
-        assert!(is_safe_quorum(&[Current, Empty], 2));
-        assert!(!is_safe_quorum(&[Restored, Empty], 2));
-        assert!(!is_safe_quorum(&[Current, Restored, Empty], 3));
-        assert!(is_safe_quorum(&[Restored, Restored, Restored, Empty], 4));
-        assert!(!is_safe_quorum(&[Restored, Restored, Restored, Empty], 5));
     }
 }

@@ -1,7 +1,7 @@
 //! The Raft log and the applied state in memory.
 
 use super::message::LogEntry;
-use crate::state::{Batch, RaftMember, State, StateError};
+use crate::state::{Batch, RaftId, RaftMember, State, StateError};
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
@@ -68,6 +68,14 @@ impl LogStore {
 
     pub fn get_members(&self) -> &[RaftMember] {
         self.state.as_ref().map_or(&[], |state| &state.tables.members)
+    }
+
+    pub fn iter_voters(&self) -> impl Iterator<Item = RaftId> {
+        self.get_members().iter().filter(|member| member.is_voter).map(|member| member.raft_id)
+    }
+
+    pub fn is_sole_voter(&self, raft_id: RaftId) -> bool {
+        self.iter_voters().eq([raft_id])
     }
 }
 

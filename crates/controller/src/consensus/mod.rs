@@ -5,6 +5,7 @@ mod election;
 mod log_store;
 mod message;
 mod persistence;
+mod quorum;
 mod replica;
 mod replication;
 mod snapshot_transfer;

@@ -55,6 +55,19 @@ pub(crate) struct StoredReplica {
     pub store: LogStore,
 }
 
+impl StoredReplica {
+    fn is_sole_voter(&self) -> bool {
+        self.store.is_sole_voter(self.raft_id)
+    }
+
+    /// Returns whether the next entry is committed. The commit index is not synced, but a sole voter commits what it stores.
+    fn is_next_entry_committed(&self) -> bool {
+        let commit_index =
+            if self.is_sole_voter() { self.store.get_last_index() } else { self.store.hard_state.commit };
+        self.store.applied_index < commit_index
+    }
+}
+
 /// Writes the initial state of a cluster whose only controller is `founder` to an empty `storage`. The cluster exists
 /// once the checkpoint that this starts has completed.
 pub fn create_cluster(storage: &mut dyn Storage, founder: PeerId, cluster_id: [u8; 16], settings: ClusterSettings) {
@@ -74,21 +87,27 @@ pub(crate) struct Disk {
     image_bytes: u64,
     /// The stored data is unreadable or obsolete, so the next checkpoint should not wait for the log to grow.
     needs_checkpoint: bool,
+    /// Whether a truncation of the log could leave a state in which this peer is the sole voter, and so elects itself.
+    has_sole_voter_prefix: bool,
 }
 
 impl Disk {
     /// Reads the stored replica. A disk that cannot be read counts as an empty one. Data that passes the storage's
     /// checksums but cannot be decoded comes from another version, so it is an error and is left as it is.
     pub fn open(mut storage: Box<dyn Storage>) -> Result<(Self, StoredReplica), StorageError> {
-        let (stored, needs_checkpoint) = match load_replica(&mut *storage) {
-            Ok(stored) => (stored, false),
+        let ((stored, has_sole_voter_prefix), needs_checkpoint) = match load_replica(&mut *storage) {
+            Ok(loaded) => (loaded, false),
             Err(StateError::Storage(error)) => {
                 tracing::error!(%error, "the controller's log is damaged and is treated as empty");
-                (StoredReplica::default(), true)
+                (Default::default(), true)
             }
             Err(error) => return Err(StorageError(format!("the controller's log is in an unknown format: {error}"))),
         };
-        Ok((Self { storage, removed_id: stored.removed_id, synced_count: 0, image_bytes: 0, needs_checkpoint }, stored))
+        let removed_id = stored.removed_id;
+        Ok((
+            Self { storage, removed_id, synced_count: 0, image_bytes: 0, needs_checkpoint, has_sole_voter_prefix },
+            stored,
+        ))
     }
 
     pub fn get_durable_count(&self) -> u64 {
@@ -126,6 +145,8 @@ impl Disk {
 
     /// Starts a checkpoint if one is due.
     pub fn compact_log(&mut self, raft_id: RaftId, store: &LogStore) {
+        let had_sole_voter_prefix = std::mem::replace(&mut self.has_sole_voter_prefix, store.is_sole_voter(raft_id));
+        self.needs_checkpoint |= had_sole_voter_prefix && !self.has_sole_voter_prefix;
         let is_log_long = self.storage.get_log_bytes() > self.image_bytes.max(MIN_CHECKPOINT_LOG_BYTES);
         if (is_log_long || self.needs_checkpoint) && !self.storage.is_checkpoint_running() {
             let chunks = encode_image(self.removed_id, raft_id, store, encode_state(store));
@@ -185,12 +206,14 @@ fn write_checkpoint(storage: &mut dyn Storage, chunks: Vec<Bytes>) {
     storage.start_checkpoint();
 }
 
-fn load_replica(storage: &mut dyn Storage) -> Result<StoredReplica, StateError> {
+/// Returns the stored replica, and whether it is the sole voter in the checkpoint or at some point of the log.
+fn load_replica(storage: &mut dyn Storage) -> Result<(StoredReplica, bool), StateError> {
     let mut records = Vec::new();
     storage.replay_log(&mut |_, record| records.push(decode_versioned::<Record>(record)))?;
     let rows = storage.scan_rows(&[0; 4], &[u8::MAX; 4], usize::MAX)?;
     let mut image = rows.into_iter().map(|(_, value)| value).collect::<Vec<_>>().concat();
     let mut stored = if image.is_empty() { StoredReplica::default() } else { decode_image(&image)? };
+    let mut was_sole_voter = stored.is_sole_voter();
     for record in records {
         match record? {
             Record::Update(update) => update.apply_to_store(&mut stored.store)?,
@@ -205,12 +228,13 @@ fn load_replica(storage: &mut dyn Storage) -> Result<StoredReplica, StateError> 
             }
         }
     }
-    while stored.store.applied_index < stored.store.hard_state.commit {
+    while stored.is_next_entry_committed() {
         stored.store.apply_next_entry()?;
+        was_sole_voter |= stored.is_sole_voter();
     }
     stored.store.hard_state.commit = stored.store.applied_index;
     stored.store.compact_entries();
-    Ok(stored)
+    Ok((stored, was_sole_voter))
 }
 
 #[cfg(test)]

@@ -136,11 +136,11 @@ impl Replica {
     }
 
     pub fn is_sole_voter(&self) -> bool {
-        self.iter_voters().eq([self.options.raft_id])
+        self.node.store().is_sole_voter(self.options.raft_id)
     }
 
     pub(super) fn iter_voters(&self) -> impl Iterator<Item = RaftId> {
-        self.get_members().iter().filter(|member| member.is_voter).map(|member| member.raft_id)
+        self.node.store().iter_voters()
     }
 
     /// Returns whether this is the leader and has applied its whole log.
@@ -249,8 +249,8 @@ impl Replica {
                 self.step_message(now, message);
             }
             MessageType::MsgRequestPreVote => self.handle_pre_vote_request(now, message),
-            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse if !message.reject => {
-                self.handle_granted_vote(now, message, log_condition, get_run_id(&sender.exchange_key));
+            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
+                self.handle_vote(now, message, log_condition, get_run_id(&sender.exchange_key));
             }
             MessageType::MsgSnapshot => {
                 if let Some(snapshot) = chunk.and_then(|chunk| self.receive_chunk(sender.address, chunk, outputs)) {

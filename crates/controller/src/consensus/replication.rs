@@ -184,6 +184,9 @@ impl Replica {
     }
 
     fn send_message(&mut self, now: Time, message: Message, outputs: &mut OutputQueue) {
+        if let Some(request) = self.copy_vote_request_for_learner(&message) {
+            self.send_message(now, request, outputs);
+        }
         if message.msg_type == MessageType::MsgSnapshot {
             self.start_snapshot_transfer(now, message, outputs);
         } else if let Some((address, wire)) = self.prepare_message(&message) {

@@ -5,4 +5,5 @@ mod harness;
 mod membership;
 mod model_peer;
 mod placement;
+mod sole_voter;
 mod votes;

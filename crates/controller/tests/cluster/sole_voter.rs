@@ -1,0 +1,147 @@
+//! A founder whose disk shows it as the only voter.
+
+use crate::harness::{Cluster, get_address};
+use listcast_directory::ClusterSettings;
+use listcast_directory::control::ToController;
+use listcast_storage::{CrashOutcome, DiskImage};
+use std::time::Duration;
+
+#[test]
+fn a_founder_restored_to_its_initial_state_starts_no_second_cluster() {
+    for (node_count, is_whole_restart) in [(2, false), (2, true), (3, false), (3, true), (10, false), (10, true)] {
+        let mut cluster = Cluster::start_settled(5, node_count, 1);
+        let restarted_nodes = 0..if is_whole_restart { node_count } else { 1 };
+        restarted_nodes.clone().for_each(|node| cluster.kill_node(node));
+        cluster.run_for(Duration::from_secs(5));
+        cluster.nodes[0].image = cluster.create_initial_image();
+        restarted_nodes.for_each(|node| cluster.start_node(node));
+        cluster.wait_until_settled();
+    }
+}
+
+/// Runs until the founder has a learner, which it has not promoted yet.
+fn wait_for_learner(cluster: &mut Cluster) {
+    while cluster.find_nodes(|process| process.controller.is_controller()).len() < 2 {
+        cluster.run_for(Duration::from_micros(100));
+    }
+}
+
+/// Returns a cluster whose founder has restarted in a partition of its own, with an old log that names only a learner.
+fn start_with_isolated_old_founder(outcome: CrashOutcome) -> Cluster {
+    let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
+    cluster.add_nodes(3);
+    wait_for_learner(&mut cluster);
+    let image = cluster.get_process(0).disk.capture_image(outcome);
+    cluster.wait_until_settled();
+    cluster.kill_node(0);
+    (cluster.nodes[0].image, cluster.nodes[0].partition) = (image, 1);
+    cluster.start_node(0);
+    cluster
+}
+
+#[test]
+fn isolated_founder_whose_old_log_names_a_learner_does_not_lead() {
+    // Without its unsynced records, the log does not show that the learner's addition is committed.
+    for outcome in [CrashOutcome::KEEP_ALL, CrashOutcome::default()] {
+        let mut cluster = start_with_isolated_old_founder(outcome);
+        cluster.run_for(Duration::from_secs(30));
+        assert!(!cluster.get_process(0).controller.is_leader());
+        cluster.nodes[0].partition = 0;
+        cluster.wait_until_settled();
+    }
+}
+
+/// The harness itself sends requests only to leaders.
+fn deliver_admission_to_founder(cluster: &mut Cluster, node: usize) {
+    let (now, process) = (cluster.now, cluster.get_process(node));
+    let (sender, request) = (process.sender, ToController::Admit(process.admission.clone()));
+    cluster.get_process(0).controller.handle_request(now, None, sender, request);
+}
+
+/// In a one-way partition, admission requests reach the founder, but its discovery messages get no answer.
+#[test]
+fn admission_request_of_a_learner_does_not_let_an_old_founder_lead() {
+    let mut cluster = start_with_isolated_old_founder(CrashOutcome::KEEP_ALL);
+    for node in 1..3 {
+        cluster.kill_node(node);
+        cluster.start_node(node);
+        deliver_admission_to_founder(&mut cluster, node);
+    }
+    cluster.run_for(Duration::from_secs(30));
+    assert!(!cluster.get_process(0).controller.is_leader());
+    cluster.nodes[0].partition = 0;
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn sole_voter_leads_after_its_learner_returns_on_a_new_address() {
+    let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
+    cluster.add_nodes(2);
+    wait_for_learner(&mut cluster);
+    let image = cluster.get_process(0).disk.capture_image(CrashOutcome::KEEP_ALL);
+    (0..2).for_each(|node| cluster.kill_node(node));
+    (cluster.nodes[0].image, cluster.nodes[1].address) = (image, get_address(100));
+    cluster.nodes[1].image = DiskImage::default();
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(10));
+    assert!(!cluster.get_process(0).controller.is_leader());
+    deliver_admission_to_founder(&mut cluster, 1);
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn sole_voter_whose_learner_is_lost_leads_when_forced() {
+    let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
+    cluster.add_nodes(2);
+    wait_for_learner(&mut cluster);
+    let image = cluster.get_process(0).disk.capture_image(CrashOutcome::KEEP_ALL);
+    (0..2).for_each(|node| cluster.kill_node(node));
+    cluster.nodes[0].image = image;
+    cluster.start_node(0);
+    cluster.get_process(0).controller.force_vote();
+    cluster.wait_until(|cluster| cluster.get_process(0).controller.is_leader());
+}
+
+fn has_sent_member_change(cluster: &Cluster) -> bool {
+    let mut messages = cluster.recent_messages.iter().map(|sent| serde_json::to_string(&sent.message).unwrap());
+    messages.any(|message| message.contains(r#""is_member_change":true"#))
+}
+
+/// Restarts the founder on `image` and every other node on an empty disk, and asserts that none becomes the leader.
+#[track_caller]
+fn assert_no_leader_with_erased_peers(cluster: &mut Cluster, image: DiskImage) {
+    for node in 0..cluster.nodes.len() {
+        cluster.kill_node(node);
+        (cluster.nodes[node].image, cluster.nodes[node].has_joined) = (DiskImage::default(), false);
+    }
+    (cluster.nodes[0].image, cluster.nodes[0].has_joined) = (image, true);
+    (0..cluster.nodes.len()).for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(cluster.find_nodes(|process| process.controller.statistics().leadership_count > 0), [0_usize; 0]);
+}
+
+#[test]
+fn founder_whose_old_log_ends_with_a_promotion_does_not_lead_erased_peers() {
+    let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
+    cluster.add_nodes(2);
+    wait_for_learner(&mut cluster);
+    cluster.run_for(cluster.sync_time);
+    // The learner has asked for a snapshot by now, so the next change that is sent as an entry is its promotion.
+    cluster.recent_messages.clear();
+    while !has_sent_member_change(&cluster) {
+        cluster.run_for(Duration::from_micros(100));
+    }
+    let image = cluster.get_process(0).disk.capture_image(CrashOutcome::KEEP_ALL);
+    cluster.wait_until_settled();
+    assert_no_leader_with_erased_peers(&mut cluster, image);
+}
+
+#[test]
+fn founder_with_a_truncated_log_does_not_lead_erased_peers() {
+    let mut cluster = Cluster::start_settled(5, 3, 1);
+    let mut image = cluster.get_process(0).disk.capture_image(CrashOutcome::default());
+    for record_count in (0..=image.record_count()).rev() {
+        image.truncate_log(record_count);
+        assert_no_leader_with_erased_peers(&mut cluster, image.clone());
+    }
+}
