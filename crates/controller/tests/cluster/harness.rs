@@ -1,11 +1,12 @@
-//! A seeded network of model peers. It checks that committed deltas and assignments never fork.
+//! A seeded network of model peers. It checks that committed entries, deltas and assignments never fork.
 
 use crate::model_peer::Process;
+use crate::raft_monitor::RaftMonitor;
 use listcast_controller::{ConsensusMessage, Controller, ControllerOptions, ControllerOutput, create_cluster};
 use listcast_directory::control::{AdmissionRequest, ClusterStatus, FromController, Sender, ToController};
 use listcast_directory::{Assignment, ClusterSettings, Delta, Directory, PeerState, ShardId};
 use listcast_storage::{CrashOutcome, DiskImage, MemoryStorage};
-use listcast_wire::{PeerId, Time, decode, encode};
+use listcast_wire::{Lane, PeerId, Time, decode, encode};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -67,6 +68,9 @@ pub struct Cluster {
     pub sync_time: Duration,
     pub site_count: usize,
     pub recent_messages: VecDeque<SentMessage>,
+    pub monitor: RaftMonitor,
+    /// Whether `LISTCAST_CONTROLLER_TRACE` is set, which prints every consensus message.
+    is_tracing: bool,
     deltas: Vec<Delta>,
     revisions: BTreeMap<(ShardId, u64), Assignment>,
     owners: BTreeMap<SocketAddr, usize>,
@@ -100,6 +104,8 @@ impl Cluster {
             sync_time: Duration::from_millis(2),
             site_count,
             recent_messages: VecDeque::new(),
+            monitor: RaftMonitor::default(),
+            is_tracing: std::env::var_os("LISTCAST_CONTROLLER_TRACE").is_some(),
             deltas: Vec::new(),
             revisions: BTreeMap::new(),
             owners: BTreeMap::new(),
@@ -343,10 +349,10 @@ impl Cluster {
                     }
                     self.transmit_input(node, to.address, Input::Answer(message));
                 }
-                ControllerOutput::ToController { address, message, .. } => {
+                ControllerOutput::ToController { address, lane, message } => {
                     let decoded = decode(&encode(&message)).expect("a consensus message decodes");
                     self.transmit_input(node, address, Input::Consensus(sender, decoded));
-                    self.record_message(node, address, message);
+                    self.record_message(node, address, lane, message);
                 }
                 ControllerOutput::Delta { delta, .. } => self.record_delta(delta),
             }
@@ -364,10 +370,21 @@ impl Cluster {
         }
     }
 
-    fn record_message(&mut self, from: usize, address: SocketAddr, message: ConsensusMessage) {
+    fn record_message(&mut self, from: usize, address: SocketAddr, lane: Lane, message: ConsensusMessage) {
         let time = self.now;
         while self.recent_messages.pop_front_if(|sent| time - sent.time > MESSAGE_RETENTION).is_some() {}
-        self.recent_messages.extend(self.owners.get(&address).map(|&to| SentMessage { time, from, to, message }));
+        let Some(&to) = self.owners.get(&address) else { return };
+        self.print_trace(format_args!("{from} -> {to} {message:?}"));
+        if lane == Lane::Control {
+            self.monitor.check_message(&message);
+        }
+        self.recent_messages.push_back(SentMessage { time, from, to, message });
+    }
+
+    pub fn print_trace(&self, text: std::fmt::Arguments) {
+        if self.is_tracing {
+            println!("{:?} {text}", self.now);
+        }
     }
 
     fn record_delta(&mut self, delta: Delta) {
@@ -399,11 +416,20 @@ impl Cluster {
     }
 
     pub fn run_for(&mut self, duration: Duration) {
-        let deadline = self.now + duration;
+        self.run_until(duration, |_| false);
+    }
+
+    /// Evaluates `condition` after each event. Returns whether it held before `timeout`.
+    pub fn run_until(&mut self, timeout: Duration, mut condition: impl FnMut(&Self) -> bool) -> bool {
+        let deadline = self.now + timeout;
         while self.events.first_key_value().is_some_and(|(&(time, _), _)| time <= deadline) {
             self.run_event();
+            if condition(self) {
+                return true;
+            }
         }
         self.now = deadline;
+        false
     }
 
     /// Returns the simulated time until `condition` holds, and panics after two simulated minutes.

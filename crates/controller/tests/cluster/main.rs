@@ -4,6 +4,8 @@ mod consensus;
 mod harness;
 mod membership;
 mod model_peer;
+mod pending_changes;
 mod placement;
+mod raft_monitor;
 mod sole_voter;
 mod votes;

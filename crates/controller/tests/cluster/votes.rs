@@ -1,50 +1,54 @@
 //! Reads elections from the messages between controllers. The directory lists the voters one change late.
 
 use crate::harness::Cluster;
-use serde::Deserialize;
+use crate::raft_monitor::{
+    LogCondition, MemberChange, PRE_VOTE_REQUEST_CODE, PRE_VOTE_RESPONSE_CODE, RaftFields, parse_message,
+};
 use std::collections::BTreeMap;
 
-const PRE_VOTE_REQUEST_CODE: u8 = 4;
-const PRE_VOTE_RESPONSE_CODE: u8 = 5;
-
-#[derive(Clone, Copy, PartialEq, Deserialize)]
-enum LogCondition {
-    Current,
-    Restored,
-    Empty,
-}
-
-/// The fields of a serialized Raft message that describe a vote.
-#[derive(Deserialize)]
-struct VoteFields {
-    type_code: u8,
-    log_condition: LogCondition,
-    reject: bool,
-}
+/// The log condition of each member of a group by node, or `None` if it has not granted its pre-vote.
+pub type Votes = BTreeMap<usize, Option<LogCondition>>;
 
 /// Returns the last recent Raft message with `type_code` for each sender and recipient.
-fn collect_messages(cluster: &Cluster, type_code: u8) -> BTreeMap<(usize, usize), VoteFields> {
+fn collect_messages(cluster: &Cluster, type_code: u8) -> BTreeMap<(usize, usize), RaftFields> {
     let messages = cluster.recent_messages.iter().filter_map(|sent| {
-        let value = serde_json::to_value(&sent.message).unwrap();
-        let fields = VoteFields::deserialize(value["body"].get("Raft")?).unwrap();
+        let fields = parse_message(&sent.message)?;
         (fields.type_code == type_code).then_some(((sent.from, sent.to), fields))
     });
     messages.collect()
 }
 
-/// Returns whether `docs/guarantees.md` requires a forced vote: a candidate has the pre-votes of all its 2 or 3 voters,
-/// the log of `faulty_node` is the only empty one, and another voter has restarted.
-pub fn needs_forced_vote(cluster: &Cluster, faulty_node: usize) -> bool {
-    let requests = collect_messages(cluster, PRE_VOTE_REQUEST_CODE);
+/// Returns the pre-votes of each recent candidate: those of its voters, and those of the voters after its pending change.
+pub fn collect_elections(cluster: &Cluster) -> Vec<[Votes; 2]> {
     let responses = collect_messages(cluster, PRE_VOTE_RESPONSE_CODE);
-    requests.iter().filter(|((_, to), _)| *to == faulty_node).any(|(&(candidate, _), request)| {
-        let mut votes = vec![(candidate, request.log_condition)];
-        for &(_, voter) in requests.keys().filter(|(from, _)| *from == candidate) {
-            let Some(grant) = responses.get(&(voter, candidate)).filter(|vote| !vote.reject) else { return false };
-            votes.push((voter, grant.log_condition));
+    let mut elections = BTreeMap::<usize, [Votes; 2]>::new();
+    for ((candidate, voter), request) in collect_messages(cluster, PRE_VOTE_REQUEST_CODE) {
+        let [votes, next_votes] = elections.entry(candidate).or_default();
+        let change = cluster.monitor.find_pending_change(&request);
+        let grant = responses.get(&(voter, candidate)).filter(|vote| !vote.reject).map(|vote| vote.log_condition);
+        for (node, raft_id, vote) in
+            [(candidate, request.from, Some(request.log_condition)), (voter, request.to, grant)]
+        {
+            votes.extend((change != Some(MemberChange::Promote(raft_id))).then_some((node, vote)));
+            next_votes.extend((change != Some(MemberChange::Remove(raft_id))).then_some((node, vote)));
         }
+    }
+    elections.into_values().collect()
+}
+
+/// Returns whether `docs/guarantees.md` requires a forced vote: a candidate has the pre-votes of all its voters, the log
+/// of `faulty_node` is the only empty one, and it is one of 2 or 3 voters, before or after the pending change, of which
+/// another has restarted.
+pub fn needs_forced_vote(cluster: &Cluster, faulty_node: usize) -> bool {
+    let is_blocked = |votes: &Votes| {
         votes.len() <= 3
-            && votes.iter().all(|&(voter, condition)| (condition == LogCondition::Empty) == (voter == faulty_node))
-            && votes.iter().any(|&(_, condition)| condition == LogCondition::Restored)
-    })
+            && votes.get(&faulty_node) == Some(&Some(LogCondition::Empty))
+            && votes.values().any(|&vote| vote == Some(LogCondition::Restored))
+    };
+    let is_expected_vote = |(&node, vote): (&usize, &Option<LogCondition>)| {
+        vote.is_some_and(|condition| (condition == LogCondition::Empty) == (node == faulty_node))
+    };
+    collect_elections(cluster)
+        .iter()
+        .any(|groups| groups[0].iter().all(is_expected_vote) && groups.iter().any(is_blocked))
 }
