@@ -1,7 +1,7 @@
 //! Histories that a rule of the protocol exists for, and that random faults rarely produce.
 
 use listcast_sim::history::{Action, CallResult};
-use listcast_sim::{DiskCondition, DiskDamage, Fault, Partition};
+use listcast_sim::{DiskCondition, DiskDamage, Fault, Partition, Simulation};
 
 use crate::support::*;
 
@@ -25,7 +25,13 @@ fn send_during_an_unanswered_proposal_needs_the_proposed_quorum_too() -> TestRes
     save_message(&mut simulation)?;
     simulation.advance_time(SECOND)?;
     apply_faults(&mut simulation, others.iter().map(|peer| set_condition(*peer, DiskCondition::Stalled)))?;
-    simulation.advance_time(MILLISECOND * 1200)?;
+    let count_proposals = |simulation: &Simulation| -> u64 {
+        let peers = others.iter().chain(&backups).chain([&primary]);
+        peers.map(|peer| simulation.get_counter(*peer, "controller_proposal_count")).sum()
+    };
+    let proposal_count = count_proposals(&simulation);
+    let is_proposed = simulation.wait_until(SECOND * 2, |simulation| count_proposals(simulation) > proposal_count)?;
+    assert!(is_proposed, "the controllers logged no configuration");
     // This send reaches a write quorum of the old configuration only.
     let partition = Partition { sources: [primary].into(), destinations: [kept].into(), is_symmetric: false };
     apply_faults(&mut simulation, [set_condition(dropped, DiskCondition::Healthy), Fault::AddPartition(partition)])?;
