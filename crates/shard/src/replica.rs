@@ -226,15 +226,12 @@ impl Replica {
     }
 
     /// Returns the copy, and the one that is being received.
-    fn iter_copies(&mut self) -> impl Iterator<Item = &mut ShardCopy> {
+    pub fn iter_copies(&mut self) -> impl Iterator<Item = &mut ShardCopy> {
         let incoming = if let Role::Backup(backup) = &mut self.role { backup.incoming.as_mut() } else { None };
         self.copy.iter_mut().chain(incoming.and_then(|transfer| transfer.copy.as_mut()))
     }
 
     pub fn stage_checkpoint(&mut self, disk: &mut Disk) {
-        // The installed copy was compacted when the staging started.
-        let installed_count = usize::from(self.copy.is_some());
-        self.iter_copies().skip(installed_count).for_each(|copy| copy.compact_groups(disk));
         self.iter_copies().for_each(|copy| _ = copy.stage_groups(disk, usize::MAX));
         self.copy.iter_mut().for_each(|copy| copy.stage_header(disk));
     }

@@ -78,7 +78,8 @@ fn count_dirty_groups(table: &ReplicaTable) -> usize {
 
 impl Staging {
     pub fn start(now: Time, table: &mut ReplicaTable, disk: &mut Disk, limits: &CheckpointLimits) -> Self {
-        table.iter_copies_mut().for_each(|copy| copy.compact_groups(disk));
+        let copies = table.replicas.values_mut().flat_map(|replica| replica.iter_copies());
+        copies.for_each(|copy| copy.compact_groups(disk));
         let pass_count = count_dirty_groups(table);
         let step_group_count = STEP_GROUP_COUNT.max(pass_count / (MAX_STEP_COUNT * limits.factor as usize));
         Self { pass_count, remaining_count: pass_count, step_group_count, next_step_time: now }

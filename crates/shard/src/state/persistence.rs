@@ -179,12 +179,14 @@ fn delete_existing_rows(storage: &mut dyn Storage, first_key: &[u8], last_key: &
 mod tests {
     use super::*;
     use crate::backup::Backup;
-    use crate::replica::{Replica, Role};
+    use crate::replica::Role;
+    use crate::replica_table::ReplicaTable;
+    use crate::staging::{CheckpointLimits, Staging};
     use crate::state::entry::{CallEntry, Entry};
     use bytes::Bytes;
     use listcast_group::{GroupName, Operation};
     use listcast_storage::{CrashOutcome, MemoryDisk, MemoryStorage};
-    use listcast_wire::{Endpoint, PeerId, PeerIndex};
+    use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
     use proptest::prelude::*;
     use std::collections::BTreeMap;
 
@@ -266,12 +268,15 @@ mod tests {
 
     #[test]
     fn group_log_of_an_incoming_copy_is_compacted() {
-        let (mut host, mut replica) = (Host::new(), Replica::new(ShardId::ROOT, None));
+        let (mut host, mut table) = (Host::new(), ReplicaTable::default());
+        let limits = CheckpointLimits::new(&table, 0);
         for _ in 0..20 {
             host.change_group(29);
             let mut backup = Backup::new(Endpoint { index: PeerIndex(0), incarnation: 1 }, ShardId::ROOT, 1);
             backup.incoming.get_or_insert_default().copy = host.copies.pop();
-            replica.role = Role::Backup(Box::new(backup));
+            table.get_or_create(ShardId::ROOT).unwrap().role = Role::Backup(Box::new(backup));
+            Staging::start(Time(0), &mut table, &mut host.disk, &limits);
+            let replica = table.get_or_create(ShardId::ROOT).unwrap();
             replica.stage_checkpoint(&mut host.disk);
             host.disk.storage.start_checkpoint();
             let Role::Backup(backup) = &mut replica.role else { unreachable!() };
