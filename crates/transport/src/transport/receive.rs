@@ -144,8 +144,9 @@ impl Transport {
         receiver: Endpoint,
         token: Token,
     ) -> Result<Origin, Rejection> {
-        let is_for_local = self.local == Some(receiver) && sender != receiver;
-        let link_id = self.find_current_link(directory, sender).filter(|_| is_for_local);
+        // The sender of a packet for another endpoint is not looked up.
+        let lookup_directory = directory.filter(|_| self.local == Some(receiver) && sender != receiver);
+        let link_id = self.find_current_link(lookup_directory, sender);
         let is_own_token = link_id.is_some_and(|id| token.is_token_of(&self.links[id].channel.header));
         if !is_own_token && !token.is_valid(&self.protector.secret, sender, receiver) {
             return Err(Rejection::WrongSecret);
@@ -153,7 +154,7 @@ impl Transport {
         if let Some(id) = link_id {
             return Ok(Origin::Linked(id));
         }
-        match (find_record(directory, sender).filter(|_| is_for_local), directory, self.local) {
+        match (find_record(lookup_directory, sender), directory, self.local) {
             (Some(record), ..) => Ok(Origin::Unlinked(record)),
             (None, Some(directory), Some(local)) => {
                 let is_sender_ahead = receiver == local && sender.incarnation > directory.version();
