@@ -122,8 +122,8 @@ impl<'a> EventLoop<'a> {
                 ..self.counters
             };
             listcast_peer::add_counters(&mut status.counters, "node", counters);
-            for (name, value) in monitors.iter().flat_map(|monitor| monitor.get_counters()) {
-                *status.counters.entry(name.into()).or_default() += value;
+            for monitor in &*monitors {
+                listcast_peer::add_counters(&mut status.counters, "storage", monitor.get_statistics());
             }
             status
         };

@@ -16,10 +16,12 @@ pub(crate) struct StorageStatistics {
     pub full: u64,
 }
 
-/// Adds each integer field of `statistics` as `<role>_<field>`.
+/// Adds each integer field of `statistics` to the counter `<role>_<field>`.
 pub fn add_counters(counters: &mut BTreeMap<String, u64>, role: &str, statistics: impl Serialize) {
     if let Ok(serde_json::Value::Object(fields)) = serde_json::to_value(statistics) {
-        counters.extend(fields.iter().filter_map(|(name, value)| Some((format!("{role}_{name}"), value.as_u64()?))));
+        for (name, value) in fields.iter().filter_map(|(name, value)| Some((name, value.as_u64()?))) {
+            *counters.entry(format!("{role}_{name}")).or_default() += value;
+        }
     }
 }
 

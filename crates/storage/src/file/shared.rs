@@ -7,6 +7,7 @@ use super::row_store::{RowStore, StoreError};
 use crate::StorageError;
 use documented::DocumentedFieldsOpt;
 use parking_lot::Mutex;
+use serde::Serialize;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -36,8 +37,9 @@ pub(super) struct Queue {
     pub(super) is_checkpoint_urgent: bool,
 }
 
-#[derive(Default, DocumentedFieldsOpt)]
+#[derive(Default, DocumentedFieldsOpt, Serialize)]
 pub(super) struct Observed {
+    #[serde(skip)]
     failure: OnceLock<String>,
     /// Syncs of the write-ahead log.
     pub(super) sync_count: AtomicU64,
@@ -50,7 +52,7 @@ pub(super) struct Observed {
     /// Bytes in the row store now.
     pub(super) row_bytes: AtomicU64,
     /// Disk writes that failed.
-    write_error_count: AtomicU64,
+    pub(super) write_error_count: AtomicU64,
 }
 
 /// Observes a [`super::FileStorage`]. It does not keep the files open.
@@ -69,17 +71,9 @@ impl StorageMonitor {
         Observed::get_field_docs(statistic).ok()
     }
 
-    /// Returns the statistics by name. `storage_row_bytes` is a gauge, and the others count up from the open.
-    pub fn get_counters(&self) -> [(&'static str, u64); 6] {
-        [
-            ("storage_sync_count", &self.0.sync_count),
-            ("storage_sync_microseconds", &self.0.sync_microseconds),
-            ("storage_written_log_bytes", &self.0.written_log_bytes),
-            ("storage_checkpoint_count", &self.0.checkpoint_count),
-            ("storage_row_bytes", &self.0.row_bytes),
-            ("storage_write_error_count", &self.0.write_error_count),
-        ]
-        .map(|(name, counter)| (name, counter.load(Ordering::Relaxed)))
+    /// Returns a struct of integers. `row_bytes` is a gauge, and the other fields count up from the open.
+    pub fn get_statistics(&self) -> impl Serialize {
+        &*self.0
     }
 }
 

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 #[derive(Debug, Default)]
 struct Faults {
@@ -78,7 +79,7 @@ impl Fixture {
 }
 
 fn wait_for_retry(storage: &FileStorage) {
-    let get_error_count = || storage.create_monitor().get_counters()[5].1;
+    let get_error_count = || storage.shared.observed.write_error_count.load(Ordering::Relaxed);
     let initial_count = get_error_count();
     wait_until(|| get_error_count() > initial_count);
     assert_eq!(storage.get_health(), StorageHealth::Full);

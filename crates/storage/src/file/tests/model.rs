@@ -5,6 +5,7 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -80,7 +81,7 @@ fn check_steps(steps: Vec<Step>) {
                 assert!(read_contents(&mut storage) == saved, "step {step_index}");
                 rows = saved.rows.iter().cloned().collect();
                 let row_bytes = rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
-                assert!(storage.create_monitor().get_counters().contains(&("storage_row_bytes", row_bytes)));
+                assert_eq!(storage.shared.observed.row_bytes.load(Ordering::Relaxed), row_bytes);
             }
         }
         assert_eq!(storage.get_log_bytes(), saved.records.iter().map(|record| record.len() as u64).sum::<u64>());
