@@ -397,6 +397,35 @@ fn many_fetches_in_a_large_group_share_a_few_multicasts() {
 }
 
 #[test]
+fn stream_of_fetches_for_one_hole_gets_direct_answers_only_in_its_first_round() {
+    let mut harness = Harness::create_large_group();
+    let count_direct_answers = |harness: &Harness| {
+        let is_answer =
+            |output: &&_| matches!(output, ShardOutput::ToMember { message: ToMember::Messages { .. }, .. });
+        harness.outputs.iter().filter(is_answer).count()
+    };
+    for number in LARGE_GROUP_PEERS {
+        harness.fetch_range(number, 0, 20, false);
+        harness.advance_time(Duration::from_millis(if number < 16 { 1 } else { 20 }));
+    }
+    assert_eq!(count_direct_answers(&harness), 6);
+    harness.fetch_range(CALLER, 19, 20, false);
+    assert_eq!(count_direct_answers(&harness), 7, "a fetch of another hole is answered directly");
+    let expected = (16..LARGE_GROUP_PEERS.end).map(|number| (number, (1..=20).collect()));
+    assert_eq!(harness.collect_repairs().1, expected.collect());
+}
+
+#[test]
+fn repeated_fetch_of_a_shared_hole_is_answered_directly_once_the_other_fetches_have_ended() {
+    let mut harness = Harness::create_large_group();
+    (10..20).for_each(|number| harness.fetch_range(number, 0, 20, false));
+    harness.advance_time(Duration::from_millis(300));
+    harness.outputs.clear();
+    harness.fetch_range(19, 0, 20, false);
+    assert!(matches!(harness.outputs[..], [ShardOutput::ToMember { message: ToMember::Messages { .. }, .. }]));
+}
+
+#[test]
 fn sample_of_fetches_repairs_every_member_once_but_not_a_later_joiner() {
     let mut harness = Harness::create_large_group();
     harness.add_member(200);

@@ -22,6 +22,9 @@ const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(50);
 const ROUND_INTERVAL_PER_DESTINATION: Duration = Duration::from_micros(5);
 /// The members per round whose fetches are answered directly.
 const MAX_DIRECT_PEER_COUNT: usize = 6;
+/// For this long after a fetch is queued, fetches from the same sequence are queued too. Otherwise a few hosts that lack
+/// the same 30 messages of 4 KB would get direct answers in every round, which exceed 100 Mbit/s.
+const SHARED_HOLE_LIFETIME: Duration = Duration::from_millis(250);
 const MAX_BATCH_BYTES: usize = 32 << 10;
 /// One fetch asks for at most this many messages, so that a long backlog does not hold up the other members.
 const MAX_RANGE_LENGTH: Sequence = 1024;
@@ -41,6 +44,9 @@ struct GroupRepair {
     /// The members that were answered directly in this round.
     direct_peers: Vec<PeerId>,
     missing_ranges: FxHashMap<PeerId, Range>,
+    /// The first sequence of the latest queued fetch. Other fetches from it are queued until the deadline.
+    shared_hole_sequence: Sequence,
+    shared_hole_deadline: Time,
     /// The ranges of the latest fetches that came from members of the sample.
     sample: Vec<Range>,
     sample_deadline: Time,
@@ -208,11 +214,13 @@ impl Leader<'_> {
         if repair.direct_peers.contains(&peer) {
             return false;
         }
-        if repair.direct_peers.len() < MAX_DIRECT_PEER_COUNT {
+        let is_shared_hole = first == repair.shared_hole_sequence && self.context.now < repair.shared_hole_deadline;
+        if !is_shared_hole && repair.direct_peers.len() < MAX_DIRECT_PEER_COUNT {
             repair.direct_peers.push(peer);
             repair.missing_ranges.remove(&peer);
             return false;
         }
+        (repair.shared_hole_sequence, repair.shared_hole_deadline) = (first, self.context.now + SHARED_HOLE_LIFETIME);
         repair.missing_ranges.insert(peer, (first, last));
         true
     }
