@@ -77,9 +77,9 @@ delivery from 5.70 to 5.73, and adds no fetch.
 
 The timers are unchanged. A member cannot tell whether it is alone, so shorter ones would bring back the storm above.
 
-## Not fixed
+## The departure rule and dead senders
 
-The departure rule slows the repair of a whole group. Each dead sender is a departure, so its host is told to fetch at once.
+The departure rule slowed the repair of a whole group. Each dead sender is a departure, so its host is told to fetch.
 Run F, simulated with one seed:
 
 | variant | faults | last member | fetches | multicasts | from the primary |
@@ -90,5 +90,28 @@ Run F, simulated with one seed:
 | the same without `announce_relay_failures` | `dead-senders` | 6.0 s | 4,824 | 13 | 8.9 MB |
 
 Removing the first-fetch rule as well changes nothing.
+
+A log of every fetch and answer showed that the rule was only the trigger. It told the head to a few hosts, too few for a sample
+of 12, so their members fetched one by one for 3.5 s. Rounds to so few members are 50 ms apart, and each allowed six direct answers
+of 30 messages: 14 MB/s on a link of 12.5. Those 424 answers were 46 of the 60 MB. Any long hole on a few hosts would do the same.
+
+Now a fetch is queued if one from the same sequence was queued in the last 250 ms, which leaves 31 direct answers. A member repeats
+its fetch after 1 s at the earliest, so one that misses the multicast still gets a direct answer once the others have finished.
+
+| variant (simulated, `dead-senders`, seeds 1, 2 and 3) | last member, s | from the primary, MB |
+|---|---|---|
+| before | 11.6, 5.2, 5.5 | 60, 37, 37 |
+| no announcement for a peer that has sent | 6.0, 4.8, 5.7 | 8.9, 9.0, 9.3 |
+| **fetches of a shared hole stay queued** | **5.8, 4.7, 4.6** | **12, 12, 13** |
+| both, seed 1 | 5.9 | 4.3 |
+
+With `churn,dead-senders`, the chosen variant takes 6.0 s and 17 MB. Run I is unchanged: p99 677 ms and 66 fetches.
+
+- **The bytes regressed with every seed, and the latency with one.** In that run, four members still fetched after the others had finished.
+- **Skipping senders was not kept**, although it saves 8 MB more. It needs a list of each group's recent senders, and a relay that
+  has also sent would be repaired by timers again.
+- **A wrong guess:** that a second sample fails to extend the ranges of the first. Extending them changed no figure with seed 1.
+
+## Not fixed
 
 Nothing tells the primary that the fan-out is behind, so it accepts sends that the relays can only queue: 960 MB in the last run.
