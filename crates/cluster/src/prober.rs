@@ -2,6 +2,7 @@
 
 use crate::outbox::{Outbox, find_recipient};
 use crate::ring::get_watched_peers;
+use crate::spreader::get_spread_interval;
 use listcast_directory::control::{Recipient, ToController};
 use listcast_directory::{Directory, SiteId};
 use listcast_wire::{Endpoint, Time};
@@ -13,6 +14,9 @@ use std::time::Duration;
 const RING_INTERVAL_PER_PEER: Duration = Duration::from_millis(25);
 const MIN_RING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RING_INTERVAL: Duration = Duration::from_secs(4);
+/// After this many spread intervals, the neighbors know of a new process. Its first round then reveals the deltas that
+/// followed its admission in the same batch, which relays do not forward to it.
+const FIRST_ROUND_SPREAD_INTERVALS: u32 = 4;
 /// Further probes are dropped; the controllers then lack this witness's answer.
 const MAX_PROBE_COUNT: usize = 256;
 /// A failed probe is forgotten after this time.
@@ -143,15 +147,16 @@ impl Prober {
             return false;
         }
         self.failed_probes.retain(|probe| now - probe.deadline < LATE_PONG_TIMEOUT);
-        // The first round waits an interval, by which time the neighbors have learned of this process.
-        if self.next_round_time.is_some() {
+        let mut interval = RING_INTERVAL_PER_PEER * directory.live_peer_count() as u32;
+        if self.next_round_time.is_none() {
+            interval = interval.min(get_spread_interval(directory.live_peer_count()) * FIRST_ROUND_SPREAD_INTERVALS);
+        } else {
             get_watched_peers(directory, local)
                 .into_iter()
                 .flatten()
                 .for_each(|peer| self.start_probe(now, peer, Purpose::Watch));
         }
-        let interval =
-            (RING_INTERVAL_PER_PEER * directory.live_peer_count() as u32).clamp(MIN_RING_INTERVAL, MAX_RING_INTERVAL);
+        let interval = interval.clamp(MIN_RING_INTERVAL, MAX_RING_INTERVAL);
         self.next_round_time = Some(now + interval.mul_f64(outbox.random.random_range(0.9..1.1)));
         true
     }

@@ -1,5 +1,4 @@
-//! Relays that are marked down during a partition. Nobody contacts them afterwards, and their directory has no live
-//! process that knows a newer version.
+//! Peers that have missed directory versions, and that no later multicast reaches.
 
 use listcast_sim::{Fault, Partition, RunConfiguration, Simulation};
 
@@ -52,4 +51,26 @@ fn many_relays_that_know_only_replaced_controller_processes_rejoin() -> TestResu
     simulation.wait_until_healthy()?;
     apply_faults(&mut simulation, (0..STORAGE_COUNT).map(Fault::Kill))?;
     restart_storage_peers_in_partition(simulation, STORAGE_COUNT, RELAY_COUNT)
+}
+
+/// A relay forwards a batch before it applies it, so the peers that the batch admits miss its later deltas.
+#[test]
+fn peers_that_miss_the_batch_of_their_admission_catch_up_within_two_seconds() -> TestResult {
+    const PEER_COUNT: usize = 200;
+    const JOINER_COUNT: usize = 40;
+    let mut simulation = Simulation::start(RunConfiguration::new(1, 3, PEER_COUNT - 3))?;
+    simulation.wait_until_healthy()?;
+    simulation.advance_time(SECOND * 10)?;
+    for _ in 0..JOINER_COUNT {
+        simulation.add_peer(false)?;
+        simulation.advance_time(MILLISECOND * 2)?;
+    }
+    let count_deltas = |simulation: &Simulation| -> u64 {
+        (0..PEER_COUNT + JOINER_COUNT).map(|peer| simulation.get_counter(peer, "cluster_deltas_applied")).sum()
+    };
+    simulation.advance_time(SECOND * 2)?;
+    let delta_count = count_deltas(&simulation);
+    simulation.advance_time(SECOND * 10)?;
+    assert_eq!(count_deltas(&simulation), delta_count);
+    Ok(())
 }

@@ -1,0 +1,27 @@
+# Failures in simulator seeds from 11,000,000
+
+## The linearizability search ran out of states
+
+Seeds 9507518 and 11052604 were undecided after 2 million states. Both had many joins and leaves with an unknown outcome. The model keeps each
+membership's first and last sequence, so every position of such a call among the sends was a separate state, and the positions multiplied.
+
+The model uses these sequences only to compare them with the responses of later joins and leaves. It now erases those that equal no response
+for that peer. Two models that differ only in such values accept the same calls, so no verdict changes.
+
+| seed | states before | after |
+|---|---|---|
+| 9507518 | 3,408,097 | 4,848 |
+| 11052604 | over 2,000,000 | 3,411 |
+
+A higher limit would have decided the first seed, but the count grows with the number of sends to the power of the unknown calls.
+
+## A `joined` event was never delivered
+
+Seed 11084310: a group was deleted and created again while a member was cut off from its primary. Two messages of the new membership
+reached it from their sender. Then came the status of the deletion, so it announced `left` and confirmed that to the shard. It exited
+before the next status. Its new process got a cursor inside the second membership, and took that as announced. The application's last
+event was `left`, although it kept receiving messages.
+
+Only an unconfirmed leave makes a new process announce a membership that its cursor has entered. So a `left` that messages have overtaken now
+waits for the status of the next membership, and is confirmed only once the application has taken the `joined`. Announcing every membership
+in every new process would also do, but would add one event per group to each restart.
