@@ -7,6 +7,8 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 
 const RESOLVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Also keeps a node that waits for the network below the start limit of `deploy/listcast.service`.
+const INTERFACE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// The given seeds and the remembered addresses of a node whose socket is bound to `local_address`.
 #[derive(Clone)]
@@ -19,6 +21,13 @@ pub(crate) struct Seeds {
 impl Seeds {
     pub(crate) fn has_dns_name(&self) -> bool {
         self.names.iter().any(|name| name.parse::<SocketAddr>().is_err())
+    }
+
+    /// Returns whether a seed is, or may be, on another machine. `addresses` is the result of [`Self::resolve`].
+    fn has_remote_seed(&self, addresses: &[SocketAddr]) -> bool {
+        let is_unresolved = addresses.is_empty() && !self.names.is_empty();
+        let mut ips = addresses.iter().map(|address| address.ip().to_canonical());
+        is_unresolved || ips.any(|ip| !ip.is_loopback() && !ip.is_unspecified())
     }
 
     /// Returns the given addresses, then the remembered ones. A name that does not resolve is logged and skipped.
@@ -64,12 +73,13 @@ fn is_reachable_family(local_address: SocketAddr, remote: IpAddr) -> bool {
     is_dual_stack || local_address.is_ipv4() == remote.is_ipv4()
 }
 
-/// Returns the address at which other peers reach a socket bound to `local_address`.
+/// Returns the address at which other peers reach a socket bound to `seeds.local_address`.
 pub(crate) async fn choose_advertised_address(
     advertise: Option<&str>,
-    local_address: SocketAddr,
-    seeds: &[SocketAddr],
+    seeds: &Seeds,
+    seed_addresses: &[SocketAddr],
 ) -> Result<SocketAddr, NodeError> {
+    let local_address = seeds.local_address;
     let create_error = |reason| NodeError::InvalidOption { name: "--advertise", reason };
     if let Some(name) = advertise {
         let addresses = resolve_name(name.trim(), local_address).await;
@@ -82,9 +92,21 @@ pub(crate) async fn choose_advertised_address(
     if !local_address.ip().is_unspecified() {
         return Ok(local_address);
     }
-    let ip = match seeds.iter().find_map(|seed| find_source_ip(local_address, *seed)) {
+    let find_ip = || async {
+        match seed_addresses.iter().find_map(|seed| find_source_ip(local_address, *seed)) {
+            Some(ip) => Ok(Some(ip)),
+            None => choose_interface_ip(local_address).await.map_err(create_error),
+        }
+    };
+    let ip = match find_ip().await? {
         Some(ip) => ip,
-        None => choose_interface_ip(local_address).await.map_err(create_error)?,
+        None if !seeds.has_remote_seed(seed_addresses) => Ipv4Addr::LOCALHOST.into(),
+        // The machine may be booting. With a loopback address, the node would stay unreachable until its next start.
+        None => {
+            tokio::time::sleep(INTERFACE_RETRY_DELAY).await;
+            let reason = "it has no default, because no interface but loopback has an address; is the network up?";
+            find_ip().await?.ok_or_else(|| create_error(reason.into()))?
+        }
     };
     Ok(SocketAddr::new(ip, local_address.port()))
 }
@@ -97,7 +119,7 @@ fn find_source_ip(local_address: SocketAddr, remote: SocketAddr) -> Option<IpAdd
 }
 
 /// Returns the only non-loopback interface address or, among several, the one that the machine's name resolves to.
-async fn choose_interface_ip(local_address: SocketAddr) -> Result<IpAddr, String> {
+async fn choose_interface_ip(local_address: SocketAddr) -> Result<Option<IpAddr>, String> {
     let interfaces = if_addrs::get_if_addrs().map_err(|error| format!("cannot list the interfaces: {error}"))?;
     let candidates: Vec<IpAddr> = interfaces
         .iter()
@@ -106,12 +128,12 @@ async fn choose_interface_ip(local_address: SocketAddr) -> Result<IpAddr, String
         .filter(|ip| is_reachable_family(local_address, *ip))
         .collect();
     match candidates[..] {
-        [] => Ok(Ipv4Addr::LOCALHOST.into()),
-        [ip] => Ok(ip),
+        [] => Ok(None),
+        [ip] => Ok(Some(ip)),
         _ => {
             let own_name = format!("{}:0", gethostname::gethostname().to_string_lossy());
             let own_addresses = resolve_name(&own_name, local_address).await.unwrap_or_default();
-            own_addresses.iter().map(SocketAddr::ip).find(|ip| candidates.contains(ip)).ok_or_else(|| {
+            own_addresses.iter().map(SocketAddr::ip).find(|ip| candidates.contains(ip)).map(Some).ok_or_else(|| {
                 format!("it is required, because --listen {local_address} covers several addresses: {candidates:?}")
             })
         }
@@ -139,11 +161,25 @@ mod tests {
         assert_eq!(seeds.resolve().await, [first, second]);
     }
 
+    fn create_seeds(names: &[&str]) -> Seeds {
+        let names = names.iter().map(|&name| name.into()).collect();
+        Seeds { names, remembered: Vec::new(), local_address: "0.0.0.0:7".parse().unwrap() }
+    }
+
+    #[test]
+    fn unresolved_and_non_loopback_seeds_are_remote() {
+        let [loopback, remote] = ["127.0.1.1:1", "192.0.2.1:1"].map(|text| text.parse().unwrap());
+        assert!(!create_seeds(&[]).has_remote_seed(&[]));
+        assert!(!create_seeds(&["a:1"]).has_remote_seed(&[loopback]));
+        assert!(create_seeds(&["a:1"]).has_remote_seed(&[]));
+        assert!(create_seeds(&[]).has_remote_seed(&[loopback, remote]));
+    }
+
     #[tokio::test]
     async fn advertised_address_is_never_unspecified() {
-        let local_address = "0.0.0.0:7".parse().unwrap();
-        let explicit = choose_advertised_address(Some("localhost:9"), local_address, &[]).await;
+        let seeds = create_seeds(&[]);
+        let explicit = choose_advertised_address(Some("localhost:9"), &seeds, &[]).await;
         assert_eq!(explicit.unwrap().to_string(), "127.0.0.1:9");
-        assert!(choose_advertised_address(Some("0.0.0.0:9"), local_address, &[]).await.is_err());
+        assert!(choose_advertised_address(Some("0.0.0.0:9"), &seeds, &[]).await.is_err());
     }
 }

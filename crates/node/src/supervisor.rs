@@ -63,7 +63,7 @@ impl Supervisor {
         let seeds = Seeds { names: seed_names, remembered, local_address: socket.local_address };
         let seed_addresses = seeds.clone().resolve().await;
         let advertised_address =
-            choose_advertised_address(options.advertise.as_deref(), socket.local_address, &seed_addresses).await?;
+            choose_advertised_address(options.advertise.as_deref(), &seeds, &seed_addresses).await?;
         let peer_options = PeerOptions {
             identity_seed,
             secret: secrets.current.clone(),
