@@ -25,6 +25,9 @@ Measured on 29 rewritten forms of the sample file (BOM, CRLF, quoting and so on)
 misread, and invalid ones were refused with the cause. An empty member list created an empty group in silence, and is now
 refused.
 
+That measurement missed a misread, which showed once the comparison included the node's log. The filter library takes
+`log = "info."` or `"warning"` for a module's name, which disabled every line, errors included. Such a value is now refused.
+
 ## Quota
 
 The first real-process test assumed that a 1 MiB quota stops sends near 1 MiB. It does not: messages count from their

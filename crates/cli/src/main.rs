@@ -20,7 +20,12 @@ use listcast_node::moderate_wake_ups;
 use output::Output;
 use std::{io, path::PathBuf, process::ExitCode};
 use tokio::runtime::Builder;
-use tracing_subscriber::{filter::Targets, prelude::*};
+use tracing_subscriber::{
+    filter::{LevelFilter, Targets},
+    prelude::*,
+};
+
+const DEFAULT_LOG_FILTER: &str = "info";
 
 /// Durable, ordered group messaging over a peer-to-peer overlay.
 #[derive(Parser)]
@@ -36,7 +41,8 @@ struct Arguments {
     #[arg(long, global = true, env = "LISTCAST_JSON", value_parser = FalseyValueParser::new())]
     json: bool,
     /// The log level, optionally by module, such as `warn,listcast_shard=debug`
-    #[arg(long, global = true, env = "LISTCAST_LOG", default_value = "info", value_name = "FILTER")]
+    #[arg(long, global = true, env = "LISTCAST_LOG", default_value = DEFAULT_LOG_FILTER, value_name = "FILTER")]
+    #[arg(value_parser = parse_log_filter)]
     log: Targets,
 }
 
@@ -122,6 +128,18 @@ fn add_bench_variables(command: clap::Command) -> clap::Command {
     command.mut_args(add_variable).mut_subcommands(add_bench_variables)
 }
 
+/// `Targets` alone would take a misspelled level, such as `warning`, for a module, and disable every log line.
+fn parse_log_filter(text: &str) -> anyhow::Result<Targets> {
+    let directives: Vec<_> = text.split(',').map(str::trim).filter(|directive| !directive.is_empty()).collect();
+    for directive in &directives {
+        anyhow::ensure!(
+            directive.contains('=') || directive.starts_with("listcast") || directive.parse::<LevelFilter>().is_ok(),
+            "expected off, error, warn, info, debug, trace or MODULE=LEVEL, got {directive:?}"
+        );
+    }
+    Ok(if directives.is_empty() { DEFAULT_LOG_FILTER.parse() } else { directives.join(",").parse() }?)
+}
+
 fn start_logging(filter: Targets, is_json: bool) {
     // The NATS client of `bench` logs each of its hundreds of connections at the info level.
     let filter = filter.with_target("async_nats", tracing::Level::WARN);
@@ -177,5 +195,17 @@ mod tests {
     #[test]
     fn arguments_are_consistent() {
         build_parser().debug_assert();
+    }
+
+    #[test]
+    fn log_filter_refuses_unknown_levels_and_ignores_blanks() {
+        let parse_filter =
+            |text| Arguments::try_parse_from(["listcast", "status", "--log", text]).map(|parsed| parsed.log);
+        for text in ["warning", "info.", "listcast_shard=verbose"] {
+            assert!(parse_filter(text).is_err(), "{text}");
+        }
+        for (text, expected) in [("", "info"), ("WARN, listcast_shard=debug,", "warn,listcast_shard=debug")] {
+            assert_eq!(parse_filter(text).unwrap(), expected.parse().unwrap());
+        }
     }
 }
