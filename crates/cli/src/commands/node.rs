@@ -78,6 +78,10 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         tracing::warn!(%error, "cannot write {}; commands need --api", NodeAddresses::FILE_NAME);
     }
     tracing::info!(peer_id = %node.peer_id(), listen = %addresses.listen, api = %addresses.api, "serving the API");
+    // This does not wait for admission, which may need nodes that the operator starts only after this one.
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot notify the service manager at NOTIFY_SOCKET");
+    }
     // With a timer in the runtime, each of the event loop's waits would start and cancel a kernel timer.
     std::thread::Builder::new().name("listcast-trim".into()).spawn(release_free_memory)?;
     tokio::select! {

@@ -1,10 +1,12 @@
 //! `init`, and nodes that are started wrongly.
 
-use crate::support::{HttpClient, assert_failure, create_command, run_command, start_cluster, wait_until};
+use crate::support::{
+    HttpClient, assert_failure, await_in_time, create_command, run_command, start_cluster, wait_until,
+};
 use listcast_local_cluster::LocalCluster;
 use serde_json::Value;
 use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Stdio};
-use tokio::process::Command;
+use tokio::{net::UnixDatagram, process::Command};
 
 /// Returns a command for a node that joins `cluster`. Options override these environment variables.
 fn create_node_command(cluster: &LocalCluster, data_directory: &Path, arguments: &[&str]) -> Command {
@@ -50,6 +52,20 @@ async fn directory_or_port_in_use_is_named() {
         assert_failure(&output, 1, &format!("{address}: Address already in use"));
     }
     assert_eq!(read_status(&cluster.get_data_directory(0)).await["is_ready"], true);
+}
+
+#[tokio::test]
+async fn service_manager_is_notified_once_the_api_is_served() {
+    let cluster = start_cluster(1).await;
+    let (data_directory, socket_path) = (cluster.directory().join("new"), cluster.directory().join("notify"));
+    let socket = UnixDatagram::bind(&socket_path).unwrap();
+    let mut command = create_node_command(&cluster, &data_directory, &[]);
+    cluster.kill_node(0).await.unwrap();
+    let _node = command.env("NOTIFY_SOCKET", socket_path).stderr(Stdio::null()).spawn().unwrap();
+    let mut buffer = [0; 64];
+    let length = await_in_time(socket.recv(&mut buffer)).await.unwrap();
+    assert_eq!(&buffer[..length], b"READY=1\n");
+    assert_eq!(read_status(&data_directory).await["is_ready"], false);
 }
 
 #[tokio::test]
