@@ -99,12 +99,16 @@ impl Controller {
         Ok(controller)
     }
 
-    /// Lets this process vote although its log is lost, or lead as a sole voter although its learners are silent. If a
-    /// voter's disk is rolled back, the election may then undo committed entries, and with them saved messages.
+    /// Lets this process vote although its log is lost, or lead although its learners are silent, until it has caught up
+    /// with a leader. If a voter's disk is rolled back, the election may undo committed entries, and with them saved messages.
     /// See `journal/controller-amnesia.md`.
     pub fn force_vote(&mut self) {
-        self.is_vote_forced = true;
-        self.replica.iter_mut().for_each(|replica| replica.options.is_vote_forced = true);
+        self.set_vote_forced(true);
+    }
+
+    fn set_vote_forced(&mut self, is_forced: bool) {
+        self.is_vote_forced = is_forced;
+        self.replica.iter_mut().for_each(|replica| replica.options.is_vote_forced = is_forced);
     }
 
     fn start_replica(&mut self, now: Time, raft_id: RaftId, cluster_id: [u8; 16], store: LogStore) {
@@ -186,6 +190,7 @@ impl Controller {
             (Body::Discovery { raft_id, commit_index }, replica) => {
                 if let Some(replica) = replica {
                     replica.observe_sender(&sender);
+                    replica.check_for_rollback(commit_index, 0);
                     replica.offer_committed_entries(sender.address, commit_index, &mut self.outputs);
                 }
                 self.answer_discovery(directory, local_cluster_id, sender, raft_id);
@@ -267,6 +272,9 @@ impl Controller {
             tracing::error!(%error, "the controller failed and waits to be replaced");
             self.disk.removed_id = self.replica.as_ref().map_or(0, |replica| replica.options.raft_id);
             self.stop_replica();
+        }
+        if self.replica.as_ref().is_some_and(|replica| replica.is_current()) {
+            self.set_vote_forced(false);
         }
     }
 

@@ -158,7 +158,7 @@ impl Replica {
     }
 
     /// Compares what another peer knows to be committed with the log of a sole voter, which must contain all of it.
-    pub(super) fn check_for_rollback(&mut self, commit_index: u64, directory_version: DirectoryVersion) {
+    pub fn check_for_rollback(&mut self, commit_index: u64, directory_version: DirectoryVersion) {
         if self.is_current || !self.is_sole_voter() {
             return;
         }

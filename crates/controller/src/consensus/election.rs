@@ -158,11 +158,13 @@ impl Replica {
                      they are permanently lost, restart this one with --force-controller-vote"
                 );
             }
-        } else if self.is_voter()
-            && is_log_durable
-            && !self.is_awaiting_rollback_check(now)
-            && !self.lacks_announced_version()
-        {
+        } else if self.lacks_announced_version() {
+            if self.is_voter() && self.election.take_warning_permit(now) {
+                tracing::warn!(
+                    "this controller's log is older than the peers' directory; waiting for one with a newer log"
+                );
+            }
+        } else if self.is_voter() && is_log_durable && !self.is_awaiting_rollback_check(now) {
             self.warn_if_votes_are_unsafe(now);
             self.election.withheld_votes.clear();
             if let Err(error) = self.node.campaign() {

@@ -14,6 +14,8 @@ pub(crate) struct LogStore {
     /// The state at `applied_index`. Absent until a learner has its first snapshot.
     pub state: Option<State>,
     pub applied_index: u64,
+    /// The last term in which the log received a snapshot while it was incomplete.
+    pub catch_up_term: u64,
     /// The index and term of the entry before `entries`.
     base: (u64, u64),
     entries: Vec<Entry>,
@@ -56,6 +58,12 @@ impl LogStore {
 
     pub fn get_last_index(&self) -> u64 {
         self.base.0 + self.entries.len() as u64
+    }
+
+    /// Returns whether the log may lack entries that an erased disk had acknowledged. A snapshot has only applied
+    /// entries, so the others are certain to be there only with an entry of its sender's term.
+    pub fn is_incomplete(&self) -> bool {
+        self.state.is_none() || self.entries.last().map_or(self.base.1, |entry| entry.term) < self.catch_up_term
     }
 
     pub fn get_unapplied_entries(&self) -> &[Entry] {

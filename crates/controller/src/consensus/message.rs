@@ -73,7 +73,7 @@ pub(crate) enum LogCondition {
     Current,
     /// The log was read from a disk that may have been rolled back.
     Restored,
-    /// The log is lost.
+    /// The log is lost, and not yet wholly replaced.
     Empty,
 }
 

@@ -148,7 +148,9 @@ impl Disk {
         let had_sole_voter_prefix = std::mem::replace(&mut self.has_sole_voter_prefix, store.is_sole_voter(raft_id));
         self.needs_checkpoint |= had_sole_voter_prefix && !self.has_sole_voter_prefix;
         let is_log_long = self.storage.get_log_bytes() > self.image_bytes.max(MIN_CHECKPOINT_LOG_BYTES);
-        if (is_log_long || self.needs_checkpoint) && !self.storage.is_checkpoint_running() {
+        // An image does not record `catch_up_term`: only the log's preceding empty image shows it.
+        let is_deferred = store.state.is_some() && store.is_incomplete();
+        if (is_log_long || self.needs_checkpoint) && !is_deferred && !self.storage.is_checkpoint_running() {
             let chunks = encode_image(self.removed_id, raft_id, store, encode_state(store));
             (self.image_bytes, self.needs_checkpoint) = (chunks.iter().map(|chunk| chunk.len() as u64).sum(), false);
             write_checkpoint(&mut *self.storage, chunks);
@@ -223,7 +225,10 @@ fn load_replica(storage: &mut dyn Storage) -> Result<(StoredReplica, bool), Stat
                 }
                 image.extend_from_slice(&bytes);
                 if is_last {
-                    stored = decode_image(&image)?;
+                    let previous = std::mem::replace(&mut stored, decode_image(&image)?);
+                    if previous.store.is_incomplete() {
+                        stored.store.catch_up_term = stored.store.hard_state.term;
+                    }
                 }
             }
         }

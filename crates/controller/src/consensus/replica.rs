@@ -284,10 +284,12 @@ impl Replica {
     }
 
     pub(super) fn get_log_condition(&self) -> LogCondition {
-        match self.get_state() {
-            _ if self.is_current => LogCondition::Current,
-            None if !self.options.is_vote_forced => LogCondition::Empty,
-            _ => LogCondition::Restored,
+        if self.is_current {
+            LogCondition::Current
+        } else if self.node.store().is_incomplete() && !self.options.is_vote_forced {
+            LogCondition::Empty
+        } else {
+            LogCondition::Restored
         }
     }
 

@@ -135,6 +135,9 @@ impl Replica {
         let has_snapshot = !ready.snapshot().is_empty();
         if has_snapshot {
             let (metadata, state) = (ready.snapshot().get_metadata(), State::decode_snapshot(&ready.snapshot().data)?);
+            if store.is_incomplete() {
+                store.catch_up_term = store.hard_state.term;
+            }
             store.install_state(Some(state), metadata.index, metadata.term);
         }
         ready.entries().iter().try_for_each(|entry| store.append_entry(entry.clone()))?;
