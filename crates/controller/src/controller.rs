@@ -93,7 +93,9 @@ impl Controller {
         let mut members = stored.store.get_members().iter();
         // A log that shows its owner's removal is still resumed, since the others may need its entries or its vote.
         let is_foreign_log = members.any(|member| member.raft_id == stored.raft_id && member.peer_id != peer_id);
-        if let Some(state) = stored.store.state.as_ref().filter(|_| !is_foreign_log) {
+        if is_foreign_log {
+            controller.disk.raft_id = 0;
+        } else if let Some(state) = &stored.store.state {
             controller.start_replica(now, stored.raft_id, state.directory.cluster_id(), stored.store);
         }
         Ok(controller)
@@ -249,8 +251,8 @@ impl Controller {
             if !message.is_from_leader() || !is_authorized {
                 let notice = Body::Restarted { raft_id: message.to, term: message.term };
                 // A disk that knows only an earlier ID was not erased, so it is the one rollback that is tolerated.
-                let is_rolled_back = raft_id > 0 || self.disk.removed_id > 0;
-                let vote = message.create_empty_vote(sender.peer_id, self.is_vote_forced || is_rolled_back);
+                let is_rolled_back = (1..message.to).contains(&self.disk.raft_id);
+                let vote = message.create_empty_vote(&sender, self.is_vote_forced || is_rolled_back);
                 let body = vote.map_or(notice, |vote| Body::Raft(Box::new(vote)));
                 return self.outputs.push_back(body.into_output(Some(cluster_id), sender.address));
             }

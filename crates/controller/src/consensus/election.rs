@@ -1,11 +1,12 @@
 //! Election and heartbeat timers.
 
-use super::message::LogCondition;
+use super::message::{LogCondition, bind_vote};
 use super::replica::{Follower, Replica};
 use crate::state::{RaftId, RunId};
+use listcast_directory::control::Sender;
 use listcast_wire::Time;
 use raft::StateRole;
-use raft::eraftpb::Message;
+use raft::eraftpb::{Message, MessageType};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeMap;
@@ -125,7 +126,16 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_pre_vote_request(&mut self, now: Time, request: Message) {
+    pub(super) fn handle_vote_request(&mut self, now: Time, candidate: &Sender, request: Message) {
+        let queued_count = self.node.raft.msgs.len();
+        match request.msg_type {
+            MessageType::MsgRequestPreVote => self.handle_pre_vote_request(now, request),
+            _ => self.step_message(now, request),
+        }
+        self.node.raft.msgs.iter_mut().skip(queued_count).for_each(|vote| bind_vote(vote, candidate));
+    }
+
+    fn handle_pre_vote_request(&mut self, now: Time, mut request: Message) {
         if self.is_leader() || now < self.election.lease_deadline {
             return;
         }
@@ -134,6 +144,10 @@ impl Replica {
         // Deferring to a candidate avoids a split vote. One that has already failed could defer the others forever.
         if is_granted && std::mem::take(&mut self.election.lease_deadline) > Time::default() {
             self.reset_election_timer(now);
+        }
+        // raft-rs would repeat its vote in this term, which a rolled-back candidate may have led. It rejects an older term.
+        if request.term == self.get_term() && request.term > 1 {
+            request.term -= 1;
         }
         self.step_message(now, request);
     }

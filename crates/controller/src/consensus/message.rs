@@ -1,8 +1,9 @@
 //! Messages between controllers, and their conversion from and to the types of raft-rs.
 
 use crate::ControllerOutput;
-use crate::state::{RaftId, RunId};
+use crate::state::{RaftId, RunId, get_run_id};
 use bytes::Bytes;
+use listcast_directory::control::Sender;
 use listcast_wire::{DirectoryVersion, Lane, PeerId};
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -117,6 +118,7 @@ pub(crate) struct SnapshotChunk {
 pub(crate) struct RaftMessage {
     pub recipient: PeerId,
     /// From a leader: the run of the recipient that it enrolled, or that it knew before its election began.
+    /// In a vote: the run that asked for it.
     pub authorized_run: Option<RunId>,
     pub log_condition: LogCondition,
     pub snapshot_chunk: Option<SnapshotChunk>,
@@ -133,12 +135,24 @@ pub(crate) struct RaftMessage {
     reject_hint: u64,
 }
 
+/// Makes `vote` count only for the process `candidate`. After a rollback, the next one may ask in the same term with a
+/// shorter log. The run ID is kept in `context`, which raft-rs leaves empty in a vote.
+pub(super) fn bind_vote(vote: &mut Message, candidate: &Sender) {
+    vote.context = listcast_wire::encode(&get_run_id(&candidate.exchange_key));
+}
+
+fn get_bound_run(message: &Message) -> Option<RunId> {
+    let is_vote =
+        matches!(message.msg_type, MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse);
+    is_vote.then(|| listcast_wire::decode(&message.context).ok()).flatten()
+}
+
 impl RaftMessage {
     /// Returns `None` for a type that does not cross the network. A snapshot's data is left out.
     pub fn from_raft(message: &Message, recipient: PeerId, log_condition: LogCondition) -> Option<Self> {
         Some(Self {
             recipient,
-            authorized_run: None,
+            authorized_run: get_bound_run(message),
             log_condition,
             snapshot_chunk: None,
             to: message.to,
@@ -193,14 +207,15 @@ impl RaftMessage {
     /// Returns the vote of a peer whose log is lost, if this is a request for one. It needs no state, because an
     /// election counts at most one such vote, on top of a quorum that intersects every other. With `is_forced`, it
     /// counts as the vote of a rolled-back disk, of which an election tolerates one.
-    pub fn create_empty_vote(&self, candidate: PeerId, is_forced: bool) -> Option<Self> {
+    pub fn create_empty_vote(&self, candidate: &Sender, is_forced: bool) -> Option<Self> {
         let msg_type = match self.get_type()? {
             MessageType::MsgRequestPreVote => MessageType::MsgRequestPreVoteResponse,
             MessageType::MsgRequestVote => MessageType::MsgRequestVoteResponse,
             _ => return None,
         };
-        let vote = Message { msg_type, to: self.from, from: self.to, term: self.term, ..Message::default() };
-        Self::from_raft(&vote, candidate, if is_forced { LogCondition::Restored } else { LogCondition::Empty })
+        let mut vote = Message { msg_type, to: self.from, from: self.to, term: self.term, ..Message::default() };
+        bind_vote(&mut vote, candidate);
+        Self::from_raft(&vote, candidate.peer_id, if is_forced { LogCondition::Restored } else { LogCondition::Empty })
     }
 }
 

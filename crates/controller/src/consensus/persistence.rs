@@ -82,6 +82,8 @@ pub(crate) struct Disk {
     storage: Box<dyn Storage>,
     /// The highest Raft ID of this peer that is known to have been removed from the group.
     pub removed_id: RaftId,
+    /// The last Raft ID under which this peer was enrolled, or 0.
+    pub raft_id: RaftId,
     /// The number of records that the last sync makes durable.
     pub synced_count: u64,
     image_bytes: u64,
@@ -103,9 +105,17 @@ impl Disk {
             }
             Err(error) => return Err(StorageError(format!("the controller's log is in an unknown format: {error}"))),
         };
-        let removed_id = stored.removed_id;
+        let StoredReplica { removed_id, raft_id, .. } = stored;
         Ok((
-            Self { storage, removed_id, synced_count: 0, image_bytes: 0, needs_checkpoint, has_sole_voter_prefix },
+            Self {
+                storage,
+                removed_id,
+                raft_id,
+                synced_count: 0,
+                image_bytes: 0,
+                needs_checkpoint,
+                has_sole_voter_prefix,
+            },
             stored,
         ))
     }
@@ -127,6 +137,7 @@ impl Disk {
     /// `state` is the snapshot that `store` was installed from, if it has one.
     pub fn write_image(&mut self, raft_id: RaftId, store: &LogStore, state: Option<Bytes>) {
         let chunks = encode_image(self.removed_id, raft_id, store, state);
+        self.raft_id = raft_id;
         let last_position = chunks.len() - 1;
         for (position, bytes) in chunks.into_iter().enumerate() {
             let record = Record::ImageChunk { is_first: position == 0, is_last: position == last_position, bytes };

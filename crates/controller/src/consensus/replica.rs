@@ -55,7 +55,7 @@ pub(super) struct Follower {
 /// The leader's assessment of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum MemberHealth {
-    /// It answers and has every committed entry.
+    /// It answers, and has an entry of this term and nearly every committed one.
     Synchronized,
     Lagging,
     /// It has restarted, is silent or makes no progress.
@@ -181,7 +181,8 @@ impl Replica {
         let silence = now - follower.last_response_time;
         let matched_index = self.node.raft.prs().get(raft_id).map_or(0, |progress| progress.matched);
         // Under constant load a distant member is always a few entries behind.
-        let is_caught_up = matched_index > 0 && matched_index + 8 >= self.get_commit_index();
+        let is_caught_up = self.node.raft.raft_log.match_term(matched_index, self.get_term())
+            && matched_index + 8 >= self.get_commit_index();
         if follower.has_restarted || silence > SILENCE_TIMEOUT || now - follower.last_progress_time > PROGRESS_TIMEOUT {
             MemberHealth::Failed
         } else if silence < RESPONSIVE_WINDOW && is_caught_up {
@@ -234,6 +235,7 @@ impl Replica {
             let body = Body::Restarted { raft_id: wire.to, term: wire.term };
             return outputs.push_back(body.into_output(Some(self.options.cluster_id), sender.address));
         }
+        let is_for_other_run = wire.authorized_run.is_some_and(|run_id| run_id != self.options.run_id);
         let (log_condition, chunk) = (wire.log_condition, wire.snapshot_chunk.take());
         let Some(mut message) = wire.into_raft() else { return };
         let (term, from) = (message.term, message.from);
@@ -248,7 +250,10 @@ impl Replica {
                 }
                 self.step_message(now, message);
             }
-            MessageType::MsgRequestPreVote => self.handle_pre_vote_request(now, message),
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                self.handle_vote_request(now, sender, message)
+            }
+            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse if is_for_other_run => {}
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
                 self.handle_vote(now, message, log_condition, get_run_id(&sender.exchange_key));
             }
