@@ -97,7 +97,9 @@ impl Replica {
             Some((_, MemberChange::Remove(raft_id))) => voters.retain(|&voter_id| voter_id != raft_id),
             _ => return true,
         }
-        overlaps_every_majority(&self.collect_votes(&voters), voters.len())
+        let votes = self.collect_votes(&voters);
+        // With only half of the next group, one later rollback could hide this term from that group's next election.
+        2 * votes.len() > voters.len() && overlaps_every_majority(&votes, voters.len())
     }
 
     fn release_votes_if_safe(&mut self, now: Time) {
