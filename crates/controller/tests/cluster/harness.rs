@@ -6,7 +6,7 @@ use listcast_controller::{ConsensusMessage, Controller, ControllerOptions, Contr
 use listcast_directory::control::{AdmissionRequest, ClusterStatus, FromController, Sender, ToController};
 use listcast_directory::{Assignment, ClusterSettings, Delta, Directory, PeerState, ShardId};
 use listcast_storage::{CrashOutcome, DiskImage, MemoryStorage};
-use listcast_wire::{Lane, PeerId, Time, decode, encode};
+use listcast_wire::{DirectoryVersion, Lane, PeerId, Time, decode, encode};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -44,8 +44,16 @@ pub struct Node {
     /// Nodes in different partitions cannot reach each other.
     pub partition: usize,
     pub pause_deadline: Time,
+    /// Added to `Cluster::sync_time`.
+    pub extra_sync_time: Duration,
     timer: Option<Time>,
     is_disk_busy: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LinkFault {
+    Drop,
+    Delay(Duration),
 }
 
 pub struct SentMessage {
@@ -67,11 +75,16 @@ pub struct Cluster {
     pub loss_rate: f64,
     pub sync_time: Duration,
     pub site_count: usize,
-    pub recent_messages: VecDeque<SentMessage>,
+    /// Faults of one direction of a link, by sender and recipient.
+    pub link_faults: BTreeMap<(usize, usize), LinkFault>,
+    /// Whether peers lack global knowledge: each polls the directory from a reachable leader, sends requests to every
+    /// leader, and sends admission requests to the seeds too.
+    pub has_local_views: bool,
+    recent_messages: VecDeque<SentMessage>,
     pub monitor: RaftMonitor,
     /// Whether `LISTCAST_CONTROLLER_TRACE` is set, which prints every consensus message.
     is_tracing: bool,
-    deltas: Vec<Delta>,
+    deltas: BTreeMap<DirectoryVersion, Delta>,
     revisions: BTreeMap<(ShardId, u64), Assignment>,
     owners: BTreeMap<SocketAddr, usize>,
     events: BTreeMap<(Time, u64), Event>,
@@ -103,10 +116,12 @@ impl Cluster {
             loss_rate: 0.0,
             sync_time: Duration::from_millis(2),
             site_count,
+            link_faults: BTreeMap::new(),
+            has_local_views: false,
             recent_messages: VecDeque::new(),
             monitor: RaftMonitor::default(),
             is_tracing: std::env::var_os("LISTCAST_CONTROLLER_TRACE").is_some(),
-            deltas: Vec::new(),
+            deltas: BTreeMap::new(),
             revisions: BTreeMap::new(),
             owners: BTreeMap::new(),
             events: BTreeMap::new(),
@@ -135,6 +150,7 @@ impl Cluster {
             has_joined: node == 0,
             partition: 0,
             pause_deadline: Time(0),
+            extra_sync_time: Duration::ZERO,
             timer: None,
             is_disk_busy: false,
         });
@@ -170,6 +186,7 @@ impl Cluster {
                 replaced_incarnation: None,
             },
             endpoint: None,
+            directory: None,
             refusal: None,
             is_draining: false,
             is_storage_full: false,
@@ -223,11 +240,16 @@ impl Cluster {
     }
 
     fn get_delay(&self, from: usize, to: usize) -> Duration {
-        Duration::from_millis(SITE_DELAYS_MS[self.nodes[from].site][self.nodes[to].site])
+        match self.link_faults.get(&(from, to)) {
+            Some(&LinkFault::Delay(delay)) => delay,
+            _ => Duration::from_millis(SITE_DELAYS_MS[self.nodes[from].site][self.nodes[to].site]),
+        }
     }
 
     fn is_reachable(&self, from: usize, to: usize) -> bool {
-        self.nodes[to].process.is_some() && self.nodes[from].partition == self.nodes[to].partition
+        self.nodes[to].process.is_some()
+            && self.nodes[from].partition == self.nodes[to].partition
+            && self.link_faults.get(&(from, to)) != Some(&LinkFault::Drop)
     }
 
     fn transmit_input(&mut self, from: usize, address: SocketAddr, input: Input) {
@@ -247,8 +269,11 @@ impl Cluster {
     pub fn send_request_as(&mut self, from: usize, sender: Sender, request: ToController) {
         let is_leader =
             |node: &usize| self.nodes[*node].process.as_ref().is_some_and(|process| process.controller.is_leader());
-        let known_leader = self.find_leader().filter(is_leader);
-        for node in known_leader.map_or_else(|| (0..self.nodes.len()).filter(is_leader).collect(), |node| vec![node]) {
+        let known_leader = self.find_leader().filter(|node| is_leader(node) && !self.has_local_views);
+        let includes_seeds = self.has_local_views && matches!(request, ToController::Admit(_));
+        let is_recipient = |node: &usize| is_leader(node) || (includes_seeds && self.seeds.contains(node));
+        for node in known_leader.map_or_else(|| (0..self.nodes.len()).filter(is_recipient).collect(), |node| vec![node])
+        {
             self.transmit_input(from, self.nodes[node].address, Input::Request(sender, request.clone()));
         }
     }
@@ -262,7 +287,7 @@ impl Cluster {
         if self.now < self.nodes[node].pause_deadline {
             return self.schedule_input(self.nodes[node].pause_deadline, node, exchange_key, input);
         }
-        let (now, directory) = (self.now, self.get_process(node).endpoint.map(|_| self.directory.clone()));
+        let (now, directory) = (self.now, self.get_local_directory(node));
         match input {
             Input::Request(sender, request) => {
                 self.get_process(node).controller.handle_request(now, directory.as_ref(), sender, request);
@@ -281,6 +306,19 @@ impl Cluster {
             Input::Retry => self.repeat_requests(node),
         }
         self.flush_node(node);
+    }
+
+    fn get_local_directory(&self, node: usize) -> Option<Directory> {
+        let process = self.nodes[node].process.as_ref().filter(|process| process.endpoint.is_some())?;
+        if self.has_local_views { process.directory.clone() } else { Some(self.directory.clone()) }
+    }
+
+    fn refresh_directory(&mut self, node: usize) {
+        let leaders = self.find_nodes(|process| process.controller.is_leader());
+        let sources = leaders.into_iter().filter(|&leader| self.is_reachable(leader, node));
+        let copies =
+            sources.filter_map(|leader| self.nodes[leader].process.as_ref()?.controller.get_directory().cloned());
+        self.get_process(node).directory = copies.chain(self.get_local_directory(node)).max_by_key(Directory::version);
     }
 
     fn handle_answer(&mut self, node: usize, message: FromController) {
@@ -319,6 +357,7 @@ impl Cluster {
             let request = ToController::Admit(self.get_process(node).admission.clone());
             return self.send_request(node, request);
         };
+        self.refresh_directory(node);
         let is_silent = |neighbor: &listcast_wire::Endpoint| {
             let owner = self.directory.get_peer(neighbor.index).and_then(|record| self.owners.get(&record.address));
             owner.is_none_or(|&owner| !self.is_responsive(node, owner) || self.get_endpoint(owner) != Some(*neighbor))
@@ -341,7 +380,9 @@ impl Cluster {
     fn flush_node(&mut self, node: usize) {
         let (now, sender) = (self.now, self.get_process(node).sender);
         self.get_process(node).controller.flush(now);
-        while let Some(output) = self.get_process(node).controller.poll_output() {
+        let outputs = Vec::from_iter(std::iter::from_fn(|| self.get_process(node).controller.poll_output()));
+        self.record_replayed_deltas(node, &outputs);
+        for output in outputs {
             match output {
                 ControllerOutput::ToPeer { to, message } => {
                     if let FromController::Shards(directive) = &message {
@@ -360,7 +401,7 @@ impl Cluster {
         let disk = &self.get_process(node).disk;
         if (disk.get_pending_sync().is_some() || disk.is_checkpoint_running()) && !self.nodes[node].is_disk_busy {
             self.nodes[node].is_disk_busy = true;
-            self.schedule_local(self.sync_time, node, Input::DiskProgress);
+            self.schedule_local(self.sync_time + self.nodes[node].extra_sync_time, node, Input::DiskProgress);
         }
         let deadline = self.get_process(node).controller.poll_timeout();
         if let Some(deadline) = deadline.filter(|&deadline| self.nodes[node].timer.is_none_or(|timer| deadline < timer))
@@ -376,9 +417,14 @@ impl Cluster {
         let Some(&to) = self.owners.get(&address) else { return };
         self.print_trace(format_args!("{from} -> {to} {message:?}"));
         if lane == Lane::Control {
-            self.monitor.check_message(&message);
+            let sender_key = self.get_process(from).sender.exchange_key;
+            self.monitor.check_message(sender_key, &message);
         }
         self.recent_messages.push_back(SentMessage { time, from, to, message });
+    }
+
+    pub fn iter_recent_messages(&self) -> impl Iterator<Item = &SentMessage> {
+        self.recent_messages.iter().filter(|sent| self.now - sent.time <= MESSAGE_RETENTION)
     }
 
     pub fn print_trace(&self, text: std::fmt::Arguments) {
@@ -387,13 +433,22 @@ impl Cluster {
         }
     }
 
+    /// A sole voter commits the end of its log while it replays it, and emits no delta for those entries.
+    fn record_replayed_deltas(&mut self, node: usize, outputs: &[ControllerOutput]) {
+        let delta_count = outputs.iter().filter(|output| matches!(output, ControllerOutput::Delta { .. })).count();
+        let max_version = self.directory.version() + delta_count as u64;
+        let directory = self.get_process(node).controller.get_directory();
+        if let Some(directory) = directory.filter(|directory| directory.version() > max_version).cloned() {
+            // The directory lists the voters one change late.
+            assert!(self.directory.controllers().len() <= 2, "a delta of several voters was not emitted");
+            self.directory = directory;
+        }
+    }
+
     fn record_delta(&mut self, delta: Delta) {
-        match self.deltas.get(delta.version as usize - 1) {
-            Some(known) => assert_eq!(*known, delta, "the directory forked"),
-            None => {
-                self.directory.apply_delta(&delta).expect("deltas are committed in order");
-                self.deltas.push(delta);
-            }
+        assert_eq!(*self.deltas.entry(delta.version).or_insert_with(|| delta.clone()), delta, "the directory forked");
+        if delta.version > self.directory.version() {
+            self.directory.apply_delta(&delta).expect("deltas are committed in order");
         }
     }
 

@@ -1,11 +1,14 @@
 //! Tests of real controllers among model peers, on a seeded network.
 
 mod consensus;
+mod disk_tracker;
+mod fault_injector;
 mod harness;
 mod membership;
 mod model_peer;
 mod pending_changes;
 mod placement;
 mod raft_monitor;
+mod reconfiguration_faults;
 mod sole_voter;
 mod votes;

@@ -2,7 +2,7 @@
 
 use listcast_controller::Controller;
 use listcast_directory::control::{AdmissionRequest, FromController, Refusal, Sender, ToController};
-use listcast_directory::{Assignment, Configuration, LogPosition, ShardId, ShardReport};
+use listcast_directory::{Assignment, Configuration, Directory, LogPosition, ShardId, ShardReport};
 use listcast_storage::MemoryDisk;
 use listcast_wire::Endpoint;
 use std::collections::BTreeMap;
@@ -13,6 +13,8 @@ pub struct Process {
     pub sender: Sender,
     pub admission: AdmissionRequest,
     pub endpoint: Option<Endpoint>,
+    /// The local copy, used only with `Cluster::has_local_views`.
+    pub directory: Option<Directory>,
     pub refusal: Option<Refusal>,
     pub is_draining: bool,
     pub is_storage_full: bool,

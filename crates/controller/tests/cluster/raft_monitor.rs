@@ -1,4 +1,4 @@
-//! Reads the Raft messages between controllers, and checks that a committed entry is never replaced.
+//! Reads the Raft messages between controllers, and checks that a term has one leader and a committed entry is never replaced.
 
 use listcast_controller::ConsensusMessage;
 use listcast_directory::{Assignment, Delta, SiteId};
@@ -44,6 +44,7 @@ pub struct RaftFields {
     pub reject: bool,
     pub to: u64,
     pub from: u64,
+    term: u64,
     commit: u64,
     log_term: u64,
     index: u64,
@@ -59,13 +60,20 @@ pub fn parse_message(message: &ConsensusMessage) -> Option<RaftFields> {
 pub struct RaftMonitor {
     /// The proposed changes of the group, by term and index.
     pub member_changes: BTreeMap<(u64, u64), MemberChange>,
+    /// The highest term that has had a leader.
+    pub leader_term: u64,
+    /// The exchange key of each term's leader, which identifies its process.
+    leader_keys: BTreeMap<u64, [u8; 32]>,
     /// The term of each committed index. Deltas alone do not show a lost entry whose replacement has the same delta.
     committed_terms: BTreeMap<u64, u64>,
 }
 
 impl RaftMonitor {
-    pub fn check_message(&mut self, message: &ConsensusMessage) {
+    pub fn check_message(&mut self, sender_key: [u8; 32], message: &ConsensusMessage) {
         let Some(append) = parse_message(message).filter(|fields| fields.type_code == APPEND_CODE) else { return };
+        let leader_key = *self.leader_keys.entry(append.term).or_insert(sender_key);
+        assert!(leader_key == sender_key, "two processes led one term; term {}", append.term);
+        self.leader_term = self.leader_term.max(append.term);
         for entry in append.entries.iter().filter(|entry| entry.is_member_change) {
             let (.., change): Batch = decode(&entry.payload).expect("the payload is a batch");
             self.member_changes.insert((entry.term, entry.index), change.expect("the batch has a member change"));

@@ -1,6 +1,7 @@
 //! A founder whose disk shows it as the only voter.
 
-use crate::harness::{Cluster, get_address};
+use crate::harness::{Cluster, LinkFault, get_address};
+use crate::raft_monitor::MemberChange;
 use listcast_directory::ClusterSettings;
 use listcast_directory::control::ToController;
 use listcast_storage::{CrashOutcome, DiskImage};
@@ -17,6 +18,22 @@ fn a_founder_restored_to_its_initial_state_starts_no_second_cluster() {
         restarted_nodes.for_each(|node| cluster.start_node(node));
         cluster.wait_until_settled();
     }
+}
+
+#[test]
+fn founder_restored_to_its_initial_state_detects_that_from_a_discovery_request() {
+    let mut cluster = Cluster::start_settled(5, 2, 1);
+    (0..2).for_each(|node| cluster.kill_node(node));
+    cluster.nodes[0].image = cluster.create_initial_image();
+    cluster.link_faults.insert((0, 1), LinkFault::Drop);
+    cluster.start_node(0);
+    // The founder's wait for its seeds ends after 1.5 s, before node 1 requests a vote.
+    cluster.run_for(Duration::from_millis(1490));
+    cluster.start_node(1);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.get_process(0).controller.statistics().leadership_count, 0);
+    cluster.link_faults.clear();
+    cluster.wait_until_settled();
 }
 
 /// Runs until the founder has a learner, which it has not promoted yet.
@@ -102,11 +119,6 @@ fn sole_voter_whose_learner_is_lost_leads_when_forced() {
     cluster.wait_until(|cluster| cluster.get_process(0).controller.is_leader());
 }
 
-fn has_sent_member_change(cluster: &Cluster) -> bool {
-    let mut messages = cluster.recent_messages.iter().map(|sent| serde_json::to_string(&sent.message).unwrap());
-    messages.any(|message| message.contains(r#""is_member_change":true"#))
-}
-
 /// Restarts the founder on `image` and every other node on an empty disk, and asserts that none becomes the leader.
 #[track_caller]
 fn assert_no_leader_with_erased_peers(cluster: &mut Cluster, image: DiskImage) {
@@ -124,13 +136,10 @@ fn assert_no_leader_with_erased_peers(cluster: &mut Cluster, image: DiskImage) {
 fn founder_whose_old_log_ends_with_a_promotion_does_not_lead_erased_peers() {
     let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
     cluster.add_nodes(2);
-    wait_for_learner(&mut cluster);
-    cluster.run_for(cluster.sync_time);
-    // The learner has asked for a snapshot by now, so the next change that is sent as an entry is its promotion.
-    cluster.recent_messages.clear();
-    while !has_sent_member_change(&cluster) {
-        cluster.run_for(Duration::from_micros(100));
-    }
+    let is_promotion = |change: &MemberChange| matches!(change, MemberChange::Promote(_));
+    assert!(
+        cluster.run_until(Duration::from_secs(5), |cluster| cluster.monitor.member_changes.values().any(is_promotion))
+    );
     let image = cluster.get_process(0).disk.capture_image(CrashOutcome::KEEP_ALL);
     cluster.wait_until_settled();
     assert_no_leader_with_erased_peers(&mut cluster, image);

@@ -11,7 +11,7 @@ pub type Votes = BTreeMap<usize, Option<LogCondition>>;
 
 /// Returns the last recent Raft message with `type_code` for each sender and recipient.
 fn collect_messages(cluster: &Cluster, type_code: u8) -> BTreeMap<(usize, usize), RaftFields> {
-    let messages = cluster.recent_messages.iter().filter_map(|sent| {
+    let messages = cluster.iter_recent_messages().filter_map(|sent| {
         let fields = parse_message(&sent.message)?;
         (fields.type_code == type_code).then_some(((sent.from, sent.to), fields))
     });
@@ -45,10 +45,10 @@ pub fn needs_forced_vote(cluster: &Cluster, faulty_node: usize) -> bool {
             && votes.get(&faulty_node) == Some(&Some(LogCondition::Empty))
             && votes.values().any(|&vote| vote == Some(LogCondition::Restored))
     };
-    let is_expected_vote = |(&node, vote): (&usize, &Option<LogCondition>)| {
-        vote.is_some_and(|condition| (condition == LogCondition::Empty) == (node == faulty_node))
-    };
-    collect_elections(cluster)
-        .iter()
-        .any(|groups| groups[0].iter().all(is_expected_vote) && groups.iter().any(is_blocked))
+    let is_other_empty = |(&node, &vote): (&usize, &_)| node != faulty_node && vote == Some(LogCondition::Empty);
+    collect_elections(cluster).iter().any(|groups| {
+        groups[0].values().all(Option::is_some)
+            && !groups.iter().flatten().any(is_other_empty)
+            && groups.iter().any(is_blocked)
+    })
 }
