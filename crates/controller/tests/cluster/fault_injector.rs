@@ -269,8 +269,9 @@ impl FaultInjector {
         if self.wait_for_leader() {
             return true;
         }
-        let mut empty_nodes = self.disks.empty_nodes.iter().copied();
-        let node = empty_nodes.find(|&node| needs_forced_vote(&self.cluster, node));
+        // A disk that is rolled back to before it had caught up counts as empty too.
+        let mut faulty_nodes = self.disks.empty_nodes.iter().copied().chain(self.disks.rolled_back_node);
+        let node = faulty_nodes.find(|&node| needs_forced_vote(&self.cluster, node));
         node.filter(|&node| self.disks.rolled_back_node.is_none_or(|other| other == node)).is_some_and(|node| {
             self.cluster.print_trace(format_args!("node {node} is forced to vote"));
             self.cluster.get_process(node).controller.force_vote();

@@ -27,7 +27,7 @@ fn group_seeds<T: Ord>(
 #[test]
 fn faults_during_group_changes_neither_fork_nor_stop_the_directory() {
     let first_seed = read_variable("LISTCAST_RECONFIGURATION_FIRST_SEED").unwrap_or(0);
-    let seed_count = read_variable("LISTCAST_RECONFIGURATION_SEEDS").unwrap_or(40);
+    let seed_count = read_variable("LISTCAST_RECONFIGURATION_SEEDS").unwrap_or(100);
     let mut groups = group_seeds(first_seed..first_seed + seed_count, |seed| FaultInjector::new(seed).run_faults());
     groups.iter().for_each(|(result, seeds)| println!("{} seeds: {result:?}", seeds.len()));
     groups.retain(|result, _| !matches!(result, Ok(Outcome::Settled | Outcome::DocumentedRefusal)));
