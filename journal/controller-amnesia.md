@@ -18,6 +18,10 @@ deposed leader, or help elect a candidate that lacks a committed entry. It canno
 - An empty disk is the extreme rollback. It votes without state, and an election counts one such vote at most, and only if
   the other votes overlap every majority even after a rollback. A disk that is known to be old, and not erased, votes as the one
   rollback. So does an empty one with `--force-controller-vote`.
+- An erased voter stays empty until it has an entry of the term in which it received its snapshot. A forced vote ends when the
+  process is current.
+- If the candidate's log has an uncommitted membership change, its votes must also be a majority of the next group, and overlap
+  every other one without counting empty disks and one restored disk. A learner that the change promotes is asked for its vote.
 - A process that is not current follows only a leader that knew its run ID before the campaign began, or that enrolled
   it. Any other leader gets a notice, removes the member, and may enroll the peer under a new Raft ID.
 - A removed member records its ID, so that its erased log is never taken for a lost disk.
@@ -26,6 +30,7 @@ deposed leader, or help elect a candidate that lacks a committed entry. It canno
   has never led, the voter treats its disk as empty. If no seed answers in that time, a founder restored to its initial
   state does start a second cluster. If its log names a learner, it waits without a timeout for a learner or for a peer with a
   directory (simulator seed 8008679).
+- A sole voter applies its whole log at start, and takes a checkpoint as soon as it has a second voter.
 
 ## Wrong guesses
 
@@ -51,14 +56,12 @@ deposed leader, or help elect a candidate that lacks a committed entry. It canno
   voter that may hold the only copy.
 - *One vote more than a majority covers a candidate that is one change behind.* Not with two voters. In seed 1901 of the controller's
   random faults (1 of 3,000), the candidate had stored a promotion but not its commit. The other voter and the new one went on, the former
-  was rolled back, and the directory forked. A candidate with such an entry, whose votes would not be safe in the larger group, now
-  needs an answer from the promoted peer that shows no later commit. The commit index is not synced, so if that peer also crashed within
-  one entry of its promotion, it cannot show that entry.
+  was rolled back, and the directory forked. See [pending changes](pending-controller-changes.md).
 
 ## Limits
 
 - After a restart of the whole cluster, a group of 2, 3 or 4 needs every voter's process. A group of 7 needs 5.
-- A vote cast just before a crash still counts for its candidate until that election times out. A rollback, a restart
+- A vote cast just before a crash still counts for its candidate until that election times out. A rollback of that voter, a restart
   and a second election all inside that time are not covered.
 - A sole voter's disk is the only copy. If it is lost, the cluster has no controller and refuses; it does not start anew.
 
