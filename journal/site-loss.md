@@ -38,6 +38,23 @@ At a cold start, the signature check and the key agreement of each joiner are ab
 flat. Followers could take the handshake and forward the request, but the founder is usually a seed and would get it anyway.
 The leader uses 66% of a core at 2,500 admissions a second over three sites.
 
+## A suspected regression
+
+In run B of docs/scale.md, every shard served after 6.3 s in the figures recorded at `0c58ca7`, and after 9.1 s at `9a4a055`. The former and
+`76316de`, which follows the latter, were then compared with
+`churn --peers N --sites 3 --groups 1000 --rate 200 --phase-seconds 2 --percentages 2`.
+
+| peers | seeds | every shard serves at `0c58ca7`, s | at `76316de`, s |
+|---|---|---|---|
+| 30,000 | 1 to 4 | 5.69, 4.35, 5.56, 5.73 | 5.81, 4.35, 5.44, 5.98 |
+| 150,000 | 1 | 9.77 | 9.77 |
+| 150,000 | 2 | 9.28 | stopped for lack of memory |
+
+**These runs show no regression.** The commits differ by at most 0.25 s, and the seeds by 1.6 s. The old commit takes over 9 s at full
+size too, so 6.3 s was probably a favourable run. B itself, which has 50 times the traffic, was not repeated.
+
+At 150,000 peers, seed 1 marks one survivor down at both commits. That was not investigated: a run takes 23 minutes on one thread.
+
 ## A start that collapses
 
 `growth --peers 150000 --sites 3 --start-seconds 30 --offer-directory --skip-restart` reached 102,000 peers in 26 s. Then the
