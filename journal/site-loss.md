@@ -53,7 +53,8 @@ In run B of docs/scale.md, every shard served after 6.3 s in the figures recorde
 **These runs show no regression.** The commits differ by at most 0.25 s, and the seeds by 1.6 s. The old commit takes over 9 s at full
 size too, so 6.3 s was probably a favourable run. B itself, which has 50 times the traffic, was not repeated.
 
-At 150,000 peers, seed 1 marks one survivor down at both commits. That was not investigated: a run takes 23 minutes on one thread.
+At 150,000 peers, seed 1 reports one survivor as marked down at both commits. A log at `76316de` showed that it is no false verdict: the
+peer was draining when the site was lost, and the scenario counts its next process while that waits for admission.
 
 ## A start that collapses
 
