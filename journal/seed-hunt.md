@@ -25,3 +25,14 @@ event was `left`, although it kept receiving messages.
 Only an unconfirmed leave makes a new process announce a membership that its cursor has entered. So a `left` that messages have overtaken now
 waits for the status of the next membership, and is confirmed only once the application has taken the `joined`. Announcing every membership
 in every new process would also do, but would add one event per group to each restart.
+
+## Runs
+
+Each range ran once (simulated).
+
+| first seed | seeds | commit | failures |
+|---|---|---|---|
+| 11,000,000 | 80,000 | 76316de | 11052604 |
+| 11,080,000 | 80,000 | 0cff257 | 11084310 |
+| 11,160,000 | 140,000 | 079c971 | none |
+| 11,303,000 | 300,000 | 77a6900 | none |
