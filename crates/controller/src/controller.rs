@@ -281,7 +281,8 @@ impl Controller {
     }
 
     fn advance_replica(&mut self, now: Time) -> Result<(), StateError> {
-        if self.replica.as_ref().is_some_and(|replica| replica.is_rolled_back()) {
+        if let Some(replica) = self.replica.as_ref().filter(|replica| replica.is_rolled_back()) {
+            self.has_forked |= replica.is_current();
             tracing::warn!("other peers know a later state than the controller's disk, which is treated as empty");
             // This is the one rollback that an election tolerates.
             self.force_vote();

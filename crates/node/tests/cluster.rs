@@ -163,6 +163,42 @@ async fn primary_whose_rows_are_damaged_while_it_runs_restarts_and_serves_nothin
     cluster.abort_nodes().await;
 }
 
+/// No peer answers the founder in time, so it leads a second, empty cluster until the intact controllers contact it.
+#[tokio::test]
+async fn founder_that_starts_first_on_its_initial_image_loses_no_message() {
+    let mut cluster = TestCluster::create(5, 4);
+    let store_directory = cluster.get_data_directory(0).join("controller");
+    let paths = fs::read_dir(store_directory).unwrap().map(|entry| entry.unwrap().path());
+    let initial_files: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    for _ in 0..5 {
+        cluster.add_node().await;
+    }
+    cluster.wait_until_replicated().await;
+    let group = cluster.create_group("room").await;
+    send_messages(&cluster.nodes[1], &group, 1..=10).await;
+    cluster.abort_nodes().await;
+    initial_files.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
+    fs::remove_dir_all(cluster.get_data_directory(0).join("shards")).unwrap();
+    for index in 0..5 {
+        let mut options = cluster.create_node_options(index);
+        options.listen = cluster.nodes[index].local_address();
+        cluster.nodes[index] = Node::start(options).await.unwrap();
+        if index == 0 {
+            run_with_timeout(cluster.nodes[0].wait_until_ready()).await.unwrap();
+        }
+    }
+    wait_for_counter(&cluster.nodes[0], "node_restart_count", 1).await;
+    for node in &cluster.nodes {
+        run_with_timeout(node.wait_until_ready()).await.unwrap();
+    }
+    cluster.wait_until_replicated().await;
+    send_messages(&cluster.nodes[0], &group, 11..=20).await;
+    for node in &cluster.nodes {
+        expect_messages(&mut node.subscribe(SubscribeOptions::default()).await.unwrap(), &group, 1..=20).await;
+    }
+    cluster.abort_nodes().await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn whole_cluster_restarts_from_its_disks() {
     let mut cluster = TestCluster::start(3).await;

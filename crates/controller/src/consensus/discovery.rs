@@ -159,7 +159,7 @@ impl Replica {
 
     /// Compares what another peer knows to be committed with the log of a sole voter, which must contain all of it.
     pub fn check_for_rollback(&mut self, commit_index: u64, directory_version: DirectoryVersion) {
-        if self.is_current || !self.is_sole_voter() {
+        if !self.is_sole_voter() {
             return;
         }
         let Some(last_version) = self.get_last_version() else { return };
