@@ -157,9 +157,11 @@ impl Position {
         true
     }
 
-    /// Records that the application took a `Joined`, and returns whether that confirms the previous leave.
-    pub fn handle_joined_taken(&mut self) -> bool {
-        let Some(leave_index) = self.take_rare_field(|fields| fields.deferred_leave_index.take()) else { return false };
+    /// Records that the application took a `Joined`, and returns whether that confirms the previous leave. It does not
+    /// if `is_left_queued`: around an empty membership, two `Left` events are equal, and the index is that of the later one.
+    pub fn handle_joined_taken(&mut self, is_left_queued: impl FnOnce() -> bool) -> bool {
+        let deferred_index = self.take_rare_field(|fields| fields.deferred_leave_index.take());
+        let Some(leave_index) = deferred_index.filter(|_| !is_left_queued()) else { return false };
         self.confirmed_leave_index = self.confirmed_leave_index.max(leave_index);
         true
     }

@@ -366,25 +366,48 @@ fn relay_failure_ends_the_wait_for_a_hole_but_not_for_the_newest_message() {
     }
 }
 
-#[test]
-fn leave_is_confirmed_only_after_the_joined_of_a_membership_whose_message_overtook_it() {
-    let (mut harness, group, mut interval) = (Harness::new(), get_group(0), Interval::open(1, 1));
-    let take_confirmed_index = |harness: &mut Harness| {
-        harness.advance_time(Duration::ZERO);
-        harness.advance_time(Duration::from_secs(1));
-        let get_index = |message| match message {
-            ToShard::Report(reports) => Some(reports[0].confirmed_leave_index),
-            _ => None,
-        };
-        harness.take_shard_messages().into_iter().filter_map(get_index).max().unwrap_or(0)
+fn take_confirmed_index(harness: &mut Harness) -> u64 {
+    harness.advance_time(Duration::ZERO);
+    harness.advance_time(Duration::from_secs(1));
+    let get_index = |message| match message {
+        ToShard::Report(reports) => Some(reports[0].confirmed_leave_index),
+        _ => None,
     };
+    harness.take_shard_messages().into_iter().filter_map(get_index).max().unwrap_or(0)
+}
+
+/// Returns a member that has taken the messages 1 and 2 of `group`, and knows only the membership `interval`.
+fn take_two_messages(group: &GroupName, interval: Interval) -> Harness {
+    let mut harness = Harness::new();
     let status = create_status(group.clone(), 2, 1, &[interval]);
     harness.deliver_message(ToMember::Messages { status, messages: vec![create_message(1)] });
     let broadcast =
         Broadcast::Message { group: group.clone(), size_class: SizeClass::default(), message: create_message(2) };
     harness.call_member(|member, context| member.handle_broadcast(context, broadcast));
     assert_eq!(std::iter::from_fn(|| harness.member.poll_event()).count(), 3);
+    harness
+}
 
+#[test]
+fn leave_of_an_empty_membership_is_not_confirmed_by_its_own_joined() {
+    let (group, mut intervals) = (get_group(0), [Interval::open(1, 1), Interval::open(2, 4), Interval::open(2, 6)]);
+    let mut harness = take_two_messages(&group, intervals[0]);
+    intervals[0].close(1, 3);
+    intervals[1].close(1, 5);
+    harness.deliver_message(ToMember::Statuses(vec![create_status(group.clone(), 6, 1, &intervals)]));
+    let (left, joined) =
+        (Event::Left { group: group.clone(), last_sequence: 1 }, Event::Joined { group, first_sequence: 2 });
+    for expected in [&left, &joined, &left] {
+        assert_eq!(harness.member.poll_event().as_ref(), Some(expected));
+        assert!(take_confirmed_index(&mut harness) < 5, "confirmed by {expected:?}");
+    }
+    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (Some(joined), 5));
+}
+
+#[test]
+fn leave_is_confirmed_only_after_the_joined_of_a_membership_whose_message_overtook_it() {
+    let (group, mut interval) = (get_group(0), Interval::open(1, 1));
+    let mut harness = take_two_messages(&group, interval);
     // After a confirmation, a new process whose cursor is 2 would not announce the second membership.
     interval.close(1, 3);
     harness.deliver_message(ToMember::Statuses(vec![create_status(group.clone(), 3, 1, &[interval])]));
