@@ -37,10 +37,16 @@ changed that test's oracle to recognize it.
 An earlier attempt to wait on an unapplied `AddLearner` had left 5 of 20,000 simulator seeds without a leader. The probable cause is that
 the learner's identity and address were looked up in the applied state, so that its answer did not count.
 
-**What remains cannot be fixed.** An image from before the first promotion is also what an ordinary crash leaves, and from there the
+*A sole voter that leads has passed the rollback check* was another wrong guess, and lost data with real processes. A founder on its `init`
+image started 3 s before four intact nodes, admitted them and overwrote their disks. It now keeps asking its seeds while it is the sole voter,
+and stops at any later commit or directory. Until it has enrolled a peer, it also admits no storage peer that has the cluster's ID on its
+disk. The cost: a node that has only the ID, such as a removed `--no-storage` peer, must be erased to become the second storage node.
+
+**An isolated founder cannot detect its rollback.** An image from before the first promotion is also what an ordinary crash leaves, and from there the
 founder could have replaced its learner and gone on with peers that the image does not name. Finding 7 proposed that the learner store its
 enrollment before the founder logs it. That was a wrong guess: the promotion already is that record, and any image from before the record
-looks the same. Only an operator's confirmation at every start of a sole voter would close the case.
+looks the same. Only an operator's confirmation at every start of a sole voter would close the case. Intact peers could still refuse a
+second cluster that has grown, if the cluster's ID changed at the first enrollment. That changes the wire and disk formats, and was not built.
 
 ## Found by the review of this change
 

@@ -139,6 +139,9 @@ impl Controller {
                 let has_joined = admission.expected_cluster_id == Some(replica.options.cluster_id);
                 if has_joined && sender.peer_id != self.options.peer_id {
                     replica.observe_former_admission();
+                    if admission.is_storage && replica.lacks_storage_peer(&sender.peer_id) {
+                        return replica.handle_unknown_storage_peer(now, &sender);
+                    }
                 }
             }
             if let Some(leader) = &mut self.leader {

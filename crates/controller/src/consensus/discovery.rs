@@ -5,9 +5,9 @@ use super::message::{Announcement, Body, LogEntry};
 use super::persistence::INITIAL_INDEX;
 use super::replica::Replica;
 use crate::output::OutputQueue;
-use crate::state::RaftId;
+use crate::state::{FOUNDER_ID, RaftId, find_peer};
 use listcast_directory::control::Sender;
-use listcast_wire::{DirectoryVersion, Time};
+use listcast_wire::{DirectoryVersion, PeerId, Time};
 use raft::eraftpb::Entry;
 use raft::{GetEntriesContext, Storage};
 use std::collections::BTreeSet;
@@ -31,6 +31,8 @@ pub(super) struct Discovery {
     contacted: BTreeSet<SocketAddr>,
     /// The addresses of this round that have not answered.
     unanswered: BTreeSet<SocketAddr>,
+    /// The last storage peer that was admitted to this cluster although this log does not show it.
+    unknown_peer_address: Option<SocketAddr>,
     is_rolled_back: bool,
     /// Whether a learner, or a peer with a directory, has sent an announcement since the start.
     has_heard_cluster: bool,
@@ -46,6 +48,7 @@ impl Discovery {
             rollback_check_deadline: now + ROLLBACK_CHECK_TIMEOUT,
             contacted: BTreeSet::new(),
             unanswered: BTreeSet::new(),
+            unknown_peer_address: None,
             is_rolled_back: false,
             has_heard_cluster: false,
             announced_version: 0,
@@ -54,8 +57,13 @@ impl Discovery {
 }
 
 impl Replica {
+    fn has_leader(&self) -> bool {
+        self.node.raft.leader_id != raft::INVALID_ID
+    }
+
+    /// A sole voter keeps asking after its election, because the peers that would reveal its rollback may start later.
     pub(super) fn get_discovery_deadline(&self) -> Option<Time> {
-        (self.node.raft.leader_id == raft::INVALID_ID).then_some(self.discovery.next_round_time)
+        (!self.has_leader() || self.is_sole_voter()).then_some(self.discovery.next_round_time)
     }
 
     pub(super) fn run_discovery_timer(&mut self, now: Time, seeds: &[SocketAddr], outputs: &mut OutputQueue) {
@@ -71,6 +79,7 @@ impl Replica {
             self.discovery.unanswered.clear();
             let mut addresses = self.get_member_addresses();
             addresses.extend(self.contacts.values().rev().take(8).map(|contact| contact.address));
+            addresses.extend(self.discovery.unknown_peer_address);
             addresses.extend(seeds.iter().take(MAX_ADDRESS_COUNT / 2));
             self.contact_addresses(&addresses, outputs);
         }
@@ -102,7 +111,7 @@ impl Replica {
             self.discovery.announced_version = self.discovery.announced_version.max(announcement.directory_version);
             self.check_for_rollback(announcement.commit_index.max(INITIAL_INDEX + 1), announcement.directory_version);
         }
-        if self.get_discovery_deadline().is_some() {
+        if !self.has_leader() {
             self.contact_addresses(&announcement.controllers, outputs);
         }
     }
@@ -128,7 +137,7 @@ impl Replica {
         let commit_index = self.get_commit_index();
         let entries: Vec<_> = entries.into_iter().filter(|entry| entry.index > commit_index).map(Entry::from).collect();
         let is_contiguous = entries.iter().zip(commit_index + 1..).all(|(entry, index)| entry.index == index);
-        let is_applicable = is_contiguous && self.get_state().is_some() && self.get_discovery_deadline().is_some();
+        let is_applicable = is_contiguous && self.get_state().is_some() && !self.has_leader();
         let (Some(last), Ok(commit_term)) = (entries.last(), self.node.raft.raft_log.term(commit_index)) else {
             return;
         };
@@ -155,6 +164,25 @@ impl Replica {
     /// Takes note that another peer was admitted to this cluster at some time, which a new founder cannot have done.
     pub fn observe_former_admission(&mut self) {
         self.check_for_rollback(INITIAL_INDEX + 1, 0);
+    }
+
+    /// Returns whether this log has admitted neither `peer_id` nor any second storage peer, which it would have enrolled.
+    pub fn lacks_storage_peer(&self, peer_id: &PeerId) -> bool {
+        self.get_state().is_some_and(|state| {
+            state.tables.last_raft_id == FOUNDER_ID && find_peer(&state.directory, peer_id).is_none()
+        })
+    }
+
+    /// Takes note of a storage peer whose former admission this log lacks. Admitting it again would overwrite its data.
+    pub fn handle_unknown_storage_peer(&mut self, now: Time, sender: &Sender) {
+        self.discovery.unknown_peer_address = Some(sender.address);
+        if self.election.take_warning_permit(now) {
+            tracing::warn!(
+                address = %sender.address,
+                "not admitting a storage node that has joined before, because this controller's log does not show that and \
+                 may be old; start the other storage nodes or, if that node has never stored data, empty its data directory"
+            );
+        }
     }
 
     /// Compares what another peer knows to be committed with the log of a sole voter, which must contain all of it.

@@ -1,10 +1,11 @@
 //! A founder whose disk shows it as the only voter.
 
-use crate::harness::{Cluster, LinkFault, get_address};
+use crate::harness::{CLUSTER_ID, Cluster, LinkFault, get_address};
 use crate::raft_monitor::MemberChange;
+use listcast_controller::{Controller, ControllerOptions, ControllerOutput};
 use listcast_directory::ClusterSettings;
-use listcast_directory::control::ToController;
-use listcast_storage::{CrashOutcome, DiskImage};
+use listcast_directory::control::{AdmissionRequest, ToController};
+use listcast_storage::{CrashOutcome, DiskImage, MemoryStorage};
 use std::time::Duration;
 
 #[test]
@@ -153,4 +154,46 @@ fn founder_with_a_truncated_log_does_not_lead_erased_peers() {
         image.truncate_log(record_count);
         assert_no_leader_with_erased_peers(&mut cluster, image.clone());
     }
+}
+
+/// The test drives the old founder by hand, because the harness would report its own entries as a fork.
+#[test]
+fn old_founder_that_leads_admits_no_intact_storage_peer_and_learns_of_its_rollback_from_it() {
+    let mut cluster = Cluster::start_settled(5, 10, 1);
+    let node = cluster.find_nodes(|process| !process.controller.is_controller())[0];
+    let (mut now, directory, founder_sender) = (cluster.now, cluster.directory.clone(), cluster.get_process(0).sender);
+    let options = ControllerOptions {
+        peer_id: founder_sender.peer_id,
+        exchange_key: founder_sender.exchange_key,
+        address: founder_sender.address,
+        seeds: Vec::new(),
+        expected_cluster_id: Some(CLUSTER_ID),
+        random_seed: 0,
+    };
+    let storage = MemoryStorage::open_automatic(cluster.create_initial_image());
+    let mut founder = Controller::open(now, options, Box::new(storage)).unwrap();
+    let mut flush_founder = |founder: &mut Controller| {
+        now = now + Duration::from_secs(3);
+        founder.flush(now);
+        (now, Vec::from_iter(std::iter::from_fn(|| founder.poll_output())))
+    };
+    let (now, _) = flush_founder(&mut founder);
+    assert!(founder.is_leader());
+
+    let process = cluster.get_process(node);
+    let admission = AdmissionRequest { expected_cluster_id: Some(CLUSTER_ID), ..process.admission.clone() };
+    founder.handle_request(now, None, process.sender, ToController::Admit(admission));
+    let (now, outputs) = flush_founder(&mut founder);
+    let Ok([ControllerOutput::ToController { address, message, .. }]) = <[_; 1]>::try_from(outputs) else {
+        panic!("expected only a discovery request");
+    };
+    assert_eq!(address, process.sender.address);
+
+    process.controller.handle_consensus_message(now, Some(&directory), founder_sender, message);
+    let Some(ControllerOutput::ToController { message, .. }) = process.controller.poll_output() else {
+        panic!("expected an announcement");
+    };
+    founder.handle_consensus_message(now, None, process.sender, message);
+    flush_founder(&mut founder);
+    assert!(founder.has_forked());
 }
