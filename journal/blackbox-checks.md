@@ -111,3 +111,33 @@ At commit 6cdee28, nine machines ran for 110 s with two power losses of the whol
 symmetric and one-way partitions, a clock step of three days, loss, duplication, reordering and a slow disk. The history has
 60,448 saved messages and 505,883 deliveries, and passes with `--clock-error 120ms`. The clocks differed by up to 104 ms
 (measured from the fastest deliveries in both directions), so a bound of 100 ms gives false reports.
+
+## Seven machines
+
+At commit dbdbb70 with link-time optimization, seven 2-core virtual machines with an MTU of 1,500 ran the command in
+`docs/testing.md` once, for 300 s. Their clocks differed by at most 17 ms just before the run (measured with UDP probes), and the
+history **passes** with `--clock-error 100ms`. It has 268,875 saved messages, 1,755,930 deliveries of which 1,527,806 were required,
+8,497 unknown calls and 30,785 retries with an idempotency key. The largest node reached 59 MiB.
+
+A power loss kills the node and its recorder without closing their connections, and drops the node's unsynced writes. Without
+faults, the clients got about 1,800 acknowledgments a second (measured).
+
+| Seconds | Fault | Acknowledged calls per second meanwhile |
+|---|---|---|
+| 20 to 35 | Partition of 2 from 5 | 1,131 to 1,571 |
+| 42, 44 | One wall clock steps 3 days forward, and another 2 days back | Unchanged |
+| 50 to 58 | Power loss of the machine whose clock is ahead | 1,443 to 1,623 |
+| 68 to 82 | One-way partition: 2 cannot send to 5 | 1,124 to 1,479 |
+| 95 to 100 | Power loss of all | None; the full rate within 2 s of the restart |
+| 115 to 175 | Every machine adds 30 to 50 ms, and loses 5%, duplicates 2% and reorders 5% of its packets | 364 to 830 until the next fault |
+| 128 to 135 | With that, power loss of the founder | 365 to 559 |
+| 152 to 157 | With that, power loss of all | None for 2 s after the restart, then 81 to 318 for 8 s |
+| 180, 238 | Every wall clock steps 2 days forward, and later returns to the real time | Unchanged |
+| 186 to 200 | One-way partition: 5 cannot send to 2 | 1,059 to 1,490 |
+| 210 to 228 | Partition of 3 from 4, with a power loss of one of the 4 from 216 to 222 | 538 to 1,300 |
+| 242 to 256 | Partition of 2 from 2, while the other 3 reach both sides | 1,260 to 1,928 |
+| 246 to 264 | One machine adds 100 ms and loses 30% | 1,228 to 1,536 |
+| 274 to 279 | Power loss of all | None; the full rate within 2 s of the restart |
+
+No disk was erased, rolled back or slowed in this run. The two controllers on one side of the partial partition each warned
+that their log was older than the peers' directory. They had only missed the leader's entries, and received them when it healed.
