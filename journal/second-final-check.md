@@ -180,3 +180,5 @@ Two fixes were then tried and dropped. For 8, a refresh when the directory has n
 peer still sees itself as live. For 9, waiting on an unapplied `AddLearner` too cures the seed, but leaves 5 of 20,000 others without a
 leader. A fix for 10 needs the end of the log in the announcement. The changed test of 12 was read by someone other than its author: it
 keeps the faults and seeds, and forces a vote only on the evidence of the election.
+
+[The next check](third-final-check.md#the-earlier-findings) records how the open findings 7 to 11 were settled.
