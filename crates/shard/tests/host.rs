@@ -238,6 +238,25 @@ fn ack_frees_the_messages_after_those_of_an_offline_former_member() {
 }
 
 #[test]
+fn report_that_an_ack_has_overtaken_does_not_drop_an_ended_membership() {
+    let mut harness = Harness::new(DAY);
+    harness.run_call(create_send(), None).unwrap();
+    harness.run_call(Operation::Delete, None).unwrap();
+    harness.run_call(Operation::Ack { sequence: 1 }, None).unwrap();
+    for (cursor, expected_interval_count) in [(0, 1), (1, 0)] {
+        let report =
+            CursorReport { group: get_group(), cursor, confirmed_leave_index: u64::MAX, is_progressing: false };
+        harness.send_message(ToShard::Report(vec![report]));
+        harness.outputs.clear();
+        harness.send_message(ToShard::Fetch { group: get_group(), after: None, max_bytes: 0, missing: None });
+        let [ShardOutput::ToMember { message: ToMember::Messages { status, .. }, .. }] = &harness.outputs[..] else {
+            panic!("expected one answer, got {:?}", harness.outputs);
+        };
+        assert_eq!(status.intervals.len(), expected_interval_count);
+    }
+}
+
+#[test]
 fn full_storage_deletes_the_messages_that_the_last_ack_of_a_large_group_releases() {
     let mut harness = Harness::new(DAY);
     harness.run_call(create_send(), None).unwrap();

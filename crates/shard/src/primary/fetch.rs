@@ -99,10 +99,17 @@ impl Leader<'_> {
         }
         let tick_millis = get_tick_interval(self.context.directory.settings().retention).as_millis() as u64;
         let mut settling_groups = Vec::new();
-        reports.retain(|report| {
+        reports.retain_mut(|report| {
             let group = self.copy.groups.get(&report.group);
             let recipient = group.and_then(|group| group.find_recipient(peer));
             let Some(recipient) = recipient.filter(|recipient| !recipient.intervals.is_empty()) else { return false };
+            // An ack call may have overtaken the report. Until the member knows of that, it may repeat the `Joined`, and
+            // then needs the interval to repeat the `Left`.
+            if let Some(interval) =
+                recipient.intervals.iter().find(|interval| interval.get_last_sequence() > report.cursor)
+            {
+                report.confirmed_leave_index = report.confirmed_leave_index.min(interval.join_index);
+            }
             let cursor = report.cursor.max(recipient.cursor);
             if recipient.intervals[0].is_settled(cursor, report.confirmed_leave_index) {
                 settling_groups.push(report.group.clone());
