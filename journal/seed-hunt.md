@@ -26,6 +26,22 @@ Only an unconfirmed leave makes a new process announce a membership that its cur
 waits for the status of the next membership, and is confirmed only once the application has taken the `joined`. Announcing every membership
 in every new process would also do, but would add one event per group to each restart.
 
+## A repeated `joined` stayed the last event
+
+Seed 14055048: an application took `left`, sent an ack call, and subscribed again before its answer. The member repeated `joined`, and crashed.
+Its earlier confirmation of the leave and the ack together let the shard drop the membership, so no `left` followed. The primary now takes a
+confirmation only from a report whose own cursor covers the membership. It lowers the value before it logs the report, so that stored logs and
+replicas of an earlier build apply the same change. Never repeating such a `joined` would also do, but the first may have gone into a broken
+connection.
+
+## Two peers of one host never caught up
+
+Seed 14052543: both were marked down and equally far behind. Each pong showed a newer version, and made the peer ask its own host first.
+The neighbor that was ahead came second, after a backoff that had grown beyond the ping interval, so its turn never came. The own host now
+gets only the first attempt.
+
+*Wrong guess:* that the [search for controllers](stale-directories.md) had missed another case. A trace of the messages showed otherwise.
+
 ## Runs
 
 Each range ran once (simulated).
@@ -36,3 +52,4 @@ Each range ran once (simulated).
 | 11,080,000 | 80,000 | 0cff257 | 11084310 |
 | 11,160,000 | 140,000 | 079c971 | none |
 | 11,303,000 | 300,000 | 77a6900 | none |
+| 14,000,000 | 120,000 | dbdbb70 | 14052543, 14055048 |
