@@ -187,10 +187,10 @@ impl CatchUp {
         let version = follower.version();
         self.expected.take_if(|expected| expected.version <= version);
         if let Some(expected) = self.expected.take_if(|expected| expected.deadline <= now) {
-            // The whole host may be behind, so it is not asked again while an earlier attempt has had no success.
+            // The whole host may be behind, and the source may be unreachable, so they alternate.
             let same_host_source = follower
                 .directory()
-                .zip(local.filter(|_| self.retry.attempt_count() == 0))
+                .zip(local.filter(|_| self.retry.attempt_count().is_multiple_of(2)))
                 .and_then(|(directory, local)| choose_same_host_source(directory, local, &mut outbox.random));
             self.request_version(now, expected.version, same_host_source.or(expected.source));
             self.add_sources(same_host_source.and(expected.source).map(|source| source.address).into_iter().collect());

@@ -141,21 +141,25 @@ fn missed_batch_is_fetched_from_the_same_host() {
 }
 
 #[test]
-fn peer_whose_whole_host_is_behind_asks_the_neighbor_that_is_ahead() {
+fn unanswered_catch_up_keeps_asking_both_the_own_host_and_the_neighbor_that_is_ahead() {
     let (mut cluster, neighbor) = (admit_peer(2, Some(&create_directory(20))), create_sender(12));
-    let is_request_to_neighbor = |output: &ClusterOutput| matches!(output, ClusterOutput::ToPeer { to, message: ClusterMessage::RequestDirectory { .. } } if to.address == neighbor.address);
-    let mut last_request_time = Time(0);
-    // The first requests are lost, so the backoff grows beyond the interval between the neighbor's pings.
+    let mut late_sources = Vec::new();
+    // Every request is lost, so the backoff grows beyond the interval between the neighbor's pings.
     for step in 0..400 {
         let now = Time(0) + Duration::from_millis(50) * step;
         if step % 20 == 0 {
             cluster.handle_peer_message(now, neighbor, ClusterMessage::Ping { timestamp: 0, version: 2 });
         }
-        if take_outputs(&mut cluster, now).iter().any(is_request_to_neighbor) {
-            last_request_time = now;
+        for output in take_outputs(&mut cluster, now) {
+            if let ClusterOutput::ToPeer { to, message: ClusterMessage::RequestDirectory { .. } } = output
+                && step > 300
+            {
+                late_sources.push(to.address);
+            }
         }
     }
-    assert!(last_request_time > Time(0) + Duration::from_secs(15), "{last_request_time:?}");
+    assert!(late_sources.contains(&neighbor.address), "{late_sources:?}");
+    assert!((0..10).any(|index| late_sources.contains(&create_sender(index).address)), "{late_sources:?}");
 }
 
 #[test]
