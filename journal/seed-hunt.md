@@ -30,15 +30,21 @@ in every new process would also do, but would add one event per group to each re
 
 Seed 14055048: an application took `left`, sent an ack call, and subscribed again before its answer. The member repeated `joined`, and crashed.
 Its earlier confirmation of the leave and the ack together let the shard drop the membership, so no `left` followed. The primary now takes a
-confirmation only from a report whose own cursor covers the membership. It lowers the value before it logs the report, so that stored logs and
-replicas of an earlier build apply the same change. Never repeating such a `joined` would also do, but the first may have gone into a broken
-connection.
+confirmation only from a report whose own cursor covers the membership. Never repeating such a `joined` would also do, but the first may
+have gone into a broken connection.
+
+The review of that fix found two older bugs by reading.
+
+- A status that crossed the last report made a new subscription repeat the membership. The member now skips what it has settled.
+- A membership without messages, after messages that the peer was not owed, lay above every ack and was never dropped. It now needs only
+  the confirmation of its leave. A replica of an earlier build keeps such an interval, which holds no message, until it is confirmed again.
+  The first version of this fix failed 20 of 42,955 seeds: the cursor answers a repeated leave, so it must pass the dropped interval.
 
 ## Two peers of one host never caught up
 
 Seed 14052543: both were marked down and equally far behind. Each pong showed a newer version, and made the peer ask its own host first.
-The neighbor that was ahead came second, after a backoff that had grown beyond the ping interval, so its turn never came. The own host now
-gets only the first attempt.
+The neighbor that was ahead came second, after a backoff that had grown beyond the ping interval, so its turn never came. The two now
+alternate. The first fix gave the own host only the first attempt, so a neighbor behind a one-way link got all the others.
 
 *Wrong guess:* that the [search for controllers](stale-directories.md) had missed another case. A trace of the messages showed otherwise.
 

@@ -119,7 +119,12 @@ impl Interval {
 
     /// Returns whether the interval is closed, and the peer has confirmed its messages and its leave.
     pub fn is_settled(&self, cursor: Sequence, confirmed_leave_index: u64) -> bool {
-        self.get_last_sequence() <= cursor && (1..=confirmed_leave_index).contains(&self.leave_index)
+        !self.has_sequence_after(cursor) && (1..=confirmed_leave_index).contains(&self.leave_index)
+    }
+
+    /// Returns whether the interval is open or includes a sequence above `cursor`. An empty one may lie above every ack.
+    pub fn has_sequence_after(&self, cursor: Sequence) -> bool {
+        self.get_overlap(cursor, Sequence::MAX).is_some()
     }
 
     /// Returns the first and last owed sequence that is greater than `after` and at most `through`.

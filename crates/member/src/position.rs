@@ -129,6 +129,10 @@ impl Position {
             self.rare_fields.get_or_insert_default().unannounced_leave = Some(interval.get_last_sequence());
         }
         self.intervals = status.intervals;
+        // The shard is about to drop these, so a repeated `Joined` might never get its `Left`.
+        let settled =
+            self.intervals.iter().take_while(|interval| interval.is_settled(self.acked, self.confirmed_leave_index));
+        self.announced_index = self.announced_index.max(settled.last().map_or(0, |interval| interval.leave_index));
         if !was_synchronized {
             self.rewind(self.has_given_cursor.then_some(self.delivered));
         }

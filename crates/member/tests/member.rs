@@ -419,3 +419,16 @@ fn leave_is_confirmed_only_after_the_joined_of_a_membership_whose_message_overto
     let joined = Event::Joined { group, first_sequence: 2 };
     assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (Some(joined), 3));
 }
+
+#[test]
+fn status_that_crosses_the_last_report_does_not_repeat_a_membership() {
+    let (group, mut interval) = (get_group(0), Interval::open(1, 1));
+    let mut harness = take_two_messages(&group, interval);
+    interval.close(2, 4);
+    let status = GroupStatus { cursor: 2, ..create_status(group.clone(), 5, 2, &[interval]) };
+    harness.deliver_message(ToMember::Statuses(vec![status.clone()]));
+    assert_eq!(harness.member.poll_event(), Some(Event::Left { group, last_sequence: 2 }));
+    harness.call_member(|member, context| member.subscribe(context, SubscribeOptions::default()));
+    harness.deliver_message(ToMember::Statuses(vec![status]));
+    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (None, 4));
+}

@@ -237,23 +237,36 @@ fn ack_frees_the_messages_after_those_of_an_offline_former_member() {
     }
 }
 
+/// Confirms every leave of `CALLER` in a report with `cursor`, and returns the number of its remaining intervals.
+fn confirm_leaves(harness: &mut Harness, cursor: u64) -> usize {
+    let report = CursorReport { group: get_group(), cursor, confirmed_leave_index: u64::MAX, is_progressing: false };
+    harness.send_message(ToShard::Report(vec![report]));
+    harness.outputs.clear();
+    harness.send_message(ToShard::Fetch { group: get_group(), after: None, max_bytes: 0, missing: None });
+    let [ShardOutput::ToMember { message: ToMember::Messages { status, .. }, .. }] = &harness.outputs[..] else {
+        panic!("expected one answer, got {:?}", harness.outputs);
+    };
+    status.intervals.len()
+}
+
 #[test]
 fn report_that_an_ack_has_overtaken_does_not_drop_an_ended_membership() {
     let mut harness = Harness::new(DAY);
-    harness.run_call(create_send(), None).unwrap();
-    harness.run_call(Operation::Delete, None).unwrap();
-    harness.run_call(Operation::Ack { sequence: 1 }, None).unwrap();
-    for (cursor, expected_interval_count) in [(0, 1), (1, 0)] {
-        let report =
-            CursorReport { group: get_group(), cursor, confirmed_leave_index: u64::MAX, is_progressing: false };
-        harness.send_message(ToShard::Report(vec![report]));
-        harness.outputs.clear();
-        harness.send_message(ToShard::Fetch { group: get_group(), after: None, max_bytes: 0, missing: None });
-        let [ShardOutput::ToMember { message: ToMember::Messages { status, .. }, .. }] = &harness.outputs[..] else {
-            panic!("expected one answer, got {:?}", harness.outputs);
-        };
-        assert_eq!(status.intervals.len(), expected_interval_count);
+    for operation in [create_send(), Operation::Delete, Operation::Ack { sequence: 1 }] {
+        harness.run_call(operation, None).unwrap();
     }
+    assert_eq!([0, 1].map(|cursor| confirm_leaves(&mut harness, cursor)), [1, 0]);
+}
+
+#[test]
+fn empty_membership_above_the_last_ack_is_dropped() {
+    let (mut harness, peer) = (Harness::new(DAY), None);
+    for operation in
+        [create_send(), Operation::Leave { peer }, create_send(), Operation::Join { peer }, Operation::Leave { peer }]
+    {
+        harness.run_call(operation, None).unwrap();
+    }
+    assert_eq!(confirm_leaves(&mut harness, 1), 0);
 }
 
 #[test]

@@ -106,7 +106,7 @@ impl Leader<'_> {
             // An ack call may have overtaken the report. Until the member knows of that, it may repeat the `Joined`, and
             // then needs the interval to repeat the `Left`.
             if let Some(interval) =
-                recipient.intervals.iter().find(|interval| interval.get_last_sequence() > report.cursor)
+                recipient.intervals.iter().find(|interval| interval.has_sequence_after(report.cursor))
             {
                 report.confirmed_leave_index = report.confirmed_leave_index.min(interval.join_index);
             }

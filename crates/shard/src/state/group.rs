@@ -182,7 +182,14 @@ impl Group {
         let Some(recipient) = self.recipients.get_mut(peer) else { return false };
         let Some(last_interval) = recipient.intervals.last() else { return false };
         let cursor = report.cursor.min(self.last_sequence).min(last_interval.get_last_sequence()).max(recipient.cursor);
-        recipient.intervals.retain(|interval| !interval.is_settled(cursor, report.confirmed_leave_index));
+        let is_settled = |interval: &&Interval| interval.is_settled(cursor, report.confirmed_leave_index);
+        let settled_count = recipient.intervals.iter().take_while(is_settled).count();
+        // The cursor passes an empty interval too, because it answers a repeated leave once no interval is left.
+        let cursor = recipient
+            .intervals
+            .drain(..settled_count)
+            .map(|interval| interval.get_last_sequence())
+            .fold(cursor, Sequence::max);
         if cursor > recipient.cursor || report.is_progressing || recipient.intervals.is_empty() {
             recipient.progress_clock = clock;
         }
@@ -322,6 +329,19 @@ mod tests {
         assert!(group.find_recipient(peer).unwrap().is_behind(1));
         group.apply_report(peer, &create_report(1, 3), 0);
         assert!(group.find_recipient(peer).unwrap().intervals.is_empty());
+    }
+
+    #[test]
+    fn cursor_passes_a_settled_empty_interval() {
+        let (mut group, peer) = (Group::default(), PeerId([1; 16]));
+        for log_index in [1, 4] {
+            group.add_member(peer, log_index, 0);
+            group.remove_member(peer, log_index + 1);
+            add_next_message(&mut group);
+        }
+        group.apply_report(peer, &create_report(0, 5), 0);
+        let recipient = group.find_recipient(peer).unwrap();
+        assert_eq!((recipient.cursor, recipient.intervals.len()), (1, 0));
     }
 
     #[test]
