@@ -40,6 +40,9 @@ The review of that fix found two older bugs by reading.
   the confirmation of its leave. A replica of an earlier build keeps such an interval, which holds no message, until it is confirmed again.
   The first version of this fix failed 20 of 42,955 seeds: the cursor answers a repeated leave, so it must pass the dropped interval.
 
+The next review found that the `left` before an empty membership, which equals that membership's own, confirmed both. A crash could then lose
+its two events. The number of equal events that are still queued now tells which leave was taken, which replaces an earlier special case.
+
 ## Two peers of one host never caught up
 
 Seed 14052543: both were marked down and equally far behind. Each pong showed a newer version, and made the peer ask its own host first.

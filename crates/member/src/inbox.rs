@@ -278,10 +278,10 @@ impl Inbox {
         if let Event::Joined { group, .. } | Event::Left { group, .. } = &event
             && let Some(position) = self.positions.get_mut(group)
         {
-            let is_left = |queued: &Event| matches!(queued, Event::Left { group: other, .. } if other == group);
+            let count_queued = || subscription.ready.iter().filter(|&queued| *queued == event).count();
             let is_leave_confirmed = match event {
-                Event::Left { last_sequence, .. } => position.handle_left_taken(last_sequence),
-                _ => position.handle_joined_taken(|| subscription.ready.iter().any(is_left)),
+                Event::Left { last_sequence, .. } => position.handle_left_taken(last_sequence, count_queued),
+                _ => position.handle_joined_taken(),
             };
             self.left_groups.extend(is_leave_confirmed.then(|| group.clone()));
         }

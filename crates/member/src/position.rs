@@ -97,9 +97,15 @@ impl Position {
         value
     }
 
+    /// Returns the intervals that the next report lets the shard drop.
+    fn iter_settled_intervals(&self) -> impl Iterator<Item = &Interval> {
+        self.intervals.iter().take_while(|interval| interval.is_settled(self.acked, self.confirmed_leave_index))
+    }
+
     /// Starts a subscription after `cursor`, or else after the last ack.
     pub fn rewind(&mut self, cursor: Option<Sequence>) {
-        self.intervals.retain(|interval| !interval.is_settled(self.acked, self.confirmed_leave_index));
+        let settled_count = self.iter_settled_intervals().count();
+        self.intervals.drain(..settled_count);
         self.take_rare_field(|fields| fields.deferred_leave_index.take());
         self.has_given_cursor = cursor.is_some();
         self.delivered = cursor.unwrap_or(self.acked);
@@ -130,9 +136,8 @@ impl Position {
         }
         self.intervals = status.intervals;
         // The shard is about to drop these, so a repeated `Joined` might never get its `Left`.
-        let settled =
-            self.intervals.iter().take_while(|interval| interval.is_settled(self.acked, self.confirmed_leave_index));
-        self.announced_index = self.announced_index.max(settled.last().map_or(0, |interval| interval.leave_index));
+        let settled_index = self.iter_settled_intervals().last().map_or(0, |interval| interval.leave_index);
+        self.announced_index = self.announced_index.max(settled_index);
         if !was_synchronized {
             self.rewind(self.has_given_cursor.then_some(self.delivered));
         }
@@ -143,15 +148,17 @@ impl Position {
     pub fn restore_leave(&mut self, last_sequence: Sequence) {
         if self.intervals.is_empty() {
             self.rare_fields.get_or_insert_default().unannounced_leave = Some(last_sequence);
-        } else if let Some(index) = self.find_leave_index(last_sequence).checked_sub(1) {
-            self.announced_index = index;
+        } else if let Some(index) = self.iter_leave_indexes(last_sequence).max() {
+            self.announced_index = index.saturating_sub(1);
         }
     }
 
     /// Records that the application took `Left { last_sequence }`, and returns whether that confirms the leave. It does
     /// not if the cursor may be inside the next membership: only an unconfirmed leave makes a new process announce that.
-    pub fn handle_left_taken(&mut self, last_sequence: Sequence) -> bool {
-        let leave_index = self.find_leave_index(last_sequence);
+    /// Around an empty membership, `Left` events are equal. `count_queued` returns the number of those not yet taken.
+    pub fn handle_left_taken(&mut self, last_sequence: Sequence, count_queued: impl FnOnce() -> usize) -> bool {
+        let queued_count = if self.iter_leave_indexes(last_sequence).count() > 1 { count_queued() } else { 0 };
+        let leave_index = self.iter_leave_indexes(last_sequence).nth(queued_count).unwrap_or(0);
         let next = self.intervals.iter().find(|interval| interval.join_index > leave_index);
         if next.is_some_and(|next| next.first_sequence <= self.delivered) {
             self.rare_fields.get_or_insert_default().deferred_leave_index = Some(leave_index);
@@ -161,20 +168,18 @@ impl Position {
         true
     }
 
-    /// Records that the application took a `Joined`, and returns whether that confirms the previous leave. It does not
-    /// if `is_left_queued`: around an empty membership, two `Left` events are equal, and the index is that of the later one.
-    pub fn handle_joined_taken(&mut self, is_left_queued: impl FnOnce() -> bool) -> bool {
-        let deferred_index = self.take_rare_field(|fields| fields.deferred_leave_index.take());
-        let Some(leave_index) = deferred_index.filter(|_| !is_left_queued()) else { return false };
+    /// Records that the application took a `Joined`, and returns whether that confirms the previous leave.
+    pub fn handle_joined_taken(&mut self) -> bool {
+        let Some(leave_index) = self.take_rare_field(|fields| fields.deferred_leave_index.take()) else { return false };
         self.confirmed_leave_index = self.confirmed_leave_index.max(leave_index);
         true
     }
 
-    /// Returns the log index of the leave that `Left { last_sequence }` announces.
-    fn find_leave_index(&self, last_sequence: Sequence) -> u64 {
+    /// Returns the log indexes of the leaves that were announced as `Left { last_sequence }`, the latest first.
+    fn iter_leave_indexes(&self, last_sequence: Sequence) -> impl Iterator<Item = u64> {
         let announced = self.intervals.iter().filter(|interval| interval.leave_index <= self.announced_index);
-        let matching = announced.filter(|interval| interval.get_last_sequence() == last_sequence);
-        matching.map(|interval| interval.leave_index).max().unwrap_or(0)
+        let matching = announced.filter(move |interval| interval.get_last_sequence() == last_sequence);
+        matching.map(|interval| interval.leave_index).rev()
     }
 
     /// Advances to the next event. `take_message` returns the message with the given sequence if it has arrived.

@@ -432,3 +432,16 @@ fn status_that_crosses_the_last_report_does_not_repeat_a_membership() {
     harness.deliver_message(ToMember::Statuses(vec![status]));
     assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (None, 4));
 }
+
+#[test]
+fn equal_left_events_each_confirm_their_own_leave() {
+    let (group, mut intervals) = (get_group(0), [Interval::open(1, 1), Interval::open(3, 5)]);
+    let mut harness = take_two_messages(&group, intervals[0]);
+    intervals[0].close(2, 4);
+    intervals[1].close(2, 6);
+    harness.deliver_message(ToMember::Statuses(vec![create_status(group.clone(), 6, 2, &intervals)]));
+    let left = Event::Left { group: group.clone(), last_sequence: 2 };
+    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (Some(left.clone()), 4));
+    assert_eq!(harness.member.poll_event(), Some(Event::Joined { group, first_sequence: 3 }));
+    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (Some(left), 6));
+}
