@@ -57,3 +57,18 @@ compared, which needs an idle machine.
 
 The first version gave the three servers one list of 15 cores. They then used 39 us per delivery against the other
 driver's 25 (measured once, overloaded at 30,000 sends/s), so `--node-cpus` now takes one list per server.
+
+## Three runs were too few
+
+At dbdbb70, three runs of the dense cluster passed 397,000 deliveries/s, no rate, and 606,000. Their median was 13% below that of
+9a4a055, which looked like a regression. So both commits and NATS ran alternately four more times, on another machine. Before that
+series, it was decided to publish the medians of all seven runs, whatever they were. Measured:
+
+| Commit | Highest passing rate, 1,000 deliveries/s | Deliveries per CPU-second at 48,000 sends/s |
+| --- | --- | --- |
+| 9a4a055 | 491; 492; 606; 530 | 26,800; 26,800; 27,600; 27,400 |
+| dbdbb70 | 455; 456; 606; 567 | 26,700; 26,800; 27,400; 27,400 |
+
+The medians are equal. The cost at a fixed rate varies by 4%, but the highest passing rate by a third, because p99 stays near the limit
+over that range. It follows the disk: at 56,000 sends/s, the mean fsync took 1.0 to 1.2 ms in the four runs that passed that rate, and 1.4 to
+1.9 ms in the four that failed. Whether that is the cause, or both follow the host's load, was not tested.

@@ -44,6 +44,7 @@ optimization, alternating:
 | 12 | after | 21 | 0.9 to 1.6 s | 0.45 to 0.62 s |
 
 Those are too few runs to show the rate of slow creations. The scripted test shows the bound: joiners catch up within 2 s.
+On 20 cores with link-time optimization, 2 of 27 creations took over 1 s at 9a4a055, and none of 106 at dbdbb70, where the slowest took 0.77 s.
 
 Not built: a refresh from the leader after each admission, which doubles its catch-up requests in a mass join; and applying a batch before
 forwarding it, which does not help when the relay itself is behind.
