@@ -81,7 +81,7 @@ In the traces of those three, `--replicas 1` had shrunk the group, or was shrink
 
 ## Runs
 
-Each ran once, and all pass. [`docs/testing.md`](../docs/testing.md) has the options and each row's figures.
+Each ran once, and all pass. [`docs/testing.md`](../docs/testing.md) has the options.
 
 | commit | run | totals |
 |---|---|---|
@@ -96,3 +96,43 @@ Each ran once, and all pass. [`docs/testing.md`](../docs/testing.md) has the opt
 - *A search ping fetches the directory of another cluster with the same secret.* The request names the cluster, and a peer of another ignores it.
 - *A truncated file returns the founder to being the sole voter.* The file storage detects a short file, and starts empty. Only lost synced writes do that.
 - *An urgent checkpoint skips the compaction of an incoming copy.* It starts the staging too.
+
+## The repeated check of e1af74d
+
+The changes from dbdbb70 to e1af74d were read by someone who had written none of the code. The promises, and what was not checked, are
+those under [Method](#method). The fuzzing and the run on seven machines were not repeated. [`seed-hunt.md`](seed-hunt.md) explains the fixes.
+
+### Findings
+
+All six came from reading, and a temporary script on one state machine reproduced each; the crashes in 5, 8 and 9 are inferred. None affects a
+message. No run had found them: no checker demands that a shard drops an ended membership, and the others need a rare interleaving.
+
+| | finding | status |
+|---|---|---|
+| 4 | After a send, a leave, a send, a join and a leave, the empty membership lay above every ack and was never dropped. The primary pushed 114 statuses an hour (simulated). With real processes, every subscription repeated its events | Fixed in bf8fd0e, which also drops one that dbdbb70 has stored |
+| 5 | A status that crossed the last report repeated `joined` while the shard dropped the membership. A crash before the `left` made it the last event | Fixed in bf8fd0e |
+| 6 | After dfe7152, a neighbor that pinged but never answered got 50 of 50 directory requests | Fixed in fc9e078: 25 of 50 |
+| 7 | After bf8fd0e, a new subscription could skip an empty membership behind an unacknowledged one, and leave it unconfirmed | Fixed in e1af74d, with no test of its own |
+| 8 | The `left` before an empty membership confirmed both leaves, so a crash could lose that membership's two events | Fixed in e1af74d, except for 9 |
+| 9 | The same, if a new subscription repeats the first `left`, and the shard drops its membership while the event is queued. Only the empty membership then matches it | **Open.** The last event is still correct. A leave index stored with each queued event would fix it |
+
+Each new test fails on the sources before its fix. Seeds 14052543 and 14055048 fail at dbdbb70.
+
+*Wrong guess:* that fc0bb3c leaves a membership unsettled if the member never learns the outcome of its ack. The primary keeps pushing the
+status, and the member adopts its cursor and reports again.
+
+Since bf8fd0e, replicas of different builds apply one report differently: the older build keeps the empty interval, a lower cursor and an
+earlier progress time. By reading, both owe the same messages and give the same answer to a repeated leave. No run aims at a failover between them.
+
+### Runs
+
+Each ran once, and none failed. The first two passes were stopped because a fix had superseded their commit.
+
+| commit | run | totals |
+|---|---|---|
+| dfe7152 | Stopped | 1 black-box run, 6,124 simulator seeds, the planted bugs and the model check had ended |
+| bf8fd0e | Stopped | 6 black-box runs, 35,487 simulator seeds, the planted bugs and the model check had ended |
+| e1af74d | Ten black-box runs, seeds 102001 to 102007, 102010, 102011 and 71508 | 3,464,018 saved, 28,451,714 deliveries (measured) |
+| e1af74d | 100,000 simulator seeds from 15,000,000; the seven earlier failures | 16.4 million calls in the range (simulated) |
+| e1af74d | 40,000 seeds of `reconfiguration_faults` and 20,000 of `random_faults`, from 15,000,000, with the same temporary patches | No fork (simulated). Of 12,035 refusals, four had one faulty disk, all with `--replicas 1` |
+| e1af74d | 35 planted bugs; the model check's first row | All caught; 8,346,290 states |
