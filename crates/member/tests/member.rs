@@ -445,3 +445,20 @@ fn equal_left_events_each_confirm_their_own_leave() {
     assert_eq!(harness.member.poll_event(), Some(Event::Joined { group, first_sequence: 3 }));
     assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (Some(left), 6));
 }
+
+#[test]
+fn empty_membership_behind_an_unacknowledged_one_is_confirmed_by_every_subscription() {
+    let (group, mut intervals) = (get_group(0), [Interval::open(1, 1), Interval::open(3, 5), Interval::open(4, 8)]);
+    intervals[0].close(1, 3);
+    intervals[1].close(2, 6);
+    let mut harness = Harness::new();
+    harness.deliver_message(ToMember::Statuses(vec![create_status(group.clone(), 8, 3, &intervals)]));
+    for _ in 0..2 {
+        harness.call_member(|member, context| member.subscribe(context, SubscribeOptions::default()));
+        let broadcast =
+            Broadcast::Message { group: group.clone(), size_class: SizeClass::default(), message: create_message(1) };
+        harness.call_member(|member, context| member.handle_broadcast(context, broadcast));
+        let event_count = std::iter::from_fn(|| harness.member.poll_event()).count();
+        assert_eq!((event_count, take_confirmed_index(&mut harness)), (6, 6));
+    }
+}
