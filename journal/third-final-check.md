@@ -112,7 +112,7 @@ message. No run had found them: no checker demands that a shard drops an ended m
 | 4 | After a send, a leave, a send, a join and a leave, the empty membership lay above every ack and was never dropped. The primary pushed 114 statuses an hour (simulated). With real processes, every subscription repeated its events | Fixed in bf8fd0e, which also drops one that dbdbb70 has stored |
 | 5 | A status that crossed the last report repeated `joined` while the shard dropped the membership. A crash before the `left` made it the last event | Fixed in bf8fd0e |
 | 6 | After dfe7152, a neighbor that pinged but never answered got 50 of 50 directory requests | Fixed in fc9e078: 25 of 50 |
-| 7 | After bf8fd0e, a new subscription could skip an empty membership behind an unacknowledged one, and leave it unconfirmed | Fixed in e1af74d, with no test of its own |
+| 7 | After bf8fd0e, a new subscription could skip an empty membership behind an unacknowledged one, and leave it unconfirmed | Fixed in e1af74d; b939997 adds its test |
 | 8 | The `left` before an empty membership confirmed both leaves, so a crash could lose that membership's two events | Fixed in e1af74d, except for 9 |
 | 9 | The same, if a new subscription repeats the first `left`, and the shard drops its membership while the event is queued. Only the empty membership then matches it | **Open.** The last event is still correct. A leave index stored with each queued event would fix it |
 
