@@ -1,0 +1,75 @@
+//! Checkpoints, full storage and damaged rows.
+
+use crate::harness::{DAY, Harness, create_send};
+use listcast_group::{ErrorCode, Operation};
+use listcast_storage::{CrashOutcome, MemoryStorage, Storage};
+use listcast_wire::PeerId;
+use std::time::Duration;
+
+#[test]
+fn burst_is_stored_only_if_it_stays_unacknowledged_or_keeps_growing() {
+    // The first checkpoint stores the new shard.
+    for (send_count, is_acknowledged, expected_counts) in [(1500, true, [1, 1]), (1500, false, [1, 2])] {
+        let mut harness = Harness::new(DAY);
+        (0..send_count).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
+        if is_acknowledged {
+            harness.run_call(Operation::Ack { sequence: send_count }, None).unwrap();
+        }
+        let initial_count = harness.host.statistics().checkpoint_count;
+        harness.advance_time(Duration::from_secs(15));
+        assert_eq!([initial_count, harness.host.statistics().checkpoint_count], expected_counts);
+    }
+    let mut harness = Harness::new(DAY);
+    (0..6000).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
+    assert!(harness.host.statistics().checkpoint_count > 1);
+}
+
+#[test]
+fn full_storage_deletes_the_messages_that_the_last_ack_of_a_large_group_releases() {
+    let mut harness = Harness::new(DAY);
+    harness.run_call(create_send(), None).unwrap();
+    for number in 10..250 {
+        harness.run_call(Operation::Join { peer: Some(PeerId([number; 16])) }, None).unwrap();
+    }
+    harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+    assert!(harness.get_stored_bytes(b'm') > 0);
+    harness.disk.set_full(true);
+    harness.run_call(Operation::Ack { sequence: 1 }, None).unwrap();
+    harness.advance_time(Duration::from_secs(5));
+    assert_eq!(harness.get_stored_bytes(b'm'), 0);
+}
+
+#[test]
+fn full_storage_deletes_obsolete_group_records_and_then_stays_idle() {
+    let mut harness = Harness::new(DAY);
+    harness.restart_with_silent_groups(3);
+    harness.call_count = 3;
+    let live_bytes = harness.get_stored_bytes(b'l');
+    harness.run_call(create_send(), None).unwrap();
+    harness.run_call(Operation::Ack { sequence: 1 }, None).unwrap();
+    harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+    assert!(harness.get_stored_bytes(b'l') > live_bytes * 5 / 4);
+    let checkpoint_count = harness.host.statistics().checkpoint_count;
+    harness.disk.set_full(true);
+    assert_eq!(harness.run_call(create_send(), None), Err(ErrorCode::StorageFull));
+    harness.advance_time(Duration::from_secs(60));
+    assert_eq!(harness.get_stored_bytes(b'l'), live_bytes);
+    assert_eq!(harness.host.statistics().checkpoint_count, checkpoint_count + 1);
+}
+
+#[test]
+fn copy_with_a_missing_group_row_stays_damaged_across_restarts() {
+    let mut harness = Harness::new(DAY);
+    harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+    let mut storage = MemoryStorage::open_automatic(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+    let mut records = Vec::new();
+    storage.replay_log(&mut |_, record| records.push(record.to_vec())).unwrap();
+    storage.delete_rows(b"l", b"m");
+    storage.start_checkpoint();
+    records.iter().for_each(|record| _ = storage.append_record(record));
+    harness.disk = storage.get_disk();
+    for _ in 0..2 {
+        harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+        assert_eq!(harness.run_call(Operation::Describe, None), Err(ErrorCode::Unavailable));
+    }
+}
