@@ -39,9 +39,8 @@ fn founder_restored_to_its_initial_state_detects_that_from_a_discovery_request()
 
 /// Runs until the founder has a learner, which it has not promoted yet.
 fn wait_for_learner(cluster: &mut Cluster) {
-    while cluster.find_nodes(|process| process.controller.is_controller()).len() < 2 {
-        cluster.run_for(Duration::from_micros(100));
-    }
+    let has_learner = |cluster: &Cluster| cluster.find_nodes(|process| process.controller.is_controller()).len() >= 2;
+    assert!(cluster.run_until(Duration::from_secs(5), has_learner), "no learner was enrolled");
 }
 
 /// Returns a cluster whose founder has restarted in a partition of its own, with an old log that names only a learner.
@@ -91,14 +90,21 @@ fn admission_request_of_a_learner_does_not_let_an_old_founder_lead() {
     cluster.wait_until_settled();
 }
 
-#[test]
-fn sole_voter_leads_after_its_learner_returns_on_a_new_address() {
+/// Returns two nodes that were killed before the founder had promoted the other.
+fn stop_founder_and_learner() -> Cluster {
     let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
     cluster.add_nodes(2);
     wait_for_learner(&mut cluster);
     let image = cluster.get_process(0).disk.capture_image(CrashOutcome::KEEP_ALL);
     (0..2).for_each(|node| cluster.kill_node(node));
-    (cluster.nodes[0].image, cluster.nodes[1].address) = (image, get_address(100));
+    cluster.nodes[0].image = image;
+    cluster
+}
+
+#[test]
+fn sole_voter_leads_after_its_learner_returns_on_a_new_address() {
+    let mut cluster = stop_founder_and_learner();
+    cluster.nodes[1].address = get_address(100);
     cluster.nodes[1].image = DiskImage::default();
     (0..2).for_each(|node| cluster.start_node(node));
     cluster.run_for(Duration::from_secs(10));
@@ -109,12 +115,7 @@ fn sole_voter_leads_after_its_learner_returns_on_a_new_address() {
 
 #[test]
 fn sole_voter_whose_learner_is_lost_leads_when_forced() {
-    let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
-    cluster.add_nodes(2);
-    wait_for_learner(&mut cluster);
-    let image = cluster.get_process(0).disk.capture_image(CrashOutcome::KEEP_ALL);
-    (0..2).for_each(|node| cluster.kill_node(node));
-    cluster.nodes[0].image = image;
+    let mut cluster = stop_founder_and_learner();
     cluster.start_node(0);
     cluster.get_process(0).controller.force_vote();
     cluster.wait_until(|cluster| cluster.get_process(0).controller.is_leader());
