@@ -7,7 +7,7 @@ cheap for the median group of 6 and for 4 KB to 40,000 members, with no per-grou
 
 ## Options
 
-All figures in the tables are **simulated**, by `cargo run --release -p listcast-routing-study` (about 11 s): 150,000
+All figures in the tables are **simulated**, by `cargo run --release -p listcast-routing-study` at commit bfec22c (about 11 s): 150,000
 peers in three sites (round trips of 30, 60 and 80 ms, 1 ms inside a site), one peer per host, 100 Mbit/s uplinks. The
 `listcast` rows run the production `Forwarder`, `Directory` and wire format. The other rules are models written for
 the study. Each send runs alone on an idle network with no loss and no CPU time, and the latency is the fan-out only,

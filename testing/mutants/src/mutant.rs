@@ -13,7 +13,7 @@ pub struct Mutant {
     file: PathBuf,
     /// Pairs of the original text, which occurs exactly once, and its replacement.
     edits: Vec<(String, String)>,
-    /// The test in `crates/sim/tests/scripted` that catches a bug whose history is too rare for random seeds.
+    /// The test in `testing/sim/tests/scripted` that catches a bug whose history is too rare for random seeds.
     pub script: Option<String>,
 }
 
