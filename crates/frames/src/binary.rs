@@ -4,10 +4,10 @@
 use crate::{Command, MalformedCommand, ServerItem, refuse_invalid};
 use bytes::{Buf, Bytes};
 use listcast_group::OperationError;
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 
 /// The value of `Sec-WebSocket-Protocol` that selects this codec.
-pub const SUBPROTOCOL: &str = "listcast.binary.v1";
+pub const SUBPROTOCOL: &str = "listcast.binary.v2";
 /// The ID of a command that is not answered, and of an error whose command had no readable ID.
 pub const NO_ID: u64 = 0;
 
@@ -25,6 +25,10 @@ pub fn encode_server_item(item: &ServerItem<u64>, frame: &mut Vec<u8>) {
 
 /// Removes the first command from `frame`, which always becomes shorter unless it is empty.
 pub fn take_command(frame: &mut Bytes) -> Result<(u64, Command), MalformedCommand<u64>> {
+    take_command_as(frame)
+}
+
+pub(crate) fn take_command_as<T: DeserializeOwned>(frame: &mut Bytes) -> Result<(u64, T), MalformedCommand<u64>> {
     let item = take_item(frame).map_err(|error| MalformedCommand { id: NO_ID, error })?;
     postcard::from_bytes(&item).map_err(|error| MalformedCommand {
         id: postcard::from_bytes(&item).unwrap_or(NO_ID),
@@ -37,7 +41,7 @@ pub fn take_server_item(frame: &mut Bytes) -> Result<ServerItem<u64>, OperationE
     postcard::from_bytes(&take_item(frame)?).map_err(|error| refuse_invalid(format!("malformed binary item: {error}")))
 }
 
-fn append_item(value: &impl Serialize, frame: &mut Vec<u8>) {
+pub(crate) fn append_item(value: &impl Serialize, frame: &mut Vec<u8>) {
     let start = frame.len();
     frame.extend_from_slice(&[0; LENGTH_BYTES]);
     listcast_wire::encode_into(value, frame);

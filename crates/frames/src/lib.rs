@@ -6,6 +6,7 @@
 //! - This crate does not depend on the node, so a client links none of it.
 
 pub mod binary;
+pub mod binary_v1;
 mod item;
 pub mod json;
 

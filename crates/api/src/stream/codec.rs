@@ -2,7 +2,7 @@
 
 use axum::extract::ws::Message;
 use bytes::Bytes;
-use listcast_frames::{Command, MalformedCommand, ServerItem, binary, json, refuse_invalid};
+use listcast_frames::{Command, MalformedCommand, ServerItem, binary, binary_v1, json, refuse_invalid};
 use std::collections::VecDeque;
 
 /// A binary frame is closed once it has this size.
@@ -71,13 +71,13 @@ impl Codec for JsonCodec {
 }
 
 #[derive(Default)]
-pub(super) struct BinaryCodec {
+pub(super) struct BinaryCodec<const IS_V1: bool> {
     input: Bytes,
     full_frames: VecDeque<Vec<u8>>,
     open_frame: Vec<u8>,
 }
 
-impl Codec for BinaryCodec {
+impl<const IS_V1: bool> Codec for BinaryCodec<IS_V1> {
     type Id = u64;
 
     fn push_input(&mut self, message: Message) {
@@ -89,7 +89,8 @@ impl Codec for BinaryCodec {
     }
 
     fn take_command(&mut self) -> Option<Decoded<u64>> {
-        let command = self.has_input().then(|| binary::take_command(&mut self.input));
+        let take_command = if IS_V1 { binary_v1::take_command } else { binary::take_command };
+        let command = self.has_input().then(|| take_command(&mut self.input));
         if self.input.is_empty() {
             // An empty slice could still pin the socket's read buffer.
             self.input = Bytes::new();
@@ -98,7 +99,8 @@ impl Codec for BinaryCodec {
     }
 
     fn push_item(&mut self, item: ServerItem<u64>) {
-        binary::encode_server_item(&item, &mut self.open_frame);
+        let encode_item = if IS_V1 { binary_v1::encode_server_item } else { binary::encode_server_item };
+        encode_item(&item, &mut self.open_frame);
         if self.open_frame.len() >= TARGET_FRAME_BYTES {
             self.full_frames.push_back(std::mem::take(&mut self.open_frame));
         }

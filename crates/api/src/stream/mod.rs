@@ -12,7 +12,7 @@ use axum::{
 };
 use codec::{BinaryCodec, JsonCodec};
 use connection::Connection;
-use listcast_frames::{MAX_FRAME_BYTES, PEER_ID_HEADER, binary::SUBPROTOCOL, json::ErrorBody, refuse_invalid};
+use listcast_frames::{MAX_FRAME_BYTES, PEER_ID_HEADER, binary, binary_v1, json::ErrorBody, refuse_invalid};
 
 /// The library zeroes this many bytes before each read, and keeps them while the connection is idle.
 const READ_BUFFER_BYTES: usize = 8 << 10;
@@ -26,7 +26,7 @@ pub(crate) async fn open_stream(
 ) -> Result<Response, ApiError> {
     let upgrade = upgrade
         .map_err(|rejection| refuse_invalid(format!("the request is no WebSocket handshake: {rejection}")))?
-        .protocols([SUBPROTOCOL])
+        .protocols([binary::SUBPROTOCOL, binary_v1::SUBPROTOCOL])
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
         .max_message_size(MAX_FRAME_BYTES);
@@ -34,8 +34,10 @@ pub(crate) async fn open_stream(
     let response = upgrade.on_upgrade(|socket| async move {
         let _task = state.tasks.token();
         state.metrics.connections.inc();
-        if socket.protocol().is_some() {
-            Connection::<BinaryCodec>::new(state.clone(), socket).serve().await;
+        if socket.protocol().is_some_and(|protocol| protocol == binary_v1::SUBPROTOCOL) {
+            Connection::<BinaryCodec<true>>::new(state.clone(), socket).serve().await;
+        } else if socket.protocol().is_some() {
+            Connection::<BinaryCodec<false>>::new(state.clone(), socket).serve().await;
         } else {
             Connection::<JsonCodec>::new(state.clone(), socket).serve().await;
         }
