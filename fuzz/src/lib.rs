@@ -29,7 +29,13 @@ pub fn get_endpoint(number: u8) -> Endpoint {
 
 /// Returns the context of peer 0.
 pub fn create_context(now: Time) -> Context<'static> {
-    Context { now, directory: &DIRECTORY, local: get_endpoint(0), local_id: PeerId([0; 16]) }
+    Context {
+        now,
+        directory: &DIRECTORY,
+        local: get_endpoint(0),
+        local_id: PeerId([0; 16]),
+        network: &listcast_directory::NetworkConditions::UNMEASURED,
+    }
 }
 
 /// Splits `input` into steps: a byte that selects the action, and the message.

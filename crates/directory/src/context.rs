@@ -1,7 +1,11 @@
 //! The inputs that every call into a role shares.
 
-use crate::Directory;
-use listcast_wire::{Endpoint, PeerId, Time};
+use crate::{Directory, SiteId};
+use listcast_wire::{Endpoint, PeerId, RoundTripEstimator, Time};
+use std::time::Duration;
+
+/// Sites whose IDs are equal modulo this count share an estimate.
+const SITE_ESTIMATE_COUNT: usize = 16;
 
 /// The current time, directory and identity of an admitted peer.
 #[derive(Clone, Copy, Debug)]
@@ -14,4 +18,43 @@ pub struct Context<'a> {
     pub local: Endpoint,
     /// The peer's own ID.
     pub local_id: PeerId,
+    /// What the peer has measured of the network.
+    pub network: &'a NetworkConditions,
+}
+
+impl Context<'_> {
+    /// Returns the network's round trip to the site of `endpoint`. It includes queueing, but no processing by the peer.
+    pub fn get_round_trip(&self, endpoint: Endpoint) -> RoundTripEstimator {
+        let location = self.directory.get_live_location(endpoint.index);
+        location.map_or(RoundTripEstimator::INITIAL, |location| self.network.get_round_trip(location.site))
+    }
+}
+
+/// What one process has measured of the network.
+#[derive(Clone, Copy, Debug)]
+pub struct NetworkConditions {
+    /// Whether no primary or controller answers this process, so that a new call could only time out.
+    pub is_isolated: bool,
+    /// How much later than usual live neighbors have recently answered. Distance does not raise it.
+    pub queueing_delay: Duration,
+    site_round_trips: [RoundTripEstimator; SITE_ESTIMATE_COUNT],
+}
+
+impl NetworkConditions {
+    /// The conditions before any measurement.
+    pub const UNMEASURED: Self = Self {
+        is_isolated: false,
+        queueing_delay: Duration::ZERO,
+        site_round_trips: [RoundTripEstimator::INITIAL; SITE_ESTIMATE_COUNT],
+    };
+
+    /// Returns the round trip to the peers of `site`.
+    pub fn get_round_trip(&self, site: SiteId) -> RoundTripEstimator {
+        self.site_round_trips[usize::from(site.0) % SITE_ESTIMATE_COUNT]
+    }
+
+    /// Adds the measured round-trip time to a peer of `site`.
+    pub fn add_round_trip_sample(&mut self, site: SiteId, sample: Duration) {
+        self.site_round_trips[usize::from(site.0) % SITE_ESTIMATE_COUNT].add_sample(sample);
+    }
 }

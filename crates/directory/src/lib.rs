@@ -24,7 +24,7 @@ pub mod testing;
 
 pub use assignment::{Assignment, Configuration, Epoch, LogPosition, ShardDirective, ShardReport};
 pub use cache::DirectoryCache;
-pub use context::Context;
+pub use context::{Context, NetworkConditions};
 pub use delta::{Change, Delta, DeltaError, DirectoryUpdate};
 pub use directory::Directory;
 pub use record::{HostId, Location, PeerRecord, PeerState, SiteId};

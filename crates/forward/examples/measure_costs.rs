@@ -62,7 +62,13 @@ fn measure_directory(directory: &mut Directory) {
 
 fn measure_forwarder(directory: &Directory) {
     let local = directory.get_live_endpoint(PeerIndex(0)).expect("every peer is live");
-    let context = Context { now: Time(0), directory, local, local_id: create_peer_id(0) };
+    let context = Context {
+        now: Time(0),
+        directory,
+        local,
+        local_id: create_peer_id(0),
+        network: &listcast_directory::NetworkConditions::UNMEASURED,
+    };
     let mut forwarder = Forwarder::new(0, 1);
     let mut random = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(1);
     for (member_count, body_length, iteration_count) in [(1, 200, 500_000), (6, 200, 500_000), (40_000, 4096, 200)] {

@@ -35,7 +35,13 @@ impl Harness {
 
     /// Applies `input` and flushes.
     fn call_member(&mut self, input: impl FnOnce(&mut Member, &Context)) {
-        let context = Context { now: self.now, directory: &self.directory, local: LOCAL, local_id: PeerId([1; 16]) };
+        let context = Context {
+            now: self.now,
+            directory: &self.directory,
+            local: LOCAL,
+            local_id: PeerId([1; 16]),
+            network: &listcast_directory::NetworkConditions::UNMEASURED,
+        };
         input(&mut self.member, &context);
         self.member.flush(&context);
     }

@@ -77,9 +77,20 @@ pub enum Lane {
     Data,
     /// Reliable, with the lowest priority: snapshots and catch-up.
     Bulk,
-    /// Sent once and never acknowledged, for small frames that their protocol repeats or supersedes.
+    /// Sent once and not acknowledged, for frames that their protocol supersedes, such as heartbeats.
     Unreliable,
-    /// For frames whose loss the protocol repairs by itself, but slowly. They travel as [`Lane::Unreliable`] while the
-    /// transport sees no loss and the neighbor is quiet, and as [`Lane::Data`] otherwise.
+    /// For frames whose loss their protocol repairs by itself. They travel as [`Lane::Unreliable`] on a clean network,
+    /// and as [`Lane::Data`] while loss is measured.
     Recoverable,
 }
+
+impl Lane {
+    /// Returns the lane of a request that has been sent `attempt_count` times before. A repeat is acknowledged, so that
+    /// the transport reports a dead neighbor or finds a detour to a live one.
+    pub fn select_for_attempt(attempt_count: u32) -> Self {
+        if attempt_count == 0 { Self::Recoverable } else { Self::Data }
+    }
+}
+
+/// Authenticates bytes from one process to another, whichever peers relay them.
+pub type PairMac = [u8; 16];

@@ -98,7 +98,13 @@ impl Cluster {
     /// Returns the inputs of the other roles, once the process is admitted and has a directory that contains it.
     #[inline]
     pub fn get_context(&self, now: Time) -> Option<Context<'_>> {
-        Some(Context { now, local: self.local?, directory: self.follower.directory()?, local_id: self.peer_id })
+        Some(Context {
+            now,
+            local: self.local?,
+            directory: self.follower.directory()?,
+            local_id: self.peer_id,
+            network: &listcast_directory::NetworkConditions::UNMEASURED,
+        })
     }
 
     /// Returns the directory, under the same condition as [`Self::get_context`].

@@ -163,8 +163,13 @@ impl Network {
 
     fn call_peer(&mut self, index: u32, hop_count: u32, call: impl FnOnce(&mut Forwarder, &Context)) {
         let directory = self.stale_directories.get(&index).unwrap_or(&self.directory);
-        let context =
-            Context { now: self.now, directory, local: self.get_endpoint(index), local_id: PeerId::default() };
+        let context = Context {
+            now: self.now,
+            directory,
+            local: self.get_endpoint(index),
+            local_id: PeerId::default(),
+            network: &listcast_directory::NetworkConditions::UNMEASURED,
+        };
         let create_forwarder = || Forwarder::with_options(CHANNEL_TAG, index.into(), self.options.clone());
         let forwarder = self.forwarders.entry(index).or_insert_with(create_forwarder);
         call(forwarder, &context);

@@ -98,7 +98,13 @@ impl Harness {
     /// Applies `input`, and runs the host, its disk and the controllers until they are idle.
     pub fn call_host(&mut self, input: impl FnOnce(&mut ShardHost, &Context)) {
         let (local, local_id) = (self.get_endpoint(HOST), PeerId([HOST; 16]));
-        let context = Context { now: self.now, directory: &self.directory, local, local_id };
+        let context = Context {
+            now: self.now,
+            directory: &self.directory,
+            local,
+            local_id,
+            network: &listcast_directory::NetworkConditions::UNMEASURED,
+        };
         input(&mut self.host, &context);
         self.host.flush(&context);
         while !self.is_disk_stalled && self.disk.complete_writes() {
