@@ -46,7 +46,7 @@ impl AckTable {
             && let Some(ack) = self.groups.get_mut(&group)
         {
             ack.is_sent = true;
-            binary::encode_command(binary::NO_ID, &Command::Ack { group, sequence: ack.sequence }, frame);
+            binary::encode_command(binary::NO_ID, &Command::Ack { group, sequence: ack.sequence, event_id: 0 }, frame);
         }
     }
 }

@@ -150,6 +150,7 @@ impl Inbox {
             options: SubscribeOptions { cursors: cursors.collect(), takeover: self.takeover && !self.has_started },
             subscriber_id: Some(self.subscriber_id),
             credit: Some(self.window_bytes),
+            cluster_id: None,
         };
         binary::encode_command(self.id, &command, frame);
     }

@@ -172,6 +172,7 @@ impl State {
                     }
                     continue;
                 }
+                ServerItem::AckError { .. } | ServerItem::LeftConfirmed { .. } => continue,
                 ServerItem::Result { id, reply } => (id, Ok(reply)),
                 ServerItem::Error { id, error } => (id, Err(error)),
             };
@@ -225,7 +226,7 @@ impl State {
     }
 
     fn handle_probe_result(&mut self, result: CallResult) {
-        if let Ok(Reply::Session(session)) = result {
+        if let Ok(Reply::Session { id: session, .. }) = result {
             self.session.get_or_insert(session);
             self.admission = Admission::Admitted;
         } else {

@@ -56,8 +56,11 @@ impl MockConnection {
 
     async fn issue_session(&mut self, incarnation: u64) {
         let (id, Command::Session) = self.read_command().await else { panic!("expected a session command") };
-        self.write_items([ServerItem::Result { id, reply: Reply::Session(SessionId { incarnation, number: 0 }) }])
-            .await;
+        self.write_items([ServerItem::Result {
+            id,
+            reply: Reply::Session { id: SessionId { incarnation, number: 0 }, cluster_id: String::new() },
+        }])
+        .await;
     }
 
     async fn reconnect(self, listener: &TcpListener) -> Self {
@@ -148,7 +151,7 @@ async fn subscription_resumes_after_the_received_events_and_repeats_acks() {
     }
     client.ack(&get_room(), 1);
     client.ack(&get_room(), 5);
-    let ack = Command::Ack { group: get_room(), sequence: 5 };
+    let ack = Command::Ack { group: get_room(), sequence: 5, event_id: 0 };
     assert_eq!(connection.read_command().await.1, ack);
 
     let mut connection = connection.reconnect(&listener).await;

@@ -2,6 +2,7 @@
 
 use listcast_group::{Event, GroupName, OperationError, Request, Response, Sequence, SessionId, SubscribeOptions};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// The credit that an event consumes in addition to its payload and group name.
 const EVENT_OVERHEAD_BYTES: usize = 64;
@@ -15,8 +16,10 @@ pub enum Command {
     Ack {
         /// The group.
         group: GroupName,
-        /// The highest processed sequence.
+        /// The highest processed sequence, or 0.
         sequence: Sequence,
+        /// The last processed membership event, or 0.
+        event_id: u64,
     },
     /// Extends the credit of the connection's subscription. It is not answered.
     Credit {
@@ -31,6 +34,8 @@ pub enum Command {
         subscriber_id: Option<u64>,
         /// The initial credit. Events stop while the credit is exhausted. Without it, only the socket limits them.
         credit: Option<u64>,
+        /// The cluster that the cursors belong to. A node of another cluster refuses the command.
+        cluster_id: Option<String>,
     },
     /// Ends the connection's subscription.
     Unsubscribe,
@@ -42,6 +47,18 @@ pub enum Command {
     Cluster,
     /// Traces the forwarding tree of a group.
     Trace(GroupName),
+    /// Adds a page of cursors to the connection's next [`Command::Subscribe`]. It is not answered.
+    Cursors(Vec<(GroupName, Sequence)>),
+    /// Waits until every ack that the node has received is replicated.
+    FlushAcks {
+        /// The time after which the command fails.
+        timeout: Duration,
+    },
+    /// Shows that the client is alive, and is answered at once.
+    Heartbeat {
+        /// From now on, the node closes the connection after this long without input.
+        timeout: Option<Duration>,
+    },
 }
 
 /// The answer to a successful [`Command`].
@@ -49,10 +66,15 @@ pub enum Command {
 pub enum Reply {
     /// Answers [`Command::Request`].
     Response(Response),
-    /// Answers [`Command::Subscribe`], before the first event, and [`Command::Unsubscribe`].
+    /// Answers [`Command::Subscribe`], before the first event, and the other commands without a value.
     Done,
     /// Answers [`Command::Session`].
-    Session(SessionId),
+    Session {
+        /// The new session.
+        id: SessionId,
+        /// The cluster's permanent ID. Cursors, acks and sessions mean nothing in another cluster.
+        cluster_id: String,
+    },
     /// Answers [`Command::Status`], [`Command::Cluster`] and [`Command::Trace`] with an extensible JSON object.
     Document(String),
 }
@@ -75,6 +97,22 @@ pub enum ServerItem<Id> {
         id: Id,
         /// The cause.
         error: OperationError,
+    },
+    /// A [`Command::Ack`] was refused, and has no effect.
+    AckError {
+        /// The ack's group.
+        group: GroupName,
+        /// The ack's sequence.
+        sequence: Sequence,
+        /// The cause.
+        error: OperationError,
+    },
+    /// No event of a group up to `event_id` will be repeated, so a client may forget it. It consumes credit.
+    LeftConfirmed {
+        /// The group.
+        group: GroupName,
+        /// The last event that is covered.
+        event_id: u64,
     },
 }
 

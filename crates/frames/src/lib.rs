@@ -7,6 +7,7 @@
 
 pub mod binary;
 pub mod binary_v1;
+mod cursors;
 mod item;
 pub mod json;
 
@@ -18,6 +19,8 @@ use std::{net::SocketAddr, time::Duration};
 
 /// The size limit of one WebSocket message: room for 200,000 cursors with names of the maximum length.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
+/// The largest number of cursors of one subscription, in any number of pages.
+pub const MAX_CURSOR_COUNT: usize = 4_000_000;
 /// The longest timeout of one operation.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The header of the WebSocket handshake response that holds the node's peer ID.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use listcast_frames::{Command, Reply, ServerItem, binary, json};
 use listcast_group::{ErrorCode, Event, GapReason, Operation, OperationError, Request, Response, SessionId};
 use proptest::{prelude::*, test_runner::RngSeed};
-use serde_json::{Value, json};
+use serde_json::{Value, json, value::to_raw_value};
 
 fn decode_json(frame: Value) -> Command {
     json::decode_command(&frame.to_string()).unwrap().1
@@ -25,15 +25,26 @@ fn create_config() -> ProptestConfig {
 #[test]
 fn ack_is_answered_only_with_an_id() {
     let command = decode_json(json!({"op": "ack", "group": "room", "sequence": 18}));
-    assert_eq!(command, Command::Ack { group: "room".parse().unwrap(), sequence: 18 });
+    assert_eq!(command, Command::Ack { group: "room".parse().unwrap(), sequence: 18, event_id: 0 });
     let command = decode_json(json!({"op": "ack", "id": 0, "group": "room", "sequence": 18}));
     assert_eq!(command, create_request(Operation::Ack { sequence: 18 }));
 }
 
 #[test]
+fn unknown_and_misplaced_fields_are_refused_by_name() {
+    for name in ["is_open", "takeover"] {
+        let frame = json!({"op": "create", "id": 7, "group": "room", name: true});
+        let malformed = json::decode_command(&frame.to_string()).unwrap_err();
+        assert_eq!((malformed.id.unwrap().get(), malformed.error.code), ("7", ErrorCode::InvalidRequest));
+        assert!(malformed.error.message.contains(name), "{}", malformed.error);
+    }
+}
+
+#[test]
 fn session_id_of_a_result_is_accepted_in_a_request() {
     let session = SessionId { incarnation: u64::MAX, number: 3 };
-    let result = encode_json(ServerItem::Result { id: None, reply: Reply::Session(session) });
+    let result =
+        encode_json(ServerItem::Result { id: None, reply: Reply::Session { id: session, cluster_id: String::new() } });
     let tag = json!({"id": result["session"], "counter": 7, "floor": 5, "retry": true});
     let command = decode_json(json!({"op": "send", "group": "room", "payload": "", "session": tag, "timeout_ms": 9}));
     let Command::Request(Request { session: Some(tag), timeout, .. }) = command else { panic!("got {command:?}") };
@@ -43,10 +54,10 @@ fn session_id_of_a_result_is_accepted_in_a_request() {
 #[test]
 fn server_items_have_the_documented_fields() {
     let reply = Reply::Response(Response::Sent { sequence: 18 });
-    let frame = encode_json(ServerItem::Result { id: Some(json!(4)), reply });
+    let frame = encode_json(ServerItem::Result { id: to_raw_value(&4).ok(), reply });
     assert_eq!(frame, json!({"type": "result", "id": 4, "sequence": 18}));
     let error = OperationError::unknown(ErrorCode::Unavailable, "text");
-    let frame = encode_json(ServerItem::Error { id: Some(json!("a")), error });
+    let frame = encode_json(ServerItem::Error { id: to_raw_value("a").ok(), error });
     assert_eq!(
         frame,
         json!({"type": "error", "id": "a", "code": "unavailable", "outcome": "unknown", "message": "text"})

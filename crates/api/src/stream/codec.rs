@@ -7,8 +7,6 @@ use std::collections::VecDeque;
 
 /// A binary frame is closed once it has this size.
 const TARGET_FRAME_BYTES: usize = 256 << 10;
-/// The size limit of a JSON `id`, which the server keeps while its request is in flight.
-const MAX_ID_BYTES: usize = 256;
 
 pub(super) type Decoded<Id> = Result<(Id, Command), MalformedCommand<Id>>;
 
@@ -47,14 +45,7 @@ impl Codec for JsonCodec {
         let Message::Text(text) = self.input.take()? else {
             return refuse_frame(format!("binary frames need the subprotocol {}", binary::SUBPROTOCOL));
         };
-        match json::decode_command(&text) {
-            Ok((Some(id), _)) | Err(MalformedCommand { id: Some(id), .. })
-                if !id.is_number() && id.to_string().len() > MAX_ID_BYTES =>
-            {
-                refuse_frame(format!("the field \"id\" exceeds {MAX_ID_BYTES} bytes"))
-            }
-            decoded => Some(decoded),
-        }
+        Some(json::decode_command(&text))
     }
 
     fn push_item(&mut self, item: ServerItem<Self::Id>) {

@@ -37,6 +37,7 @@ pub(super) struct Connection<C: Codec> {
     subscriber: Option<Subscriber<C::Id>>,
     result_batch: Vec<TaggedResult>,
     event_batch: Vec<Event>,
+    cursors: Vec<(listcast_group::GroupName, u64)>,
 }
 
 struct InFlightRequest<Id> {
@@ -70,6 +71,7 @@ impl<C: Codec> Connection<C> {
             subscriber: None,
             result_batch: Vec::new(),
             event_batch: Vec::new(),
+            cursors: Vec::new(),
         }
     }
 
@@ -187,13 +189,19 @@ impl<C: Codec> Connection<C> {
     async fn dispatch_command(&mut self, id: C::Id, command: Command) {
         match command {
             Command::Request(request) => self.submit_request(id, request),
-            Command::Ack { group, sequence } => self.state.node.ack(&group, sequence),
+            Command::Ack { group, sequence, .. } => self.state.node.ack(&group, sequence),
             Command::Credit { byte_count } => {
                 if let Some(Subscriber { credit: Some(credit), .. }) = &mut self.subscriber {
                     *credit = credit.saturating_add_unsigned(byte_count);
                 }
             }
-            Command::Subscribe { options, subscriber_id, credit } => {
+            Command::Cursors(mut cursors) => self.cursors.append(&mut cursors),
+            Command::Heartbeat { .. } => self.push_answer(id, Ok(Reply::Done)),
+            Command::FlushAcks { .. } => {
+                self.push_answer(id, Err(listcast_frames::refuse_invalid("this node does not support flush_acks")))
+            }
+            Command::Subscribe { mut options, subscriber_id, credit, .. } => {
+                options.cursors.append(&mut self.cursors);
                 let result = self.start_subscription(id.clone(), options, subscriber_id, credit).await;
                 self.push_answer(id, result);
             }
@@ -203,7 +211,9 @@ impl<C: Codec> Connection<C> {
             }
             Command::Session => {
                 let result = self.state.node.create_session().await;
-                self.push_answer(id, result.map(Reply::Session));
+                let status = self.state.node.get_status().await;
+                let cluster_id = status.ok().and_then(|status| status.cluster_id).unwrap_or_default();
+                self.push_answer(id, result.map(|id| Reply::Session { id, cluster_id }));
             }
             Command::Status => {
                 let result = self.state.node.get_status().await;

@@ -1,5 +1,6 @@
 //! The frozen commands, and their conversion to the current ones.
 
+use crate::cursors::Cursors;
 use bytes::Bytes;
 use listcast_group::{self as current, GroupName};
 use listcast_wire::PeerId;
@@ -11,7 +12,7 @@ pub(super) enum Command {
     Request { group: GroupName, operation: Operation, session: Option<SessionTag>, timeout: Duration },
     Ack { group: GroupName, sequence: u64 },
     Credit { byte_count: u64 },
-    Subscribe { cursors: Vec<(GroupName, u64)>, takeover: bool, subscriber_id: Option<u64>, credit: Option<u64> },
+    Subscribe { cursors: Cursors, takeover: bool, subscriber_id: Option<u64>, credit: Option<u64> },
     Unsubscribe,
     Session,
     Status,
@@ -50,11 +51,11 @@ impl From<Command> for crate::Command {
                 timeout,
                 ..current::Request::new(group, operation.into())
             }),
-            Command::Ack { group, sequence } => Self::Ack { group, sequence },
+            Command::Ack { group, sequence } => Self::Ack { group, sequence, event_id: 0 },
             Command::Credit { byte_count } => Self::Credit { byte_count },
             Command::Subscribe { cursors, takeover, subscriber_id, credit } => {
-                let options = current::SubscribeOptions { cursors, takeover, ..Default::default() };
-                Self::Subscribe { options, subscriber_id, credit }
+                let options = current::SubscribeOptions { cursors: cursors.0, takeover, ..Default::default() };
+                Self::Subscribe { options, subscriber_id, credit, cluster_id: None }
             }
             Command::Unsubscribe => Self::Unsubscribe,
             Command::Session => Self::Session,

@@ -77,7 +77,7 @@ fn convert_reply(reply: &crate::Reply) -> Option<Reply<'_>> {
     Some(match reply {
         crate::Reply::Response(response) => Reply::Response(convert_response(response)?),
         crate::Reply::Done => Reply::Done,
-        crate::Reply::Session(id) => Reply::Session { incarnation: id.incarnation, number: id.number },
+        crate::Reply::Session { id, .. } => Reply::Session { incarnation: id.incarnation, number: id.number },
         crate::Reply::Document(text) => Reply::Document(text),
         _ => return None,
     })

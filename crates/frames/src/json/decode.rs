@@ -1,89 +1,50 @@
 //! Decodes text frames into commands.
 
-use super::{JsonId, payload::decode_payload};
-use crate::{Command, MalformedCommand, refuse_invalid, validate_timeout};
-use listcast_group::{
-    DEFAULT_TIMEOUT, GroupName, Operation, OperationError, Request, Sequence, SessionId, SessionTag, SubscribeOptions,
+use super::{
+    JsonId,
+    fields::{Fields, OperationName, SessionFields},
+    payload::decode_payload,
 };
+use crate::{Command, MalformedCommand, refuse_invalid, validate_timeout};
+use listcast_group::{DEFAULT_TIMEOUT, Operation, OperationError, Request, SessionId, SessionTag, SubscribeOptions};
 use listcast_wire::PeerId;
 use serde::Deserialize;
-use std::{collections::BTreeMap, time::Duration};
+use serde_json::value::RawValue;
+use std::time::Duration;
 
 /// The size of a page of members if the request names none.
 pub const DEFAULT_PAGE_MEMBERS: u32 = 1000;
 
-#[derive(Clone, Copy, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum OperationName {
-    Send,
-    Ack,
-    Create,
-    Delete,
-    Join,
-    Leave,
-    SetAdmin,
-    Show,
-    Members,
-    Subscribe,
-    Unsubscribe,
-    Credit,
-    Session,
-    Status,
-    Cluster,
-    Trace,
-}
-
-/// The fields of all commands. A tagged enum would buffer each frame as a tree before it reads the fields.
-#[derive(Deserialize)]
-struct Fields {
-    op: OperationName,
-    id: JsonId,
-    group: Option<GroupName>,
-    payload: Option<String>,
-    idempotency_key: Option<String>,
-    sequence: Option<Sequence>,
-    members: Option<Vec<PeerId>>,
-    open: Option<bool>,
-    peer: Option<String>,
-    admin: Option<bool>,
-    after: Option<PeerId>,
-    limit: Option<u32>,
-    cursors: Option<BTreeMap<GroupName, Sequence>>,
-    takeover: Option<bool>,
-    subscriber_id: Option<u64>,
-    credit: Option<u64>,
-    timeout_ms: Option<u64>,
-    session: Option<SessionFields>,
-}
+/// The size limit of an `id`, which the node keeps while its request is in flight.
+const MAX_ID_BYTES: usize = 256;
 
 #[derive(Deserialize)]
-struct SessionFields {
-    id: String,
-    counter: u64,
-    floor: u64,
-    #[serde(default)]
-    retry: bool,
-}
-
-#[derive(Deserialize)]
-struct IdField {
-    id: JsonId,
+struct IdField<'a> {
+    #[serde(borrow)]
+    id: Option<&'a RawValue>,
 }
 
 /// Decodes one text frame.
 pub fn decode_command(text: &str) -> Result<(JsonId, Command), MalformedCommand<JsonId>> {
+    let refuse_frame = |message: String| MalformedCommand { id: None, error: refuse_invalid(message) };
     // Serde would also accept an array as a struct.
     if !text.trim_start().starts_with('{') {
-        return Err(MalformedCommand { id: None, error: refuse_invalid("a text frame must hold one JSON object") });
+        return Err(refuse_frame("a text frame must hold one JSON object".into()));
     }
-    let mut fields: Fields = serde_json::from_str(text).map_err(|error| MalformedCommand {
-        id: serde_json::from_str(text).ok().and_then(|field: IdField| field.id),
-        error: refuse_invalid(format!("malformed JSON request: {error}")),
-    })?;
-    let command = fields.take_command();
+    let (id, command) = match serde_json::from_str::<Fields>(text) {
+        Ok(fields) => (fields.id, fields.into_command()),
+        Err(error) => (
+            serde_json::from_str(text).ok().and_then(|field: IdField| field.id),
+            Err(refuse_invalid(format!("malformed JSON request: {error}"))),
+        ),
+    };
+    if id.is_some_and(|id| id.get().len() > MAX_ID_BYTES) {
+        return Err(refuse_frame(format!("the field \"id\" exceeds {MAX_ID_BYTES} bytes")));
+    }
+    let id = id.map(RawValue::to_owned);
     match command {
-        Ok(command) => Ok((fields.id, command)),
-        Err(error) => Err(MalformedCommand { id: fields.id, error }),
+        Ok(command) => Ok((id, command)),
+        Err(error) => Err(MalformedCommand { id, error }),
     }
 }
 
@@ -100,7 +61,16 @@ pub fn parse_timeout(timeout_ms: Option<u64>) -> Result<Duration, OperationError
     validate_timeout(timeout_ms.map_or(DEFAULT_TIMEOUT, Duration::from_millis))
 }
 
-impl Fields {
+impl Fields<'_> {
+    fn into_command(mut self) -> Result<Command, OperationError> {
+        let command = self.take_command()?;
+        match self.find_unused_field() {
+            Some(name) => Err(refuse_invalid(format!("the field {name:?} does not apply to this \"op\""))),
+            None => Ok(command),
+        }
+    }
+
+    /// Takes each field that it uses, so that the remaining ones can be refused.
     fn take_command(&mut self) -> Result<Command, OperationError> {
         let operation = match self.op {
             OperationName::Subscribe => return Ok(self.take_subscribe()),
@@ -112,29 +82,38 @@ impl Fields {
             OperationName::Status => return Ok(Command::Status),
             OperationName::Cluster => return Ok(Command::Cluster),
             OperationName::Trace => return Ok(Command::Trace(take_field(&mut self.group, "group")?)),
+            OperationName::Cursors => return Ok(Command::Cursors(take_field(&mut self.cursors, "cursors")?.0)),
+            OperationName::FlushAcks => return Ok(Command::FlushAcks { timeout: parse_timeout(self.timeout_ms)? }),
+            OperationName::Heartbeat => {
+                let timeout = self.timeout_ms.map(Duration::from_millis).map(validate_timeout).transpose()?;
+                return Ok(Command::Heartbeat { timeout });
+            }
             OperationName::Ack => {
-                let sequence = take_field(&mut self.sequence, "sequence")?;
+                let event_id = self.event_id.take();
+                let sequence = take_field(&mut self.sequence.take().or(event_id.and(Some(0))), "sequence")?;
+                let event_id = event_id.unwrap_or(0);
                 if self.id.is_none() {
-                    return Ok(Command::Ack { group: take_field(&mut self.group, "group")?, sequence });
+                    return Ok(Command::Ack { group: take_field(&mut self.group, "group")?, sequence, event_id });
                 }
                 Operation::Ack { sequence }
             }
             OperationName::Send => self.take_send()?,
             OperationName::Create => {
                 let members = self.members.take().unwrap_or_default();
-                Operation::Create { members, is_open: self.open.unwrap_or(false) }
+                Operation::Create { members, is_open: self.open.take().unwrap_or(false) }
             }
             OperationName::Delete => Operation::Delete,
-            OperationName::Join => Operation::Join { peer: self.get_peer()? },
-            OperationName::Leave => Operation::Leave { peer: self.get_peer()? },
+            OperationName::Join => Operation::Join { peer: self.take_peer()? },
+            OperationName::Leave => Operation::Leave { peer: self.take_peer()? },
             OperationName::SetAdmin => Operation::SetAdmin {
-                peer: self.get_peer()?.ok_or_else(|| refuse_invalid("the field \"peer\" must be a peer ID"))?,
+                peer: self.take_peer()?.ok_or_else(|| refuse_invalid("the field \"peer\" must be a peer ID"))?,
                 is_admin: take_field(&mut self.admin, "admin")?,
             },
             OperationName::Show => Operation::Describe,
-            OperationName::Members => {
-                Operation::ListMembers { after: self.after, limit: self.limit.unwrap_or(DEFAULT_PAGE_MEMBERS) }
-            }
+            OperationName::Members => Operation::ListMembers {
+                after: self.after.take(),
+                limit: self.limit.take().unwrap_or(DEFAULT_PAGE_MEMBERS),
+            },
         };
         Ok(Command::Request(Request {
             group: take_field(&mut self.group, "group")?,
@@ -145,9 +124,14 @@ impl Fields {
     }
 
     fn take_subscribe(&mut self) -> Command {
-        let cursors = self.cursors.take().into_iter().flatten().collect();
-        let options = SubscribeOptions { cursors, takeover: self.takeover.unwrap_or(false) };
-        Command::Subscribe { options, subscriber_id: self.subscriber_id, credit: self.credit }
+        let cursors = self.cursors.take().unwrap_or_default().0;
+        let options = SubscribeOptions { cursors, takeover: self.takeover.take().unwrap_or(false) };
+        Command::Subscribe {
+            options,
+            subscriber_id: self.subscriber_id.take(),
+            credit: self.credit.take(),
+            cluster_id: self.cluster_id.take(),
+        }
     }
 
     fn take_send(&mut self) -> Result<Operation, OperationError> {
@@ -156,8 +140,8 @@ impl Fields {
         Ok(Operation::Send { payload: payload.into(), idempotency_key: self.idempotency_key.take() })
     }
 
-    fn get_peer(&self) -> Result<Option<PeerId>, OperationError> {
-        self.peer.as_deref().map_or(Ok(None), parse_peer)
+    fn take_peer(&mut self) -> Result<Option<PeerId>, OperationError> {
+        self.peer.take().as_deref().map_or(Ok(None), parse_peer)
     }
 }
 

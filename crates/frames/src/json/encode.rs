@@ -28,17 +28,33 @@ struct AnswerFrame<Body> {
     body: Body,
 }
 
+#[derive(Serialize)]
+struct AckErrorBody {
+    op: &'static str,
+    group: GroupName,
+    sequence: Sequence,
+    #[serde(flatten)]
+    error: ErrorBody,
+}
+
 /// Returns the text frame of `item`.
 pub fn encode_server_item(item: ServerItem<JsonId>) -> String {
     match item {
         ServerItem::Event(event) => encode_event(&event),
         ServerItem::Error { id, error } => encode_answer("error", id, ErrorBody::from(error)),
+        ServerItem::AckError { group, sequence, error } => {
+            encode_answer("error", None, AckErrorBody { op: "ack", group, sequence, error: error.into() })
+        }
+        ServerItem::LeftConfirmed { group, event_id } => {
+            encode_answer("left_confirmed", None, json!({ "group": group, "event_id": event_id }))
+        }
         ServerItem::Result { id, reply } => match reply {
             Reply::Response(response) => encode_answer("result", id, ResponseBody::from(response)),
             Reply::Done => encode_answer("result", id, EmptyBody {}),
             // A string, because JavaScript numbers cannot hold 64 bits.
-            Reply::Session(session) => {
-                encode_answer("result", id, json!({ "session": format!("{}-{}", session.incarnation, session.number) }))
+            Reply::Session { id: session, cluster_id } => {
+                let session = format!("{}-{}", session.incarnation, session.number);
+                encode_answer("result", id, json!({ "session": session, "cluster_id": cluster_id }))
             }
             Reply::Document(text) => {
                 encode_answer("result", id, serde_json::from_str::<Map<String, Value>>(&text).unwrap_or_default())

@@ -3,6 +3,7 @@
 mod body;
 mod decode;
 mod encode;
+mod fields;
 mod operator;
 mod payload;
 mod trace;
@@ -17,4 +18,4 @@ pub use operator::{PeerBody, PeerPageBody, SecretBody};
 pub use trace::{TraceBody, TraceHopBody};
 
 /// The `id` of a command: any JSON value, which the answer repeats.
-pub type JsonId = Option<serde_json::Value>;
+pub type JsonId = Option<Box<serde_json::value::RawValue>>;
