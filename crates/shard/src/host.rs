@@ -172,8 +172,8 @@ impl ShardHost {
     pub fn handle_lost_statuses(&mut self, context: &Context, to: Endpoint) {
         let Some(record) = context.directory.get_peer(to.index) else { return };
         for (&key, replica) in &mut self.table.replicas {
-            if let Role::Primary(primary) = &mut replica.role {
-                primary.handle_lost_statuses(context.now, record.peer_id);
+            if let Some(mut server) = replica.create_server(context, &mut self.environment) {
+                server.handle_lost_statuses(record.peer_id);
                 self.touched.push(key);
             }
         }

@@ -20,6 +20,7 @@ mod pacing;
 mod primary;
 mod replica;
 mod replica_table;
+mod service;
 mod staging;
 mod state;
 mod transfer;

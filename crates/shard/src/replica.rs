@@ -4,7 +4,8 @@ use crate::backup::Backup;
 use crate::disk::Disk;
 use crate::message::{Body, ToBackup, ToPrimary};
 use crate::outbox::Environment;
-use crate::primary::Primary;
+use crate::primary::{LogHandle, Primary};
+use crate::service::{Server, Service};
 use crate::state::copy::ShardCopy;
 use listcast_directory::{Assignment, Context, DirectoryUpdate, Epoch, ShardId};
 use listcast_group::GroupName;
@@ -25,6 +26,8 @@ pub(crate) struct Replica {
     pub shard: ShardId,
     pub copy: Option<ShardCopy>,
     pub role: Role,
+    /// Present from the activation of a primary until it is deposed.
+    service: Option<Box<Service>>,
     /// Messages of earlier epochs are rejected. The promise need not be durable, because no configuration of an
     /// earlier epoch can name a later incarnation.
     promised_epoch: Epoch,
@@ -35,7 +38,15 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn new(shard: ShardId, copy: Option<ShardCopy>) -> Self {
-        Self { shard, copy, role: Role::Idle, promised_epoch: 0, appointee: None, inquiry_deadline: None }
+        Self {
+            shard,
+            copy,
+            role: Role::Idle,
+            service: None,
+            promised_epoch: 0,
+            appointee: None,
+            inquiry_deadline: None,
+        }
     }
 
     /// Returns whether this is no primary, and neither has nor receives a copy.
@@ -65,10 +76,11 @@ impl Replica {
     }
 
     pub fn end_role(&mut self, context: &Context, environment: &mut Environment) {
-        match std::mem::replace(&mut self.role, Role::Idle) {
-            Role::Idle => {}
-            Role::Backup(mut backup) => backup.abort_transfer(&mut environment.disk),
-            Role::Primary(primary) => primary.step_down(context, environment, self.appointee),
+        if let Role::Backup(mut backup) = std::mem::replace(&mut self.role, Role::Idle) {
+            backup.abort_transfer(&mut environment.disk);
+        }
+        if let Some(service) = self.service.take() {
+            service.handle_deposition(context, environment, self.appointee);
         }
         self.schedule_inquiry(context.now);
     }
@@ -77,7 +89,7 @@ impl Replica {
     pub fn split_off(&mut self, children: [ShardId; 2]) -> Self {
         self.shard = children[0];
         let copy = self.copy.as_mut().map(|copy| copy.split_off(children));
-        Self { shard: children[1], copy, role: Role::Idle, ..*self }
+        Self { shard: children[1], copy, role: Role::Idle, service: None, ..*self }
     }
 
     pub fn schedule_inquiry(&mut self, now: Time) {
@@ -90,7 +102,12 @@ impl Replica {
         } else if assignment.epoch < self.get_promised_epoch() {
             return;
         } else if let Role::Primary(primary) = &mut self.role {
-            return primary.handle_assignment(context, environment, &mut self.copy, assignment);
+            primary.handle_assignment(context, environment, assignment);
+            if primary.is_activated() && self.service.is_none() {
+                self.service = Some(Box::default());
+                self.create_server(context, environment).iter_mut().for_each(Server::handle_activation);
+            }
+            return;
         } else if self.appointee.is_some() {
             return self.schedule_inquiry(context.now);
         }
@@ -158,12 +175,27 @@ impl Replica {
         from: (Endpoint, PeerId),
         message: ToShard,
     ) {
-        match &mut self.role {
-            Role::Primary(primary) if primary.is_serving() => {
-                primary.handle_member_message(context, environment, &mut self.copy, from, message);
-            }
-            _ => redirect_message(context, environment, from.0, &message, self.appointee),
+        match self.create_server(context, environment) {
+            Some(mut server) => server.handle_member_message(from, message),
+            None => redirect_message(context, environment, from.0, &message, self.appointee),
         }
+    }
+
+    /// Returns the service, if this is an activated primary that has not resigned.
+    pub fn create_server<'a>(
+        &'a mut self,
+        context: &'a Context<'a>,
+        environment: &'a mut Environment,
+    ) -> Option<Server<'a>> {
+        let Role::Primary(primary) = &mut self.role else { return None };
+        let state = self.copy.as_mut().filter(|copy| !copy.is_damaged && primary.is_serving())?;
+        Some(Server {
+            service: self.service.as_mut()?,
+            log: LogHandle::new(primary, state),
+            state,
+            context,
+            environment,
+        })
     }
 
     pub fn handle_directory_update(
@@ -173,7 +205,12 @@ impl Replica {
         update: &DirectoryUpdate,
     ) {
         match &mut self.role {
-            Role::Primary(primary) => primary.handle_directory_update(context, environment, &mut self.copy, update),
+            Role::Primary(primary) => {
+                primary.handle_directory_update(context, environment, update);
+                if let Some(mut server) = self.create_server(context, environment) {
+                    server.handle_directory_update(update);
+                }
+            }
             // This peer may have been dropped while it was down, or by a primary that has not contacted it.
             _ if update.is_reset
                 || update.arrived.contains(&context.local.index)
@@ -194,10 +231,17 @@ impl Replica {
         if self.inquiry_deadline.take_if(|deadline| *deadline <= context.now).is_some() {
             self.send_inquiry(context, environment);
         }
+        self.create_server(context, environment).iter_mut().for_each(Server::run_timers);
         match &mut self.role {
             Role::Idle => false,
             Role::Backup(backup) => backup.flush(environment, &mut self.copy),
-            Role::Primary(primary) => primary.flush(context, environment, &mut self.copy),
+            Role::Primary(primary) => {
+                let is_waiting = primary.flush(context, environment, &mut self.copy);
+                if let Some(service) = &mut self.service {
+                    service.handle_commit(environment, primary.get_commit_index());
+                }
+                is_waiting
+            }
         }
     }
 
@@ -217,8 +261,10 @@ impl Replica {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        let primary_timeout = if let Role::Primary(primary) = &self.role { primary.poll_timeout() } else { None };
-        primary_timeout.into_iter().chain(self.inquiry_deadline).min()
+        let Role::Primary(primary) = &self.role else { return self.inquiry_deadline };
+        let service = self.service.as_ref().filter(|_| primary.is_serving());
+        let service_timeout = service.and_then(|service| service.poll_timeout());
+        [primary.poll_timeout(), service_timeout, self.inquiry_deadline].into_iter().flatten().min()
     }
 
     pub fn is_receiving_copy(&self) -> bool {

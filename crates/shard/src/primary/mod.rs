@@ -1,32 +1,22 @@
 //! The primary of one shard in one epoch.
 
-mod audit;
-mod calls;
 mod copy_priority;
-mod expiry;
-mod fan_out;
-mod fetch;
 mod follower;
-mod host_repair;
-mod load;
-mod notify;
-mod push;
+mod log_handle;
 mod reconfiguration;
 mod recovery;
-mod repair;
 mod replication;
 mod spares;
 
+pub(crate) use log_handle::LogHandle;
+
 use crate::message::ToPrimary;
-use crate::outbox::{Environment, ShardOutput};
+use crate::outbox::Environment;
 use crate::state::copy::ShardCopy;
 use follower::Follower;
 use listcast_directory::{Assignment, Configuration, Context, DirectoryUpdate, Epoch, ShardReport};
-use listcast_group::GroupName;
-use listcast_group::protocol::ToShard;
 use listcast_storage::StorageError;
-use listcast_wire::{Endpoint, PeerId, Time};
-use std::collections::VecDeque;
+use listcast_wire::{Endpoint, Time};
 use std::time::Duration;
 
 /// The interval at which an unanswered report to the controllers is repeated.
@@ -61,12 +51,6 @@ pub(crate) struct Primary {
     local_durable_index: u64,
     /// Since when the local disk has made no progress with released entries.
     local_waiting_since: Option<Time>,
-    /// Outputs that wait for the commit of an index, with the group to redirect if that never happens.
-    held_outputs: VecDeque<(u64, ShardOutput, Option<GroupName>)>,
-    /// The size of the fetched messages in `held_outputs`.
-    held_message_bytes: usize,
-    /// The number of destinations in `held_outputs`.
-    held_destination_count: usize,
     /// A configuration that the controllers may have activated. Commits need its quorum too.
     proposal: Option<Configuration>,
     resignation: Option<Resignation>,
@@ -78,13 +62,6 @@ pub(crate) struct Primary {
     review_deadline: Option<Time>,
     /// When the next repetition of a report is allowed.
     next_report_time: Time,
-    watches: notify::Watches,
-    audits: audit::Audits,
-    pushes: push::PushQueue,
-    repairs: repair::Repairs,
-    host_budgets: host_repair::HostBudgets,
-    tick: expiry::TickTimer,
-    load: load::LoadMeter,
 }
 
 /// A primary that has adopted its log, with all that it needs to handle one input.
@@ -112,22 +89,12 @@ impl Primary {
             commit_index: 0,
             local_durable_index: 0,
             local_waiting_since: None,
-            held_outputs: VecDeque::new(),
-            held_message_bytes: 0,
-            held_destination_count: 0,
             proposal: None,
             resignation: None,
             is_settled: false,
             replacement_count: 0,
             review_deadline: None,
             next_report_time: context.now,
-            watches: notify::Watches::default(),
-            audits: audit::Audits::default(),
-            pushes: push::PushQueue::default(),
-            repairs: repair::Repairs::default(),
-            host_budgets: host_repair::HostBudgets::default(),
-            tick: expiry::TickTimer::default(),
-            load: load::LoadMeter::default(),
         };
         primary.add_followers(context);
         primary
@@ -137,7 +104,11 @@ impl Primary {
         self.assignment.epoch
     }
 
-    fn is_activated(&self) -> bool {
+    pub fn get_commit_index(&self) -> u64 {
+        self.commit_index
+    }
+
+    pub fn is_activated(&self) -> bool {
         self.assignment.is_activated()
     }
 
@@ -156,13 +127,7 @@ impl Primary {
     }
 
     /// Handles a newer record of this primary's own epoch.
-    pub fn handle_assignment(
-        &mut self,
-        context: &Context,
-        environment: &mut Environment,
-        copy: &mut Option<ShardCopy>,
-        assignment: Assignment,
-    ) {
+    pub fn handle_assignment(&mut self, context: &Context, environment: &mut Environment, assignment: Assignment) {
         if assignment.revision <= self.assignment.revision {
             return;
         }
@@ -171,24 +136,14 @@ impl Primary {
             self.next_report_time = context.now;
             environment.statistics.activation_count += 1;
         }
-        let was_activated = self.is_activated();
         self.assignment = assignment;
         self.update_followers(context, environment);
-        if !was_activated
-            && self.is_activated()
-            && let Some(mut leader) = self.create_leader(context, environment, copy)
-        {
-            tracing::debug!(assignment = ?leader.primary.assignment, "serving");
-            leader.watch_all_groups();
-            leader.arm_tick();
-        }
     }
 
     pub fn handle_directory_update(
         &mut self,
         context: &Context,
         environment: &mut Environment,
-        copy: &mut Option<ShardCopy>,
         update: &DirectoryUpdate,
     ) {
         self.update_followers(context, environment);
@@ -198,40 +153,6 @@ impl Primary {
         {
             environment.send_report(ShardReport::Query { shards: vec![shard] });
         }
-        if self.is_serving()
-            && let Some(mut leader) = self.create_leader(context, environment, copy)
-        {
-            let result = leader.notify_after_update(update);
-            leader.check_read(result);
-        }
-    }
-
-    /// Handles a member's message. The caller has checked [`Primary::is_serving`].
-    pub fn handle_member_message(
-        &mut self,
-        context: &Context,
-        environment: &mut Environment,
-        copy: &mut Option<ShardCopy>,
-        (from, from_id): (Endpoint, PeerId),
-        message: ToShard,
-    ) {
-        let Some(mut leader) = self.create_leader(context, environment, copy) else { return };
-        let result = match message {
-            ToShard::Call(call) => leader.handle_call(from, from_id, call),
-            ToShard::Fetch { group, after, max_bytes, missing } => {
-                leader.handle_fetch(from, from_id, group, after, max_bytes, missing)
-            }
-            ToShard::Report(reports) => return leader.handle_reports(from, from_id, reports),
-            ToShard::GetDestinations { token, group } => return leader.handle_get_destinations(from, token, &group),
-            ToShard::AuditAnswer { log_index, is_digest_equal, .. } => {
-                return self.audits.handle_answer(context.now, from_id, log_index, is_digest_equal);
-            }
-        };
-        leader.check_read(result);
-    }
-
-    pub fn handle_lost_statuses(&mut self, now: Time, peer: PeerId) {
-        self.audits.request_audit(now, peer, self.commit_index);
     }
 
     /// Handles a message of this epoch from another replica.
@@ -267,18 +188,7 @@ impl Primary {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        let service_timeouts = self.is_serving().then(|| {
-            [
-                self.watches.poll_timeout(),
-                self.audits.poll_timeout(),
-                self.pushes.poll_timeout(),
-                self.repairs.poll_timeout(),
-                self.tick.deadline,
-            ]
-        });
-        let timeouts = [self.get_release_time(), self.get_spare_release_time(), self.review_deadline]
-            .into_iter()
-            .chain(service_timeouts.into_iter().flatten());
+        let timeouts = [self.get_release_time(), self.get_spare_release_time(), self.review_deadline].into_iter();
         timeouts.chain(self.followers.iter().map(Follower::poll_timeout)).flatten().min()
     }
 
@@ -294,26 +204,10 @@ impl Primary {
     fn schedule_review(&mut self, deadline: Time) {
         self.review_deadline = Some(self.review_deadline.map_or(deadline, |earlier| earlier.min(deadline)));
     }
-
-    /// Ends this primary. The members that wait for an answer are sent to `successor`.
-    pub fn step_down(self, context: &Context, environment: &mut Environment, successor: Option<Endpoint>) {
-        for (_, output, group) in self.held_outputs {
-            if let (ShardOutput::ToMember { to, .. }, Some(group)) = (output, group) {
-                environment.send_redirect(context, to, group, successor);
-            }
-        }
-    }
 }
 
 impl Leader<'_> {
     fn flush(&mut self) -> Result<(), StorageError> {
-        if self.primary.is_serving() {
-            self.run_watches();
-            self.run_audits();
-            self.run_pushes();
-            self.run_repairs()?;
-            self.run_tick()?;
-        }
         self.replicate_entries()?;
         self.advance_reconfiguration();
         Ok(())

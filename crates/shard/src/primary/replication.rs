@@ -1,14 +1,13 @@
-//! Appends entries, replicates them in batches, and releases the outputs that a commit makes true.
+//! Appends entries, replicates them in batches, and advances the commit index.
 
 use super::follower::Follower;
 use super::{Leader, Primary, copy_priority};
-use crate::outbox::ShardOutput;
+use crate::outbox::Environment;
+use crate::state::copy::ShardCopy;
 use crate::state::entry::{Entry, get_tick_interval};
-use listcast_directory::Configuration;
-use listcast_group::GroupName;
-use listcast_group::protocol::{Message, ToMember};
+use listcast_directory::{Configuration, Context};
 use listcast_storage::StorageError;
-use listcast_wire::{Endpoint, Lane, Time, encode};
+use listcast_wire::{Endpoint, Time, encode};
 use smallvec::SmallVec;
 use std::time::Duration;
 
@@ -19,17 +18,6 @@ const MAX_LAZY_BYTES: u64 = 32 << 10;
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(4);
 /// A batch of this many awaited entries shares its fsyncs well enough, and waits for nothing.
 const FULL_BATCH_ENTRY_COUNT: u32 = 8;
-/// Past any of these bounds, members are told to try again.
-const MAX_UNCOMMITTED_BYTES: u64 = 4 << 20;
-const MAX_HELD_OUTPUT_COUNT: usize = 16_384;
-const MAX_HELD_DESTINATION_COUNT: usize = 1 << 20;
-/// Past this size of answers that wait for a commit, further fetches are told to try again.
-pub(super) const MAX_HELD_MESSAGE_BYTES: usize = 8 << 20;
-
-fn get_fetched_bytes(output: &ShardOutput) -> usize {
-    let ShardOutput::ToMember { message: ToMember::Messages { messages, .. }, .. } = output else { return 0 };
-    messages.iter().map(Message::get_size).sum()
-}
 
 /// The entries since the last release.
 #[derive(Default)]
@@ -37,10 +25,25 @@ pub(super) struct Batch {
     start_time: Time,
     min_duration: Duration,
     /// Lazy entries do not count.
-    entry_count: u32,
+    pub entry_count: u32,
 }
 
 impl Primary {
+    /// Appends an entry that need not be replicated soon.
+    pub(super) fn append_lazy_entry(
+        &mut self,
+        context: &Context,
+        environment: &mut Environment,
+        copy: &mut ShardCopy,
+        entry: Entry,
+    ) {
+        let bytes = encode(&entry);
+        copy.append_entry(&mut environment.disk, entry, bytes);
+        environment.statistics.entry_count += 1;
+        let delay = MAX_LAZY_DELAY.min(get_tick_interval(context.directory.settings().retention));
+        self.release_deadline.get_or_insert(context.now + delay);
+    }
+
     /// Returns whether no replica is joining, leaving or taking over.
     pub(super) fn is_steady(&self) -> bool {
         self.is_settled && self.resignation.is_none()
@@ -60,50 +63,17 @@ impl Primary {
 }
 
 impl Leader<'_> {
-    /// Appends an entry that need not be replicated soon.
-    pub(super) fn append_lazy_entry(&mut self, entry: Entry) {
-        let bytes = encode(&entry);
-        self.copy.append_entry(&mut self.environment.disk, entry, bytes);
-        self.environment.statistics.entry_count += 1;
-        let delay = MAX_LAZY_DELAY.min(get_tick_interval(self.context.directory.settings().retention));
-        self.primary.release_deadline.get_or_insert(self.context.now + delay);
-    }
-
     /// Appends an entry that the next flush replicates.
     pub(super) fn append_entry(&mut self, entry: Entry) {
-        self.append_lazy_entry(entry);
+        self.primary.append_lazy_entry(self.context, self.environment, self.copy, entry);
         self.primary.batch.entry_count += 1;
         self.primary.release_deadline = Some(self.context.now);
     }
 
-    /// Ensures that outputs held from now on are released only if this process is still the primary now.
     pub(super) fn append_barrier(&mut self) {
-        // No follower can acknowledge an entry before it is released, so an unreleased one serves as well.
         if self.copy.log.get_last_index() == self.primary.released_index {
             self.append_entry(Entry::Barrier);
         }
-    }
-
-    /// Sends `output` once the state that it was derived from is committed.
-    pub(super) fn hold_output(&mut self, output: ShardOutput, redirected_group: Option<GroupName>) {
-        let last_index = self.copy.log.get_last_index();
-        if last_index > self.primary.released_index {
-            self.primary.release_deadline = Some(self.context.now);
-        }
-        self.primary.held_message_bytes += get_fetched_bytes(&output);
-        self.primary.held_destination_count += output.count_destinations();
-        self.primary.held_outputs.push_back((last_index, output, redirected_group));
-    }
-
-    /// Holds the answer to a request for `group`.
-    pub(super) fn hold_answer(&mut self, to: Endpoint, lane: Lane, group: GroupName, message: ToMember) {
-        self.hold_output(ShardOutput::ToMember { to, lane, message }, Some(group));
-    }
-
-    pub(super) fn is_backlogged(&self) -> bool {
-        self.primary.held_outputs.len() >= MAX_HELD_OUTPUT_COUNT
-            || self.primary.held_destination_count >= MAX_HELD_DESTINATION_COUNT
-            || self.copy.log.get_bytes_between(self.primary.commit_index, u64::MAX) >= MAX_UNCOMMITTED_BYTES
     }
 
     pub(super) fn replicate_entries(&mut self) -> Result<(), StorageError> {
@@ -173,14 +143,6 @@ impl Leader<'_> {
         let quorum_index = configurations.map(|configuration| self.get_quorum_index(configuration)).min();
         let primary = &mut *self.primary;
         primary.commit_index = primary.commit_index.max(quorum_index.unwrap_or(0));
-        while let Some((_, output, _)) = primary.held_outputs.pop_front_if(|held| held.0 <= primary.commit_index) {
-            primary.held_message_bytes -= get_fetched_bytes(&output);
-            primary.held_destination_count -= output.count_destinations();
-            self.environment.outputs.push_back(output);
-        }
-        if primary.held_outputs.is_empty() {
-            primary.held_outputs.shrink_to(64);
-        }
     }
 
     pub(super) fn get_durable_index(&self, endpoint: Endpoint) -> u64 {

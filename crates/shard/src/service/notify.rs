@@ -2,7 +2,7 @@
 //!
 //! Directory events only trigger it sooner. All of this state is soft, and a new primary rebuilds it from the cursors.
 
-use super::Leader;
+use super::Server;
 use super::fan_out::{share_relays, try_charge_shared_send};
 use super::fetch::create_status;
 use crate::outbox::ShardOutput;
@@ -90,10 +90,10 @@ pub(super) fn visit_recipients<'a, T>(
     }
 }
 
-impl Leader<'_> {
+impl Server<'_> {
     /// Returns the live peers that are owed `sequence`, unless there are none.
     pub(super) fn get_destinations(&self, name: &GroupName, sequence: Sequence) -> Option<DestinationSet> {
-        let recipients = self.copy.groups.get(name)?.recipients.iter().filter(|recipient| recipient.is_owed(sequence));
+        let recipients = self.state.groups.get(name)?.recipients.iter().filter(|recipient| recipient.is_owed(sequence));
         let destinations: DestinationSet =
             recipients.filter_map(|recipient| self.context.directory.find_live_endpoint(&recipient.peer)).collect();
         (!destinations.indexes().is_empty()).then_some(destinations)
@@ -101,13 +101,13 @@ impl Leader<'_> {
 
     /// Sends a saved message to the live peers that have not acknowledged it.
     pub(super) fn multicast_message(&mut self, name: &GroupName, sequence: Sequence) -> Result<(), StorageError> {
-        let (Some(destinations), Some(group)) = (self.get_destinations(name, sequence), self.copy.groups.get(name))
+        let (Some(destinations), Some(group)) = (self.get_destinations(name, sequence), self.state.groups.get(name))
         else {
             return Ok(());
         };
         let size_class = SizeClass::from_member_count(group.member_count);
         let storage = &*self.environment.disk.storage;
-        if let Some(stored) = read_messages(storage, self.copy.id, (name, group), (sequence, sequence), 1)?.pop() {
+        if let Some(stored) = read_messages(storage, self.state.id, (name, group), (sequence, sequence), 1)?.pop() {
             let message = Broadcast::Message { group: name.clone(), size_class, message: stored.message };
             let destinations = share_relays(destinations, name, self.context.now);
             self.environment.statistics.repair_multicast_count += 1;
@@ -124,11 +124,11 @@ impl Leader<'_> {
         sender: PeerIndex,
     ) -> Option<DestinationSet> {
         self.watch_group(name, Some(sender));
-        if self.copy.groups.get(name)?.member_count < MIN_CACHED_MEMBER_COUNT {
+        if self.state.groups.get(name)?.member_count < MIN_CACHED_MEMBER_COUNT {
             return self.get_destinations(name, sequence);
         }
         let directory_version = self.context.directory.version();
-        let previous = self.primary.watches.groups.get_mut(name)?.fan_outs.take();
+        let previous = self.service.watches.groups.get_mut(name)?.fan_outs.take();
         let mut fan_outs = previous.unwrap_or_else(|| {
             Box::new(FanOuts {
                 first_sequence: sequence,
@@ -143,26 +143,26 @@ impl Leader<'_> {
             cached.map(|(_, destinations)| destinations).or_else(|| self.get_destinations(name, sequence))?;
         fan_outs.destinations = Some((directory_version, destinations.clone()));
         let is_shared = try_charge_shared_send(&mut fan_outs.budget, self.context.now);
-        self.primary.watches.groups.get_mut(name)?.fan_outs = Some(fan_outs);
+        self.service.watches.groups.get_mut(name)?.fan_outs = Some(fan_outs);
         Some(if is_shared { share_relays(destinations, name, self.context.now) } else { destinations })
     }
 
     /// Returns whether the group is large, and this primary has given the sender of `sequence` its destinations.
     pub(super) fn has_begun_fan_out(&self, name: &GroupName, sequence: Sequence) -> bool {
-        let fan_outs = self.primary.watches.groups.get(name).and_then(|watch| watch.fan_outs.as_ref());
+        let fan_outs = self.service.watches.groups.get(name).and_then(|watch| watch.fan_outs.as_ref());
         fan_outs.is_some_and(|fan_outs| fan_outs.first_sequence <= sequence)
     }
 
     /// Must follow every change of the membership of `name`.
     pub(super) fn forget_destinations(&mut self, name: &GroupName) {
-        if let Some(fan_outs) = self.primary.watches.groups.get_mut(name).and_then(|watch| watch.fan_outs.as_mut()) {
+        if let Some(fan_outs) = self.service.watches.groups.get_mut(name).and_then(|watch| watch.fan_outs.as_mut()) {
             fan_outs.destinations = None;
         }
     }
 
     /// Checks `name` once its members have had time to report. `sender` does the fan-out of a new message.
     pub(super) fn watch_group(&mut self, name: &GroupName, sender: Option<PeerIndex>) {
-        match self.primary.watches.groups.get_mut(name) {
+        match self.service.watches.groups.get_mut(name) {
             Some(watch) if watch.attempt_count == 0 || sender.is_none() => {
                 watch.last_sender = sender.or(watch.last_sender)
             }
@@ -177,17 +177,17 @@ impl Leader<'_> {
     /// Checks a large group soon. If no later message shows a hole, its members would otherwise wait for the regular
     /// check, which comes after 42 s in a group of 40,000.
     pub(super) fn expedite_checks(&mut self, name: &GroupName) {
-        let Some(mut watch) = self.primary.watches.groups.remove(name) else { return };
+        let Some(mut watch) = self.service.watches.groups.remove(name) else { return };
         watch.early_check_count = EARLY_CHECK_COUNT;
         if watch.check_time > self.context.now + EARLY_CHECK_DELAY {
             self.schedule_check(name.clone(), watch);
         } else {
-            self.primary.watches.groups.insert(name.clone(), watch);
+            self.service.watches.groups.insert(name.clone(), watch);
         }
     }
 
     fn schedule_check(&mut self, name: GroupName, watch: Watch) {
-        let Some(group) = self.copy.groups.get(&name) else { return };
+        let Some(group) = self.state.groups.get(&name) else { return };
         let retention = self.context.directory.settings().retention;
         let period = get_report_period(self.context.directory.live_peer_count(), retention);
         let delay = 2 * period + SizeClass::from_member_count(group.member_count).get_report_spread(retention);
@@ -195,16 +195,16 @@ impl Leader<'_> {
         let is_early = watch.early_check_count > 0 && EARLY_CHECK_DELAY < delay;
         let check_time = self.context.now + if is_early { EARLY_CHECK_DELAY } else { delay + backoff };
         let period = if is_early { TAKEOVER_DELAY } else { period };
-        self.primary.watches.checks.insert(name.clone(), check_time, period);
-        self.primary.watches.groups.insert(name, Watch { sequence: group.last_sequence, check_time, ..watch });
+        self.service.watches.checks.insert(name.clone(), check_time, period);
+        self.service.watches.groups.insert(name, Watch { sequence: group.last_sequence, check_time, ..watch });
     }
 
     /// Checks every group soon, because notifications of an earlier primary or directory events may have been missed.
     pub(super) fn watch_all_groups(&mut self) {
-        let watches = &mut self.primary.watches;
+        let watches = &mut self.service.watches;
         *watches = Watches::default();
-        for (name, group) in &self.copy.groups {
-            self.primary.audits.request_group_audit(self.context.now, group);
+        for (name, group) in &self.state.groups {
+            self.service.audits.request_group_audit(self.context.now, group);
             if group.recipients.iter().any(|recipient| recipient.is_behind(group.last_sequence)) {
                 let early_check_count =
                     if group.member_count >= MIN_CACHED_MEMBER_COUNT { EARLY_CHECK_COUNT } else { 0 };
@@ -218,16 +218,16 @@ impl Leader<'_> {
     }
 
     pub(super) fn run_watches(&mut self) {
-        while let Some(names) = self.primary.watches.checks.pop_due(self.context.now) {
+        while let Some(names) = self.service.watches.checks.pop_due(self.context.now) {
             names.into_iter().for_each(|name| self.check_group(name));
         }
     }
 
     fn check_group(&mut self, name: GroupName) {
-        if self.primary.watches.groups.get(&name).is_some_and(|watch| self.context.now < watch.check_time) {
+        if self.service.watches.groups.get(&name).is_some_and(|watch| self.context.now < watch.check_time) {
             return;
         }
-        let (Some(watch), Some(group)) = (self.primary.watches.groups.remove(&name), self.copy.groups.get(&name))
+        let (Some(watch), Some(group)) = (self.service.watches.groups.remove(&name), self.state.groups.get(&name))
         else {
             return;
         };
@@ -271,7 +271,7 @@ impl Leader<'_> {
             return Ok(());
         }
         if update.departed.len() >= MIN_MASS_FAILURE_COUNT.max(self.context.directory.live_peer_count() / 500) {
-            let groups = self.primary.watches.groups.iter().filter(|(_, watch)| watch.fan_outs.is_some());
+            let groups = self.service.watches.groups.iter().filter(|(_, watch)| watch.fan_outs.is_some());
             let recent_groups = groups.filter(|(_, watch)| watch.attempt_count < EARLY_CHECK_COUNT.into());
             let names: Vec<GroupName> = recent_groups.map(|(name, _)| name.clone()).collect();
             names.iter().for_each(|name| self.expedite_checks(name));
@@ -279,12 +279,12 @@ impl Leader<'_> {
         let mut departed = update.departed.clone();
         departed.sort_unstable();
         let (mut orphaned_groups, mut active_groups) = (Vec::new(), Vec::new());
-        for (name, watch) in &mut self.primary.watches.groups {
+        for (name, watch) in &mut self.service.watches.groups {
             if watch.fan_outs.as_ref().is_some_and(|sends| self.context.now - sends.last_send_time < DEPARTURE_DELAY) {
                 active_groups.push(name.clone());
             }
             if watch.last_sender.take_if(|sender| departed.binary_search(sender).is_ok()).is_some() {
-                orphaned_groups.extend(self.copy.groups.get(name).map(|group| (name.clone(), group.last_sequence)));
+                orphaned_groups.extend(self.state.groups.get(name).map(|group| (name.clone(), group.last_sequence)));
             }
         }
         active_groups.iter().for_each(|name| self.announce_relay_failures(name, &departed));
@@ -302,8 +302,8 @@ impl Leader<'_> {
         }
         let mut statuses: BTreeMap<Endpoint, Vec<GroupStatus>> = BTreeMap::new();
         let mut behind_groups = Vec::new();
-        visit_recipients(&self.copy.groups, &mut arrivals, |&mut endpoint, name, group, recipient| {
-            let status = create_status(name, self.copy.log.get_last_index(), group.last_sequence, Some(recipient));
+        visit_recipients(&self.state.groups, &mut arrivals, |&mut endpoint, name, group, recipient| {
+            let status = create_status(name, self.log.get_last_index(), group.last_sequence, Some(recipient));
             statuses.entry(endpoint).or_default().push(status);
             behind_groups.extend(recipient.is_behind(group.last_sequence).then(|| name.clone()));
         });
@@ -312,7 +312,7 @@ impl Leader<'_> {
             return;
         }
         if self.is_backlogged() {
-            return arrivals.into_keys().for_each(|peer| self.primary.handle_lost_statuses(self.context.now, peer));
+            return arrivals.into_keys().for_each(|peer| self.handle_lost_statuses(peer));
         }
         self.append_barrier();
         for (to, statuses) in statuses {

@@ -4,7 +4,7 @@
 //! the newest statuses and a digest, so a member that lacks few gets one frame, however many groups it has. This state
 //! is soft and per peer: a new primary audits every member.
 
-use super::Leader;
+use super::Server;
 use super::fetch::create_status;
 use super::notify::visit_recipients;
 use crate::outbox::ShardOutput;
@@ -138,19 +138,19 @@ impl<'a> Page<'a> {
     }
 }
 
-impl Leader<'_> {
+impl Server<'_> {
     /// Sends the next round of audits if it is due.
     pub(super) fn run_audits(&mut self) {
         let (now, directory) = (self.context.now, self.context.directory);
-        if self.primary.audits.poll_timeout().is_none_or(|time| now < time) {
+        if self.service.audits.poll_timeout().is_none_or(|time| now < time) {
             return;
         }
-        let interval = MIN_ROUND_INTERVAL.max(ROUND_INTERVAL_PER_GROUP * self.copy.groups.len() as u32);
-        self.primary.audits.next_round_time = now + interval;
+        let interval = MIN_ROUND_INTERVAL.max(ROUND_INTERVAL_PER_GROUP * self.state.groups.len() as u32);
+        self.service.audits.next_round_time = now + interval;
         if self.is_backlogged() {
             return;
         }
-        let audits = &mut self.primary.audits;
+        let audits = &mut self.service.audits;
         let selected = audits.select_peers(now, (interval.as_micros() / AUDIT_INTERVAL.as_micros()) as usize);
         let (peers, absent): (Vec<_>, Vec<_>) = selected.partition(|peer| directory.find_live_endpoint(peer).is_some());
         // A peer gets all of its statuses when it comes back.
@@ -159,15 +159,15 @@ impl Leader<'_> {
             self.append_barrier();
             self.create_audits(&peers).into_iter().for_each(|output| self.hold_output(output, None));
         }
-        self.primary.audits.update_due_time();
+        self.service.audits.update_due_time();
     }
 
     /// Returns the audits of `peers`, and forgets those that have no unconfirmed silent membership.
     fn create_audits(&mut self, peers: &[PeerId]) -> Vec<ShardOutput> {
-        let (pending, log_index) = (&mut self.primary.audits.peers, self.copy.log.get_last_index());
+        let (pending, log_index) = (&mut self.service.audits.peers, self.log.get_last_index());
         let create_page = |&peer| (peer, Page { confirmed_index: pending[&peer].confirmed_index, ..Page::default() });
         let mut pages: FxHashMap<PeerId, Page> = peers.iter().map(create_page).collect();
-        visit_recipients(&self.copy.groups, &mut pages, Page::add_recipient);
+        visit_recipients(&self.state.groups, &mut pages, Page::add_recipient);
         let create_output = |(peer, page): (PeerId, Page)| {
             let Some(&oldest_join_index) = page.memberships.keys().next() else {
                 pending.remove(&peer);
@@ -180,7 +180,7 @@ impl Leader<'_> {
             let statuses = (page.memberships.into_values())
                 .map(|(name, group, recipient)| create_status(name, log_index, group.last_sequence, Some(recipient)))
                 .collect();
-            let audit = Audit { statuses, hash_range: self.copy.shard.get_hash_range(), digest: page.digest };
+            let audit = Audit { statuses, hash_range: self.state.shard.get_hash_range(), digest: page.digest };
             let to = self.context.directory.find_live_endpoint(&peer)?;
             Some(ShardOutput::ToMember { to, lane: Lane::Data, message: ToMember::Audit(audit) })
         };

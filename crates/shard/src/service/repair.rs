@@ -2,7 +2,7 @@
 //!
 //! A queued fetch gets no answer of its own. The queue is soft state: a member that is still behind fetches again.
 
-use super::Leader;
+use super::Server;
 use super::fan_out::share_relays;
 use super::host_repair::{MIN_HOST_REPAIR_MEMBER_COUNT, select_host_recipients};
 use crate::outbox::ShardOutput;
@@ -176,7 +176,7 @@ struct Request {
     range: Range,
 }
 
-impl Leader<'_> {
+impl Server<'_> {
     /// Queues the fetch of the `missing` messages after `after`. Returns false if it must be answered directly.
     pub(super) fn queue_repair(
         &mut self,
@@ -186,7 +186,7 @@ impl Leader<'_> {
         missing: MissingRange,
     ) -> bool {
         let is_large = |group: &&Group| SizeClass::from_member_count(group.member_count).is_large();
-        let Some(group) = self.copy.groups.get(name).filter(is_large) else {
+        let Some(group) = self.state.groups.get(name).filter(is_large) else {
             return false;
         };
         let first = after.saturating_add(1);
@@ -195,7 +195,7 @@ impl Leader<'_> {
         {
             return false;
         }
-        let Repairs { groups, rounds, .. } = &mut self.primary.repairs;
+        let Repairs { groups, rounds, .. } = &mut self.service.repairs;
         let repair = groups.entry(name.clone()).or_insert_with(|| {
             rounds.set(name.clone(), self.context.now + MIN_ROUND_INTERVAL);
             GroupRepair::default()
@@ -226,15 +226,15 @@ impl Leader<'_> {
     }
 
     pub(super) fn run_repairs(&mut self) -> Result<(), StorageError> {
-        while let Some(name) = self.primary.repairs.rounds.pop_due(self.context.now) {
-            let Some(mut repair) = self.primary.repairs.groups.remove(&name) else { continue };
+        while let Some(name) = self.service.repairs.rounds.pop_due(self.context.now) {
+            let Some(mut repair) = self.service.repairs.groups.remove(&name) else { continue };
             repair.direct_peers.clear();
             repair.idle_round_count = if repair.missing_ranges.is_empty() { repair.idle_round_count + 1 } else { 0 };
             let destination_count = if self.is_backlogged() { 0 } else { self.multicast_batch(&name, &mut repair)? };
-            if repair.idle_round_count < MAX_IDLE_ROUND_COUNT && self.copy.groups.contains_key(&name) {
+            if repair.idle_round_count < MAX_IDLE_ROUND_COUNT && self.state.groups.contains_key(&name) {
                 let interval = MIN_ROUND_INTERVAL.max(ROUND_INTERVAL_PER_DESTINATION * destination_count);
-                self.primary.repairs.rounds.set(name.clone(), self.context.now + interval);
-                self.primary.repairs.groups.insert(name, repair);
+                self.service.repairs.rounds.set(name.clone(), self.context.now + interval);
+                self.service.repairs.groups.insert(name, repair);
             }
         }
         Ok(())
@@ -242,13 +242,13 @@ impl Leader<'_> {
 
     /// Returns the number of destinations.
     fn multicast_batch(&mut self, name: &GroupName, repair: &mut GroupRepair) -> Result<u32, StorageError> {
-        let Some(group) = self.copy.groups.get(name) else { return Ok(0) };
+        let Some(group) = self.state.groups.get(name) else { return Ok(0) };
         repair.extend_sample_to_group(group);
-        repair.extend_holes_to_hosts(self.context, group, &mut self.primary.host_budgets.repairs);
+        repair.extend_holes_to_hosts(self.context, group, &mut self.service.host_budgets.repairs);
         let requests = repair.list_requests(group, self.context.directory);
         let Some(range) = repair.choose_range(&requests, group.last_sequence) else { return Ok(0) };
         let batch =
-            read_messages(&*self.environment.disk.storage, self.copy.id, (name, group), range, MAX_BATCH_BYTES)?;
+            read_messages(&*self.environment.disk.storage, self.state.id, (name, group), range, MAX_BATCH_BYTES)?;
         let endpoints = repair.take_destinations(requests, (range.0, range.0 + batch.len() as u64 - 1));
         let destination_count = endpoints.len() as u32;
         let destinations = share_relays(endpoints.into_iter().collect(), name, self.context.now);

@@ -1,6 +1,6 @@
 //! Advances the shard's clock while anything can expire, and expires the messages of stalled members.
 
-use super::Leader;
+use super::Server;
 use crate::state::blocks::read_messages;
 use crate::state::entry::{ClockMillis, Entry, get_tick_interval};
 use crate::state::group::Group;
@@ -22,35 +22,35 @@ pub(super) struct TickTimer {
     log_index: u64,
 }
 
-impl Leader<'_> {
+impl Server<'_> {
     pub(super) fn arm_tick(&mut self) {
         let interval = get_tick_interval(self.context.directory.settings().retention);
-        self.primary.tick.deadline.get_or_insert(self.context.now + interval);
+        self.service.tick.deadline.get_or_insert(self.context.now + interval);
     }
 
     pub(super) fn run_tick(&mut self) -> Result<(), StorageError> {
         let now = self.context.now;
-        let Some(deadline) = self.primary.tick.deadline.take_if(|deadline| *deadline <= now) else { return Ok(()) };
+        let Some(deadline) = self.service.tick.deadline.take_if(|deadline| *deadline <= now) else { return Ok(()) };
         let retention = self.context.directory.settings().retention;
         let interval = get_tick_interval(retention);
         // The clock stands still while the shard cannot commit, because no member can make progress then.
-        if self.primary.commit_index < self.primary.tick.log_index {
+        if self.log.get_commit_index() < self.service.tick.log_index {
             self.arm_tick();
             return Ok(());
         }
         let retention_millis = retention.as_millis() as u64;
-        let clock = self.copy.shared.clock + (interval + (now - deadline).min(interval)).as_millis() as u64;
+        let clock = self.state.shared.clock + (interval + (now - deadline).min(interval)).as_millis() as u64;
         let idle_before = clock.saturating_sub(retention_millis.max(MIN_CALLER_LIFETIME_MILLIS));
-        let idle_callers = self.copy.shared.history.iter_idle_callers(idle_before);
+        let idle_callers = self.state.shared.history.iter_idle_callers(idle_before);
         let forgotten_callers = idle_callers.filter(|peer| self.context.directory.find_index(peer).is_none()).collect();
         self.append_entry(Entry::Tick { clock, retention_millis, forgotten_callers });
-        self.primary.tick.log_index = self.copy.log.get_last_index();
+        self.service.tick.log_index = self.log.get_last_index();
         self.expire_messages(clock.saturating_sub(retention_millis + SLACK_TICK_COUNT * interval.as_millis() as u64))?;
         self.measure_size();
-        let shared = &self.copy.shared;
+        let shared = &self.state.shared;
         let can_expire = |group: &Group| !group.retained.is_empty() || group.has_tombstone();
         let has_keys = shared.key_generation < shared.key_expiry_generation;
-        if has_keys || self.has_extra_replica() || self.copy.groups.values().any(can_expire) {
+        if has_keys || self.has_extra_replica() || self.state.groups.values().any(can_expire) {
             self.arm_tick();
         }
         Ok(())
@@ -58,10 +58,10 @@ impl Leader<'_> {
 
     /// Expires the messages from before `stalled_before`, for the members that have made no progress since then.
     fn expire_messages(&mut self, stalled_before: ClockMillis) -> Result<(), StorageError> {
-        let retaining = self.copy.groups.iter().filter(|(_, group)| !group.retained.is_empty());
+        let retaining = self.state.groups.iter().filter(|(_, group)| !group.retained.is_empty());
         for name in retaining.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
-            self.copy.trim_group(&mut self.environment.disk, &name);
-            let group = &self.copy.groups[&name];
+            self.state.trim_group(&mut self.environment.disk, &name);
+            let group = &self.state.groups[&name];
             let stalled = group.recipients.iter().filter(|recipient| recipient.progress_clock < stalled_before);
             let first_ranges =
                 stalled.filter_map(|recipient| recipient.iter_owed_ranges(0, group.last_sequence).next());
@@ -83,7 +83,7 @@ impl Leader<'_> {
     ) -> Result<Option<Sequence>, StorageError> {
         let is_old = |sequence: Sequence| {
             let storage = &*self.environment.disk.storage;
-            let messages = read_messages(storage, self.copy.id, (name, group), (sequence, sequence), 1)?;
+            let messages = read_messages(storage, self.state.id, (name, group), (sequence, sequence), 1)?;
             Ok::<_, StorageError>(messages.iter().all(|stored| stored.clock < clock))
         };
         let mut found = None;

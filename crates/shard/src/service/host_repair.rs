@@ -3,7 +3,7 @@
 //! The members that lack it are few, so their own fetch timers take seconds. They are mostly on the relay's host. The
 //! primary therefore addresses whole hosts, within budgets that no number of failures can raise.
 
-use super::Leader;
+use super::Server;
 use crate::outbox::ShardOutput;
 use crate::state::group::{Group, Recipient};
 use listcast_directory::{Context, HostId};
@@ -51,18 +51,18 @@ pub(super) fn select_host_recipients<'a>(
     allowed_hosts.flat_map(|(_, recipients)| recipients).collect()
 }
 
-impl Leader<'_> {
+impl Server<'_> {
     /// Lets the members of `name` that share a host with a `departed` member fetch their holes at once.
     pub(super) fn announce_relay_failures(&mut self, name: &GroupName, departed: &[PeerIndex]) {
         let is_very_large = |group: &&Group| group.member_count >= MIN_HOST_REPAIR_MEMBER_COUNT;
-        let Some(group) = self.copy.groups.get(name).filter(is_very_large).filter(|_| !self.is_backlogged()) else {
+        let Some(group) = self.state.groups.get(name).filter(is_very_large).filter(|_| !self.is_backlogged()) else {
             return;
         };
         let (directory, sequence) = (self.context.directory, group.last_sequence);
         let hosts = (departed.iter().filter_map(|&index| directory.get_peer(index)))
             .filter(|record| !record.is_live() && group.is_member(record.peer_id))
             .map(|record| (record.host, 1));
-        let recipients = select_host_recipients(self.context, group, &mut self.primary.host_budgets.notices, hosts);
+        let recipients = select_host_recipients(self.context, group, &mut self.service.host_budgets.notices, hosts);
         let destinations: DestinationSet =
             (recipients.into_iter().filter(|(_, recipient)| recipient.is_owed(sequence)))
                 .filter_map(|(_, recipient)| directory.find_live_endpoint(&recipient.peer))

@@ -1,7 +1,7 @@
 //! Serves members' fetches and takes their cursor reports.
 
-use super::Leader;
-use super::replication::MAX_HELD_MESSAGE_BYTES;
+use super::Server;
+use super::outputs::MAX_HELD_MESSAGE_BYTES;
 use crate::outbox::ShardOutput;
 use crate::state::blocks::read_messages;
 use crate::state::entry::{Entry, get_tick_interval};
@@ -32,7 +32,7 @@ pub(super) fn create_status(
     }
 }
 
-impl Leader<'_> {
+impl Server<'_> {
     pub(super) fn handle_fetch(
         &mut self,
         from: Endpoint,
@@ -46,7 +46,7 @@ impl Leader<'_> {
             self.environment.statistics.fetch_count += 1;
             return Ok(());
         }
-        if self.is_backlogged() || self.primary.held_message_bytes >= MAX_HELD_MESSAGE_BYTES {
+        if self.is_backlogged() || self.service.held_message_bytes >= MAX_HELD_MESSAGE_BYTES {
             self.environment.send_redirect(self.context, from, name, Some(self.context.local));
             return Ok(());
         }
@@ -54,10 +54,10 @@ impl Leader<'_> {
             // The member will take its cursor from this answer, so a deposed primary must not give it.
             self.append_barrier();
         }
-        let last_sequence = self.copy.read_last_sequence(&self.environment.disk, &name)?.unwrap_or(0);
-        let group = self.copy.groups.get(&name);
+        let last_sequence = self.state.read_last_sequence(&self.environment.disk, &name)?.unwrap_or(0);
+        let group = self.state.groups.get(&name);
         let recipient = group.and_then(|group| group.find_recipient(peer));
-        let status = create_status(&name, self.copy.log.get_last_index(), last_sequence, recipient);
+        let status = create_status(&name, self.log.get_last_index(), last_sequence, recipient);
         let messages = match group.zip(recipient) {
             Some((group, recipient)) => {
                 let max_bytes = (max_bytes as usize).clamp(1, MAX_ANSWER_BYTES);
@@ -84,7 +84,7 @@ impl Leader<'_> {
             while first <= last && total_bytes < max_bytes {
                 let storage = &*self.environment.disk.storage;
                 let batch =
-                    read_messages(storage, self.copy.id, (name, group), (first, last), max_bytes - total_bytes)?;
+                    read_messages(storage, self.state.id, (name, group), (first, last), max_bytes - total_bytes)?;
                 first += batch.len() as u64;
                 total_bytes += batch.iter().map(|stored| stored.message.get_size()).sum::<usize>();
                 messages.extend(batch.into_iter().map(|stored| stored.message));
@@ -100,7 +100,7 @@ impl Leader<'_> {
         let tick_millis = get_tick_interval(self.context.directory.settings().retention).as_millis() as u64;
         let mut settling_groups = Vec::new();
         reports.retain_mut(|report| {
-            let group = self.copy.groups.get(&report.group);
+            let group = self.state.groups.get(&report.group);
             let recipient = group.and_then(|group| group.find_recipient(peer));
             let Some(recipient) = recipient.filter(|recipient| !recipient.intervals.is_empty()) else { return false };
             // An ack call may have overtaken the report. Until the member knows of that, it may repeat the `Joined`, and
@@ -115,7 +115,7 @@ impl Leader<'_> {
                 settling_groups.push(report.group.clone());
                 return true;
             }
-            let is_progress_stale = recipient.progress_clock + tick_millis / 2 < self.copy.shared.clock;
+            let is_progress_stale = recipient.progress_clock + tick_millis / 2 < self.state.shared.clock;
             cursor > recipient.cursor || (report.is_progressing && is_progress_stale)
         });
         if !reports.is_empty() {
@@ -133,13 +133,8 @@ impl Leader<'_> {
     }
 
     pub(super) fn get_status(&self, name: &GroupName, peer: PeerId) -> Option<GroupStatus> {
-        let group = self.copy.groups.get(name)?;
-        Some(create_status(
-            name,
-            self.copy.log.get_last_index(),
-            group.last_sequence,
-            Some(group.find_recipient(peer)?),
-        ))
+        let group = self.state.groups.get(name)?;
+        Some(create_status(name, self.log.get_last_index(), group.last_sequence, Some(group.find_recipient(peer)?)))
     }
 
     pub(super) fn handle_get_destinations(&mut self, from: Endpoint, token: u64, name: &GroupName) {

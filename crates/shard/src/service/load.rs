@@ -1,6 +1,6 @@
 //! Asks the controllers to split a shard that has grown too large or too busy, and for an extra replica.
 
-use super::Leader;
+use super::Server;
 use listcast_directory::ShardReport;
 use listcast_group::GroupName;
 use listcast_wire::Time;
@@ -58,10 +58,10 @@ impl Size {
     }
 }
 
-impl Leader<'_> {
+impl Server<'_> {
     pub(super) fn measure_load(&mut self, name: &GroupName) {
         let half_index = self.get_half_index(name);
-        let (meter, directory) = (&mut self.primary.load, self.context.directory);
+        let (meter, directory) = (&mut self.service.load, self.context.directory);
         meter.call_counts[half_index] += 1;
         meter.unmeasured_call_count += 1;
         meter.batch_count += u32::from(std::mem::replace(&mut meter.batch_time, self.context.now) != self.context.now);
@@ -72,10 +72,10 @@ impl Leader<'_> {
             let is_sparse_busy = is_sparse && half_call_count >= SPARSE_BUSY_HALF_CALL_COUNT;
             meter.sparse_busy_window_count = if is_sparse_busy { meter.sparse_busy_window_count + 1 } else { 0 };
             let is_busy = (half_call_count >= BUSY_HALF_CALL_COUNT
-                || meter.sparse_busy_window_count > self.copy.groups.len() / GROUPS_PER_BUSY_WINDOW)
+                || meter.sparse_busy_window_count > self.state.groups.len() / GROUPS_PER_BUSY_WINDOW)
                 && directory.shard_count() < MAX_BUSY_SHARDS_PER_PEER * directory.live_peer_count();
             (meter.window_end, meter.call_counts, meter.batch_count) = (self.context.now + WINDOW, [0; 2], 0);
-            if meter.unmeasured_call_count * MEASURED_GROUPS_PER_CALL >= self.copy.groups.len() {
+            if meter.unmeasured_call_count * MEASURED_GROUPS_PER_CALL >= self.state.groups.len() {
                 self.measure_size();
             }
             if is_busy {
@@ -85,7 +85,7 @@ impl Leader<'_> {
     }
 
     pub(super) fn has_extra_replica(&self) -> bool {
-        self.primary.assignment.has_extra_replica(self.context.directory.settings())
+        self.log.get_assignment().has_extra_replica(self.context.directory.settings())
     }
 
     /// Asks for an extra replica while the backlog is large. A cluster without replication gets none.
@@ -95,16 +95,16 @@ impl Leader<'_> {
         let needs_extra_replica =
             settings.replica_count > 1 && message_count.saturating_mul(settings.max_payload_bytes.into()) >= threshold;
         if needs_extra_replica != self.has_extra_replica() {
-            let (shard, epoch) = (self.copy.shard, self.primary.epoch());
+            let (shard, epoch) = (self.state.shard, self.log.get_assignment().epoch);
             self.environment.send_report(ShardReport::Backlog { shard, epoch, needs_extra_replica });
         }
     }
 
     /// Asks for a split if the state or the backlog is large without its largest group, which no split could divide.
     pub(super) fn measure_size(&mut self) {
-        self.primary.load.unmeasured_call_count = 0;
+        self.service.load.unmeasured_call_count = 0;
         let (mut state, mut backlog) = (Size::default(), Size::default());
-        for (name, group) in &self.copy.groups {
+        for (name, group) in &self.state.groups {
             state.add_group((GROUP_BYTES + name.as_str().len() + RECIPIENT_BYTES * group.recipients.len()) as u64);
             backlog.add_group(group.get_retained_count());
         }
@@ -115,10 +115,11 @@ impl Leader<'_> {
     }
 
     fn get_half_index(&self, name: &GroupName) -> usize {
-        (name.get_hash() << self.copy.shard.depth() >> 63) as usize
+        (name.get_hash() << self.state.shard.depth() >> 63) as usize
     }
 
     fn report_oversized(&mut self) {
-        self.environment.send_report(ShardReport::Oversized { shard: self.copy.shard, epoch: self.primary.epoch() });
+        self.environment
+            .send_report(ShardReport::Oversized { shard: self.state.shard, epoch: self.log.get_assignment().epoch });
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each unicast to a new neighbor costs a key agreement, so 40,000 at once would stop the process for a second.
 
-use super::Leader;
+use super::Server;
 use super::fetch::create_status;
 use crate::outbox::ShardOutput;
 use listcast_group::protocol::{Broadcast, ToMember};
@@ -30,11 +30,11 @@ impl PushQueue {
     }
 }
 
-impl Leader<'_> {
+impl Server<'_> {
     /// Sends `peer`, or else every recipient, its status after a change of membership.
     pub(super) fn push_statuses(&mut self, name: &GroupName, peer: Option<PeerId>) {
         self.forget_destinations(name);
-        let Some(group) = self.copy.groups.get(name) else { return };
+        let Some(group) = self.state.groups.get(name) else { return };
         let has_leave = !group.exists || peer.is_some_and(|peer| !group.is_member(peer));
         let peers = peer.map_or_else(|| self.multicast_common_status(name), |peer| vec![peer]);
         self.push_to_peers(name, peers);
@@ -45,9 +45,9 @@ impl Leader<'_> {
 
     /// Multicasts the status that the members of a new, large group share. Returns the recipients that it did not cover.
     fn multicast_common_status(&mut self, name: &GroupName) -> Vec<PeerId> {
-        let Some(group) = self.copy.groups.get(name) else { return Vec::new() };
+        let Some(group) = self.state.groups.get(name) else { return Vec::new() };
         let get_status =
-            |recipient| create_status(name, self.copy.log.get_last_index(), group.last_sequence, Some(recipient));
+            |recipient| create_status(name, self.log.get_last_index(), group.last_sequence, Some(recipient));
         let common_status = group.recipients.iter().nth(group.recipients.len() / 2).map(get_status);
         let Some(status) = common_status.filter(|_| group.recipients.len() > BATCH_LENGTH) else {
             return group.recipients.iter().map(|recipient| recipient.peer).collect();
@@ -58,28 +58,28 @@ impl Leader<'_> {
         let output = ShardOutput::Multicast { destinations: destinations.collect(), lane: Lane::Data, message };
         let others = others.iter().map(|recipient| recipient.peer).collect();
         // Nothing reports the loss of a multicast.
-        self.primary.audits.request_group_audit(self.context.now, group);
+        self.service.audits.request_group_audit(self.context.now, group);
         self.hold_output(output, None);
         others
     }
 
     /// Sends a few statuses at once, and queues many. The caller has appended an entry or a barrier.
     pub(super) fn push_to_peers(&mut self, name: &GroupName, peers: Vec<PeerId>) {
-        let queue = &mut self.primary.pushes;
+        let queue = &mut self.service.pushes;
         if peers.len() <= BATCH_LENGTH {
             peers.into_iter().for_each(|peer| self.push_status(name, peer));
         } else if queue.peer_count + peers.len() <= MAX_QUEUE_LENGTH {
             queue.peer_count += peers.len();
             queue.entries.push_back((name.clone(), peers));
         } else {
-            peers.into_iter().for_each(|peer| self.primary.handle_lost_statuses(self.context.now, peer));
+            peers.into_iter().for_each(|peer| self.handle_lost_statuses(peer));
         }
     }
 
     /// Sends the next batch if it is due. The groups take turns.
     pub(super) fn run_pushes(&mut self) {
         let (now, is_backlogged) = (self.context.now, self.is_backlogged());
-        let queue = &mut self.primary.pushes;
+        let queue = &mut self.service.pushes;
         if queue.poll_timeout().is_none_or(|time| now < time) {
             return;
         }

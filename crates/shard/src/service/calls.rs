@@ -1,6 +1,6 @@
 //! Validates members' calls, logs their verdicts and answers them.
 
-use super::Leader;
+use super::Server;
 use crate::outbox::{MulticastSource, ShardOutput};
 use crate::state::call_history::Admission;
 use crate::state::entry::{CallEntry, Entry, Verdict};
@@ -16,13 +16,13 @@ use listcast_wire::{Endpoint, Lane, PeerId};
 /// The verdict of a new call, and whether the call changes the group.
 type Decision = (Verdict, bool);
 
-impl Leader<'_> {
+impl Server<'_> {
     pub(super) fn handle_call(&mut self, from: Endpoint, caller: PeerId, mut call: Call) -> Result<(), StorageError> {
         if matches!(call.operation, Operation::Ack { .. } | Operation::Describe | Operation::ListMembers { .. }) {
             // These can be repeated freely, and must not supersede the session's other operations.
             call.session = None;
         }
-        let (verdict, is_effective) = match self.copy.shared.history.admit_call(caller, from.incarnation, &call) {
+        let (verdict, is_effective) = match self.state.shared.history.admit_call(caller, from.incarnation, &call) {
             Admission::Ignore => return Ok(()),
             admission if self.is_backlogged() || matches!(admission, Admission::OutOfOrder) => {
                 self.environment.send_redirect(self.context, from, call.group, Some(self.context.local));
@@ -52,9 +52,9 @@ impl Leader<'_> {
 
     fn decide_call(&self, caller: PeerId, call: &Call) -> Result<Decision, StorageError> {
         let disk = &self.environment.disk;
-        let group = self.copy.groups.get(&call.group);
+        let group = self.state.groups.get(&call.group);
         if let Operation::Send { idempotency_key: Some(key), .. } = &call.operation
-            && let Some(sequence) = self.copy.read_idempotency_key(disk, &call.group, caller, key)?
+            && let Some(sequence) = self.state.read_idempotency_key(disk, &call.group, caller, key)?
         {
             return Ok((Ok(sequence), false));
         }
@@ -66,11 +66,11 @@ impl Leader<'_> {
                 Err(ErrorCode::Overloaded)
             }
             (Operation::Create { members, .. }, None) => {
-                let first_sequence = self.copy.read_last_sequence(disk, &call.group)?.unwrap_or(0) + 1;
+                let first_sequence = self.state.read_last_sequence(disk, &call.group)?.unwrap_or(0) + 1;
                 self.check_room(members.len()).map(|()| (first_sequence, true))
             }
             // An ack is valid after a leave or a deletion too, and so is its repetition.
-            (&Operation::Ack { sequence }, existing) => match self.copy.read_last_sequence(disk, &call.group)? {
+            (&Operation::Ack { sequence }, existing) => match self.state.read_last_sequence(disk, &call.group)? {
                 None => Err(ErrorCode::GroupNotFound),
                 Some(last_sequence) if sequence > last_sequence => Err(ErrorCode::InvalidRequest),
                 Some(_) if existing.is_some_and(|group| group.find_recipient(caller).is_none()) => {
@@ -202,7 +202,7 @@ impl Leader<'_> {
             Operation::Send { .. } => Response::Sent { sequence },
             Operation::Ack { .. } => Response::Acked { sequence },
             Operation::Describe => {
-                self.copy.trim_group(&mut self.environment.disk, name);
+                self.state.trim_group(&mut self.environment.disk, name);
                 Response::Group(Box::new(describe_group(self.find_existing_group(name)?)))
             }
             Operation::ListMembers { after, limit } => {
@@ -212,7 +212,7 @@ impl Leader<'_> {
     }
 
     pub(super) fn find_existing_group(&self, name: &GroupName) -> Result<&Group, ErrorCode> {
-        self.copy.groups.get(name).filter(|group| group.exists).ok_or(ErrorCode::GroupNotFound)
+        self.state.groups.get(name).filter(|group| group.exists).ok_or(ErrorCode::GroupNotFound)
     }
 }
 

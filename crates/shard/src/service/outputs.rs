@@ -1,0 +1,84 @@
+//! Appends entries to the log, and holds outputs until the state that they were derived from is committed.
+
+use super::{Server, Service};
+use crate::outbox::{Environment, ShardOutput};
+use crate::state::entry::Entry;
+use listcast_directory::Context;
+use listcast_group::GroupName;
+use listcast_group::protocol::{Message, ToMember};
+use listcast_wire::{Endpoint, Lane};
+
+/// Past any of these bounds, members are told to try again.
+const MAX_UNCOMMITTED_BYTES: u64 = 4 << 20;
+const MAX_HELD_OUTPUT_COUNT: usize = 16_384;
+const MAX_HELD_DESTINATION_COUNT: usize = 1 << 20;
+/// Past this size of answers that wait for a commit, further fetches are told to try again.
+pub(super) const MAX_HELD_MESSAGE_BYTES: usize = 8 << 20;
+
+fn get_fetched_bytes(output: &ShardOutput) -> usize {
+    let ShardOutput::ToMember { message: ToMember::Messages { messages, .. }, .. } = output else { return 0 };
+    messages.iter().map(Message::get_size).sum()
+}
+
+impl Service {
+    /// Sends the outputs that have waited for an index up to `commit_index`.
+    pub fn handle_commit(&mut self, environment: &mut Environment, commit_index: u64) {
+        while let Some((_, output, _)) = self.held_outputs.pop_front_if(|held| held.0 <= commit_index) {
+            self.held_message_bytes -= get_fetched_bytes(&output);
+            self.held_destination_count -= output.count_destinations();
+            environment.outputs.push_back(output);
+        }
+        if self.held_outputs.is_empty() {
+            self.held_outputs.shrink_to(64);
+        }
+    }
+
+    /// Ends the service of a deposed primary. The members that wait for an answer are redirected to `successor`.
+    pub fn handle_deposition(self, context: &Context, environment: &mut Environment, successor: Option<Endpoint>) {
+        for (_, output, group) in self.held_outputs {
+            if let (ShardOutput::ToMember { to, .. }, Some(group)) = (output, group) {
+                environment.send_redirect(context, to, group, successor);
+            }
+        }
+    }
+}
+
+impl Server<'_> {
+    /// Appends and applies an entry that need not be replicated soon.
+    pub(super) fn append_lazy_entry(&mut self, entry: Entry) {
+        self.log.append_entry(self.context, self.environment, self.state, entry);
+    }
+
+    /// Appends and applies an entry that the next batch replicates.
+    pub(super) fn append_entry(&mut self, entry: Entry) {
+        self.append_lazy_entry(entry);
+        self.log.count_awaited_entry();
+        self.log.request_commit(self.context.now);
+    }
+
+    /// Ensures that outputs held from now on are released only if this process is still the primary now.
+    pub(super) fn append_barrier(&mut self) {
+        if self.log.needs_barrier() {
+            self.append_entry(Entry::Barrier);
+        }
+    }
+
+    /// Sends `output` once the state that it was derived from is committed.
+    pub(super) fn hold_output(&mut self, output: ShardOutput, redirected_group: Option<GroupName>) {
+        self.log.request_commit(self.context.now);
+        self.service.held_message_bytes += get_fetched_bytes(&output);
+        self.service.held_destination_count += output.count_destinations();
+        self.service.held_outputs.push_back((self.log.get_last_index(), output, redirected_group));
+    }
+
+    /// Holds the answer to a request for `group`.
+    pub(super) fn hold_answer(&mut self, to: Endpoint, lane: Lane, group: GroupName, message: ToMember) {
+        self.hold_output(ShardOutput::ToMember { to, lane, message }, Some(group));
+    }
+
+    pub(super) fn is_backlogged(&self) -> bool {
+        self.service.held_outputs.len() >= MAX_HELD_OUTPUT_COUNT
+            || self.service.held_destination_count >= MAX_HELD_DESTINATION_COUNT
+            || self.log.get_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
+    }
+}
