@@ -28,9 +28,9 @@ pub struct ApiServer {
 }
 
 impl ApiServer {
-    /// Serves the API of `node` on `listener`, in tasks of the current runtime. `token` is the bearer token.
-    pub fn start(listener: TcpListener, node: Node, token: String) -> Self {
-        let state = Arc::new(ApiState::new(node, token));
+    /// Serves the API of `node` on `listener`, in tasks of the current runtime.
+    pub fn start(listener: TcpListener, node: Node, tokens: listcast_auth::Tokens) -> Self {
+        let state = Arc::new(ApiState::new(node, tokens));
         let server = Self { router: build_router(state.clone()), state };
         let listener = listener.tap_io(|stream| {
             if let Err(error) = configure_stream(stream) {

@@ -1,10 +1,10 @@
 //! What all connections share.
 
 use crate::metrics::Metrics;
+use listcast_auth::{Authenticator, Tokens};
 use listcast_group::{OperationError, SubscribeOptions};
 use listcast_node::{Node, Subscription};
 use std::sync::atomic::{AtomicBool, Ordering};
-use subtle::ConstantTimeEq;
 use tokio::sync::Mutex;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -15,31 +15,26 @@ pub(crate) struct ApiState {
     /// Cancelled once the node has stopped.
     pub stopped: CancellationToken,
     pub tasks: TaskTracker,
-    token: String,
+    pub authenticator: Authenticator,
     /// The `subscriber_id` of the newest subscription.
     last_subscriber_id: Mutex<Option<u64>>,
 }
 
 impl ApiState {
-    pub fn new(node: Node, token: String) -> Self {
+    pub fn new(node: Node, tokens: Tokens) -> Self {
         Self {
             node,
             metrics: Metrics::new(),
             is_draining: AtomicBool::new(false),
             stopped: CancellationToken::new(),
             tasks: TaskTracker::new(),
-            token,
+            authenticator: Authenticator::new(std::time::Instant::now(), tokens),
             last_subscriber_id: Mutex::new(None),
         }
     }
 
     pub fn is_draining(&self) -> bool {
         self.is_draining.load(Ordering::Relaxed)
-    }
-
-    /// Compares in a time that depends only on the lengths.
-    pub fn is_valid_token(&self, token: &str) -> bool {
-        token.as_bytes().ct_eq(self.token.as_bytes()).into()
     }
 
     /// Subscribes. A client that reconnects replaces its own dead subscription, and never that of another client.

@@ -1,10 +1,11 @@
 //! The options that select a node.
 
+use crate::duration::parse_duration;
 use anyhow::{Context, bail};
-use listcast_client::{Client, ClientOptions, Credentials, ErrorCode, OperationError, Outcome};
-use listcast_frames::TOKEN_FILE_NAME;
-use reqwest::Method;
-use serde::de::DeserializeOwned;
+use listcast_auth::{CHALLENGE_HEADER, ChallengeAnswer, PROOF_HEADER, Role};
+use listcast_client::{Client, ClientOptions, ConnectError, Credentials, ErrorCode, OperationError, Outcome};
+use reqwest::{Method, StatusCode, header::AUTHORIZATION};
+use serde::{Serialize, de::DeserializeOwned};
 use std::{fs, path::PathBuf, time::Duration};
 
 /// Long enough for a node that was started a moment ago.
@@ -13,46 +14,73 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 #[command(next_help_heading = "Node")]
 pub struct ConnectionArguments {
-    /// The data directory of a node on this machine, which holds its API address and token
+    /// The data directory of a node on this machine, which holds its API address and tokens
     #[arg(long = "data-dir", env = "LISTCAST_DATA_DIR", value_name = "DIR")]
     data_directory: Option<PathBuf>,
     /// The node's API address, if not that of --data-dir
     #[arg(long, env = "LISTCAST_API", value_name = "HOST:PORT")]
     api: Option<String>,
-    /// The API token, with --api
+    /// A token of the node, with --api
     #[arg(long, env = "LISTCAST_TOKEN", hide_env_values = true, requires = "api")]
     token: Option<String>,
-    /// A file that holds the API token, with --api [default: DIR/api.token]
+    /// A file that holds a token, with --api [default: the one in --data-dir that the command needs]
     #[arg(long, env = "LISTCAST_TOKEN_FILE", value_name = "FILE", requires = "api", conflicts_with = "token")]
     token_file: Option<PathBuf>,
     /// The timeout of each operation
-    #[arg(long, env = "LISTCAST_TIMEOUT", default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, env = "LISTCAST_TIMEOUT", default_value = "10s", value_parser = parse_duration)]
     timeout: Duration,
 }
 
 impl ConnectionArguments {
+    /// Connects as the node's peer.
     pub async fn connect(&self) -> anyhow::Result<Client> {
-        Ok(Client::connect(self.create_options()?).await.map_err(OperationError::from)?)
+        self.connect_as(Role::Application).await
     }
 
-    pub fn load_credentials(&self) -> anyhow::Result<Credentials> {
-        Ok(self.create_options()?.load_credentials().map_err(OperationError::from)?)
+    pub async fn connect_as(&self, role: Role) -> anyhow::Result<Client> {
+        Ok(Client::connect(self.create_options(role)?).await.map_err(OperationError::from)?)
     }
 
-    /// Sends one HTTP request without a body. It is never retried: a repeated drain could stop a restarted node.
+    pub fn load_credentials(&self, role: Role) -> anyhow::Result<Credentials> {
+        Ok(self.create_options(role)?.load_credentials().map_err(OperationError::from)?)
+    }
+
+    /// Sends one HTTP request without fields. It is never retried: a repeated drain could stop a restarted node.
     pub async fn call_route<T: DeserializeOwned>(&self, method: Method, path: &str) -> anyhow::Result<T> {
-        let Credentials { address, token, .. } = self.load_credentials()?;
-        let has_effect = !method.is_safe();
-        let convert_error = |error: reqwest::Error| {
-            let is_unknown = has_effect && !error.is_connect() && !error.is_builder();
-            let outcome = if is_unknown { Outcome::Unknown } else { Outcome::Refused };
-            let message = format!("no answer from the node at {address}: {}", anyhow::Error::new(error).root_cause());
-            OperationError { code: ErrorCode::Unavailable, outcome, message }
-        };
-        let client = reqwest::Client::builder().no_proxy().timeout(self.timeout).build()?;
-        let request = client.request(method, format!("http://{address}{path}")).bearer_auth(token);
-        let response = request.send().await.map_err(convert_error)?;
-        let (status, body) = (response.status(), response.bytes().await.map_err(convert_error)?);
+        self.send_request(method, path, Vec::new()).await
+    }
+
+    /// Like [`Self::call_route`], with a JSON body.
+    #[allow(dead_code, reason = "no route with a body has a command yet")]
+    pub async fn call_route_with_body<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        self.send_request(method, path, serde_json::to_vec(body)?).await
+    }
+
+    async fn send_request<T: DeserializeOwned>(&self, method: Method, path: &str, body: Vec<u8>) -> anyhow::Result<T> {
+        let (role, has_effect) = (Role::required_for(method.as_str(), path), !method.is_safe());
+        let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        let client = builder.timeout(self.timeout).build()?;
+        let challenge = fetch_challenge(&client, self.load_credentials(role)?.address).await?;
+        // The node may have moved, and a process at its old address may have relayed the challenge.
+        let Credentials { address, token, .. } = self.load_credentials(role)?;
+        let answer = ChallengeAnswer::new(&token, &challenge);
+        let request = client.request(method, format!("http://{address}{path}")).body(body);
+        let convert_error = |error| convert_http_error(error, &address, has_effect);
+        let response = request.header(AUTHORIZATION, &answer.authorization).send().await.map_err(convert_error)?;
+        let is_verified =
+            response.headers().get(PROOF_HEADER).is_some_and(|proof| answer.is_valid_proof(proof.as_bytes()));
+        let status = response.status();
+        if !is_verified {
+            let create_error =
+                if status == StatusCode::UNAUTHORIZED { ConnectError::Unauthorized } else { ConnectError::Unverified };
+            return Err(OperationError::from(create_error(address)).into());
+        }
+        let body = response.bytes().await.map_err(convert_error)?;
         let describe_answer = || format!("cannot read the answer from {address}, which has status {status}");
         if !status.is_success() {
             return Err(serde_json::from_slice::<OperationError>(&body).with_context(describe_answer)?.into());
@@ -60,24 +88,39 @@ impl ConnectionArguments {
         serde_json::from_slice(&body).with_context(describe_answer)
     }
 
-    fn create_options(&self) -> anyhow::Result<ClientOptions> {
+    fn create_options(&self, role: Role) -> anyhow::Result<ClientOptions> {
         let mut options = match (&self.api, &self.data_directory) {
-            (Some(address), _) => ClientOptions::new(address, self.load_token()?),
+            (Some(address), _) => ClientOptions::new(address, self.load_token(role)?),
             (None, Some(directory)) => ClientOptions::from_data_directory(directory),
             (None, None) => bail!("no node is selected: pass --data-dir, or --api with --token or --token-file"),
         };
+        options.role = role;
         options.timeout = self.timeout;
         options.connect_timeout = CONNECT_TIMEOUT;
         Ok(options)
     }
 
-    fn load_token(&self) -> anyhow::Result<String> {
+    fn load_token(&self, role: Role) -> anyhow::Result<String> {
         let path = match (&self.token, &self.token_file, &self.data_directory) {
             (Some(token), _, _) => return Ok(token.clone()),
             (None, Some(path), _) => path.clone(),
-            (None, None, Some(directory)) => directory.join(TOKEN_FILE_NAME),
+            (None, None, Some(directory)) => directory.join(role.token_file_name()),
             (None, None, None) => bail!("--api needs --token, --token-file or --data-dir"),
         };
         fs::read_to_string(&path).with_context(|| format!("cannot read the token file {path:?}"))
     }
+}
+
+async fn fetch_challenge(client: &reqwest::Client, address: String) -> Result<String, OperationError> {
+    let response = client.head(format!("http://{address}/v1/status")).send().await;
+    let response = response.map_err(|error| convert_http_error(error, &address, false))?;
+    let challenge = response.headers().get(CHALLENGE_HEADER).and_then(|value| value.to_str().ok());
+    Ok(challenge.ok_or(ConnectError::Unverified(address))?.to_owned())
+}
+
+fn convert_http_error(error: reqwest::Error, address: &str, has_effect: bool) -> OperationError {
+    let is_unknown = has_effect && !error.is_connect() && !error.is_builder();
+    let message = format!("no answer from the node at {address}: {}", anyhow::Error::new(error).root_cause());
+    let outcome = if is_unknown { Outcome::Unknown } else { Outcome::Refused };
+    OperationError { outcome, ..OperationError::refused(ErrorCode::Unavailable, message) }
 }

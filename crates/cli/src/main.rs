@@ -8,6 +8,8 @@
 mod commands;
 mod configuration;
 mod connection;
+mod duration;
+mod expected_settings;
 mod member_list;
 mod output;
 #[cfg(target_os = "linux")]
@@ -68,7 +70,7 @@ enum Command {
     Status(status::StatusArguments),
     /// Print the tree that a send to a group takes from this node
     Trace(trace::TraceArguments),
-    /// Print the URL of the node's dashboard, which contains the API token
+    /// Print the URL of the node's dashboard, which contains the monitor token
     Dashboard(connection::ConnectionArguments),
     /// List, drain and revoke peers
     #[command(subcommand)]

@@ -1,6 +1,7 @@
 //! Opens the WebSocket.
 
 use crate::{ClientOptions, options::Credentials};
+use listcast_auth::{CHALLENGE_HEADER, ChallengeAnswer, PROOF_HEADER};
 use listcast_frames::{MAX_FRAME_BYTES, PEER_ID_HEADER, binary::SUBPROTOCOL};
 use listcast_group::{ErrorCode, OperationError};
 use listcast_unix_socket::UnixStream;
@@ -10,7 +11,9 @@ use std::{io, path::PathBuf, time::Duration};
 use tokio::{net::TcpStream, time};
 use tokio_tungstenite::{
     WebSocketStream, client_async_with_config,
-    tungstenite::{self, ClientRequestBuilder, http::StatusCode, protocol::WebSocketConfig},
+    tungstenite::{
+        self, ClientRequestBuilder, handshake::client::Response, http::StatusCode, protocol::WebSocketConfig,
+    },
 };
 use tokio_util::either::Either;
 
@@ -38,8 +41,13 @@ pub enum ConnectError {
     #[error("the API address must be HOST:PORT or an http:// or ws:// URL with a port, got {0:?}")]
     InvalidAddress(String),
     /// The node rejected the token.
-    #[error("the node at {0} rejected the API token; the token is in the file api.token of its data directory")]
+    #[error(
+        "the node at {0} rejected the token; expected that of api.token or another token file in its data directory"
+    )]
     Unauthorized(String),
+    /// The server did not prove that it has the token, so it may be another program on a stopped node's address.
+    #[error("the server at {0} did not prove that it has the token: it is not the node, or is older than this client")]
+    Unverified(String),
     /// No listcast node answered.
     #[error("cannot connect to the node API at {address}: {cause}")]
     Unreachable {
@@ -55,7 +63,9 @@ impl From<ConnectError> for OperationError {
         let code = match error {
             ConnectError::Unauthorized(_) => ErrorCode::Unauthorized,
             ConnectError::InvalidAddress(_) => ErrorCode::InvalidRequest,
-            ConnectError::File { .. } | ConnectError::Unreachable { .. } => ErrorCode::Unavailable,
+            ConnectError::File { .. } | ConnectError::Unverified(_) | ConnectError::Unreachable { .. } => {
+                ErrorCode::Unavailable
+            }
         };
         Self::refused(code, error.to_string())
     }
@@ -81,7 +91,7 @@ pub(crate) async fn open_first_socket(options: &ClientOptions) -> Result<(Socket
     let mut backoff = Backoff::new();
     loop {
         match open_socket(options).await {
-            Err(ConnectError::File { .. } | ConnectError::Unreachable { .. })
+            Err(ConnectError::File { .. } | ConnectError::Unverified(_) | ConnectError::Unreachable { .. })
                 if start.elapsed() < options.connect_timeout => {}
             result => return result,
         }
@@ -89,22 +99,58 @@ pub(crate) async fn open_first_socket(options: &ClientOptions) -> Result<(Socket
     }
 }
 
-/// Makes one connection attempt, and returns the socket and the node's peer ID.
+/// Makes one connection attempt, and returns the socket and the node's peer ID. See `listcast_auth` for the protocol.
 pub(crate) async fn open_socket(options: &ClientOptions) -> Result<(Socket, PeerId), ConnectError> {
-    let Credentials { address, socket_name, token } = options.load_credentials()?;
+    let timeout = options.connect_timeout.max(Duration::from_secs(1));
+    let credentials = options.load_credentials()?;
+    let (_, response) = request_upgrade(&credentials, None, timeout).await?;
+    let challenge = get_header(&response, CHALLENGE_HEADER).ok_or(ConnectError::Unverified(credentials.address))?;
+    // The node may have moved, and a process at its old address may have relayed the challenge.
+    let credentials = options.load_credentials()?;
+    let answer = ChallengeAnswer::new(&credentials.token, challenge);
+    let (socket, response) = request_upgrade(&credentials, Some(&answer), timeout).await?;
+    let address = credentials.address;
+    if response.status() == StatusCode::UNAUTHORIZED {
+        return Err(ConnectError::Unauthorized(address));
+    }
+    if !get_header(&response, PROOF_HEADER).is_some_and(|proof| answer.is_valid_proof(proof.as_bytes())) {
+        return Err(ConnectError::Unverified(address));
+    }
+    let peer_id = get_header(&response, PEER_ID_HEADER).and_then(|text| text.parse().ok());
+    let cause = format!("the handshake returned HTTP status {}", response.status());
+    socket.zip(peer_id).ok_or(ConnectError::Unreachable { address, cause })
+}
+
+fn get_header<'a>(response: &'a Response, name: &str) -> Option<&'a str> {
+    response.headers().get(name)?.to_str().ok()
+}
+
+/// Returns the response to one handshake, and the socket if the server has accepted it.
+async fn request_upgrade(
+    credentials: &Credentials,
+    answer: Option<&ChallengeAnswer>,
+    timeout: Duration,
+) -> Result<(Option<Socket>, Response), ConnectError> {
+    let address = credentials.address.clone();
     let uri = format!("ws://{address}/v1/stream").parse::<tungstenite::http::Uri>().ok();
     let Some(uri) = uri.filter(|uri| uri.port().is_some() && uri.path() == "/v1/stream") else {
         return Err(ConnectError::InvalidAddress(address));
     };
-    let request = ClientRequestBuilder::new(uri)
-        .with_header("Authorization", format!("Bearer {token}"))
-        .with_sub_protocol(SUBPROTOCOL);
-    let timeout = options.connect_timeout.max(Duration::from_secs(1));
-    match time::timeout(timeout, perform_handshake(&address, socket_name.as_deref(), request)).await {
-        Ok(Ok(connection)) => Ok(connection),
-        Ok(Err(tungstenite::Error::Http(response))) if response.status() == StatusCode::UNAUTHORIZED => {
-            Err(ConnectError::Unauthorized(address))
-        }
+    let mut request = ClientRequestBuilder::new(uri).with_sub_protocol(SUBPROTOCOL);
+    if let Some(answer) = answer {
+        request = request.with_header("Authorization", &answer.authorization);
+    }
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .max_frame_size(Some(MAX_FRAME_BYTES))
+        .max_message_size(Some(MAX_FRAME_BYTES));
+    let handshake = async {
+        let stream = open_stream(&address, credentials.socket_name.as_deref()).await?;
+        client_async_with_config(request, stream, Some(config)).await
+    };
+    match time::timeout(timeout, handshake).await {
+        Ok(Ok((socket, response))) => Ok((Some(socket), response)),
+        Ok(Err(tungstenite::Error::Http(response))) => Ok((None, *response)),
         Ok(Err(error)) => Err(ConnectError::Unreachable { address, cause: error.to_string() }),
         Err(_) => Err(ConnectError::Unreachable { address, cause: format!("no answer within {timeout:?}") }),
     }
@@ -122,20 +168,4 @@ async fn open_stream(address: &str, socket_name: Option<&str>) -> io::Result<Str
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_INTERVAL);
     SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
     Ok(Either::Right(stream))
-}
-
-async fn perform_handshake(
-    address: &str,
-    socket_name: Option<&str>,
-    request: ClientRequestBuilder,
-) -> tungstenite::Result<(Socket, PeerId)> {
-    let stream = open_stream(address, socket_name).await?;
-    let config = WebSocketConfig::default()
-        .read_buffer_size(READ_BUFFER_BYTES)
-        .max_frame_size(Some(MAX_FRAME_BYTES))
-        .max_message_size(Some(MAX_FRAME_BYTES));
-    let (socket, response) = client_async_with_config(request, stream, Some(config)).await?;
-    let peer_id = response.headers().get(PEER_ID_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-    let peer_id = peer_id.ok_or_else(|| io::Error::other(format!("the response has no {PEER_ID_HEADER} header")))?;
-    Ok((socket, peer_id))
 }

@@ -38,6 +38,7 @@ mod subscription;
 
 pub use client::Client;
 pub use connect::ConnectError;
+pub use listcast_auth::Role;
 pub use listcast_frames::json::{TraceBody, TraceHopBody};
 pub use listcast_group::{
     ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError, Outcome,

@@ -1,7 +1,8 @@
 //! Where a client connects, and its limits.
 
 use crate::ConnectError;
-use listcast_frames::{NodeAddresses, TOKEN_FILE_NAME};
+use listcast_auth::Role;
+use listcast_frames::NodeAddresses;
 use listcast_group::DEFAULT_TIMEOUT;
 use std::{
     fmt, fs,
@@ -13,6 +14,8 @@ use std::{
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     target: Target,
+    /// Selects the token file of a data directory. Default: [`Role::Application`].
+    pub role: Role,
     /// The timeout of an operation that sets none. Default: 10 s.
     pub timeout: Duration,
     /// The time for which [`Client::connect`](crate::Client::connect) retries. Default: 10 s.
@@ -40,7 +43,7 @@ pub struct Credentials {
     pub address: String,
     /// The name of the API's abstract Unix socket, which the client tries before `address`.
     pub socket_name: Option<String>,
-    /// The bearer token.
+    /// The token. The client proves that it has it, and never sends it.
     pub token: String,
 }
 
@@ -56,11 +59,7 @@ impl ClientOptions {
         let url = address.to_string();
         let address = url.trim().trim_start_matches("http://").trim_start_matches("ws://");
         let address = address.trim_end_matches('/').trim_end_matches("/v1/stream").to_owned();
-        Self::with_target(Target::Fixed(Credentials {
-            address,
-            socket_name: None,
-            token: token.as_ref().trim().to_owned(),
-        }))
+        Self::with_target(Target::Fixed(Credentials { address, socket_name: None, token: trim_token(token.as_ref()) }))
     }
 
     /// Targets the node of `data_directory`. Each connection attempt reads the address and the token from it, so the
@@ -72,6 +71,7 @@ impl ClientOptions {
     fn with_target(target: Target) -> Self {
         Self {
             target,
+            role: Role::Application,
             timeout: DEFAULT_TIMEOUT,
             connect_timeout: DEFAULT_TIMEOUT,
             ack_delay: Duration::from_millis(500),
@@ -89,11 +89,15 @@ impl ClientOptions {
                 let path = directory.join(NodeAddresses::FILE_NAME);
                 let addresses: NodeAddresses = serde_json::from_str(&read_text(&path)?)
                     .map_err(|error| ConnectError::File { path, cause: error.into() })?;
-                let token = read_text(&directory.join(TOKEN_FILE_NAME))?.trim().to_owned();
+                let token = trim_token(&read_text(&directory.join(self.role.token_file_name()))?);
                 Ok(Credentials { address: addresses.api.to_string(), socket_name: addresses.api_socket, token })
             }
         }
     }
+}
+
+fn trim_token(text: &str) -> String {
+    text.trim_start_matches('\u{feff}').trim().to_owned()
 }
 
 fn read_text(path: &Path) -> Result<String, ConnectError> {

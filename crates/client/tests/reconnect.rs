@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
+use listcast_auth::{Authenticator, CHALLENGE_HEADER, PROOF_HEADER, Role};
 use listcast_client::{
     Client, ClientOptions, ErrorCode, Event, GapReason, GroupName, Operation, OperationError, Outcome, PeerId,
     Response, SubscribeOptions, Subscription,
 };
 use listcast_frames::{Command, PEER_ID_HEADER, Reply, ServerItem, binary};
 use listcast_group::{SessionId, SessionTag};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_tungstenite::{
     WebSocketStream, accept_hdr_async,
@@ -23,13 +24,25 @@ struct MockConnection {
 impl MockConnection {
     #[allow(clippy::result_large_err, reason = "the library defines the callback's type")]
     async fn accept(listener: &TcpListener) -> Self {
-        let add_headers = |_: &server::Request, mut response: server::Response| {
+        let authenticator = Authenticator::new(Instant::now(), [(Role::Application, "token".into())].into());
+        let authenticate = |request: &server::Request, _| {
+            let response = server::Response::builder();
+            let Some(authorization) = request.headers().get("authorization") else {
+                let challenge = authenticator.issue_challenge(Instant::now());
+                return Err(response.status(401).header(CHALLENGE_HEADER, challenge).body(None).unwrap());
+            };
+            let grant = authenticator.authenticate(Instant::now(), authorization.to_str().unwrap()).unwrap();
+            let mut response = server::create_response(request).unwrap();
+            response.headers_mut().insert(PROOF_HEADER, grant.proof.unwrap().parse().unwrap());
             response.headers_mut().insert(PEER_ID_HEADER, PeerId::default().to_string().parse().unwrap());
             response.headers_mut().insert("sec-websocket-protocol", binary::SUBPROTOCOL.parse().unwrap());
             Ok(response)
         };
-        let socket = accept_hdr_async(listener.accept().await.unwrap().0, add_headers).await.unwrap();
-        Self { socket, input: Bytes::new() }
+        loop {
+            if let Ok(socket) = accept_hdr_async(listener.accept().await.unwrap().0, authenticate).await {
+                return Self { socket, input: Bytes::new() };
+            }
+        }
     }
 
     async fn read_command(&mut self) -> (u64, Command) {

@@ -2,7 +2,7 @@
 
 use crate::data_directory::{CONTROLLER_STORE, DataDirectory, create_private_directory, get_parent};
 use crate::secret::{create_secret_if_absent, generate_random_bytes, read_secret};
-use crate::{InitOptions, NodeError, load_api_token};
+use crate::{InitOptions, NodeError, load_tokens};
 use listcast_directory::ClusterSettings;
 use listcast_storage::{FileStorage, FileStorageOptions};
 
@@ -31,7 +31,7 @@ pub fn init_cluster(options: InitOptions) -> Result<InitOutcome, NodeError> {
     create_private_directory(get_parent(&options.secret_file))?;
     let is_secret_created = create_secret_if_absent(&options.secret_file)?;
     read_secret(&options.secret_file)?;
-    load_api_token(&options.data_directory)?;
+    load_tokens(&options.data_directory)?;
 
     let (identity_seed, cluster_id) = (data_directory.load_identity()?, generate_random_bytes()?);
     let mut storage = FileStorage::open(options.data_directory.join(CONTROLLER_STORE), FileStorageOptions::default())

@@ -67,5 +67,5 @@ pub use moderation::{MIN_MODERATED_PEER_COUNT, moderate_wake_ups};
 pub use options::{DEFAULT_SITE, InitOptions, NodeOptions};
 pub use pipeline::{MAX_PIPELINE_REQUESTS, RequestSender, ResultReceiver, TaggedResult};
 pub use rotation::SecretFingerprints;
-pub use secret::{load_api_token, read_api_token};
+pub use secret::{load_api_token, load_tokens, read_api_token};
 pub use subscription::Subscription;

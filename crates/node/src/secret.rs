@@ -1,14 +1,15 @@
-//! The cluster secret and the API token.
+//! The cluster secret and the API tokens.
 
 use crate::NodeError;
 use crate::data_directory::{create_file_if_absent, create_private_directory};
+use listcast_auth::{Role, Tokens};
 use std::fs::File;
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub(crate) const MIN_SECRET_BYTES: usize = 16;
 pub(crate) const MAX_SECRET_FILE_BYTES: usize = 64 * 1024;
-const TOKEN_FILE: &str = "api.token";
+const TOKEN_FILE: &str = Role::Application.token_file_name();
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Returns the bearer token of the local API. Creates `data_directory` and its `api.token` if they are absent.
@@ -19,9 +20,26 @@ pub fn load_api_token(data_directory: impl AsRef<Path>) -> Result<String, NodeEr
     read_api_token(data_directory)
 }
 
+/// Returns the tokens of all roles. Creates `data_directory` and their files if they are absent.
+pub fn load_tokens(data_directory: impl AsRef<Path>) -> Result<Tokens, NodeError> {
+    let mut tokens = Tokens::from([(Role::Application, load_api_token(&data_directory)?)]);
+    for role in [Role::Monitor, Role::Operator] {
+        let path = data_directory.as_ref().join(role.token_file_name());
+        match create_secret_if_absent(&path) {
+            Ok(_) => tokens.extend([(role, read_token(path)?)]),
+            // A node on a full disk still has data to serve.
+            Err(error) => tracing::warn!(%error, "the API has no token for the role {role:?}"),
+        }
+    }
+    Ok(tokens)
+}
+
 /// Returns the bearer token in `data_directory`, and creates nothing.
 pub fn read_api_token(data_directory: impl AsRef<Path>) -> Result<String, NodeError> {
-    let path = data_directory.as_ref().join(TOKEN_FILE);
+    read_token(data_directory.as_ref().join(TOKEN_FILE))
+}
+
+fn read_token(path: PathBuf) -> Result<String, NodeError> {
     String::from_utf8(read_trimmed_file(&path)?)
         .ok()
         .filter(|token| !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic()))

@@ -84,6 +84,18 @@ pub(super) async fn read_body(body: Body) -> Result<Bytes, OperationError> {
     Ok(content.into())
 }
 
+/// Reads a JSON object, whatever the content type. An empty body stands for `{}`.
+pub(super) async fn read_json_body<T: DeserializeOwned>(body: Body) -> Result<T, OperationError> {
+    let content = read_body(body).await?;
+    let json = match content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&content).trim_ascii_start() {
+        [] => b"{}",
+        json @ [b'{', ..] => json,
+        // Serde would also accept an array as a struct.
+        _ => return Err(refuse_invalid("the request body must be a JSON object")),
+    };
+    serde_json::from_slice(json).map_err(|error| refuse_invalid(format!("invalid JSON body: {error}")))
+}
+
 /// The router's decoder keeps an invalid escape as text, so `%zz` and `%25zz` would name the same group.
 fn validate_percent_encoding(path: &str) -> Result<(), OperationError> {
     let is_escape =

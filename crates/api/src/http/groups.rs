@@ -2,7 +2,7 @@
 
 use super::{
     ApiError, SharedState,
-    extract::{GroupPath, GroupTarget, TimeoutQuery, parse_query, read_body},
+    extract::{GroupPath, GroupTarget, TimeoutQuery, parse_query, read_body, read_json_body},
 };
 use crate::{metrics::RequestTimer, state::ApiState, trace::run_trace};
 use axum::{
@@ -17,7 +17,7 @@ use listcast_frames::{
     },
     refuse_invalid,
 };
-use listcast_group::{Operation, OperationError, Request};
+use listcast_group::{Operation, Request};
 use listcast_wire::PeerId;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -26,7 +26,7 @@ type OperationResult = Result<Json<ResponseBody>, ApiError>;
 
 /// A new group.
 #[derive(Default, Deserialize, ToSchema)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 struct CreateBody {
     /// The peer IDs of the first members. The creator is a member only if it is listed.
     #[schema(value_type = Vec<String>)]
@@ -49,7 +49,7 @@ struct PageQuery {
 #[utoipa::path(put, path = "/v1/groups/{name}", params(GroupPath, TimeoutQuery), request_body = CreateBody,
     responses((status = OK, body = FirstSequenceBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn create_group(state: SharedState, target: GroupTarget, body: Body) -> OperationResult {
-    let CreateBody { members, open } = parse_create_body(&read_body(body).await?)?;
+    let CreateBody { members, open } = read_json_body(body).await?;
     submit_operation(&state, target, Operation::Create { members, is_open: open }).await
 }
 
@@ -138,15 +138,6 @@ pub(super) async fn send_message(
     responses((status = OK, body = TraceBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn trace_group(state: SharedState, target: GroupTarget) -> Result<Json<TraceBody>, ApiError> {
     Ok(Json(run_trace(&state.node, target.group).await?))
-}
-
-fn parse_create_body(body: &[u8]) -> Result<CreateBody, OperationError> {
-    match body.trim_ascii_start().first() {
-        None => Ok(CreateBody::default()),
-        Some(b'{') => serde_json::from_slice(body).map_err(|error| refuse_invalid(format!("malformed JSON: {error}"))),
-        // Serde would also accept an array as a struct.
-        Some(_) => Err(refuse_invalid("the request body must be a JSON object")),
-    }
 }
 
 async fn submit_operation(state: &ApiState, target: GroupTarget, operation: Operation) -> OperationResult {

@@ -5,6 +5,12 @@ use axum::{Json, http::header::CONTENT_TYPE, response::IntoResponse};
 use listcast_frames::json::{EmptyBody, ErrorBody};
 use listcast_group::{ErrorCode, OperationError};
 
+/// Succeeds while the process runs. It needs no token.
+#[utoipa::path(get, path = "/livez", security(()), responses((status = OK, body = EmptyBody)))]
+pub(super) async fn get_liveness() -> Json<EmptyBody> {
+    Json(EmptyBody {})
+}
+
 /// Succeeds once the peer is admitted and can serve. It needs no token.
 #[utoipa::path(get, path = "/healthz", security(()),
     responses((status = OK, body = EmptyBody), (status = SERVICE_UNAVAILABLE, body = ErrorBody)))]

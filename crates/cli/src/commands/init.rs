@@ -1,7 +1,7 @@
 //! `listcast init`.
 
-use crate::output::Output;
-use listcast_node::{ClusterSettings, InitOptions, init_cluster};
+use crate::{duration::parse_duration, expected_settings, output::Output};
+use listcast_node::{ClusterSettings, InitOptions, NodeError, init_cluster};
 use std::{path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]
@@ -19,7 +19,7 @@ pub struct InitArguments {
     #[arg(long, env = "LISTCAST_WRITE_QUORUM")]
     write_quorum: Option<u8>,
     /// The time without progress after which a member's messages expire
-    #[arg(long, env = "LISTCAST_RETENTION", default_value = "24h", value_parser = humantime::parse_duration)]
+    #[arg(long, env = "LISTCAST_RETENTION", default_value = "24h", value_parser = parse_duration)]
     retention: Duration,
     /// The initial number of shards
     #[arg(long, env = "LISTCAST_SHARDS", default_value_t = ClusterSettings::default().initial_shard_count)]
@@ -41,7 +41,16 @@ pub fn run_init(arguments: InitArguments, output: Output) -> anyhow::Result<()> 
     };
     let start_command =
         format!("listcast node --data-dir {data_directory:?} --secret-file {secret_file:?} --listen IP:PORT");
-    let cluster = init_cluster(InitOptions { data_directory, secret_file, settings })?;
+    let options = InitOptions { data_directory: data_directory.clone(), secret_file, settings: settings.clone() };
+    let cluster = match init_cluster(options) {
+        Err(NodeError::AlreadyInitialized(_) | NodeError::DirectoryInUse(_)) => {
+            expected_settings::verify_repeated_init(&data_directory, &settings)?;
+            let text = format!("{data_directory:?} is already initialized; nothing has changed");
+            return Ok(output.print_result(&serde_json::json!({ "is_already_initialized": true }), text)?);
+        }
+        result => result?,
+    };
+    expected_settings::record_settings(&data_directory, &settings);
     let mut text = format!("created cluster {}; start its first node with:\n  {start_command}", cluster.cluster_id);
     if replicas > 1 {
         text += "\nit accepts operations once a node on a second host has joined with --seed; a cluster of one host \

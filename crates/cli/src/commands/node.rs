@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
 use listcast_api::ApiServer;
 use listcast_frames::NodeAddresses;
-use listcast_node::{MulticastSource, Node, NodeOptions, load_api_token};
+use listcast_node::{MulticastSource, Node, NodeOptions, load_tokens};
 use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
@@ -57,6 +57,8 @@ pub struct NodeArguments {
     /// Vote for a controller leader although this node's disk was lost; may lose data if another disk is an old copy
     #[arg(long, env = "LISTCAST_FORCE_CONTROLLER_VOTE", value_parser = FalseyValueParser::new())]
     force_controller_vote: bool,
+    #[command(flatten)]
+    expected_settings: crate::expected_settings::ExpectedSettings,
 }
 
 pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
@@ -65,11 +67,12 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let api_address = arguments.api.unwrap_or((Ipv4Addr::LOCALHOST, arguments.listen.port()).into());
     let listener = TcpListener::bind(api_address).await.with_context(|| format!("cannot bind --api {api_address}"))?;
     let data_directory = arguments.data_directory.clone();
+    let expected_settings = arguments.expected_settings.clone();
     let node = Node::start(arguments.into_node_options()).await?;
     #[cfg(target_os = "linux")]
     tokio::spawn(crate::scheduling::select_scheduling_policy(node.clone()));
     let api = listener.local_addr()?;
-    let server = ApiServer::start(listener, node.clone(), load_api_token(&data_directory)?);
+    let server = ApiServer::start(listener, node.clone(), load_tokens(&data_directory)?);
     let api_socket =
         server.add_unix_socket().inspect_err(|error| tracing::debug!(%error, "the API has no Unix socket"));
     let addresses = NodeAddresses { listen: node.local_address(), api, api_socket: api_socket.ok() };
@@ -88,6 +91,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         _ = node.wait_until_stopped() => {}
         () = log_admission_delay(&node) => {}
         () = stop_signal.wait() => {}
+        Err(error) = expected_settings.verify(&node, &data_directory) => return server.shutdown().await.map(|()| Err(error))?,
     }
     Ok(server.shutdown().await?)
 }

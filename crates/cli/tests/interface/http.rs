@@ -153,3 +153,23 @@ async fn malformed_datagrams_do_not_disturb_a_node() {
     }
     assert_eq!(http.call_ok("POST /v1/groups/room/messages", "").await, json!({"sequence": 1}));
 }
+
+#[tokio::test]
+async fn unknown_fields_and_query_parameters_are_refused_by_name() {
+    let cluster = start_cluster(1).await;
+    let http = HttpClient::new(&cluster, 0);
+    http.call_ok("PUT /v1/groups/room?timeout_ms=60000", "").await;
+    for (route, request_body, name) in [
+        ("PUT /v1/groups/new", r#"{"is_open": true}"#, "is_open"),
+        ("PUT /v1/groups/new?open=true", "", "open"),
+        ("POST /v1/groups/room/messages?idempotency_key=1", "a", "idempotency_key"),
+        ("GET /v1/groups/room/members?limit=1&offset=1", "", "offset"),
+        ("GET /v1/peers?state=down", "", "state"),
+    ] {
+        let (_, body) = http.call(route, request_body).await;
+        assert_refused(&body, "invalid_request");
+        assert!(body["message"].as_str().unwrap().contains(name), "{route}: {body}");
+    }
+    assert_refused(&http.call("GET /v1/groups/new", "").await.1, "group_not_found");
+    assert_eq!(http.call_ok("GET /v1/groups/room", "").await["last_sequence"], 0);
+}

@@ -5,4 +5,5 @@ mod commands;
 mod http;
 mod startup;
 mod support;
+mod tokens;
 mod websocket;

@@ -32,9 +32,13 @@ async fn init_runs_once_and_node_never_creates_a_cluster() {
     assert_failure(&run(&["init", "--data-dir", "a", "--write-quorum", "6"]).await, 1, "--write-quorum");
     assert_failure(&run(&["init", "--data-dir", "a", "--retention", "5"]).await, 2, "--retention");
     assert!(run(&["init", "--data-dir", "a", "--replicas", "3", "--retention", "5s"]).await.status.success());
-    for file in ["secret", "a/identity.key", "a/api.token"] {
+    for file in ["secret", "a/identity.key", "a/monitor.token", "a/api.token", "a/operator.token"] {
         assert_eq!(fs::metadata(directory.path().join(file)).unwrap().permissions().mode() & 0o777, 0o600, "{file}");
     }
+    let identity = fs::read(directory.path().join("a/identity.key")).unwrap();
+    let repeated = run(&["init", "--data-dir", "a", "--replicas", "3", "--retention", "5s"]).await;
+    assert!(repeated.status.success() && String::from_utf8_lossy(&repeated.stdout).contains("nothing has changed"));
+    assert_eq!(fs::read(directory.path().join("a/identity.key")).unwrap(), identity);
     assert_failure(&run(&["init", "--data-dir", "a"]).await, 1, "already initialized");
     assert_failure(&run(&["node", "--data-dir", "b", "--listen", "127.0.0.1:0"]).await, 1, "--seed");
 }

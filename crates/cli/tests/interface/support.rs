@@ -74,6 +74,14 @@ impl HttpClient {
         Self { node: cluster.get_node(index).unwrap(), client }
     }
 
+    /// Uses the token in the node's file `file_name`.
+    pub fn with_token_file(cluster: &LocalCluster, index: usize, file_name: &str) -> Self {
+        let mut http = Self::new(cluster, index);
+        let token = std::fs::read_to_string(cluster.get_data_directory(index).join(file_name)).unwrap();
+        http.node.api_token = token.trim().to_owned();
+        http
+    }
+
     /// `route` is a method and a path.
     pub fn build_request(&self, route: &str) -> reqwest::RequestBuilder {
         let (method, path) = route.split_once(' ').unwrap();

@@ -102,3 +102,16 @@ async fn bash_completes_subcommands_and_options() {
         assert_eq!(String::from_utf8_lossy(&output.stdout), expected);
     }
 }
+
+#[tokio::test]
+async fn node_refuses_a_cluster_setting_that_was_changed_in_the_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("listcast.toml");
+    let text = "data-dir = 'data'\nsecret-file = 'secret'\nlisten = '127.0.0.1:0'\nreplicas = 1\nretention = '2 days'";
+    fs::write(&path, text).unwrap();
+    assert!(run_command(&mut create_configured_command(&path, &["init"])).await.status.success());
+    fs::write(&path, text.replace("2 days", "1h")).unwrap();
+    for subcommand in ["node", "init"] {
+        assert_failure(&run_command(&mut create_configured_command(&path, &[subcommand])).await, 1, "retention");
+    }
+}

@@ -43,7 +43,7 @@ async fn revoked_peer_exits_and_is_not_admitted_again() {
     let load = Load::start(&cluster, 3).await;
     let peer_id = cluster.get_peer_id(3).await.unwrap().to_string();
     assert_failure(&run_on_node(&cluster, 3, &["peer", "revoke", &peer_id]).await, 3, "its own peer");
-    let http = HttpClient::new(&cluster, 0);
+    let http = HttpClient::with_token_file(&cluster, 0, "operator.token");
     assert_refused(&http.call("POST /v1/peers/abc/revoke", "").await.1, "invalid_request");
 
     parse_results(&run_on_node(&cluster, 0, &["peer", "revoke", &peer_id]).await);

@@ -13,7 +13,7 @@ use std::{fs, os::unix::fs::PermissionsExt};
 /// Returns 3 nodes with a write quorum of 2. Their only shard has one message, one erased disk and two restarted logs.
 async fn start_blocked_cluster() -> LocalCluster {
     let cluster = LocalCluster::start(LocalClusterOptions { shard_count: Some(1), ..create_options(3) }).await.unwrap();
-    let http = HttpClient::new(&cluster, 0);
+    let http = HttpClient::with_token_file(&cluster, 0, "operator.token");
     let members = json!({"members": [cluster.get_peer_id(0).await.unwrap()]});
     http.call_ok("PUT /v1/groups/room", members.to_string()).await;
     http.call_ok("POST /v1/groups/room/messages", "before").await;
@@ -44,7 +44,7 @@ async fn start_blocked_cluster() -> LocalCluster {
 #[tokio::test]
 async fn blocked_shard_serves_again_only_after_forced_recovery() {
     let cluster = start_blocked_cluster().await;
-    let http = HttpClient::new(&cluster, 0);
+    let http = HttpClient::with_token_file(&cluster, 0, "operator.token");
     let erased_peer = cluster.get_peer_id(2).await.unwrap();
     wait_until(async || {
         let outage = &http.call("GET /v1/cluster", "").await.1["unavailable_shards"][0];

@@ -1,0 +1,37 @@
+//! Authenticates requests, and checks the rights of their tokens. A handler finds the `Role` in the extensions.
+
+use super::{ApiError, SharedState, dashboard::is_dashboard_path};
+use axum::{
+    extract::Request,
+    http::header::AUTHORIZATION,
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use listcast_auth::{CHALLENGE_HEADER, Grant, PROOF_HEADER, Role};
+use std::time::Instant;
+
+pub(super) async fn authenticate_request(state: SharedState, mut request: Request, next: Next) -> Response {
+    let path = request.uri().path();
+    if matches!(path, "/healthz" | "/livez") || is_dashboard_path(path) {
+        return next.run(request).await;
+    }
+    let authorization = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let now = Instant::now();
+    match state.authenticator.authenticate(now, authorization.unwrap_or_default()) {
+        Ok(Grant { role, proof }) => {
+            request.extensions_mut().insert(role);
+            (proof.map(|proof| [(PROOF_HEADER, proof)]), next.run(request).await).into_response()
+        }
+        Err(error) => {
+            ([(CHALLENGE_HEADER, state.authenticator.issue_challenge(now))], ApiError::from(error)).into_response()
+        }
+    }
+}
+
+/// Runs only for a request that has a route. One without a role is for a public path.
+pub(super) async fn authorize_request(request: Request) -> Result<Request, ApiError> {
+    if let Some(role) = request.extensions().get::<Role>() {
+        role.require(Role::required_for(request.method().as_str(), request.uri().path()))?;
+    }
+    Ok(request)
+}

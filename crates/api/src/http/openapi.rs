@@ -1,0 +1,111 @@
+//! The OpenAPI description. It is also the list of the query parameters that each route accepts.
+
+use super::{ApiError, groups, peers, secret, shards, status};
+use crate::stream;
+use axum::{
+    extract::{MatchedPath, Request},
+    http::Method,
+};
+use listcast_frames::refuse_invalid;
+use std::{collections::HashMap, sync::LazyLock};
+use utoipa::{
+    Modify, OpenApi,
+    openapi::{
+        PathItem, RefOr,
+        path::{Operation, ParameterIn},
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+
+/// The names of the query parameters by method and path template.
+static QUERY_PARAMETERS: LazyLock<HashMap<(Method, String), Vec<String>>> = LazyLock::new(|| {
+    let mut names = HashMap::new();
+    for (path, item) in &mut ApiDescription::openapi().paths.paths {
+        for (method, operation) in list_operations(item) {
+            let parameters =
+                operation.parameters.take().into_iter().flatten().filter_map(|parameter| match parameter {
+                    RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => Some(parameter.name),
+                    _ => None,
+                });
+            names.insert((method, path.clone()), parameters.collect());
+        }
+    }
+    names
+});
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "listcast", description = "The local API of a listcast node."),
+    modifiers(&BearerScheme, &ResponseDescriptions),
+    security(("bearer" = [])),
+    paths(
+        status::get_liveness,
+        status::get_health,
+        status::get_metrics,
+        status::get_status,
+        status::get_cluster,
+        peers::list_peers,
+        peers::revoke_peer,
+        peers::drain_node,
+        secret::reload_secret,
+        shards::recover_shard,
+        groups::create_group,
+        groups::describe_group,
+        groups::delete_group,
+        groups::list_members,
+        groups::add_member,
+        groups::remove_member,
+        groups::add_admin,
+        groups::remove_admin,
+        groups::send_message,
+        groups::trace_group,
+        stream::open_stream,
+    )
+)]
+pub(super) struct ApiDescription;
+
+struct BearerScheme;
+
+impl Modify for BearerScheme {
+    fn modify(&self, description: &mut utoipa::openapi::OpenApi) {
+        let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        description.components.get_or_insert_default().add_security_scheme("bearer", scheme);
+    }
+}
+
+/// OpenAPI requires a description of each response.
+struct ResponseDescriptions;
+
+impl Modify for ResponseDescriptions {
+    fn modify(&self, description: &mut utoipa::openapi::OpenApi) {
+        let operations = description.paths.paths.values_mut().flat_map(list_operations);
+        for (status, response) in operations.flat_map(|(_, operation)| &mut operation.responses.responses) {
+            if let RefOr::T(response) = response
+                && response.description.is_empty()
+            {
+                let text = if status == "200" { "Success." } else { "An error with its code and outcome." };
+                response.description = text.into();
+            }
+        }
+    }
+}
+
+fn list_operations(item: &mut PathItem) -> impl Iterator<Item = (Method, &mut Operation)> {
+    let PathItem { get, put, post, patch, delete, .. } = item;
+    [(Method::GET, get), (Method::PUT, put), (Method::POST, post), (Method::PATCH, patch), (Method::DELETE, delete)]
+        .into_iter()
+        .filter_map(|(method, operation)| Some((method, operation.as_mut()?)))
+}
+
+/// Refuses a query parameter that the route does not describe, because ignoring it could change the request's meaning.
+pub(super) async fn validate_query(route: MatchedPath, request: Request) -> Result<Request, ApiError> {
+    if request.uri().query().is_some()
+        && let Some(names) = QUERY_PARAMETERS.get(&(request.method().clone(), route.as_str().to_owned()))
+    {
+        let parameters: Vec<(String, String)> = super::extract::parse_query(request.uri())?;
+        if let Some((name, _)) = parameters.iter().find(|(name, _)| !names.contains(name)) {
+            return Err(refuse_invalid(format!("unknown query parameter {name:?}; the route accepts {names:?}")).into());
+        }
+    }
+    Ok(request)
+}

@@ -1,0 +1,53 @@
+//! What each token may do.
+
+use listcast_group::{ErrorCode, OperationError};
+use std::collections::BTreeMap;
+
+/// A node's tokens.
+pub type Tokens = BTreeMap<Role, String>;
+
+/// The rights of a token. Each role includes the lower ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// Reads metrics, status, peers and group summaries, but no payload.
+    Monitor,
+    /// Acts as the node's peer.
+    Application,
+    /// Changes the cluster, and acts as an admin of any group.
+    Operator,
+}
+
+impl Role {
+    /// All roles in ascending order.
+    pub const ALL: [Self; 3] = [Self::Monitor, Self::Application, Self::Operator];
+
+    /// Returns the name of the file in a data directory that holds the role's token.
+    pub const fn token_file_name(self) -> &'static str {
+        match self {
+            Self::Monitor => "monitor.token",
+            Self::Application => "api.token",
+            Self::Operator => "operator.token",
+        }
+    }
+
+    /// Returns the lowest role that may make an HTTP request. `path` is percent-encoded, and may have a query.
+    pub fn required_for(method: &str, path: &str) -> Self {
+        let segments: Vec<_> = path.split('?').next().unwrap_or(path).split('/').skip(1).take(4).collect();
+        match (matches!(method, "GET" | "HEAD"), segments.as_slice()) {
+            (true, ["v1", "stream"]) => Self::Application,
+            (true, ["v1", "groups", _, "messages" | "state"]) | (false, ["v1", "groups", ..]) => Self::Application,
+            (true, _) => Self::Monitor,
+            (false, _) => Self::Operator,
+        }
+    }
+
+    /// Refuses as `forbidden` unless this role includes `required_role`.
+    pub fn require(self, required_role: Self) -> Result<(), OperationError> {
+        if self >= required_role {
+            return Ok(());
+        }
+        let (required_file, file) = (required_role.token_file_name(), self.token_file_name());
+        let message = format!("the request needs the token of {required_file}, and has that of {file}");
+        Err(OperationError::refused(ErrorCode::Forbidden, message))
+    }
+}

@@ -1,0 +1,100 @@
+//! Detects an edit of an option of `init` that would have no effect, because the cluster exists already.
+//!
+//! The data directory records the settings with which the configuration last agreed. That distinguishes an edited file,
+//! which is an error, from a setting that an operator has changed in the cluster, which must not stop a restarted node.
+
+use crate::duration::parse_duration;
+use anyhow::ensure;
+use listcast_node::{ClusterSettings, Node};
+use std::{collections::BTreeMap, fs, path::Path, time::Duration};
+
+const RECORD_FILE_NAME: &str = "settings.json";
+
+/// The values as text, by the name of their option.
+type Values = BTreeMap<String, String>;
+
+/// The options of `init`, as `node` finds them in a shared configuration file or environment.
+#[derive(Clone, clap::Args)]
+pub struct ExpectedSettings {
+    #[arg(long, hide = true, env = "LISTCAST_REPLICAS")]
+    replicas: Option<u8>,
+    #[arg(long, hide = true, env = "LISTCAST_WRITE_QUORUM")]
+    write_quorum: Option<u8>,
+    #[arg(long, hide = true, env = "LISTCAST_RETENTION", value_parser = parse_duration)]
+    retention: Option<Duration>,
+    #[arg(long, hide = true, env = "LISTCAST_SHARDS")]
+    shards: Option<u32>,
+    #[arg(long, hide = true, env = "LISTCAST_MAX_PAYLOAD_BYTES")]
+    max_payload_bytes: Option<u32>,
+}
+
+impl ExpectedSettings {
+    /// Waits until `node` is admitted, and fails if a configured value is new and differs from the cluster's.
+    pub async fn verify(&self, node: &Node, data_directory: &Path) -> anyhow::Result<()> {
+        let (Ok(()), Ok(directory)) = (node.wait_until_ready().await, node.get_directory().await) else {
+            return Ok(());
+        };
+        let settings = directory.settings();
+        let (actual_values, recorded_values) = (format_values(settings), read_record(data_directory));
+        let expected_values = format_values(&self.override_settings(settings.clone()));
+        for (key, value) in expected_values.iter().filter(|(key, value)| actual_values[*key] != **value) {
+            let message = format!(
+                "the configuration has {key} = {value}, but the cluster has {}; only `init` applies that key, so remove \
+                 it, and use `listcast cluster settings` to change a running cluster",
+                actual_values[key]
+            );
+            ensure!(recorded_values.get(key) == Some(value), message);
+            tracing::warn!("{message}");
+        }
+        if expected_values == actual_values && recorded_values != actual_values {
+            record_settings(data_directory, settings);
+        }
+        Ok(())
+    }
+
+    fn override_settings(&self, settings: ClusterSettings) -> ClusterSettings {
+        ClusterSettings {
+            replica_count: self.replicas.unwrap_or(settings.replica_count),
+            write_quorum: self.write_quorum.unwrap_or(settings.write_quorum),
+            retention: self.retention.unwrap_or(settings.retention),
+            initial_shard_count: self.shards.unwrap_or(settings.initial_shard_count),
+            max_payload_bytes: self.max_payload_bytes.unwrap_or(settings.max_payload_bytes),
+            ..settings
+        }
+    }
+}
+
+/// Fails if `settings` differ from those with which `data_directory` was initialized.
+pub fn verify_repeated_init(data_directory: &Path, settings: &ClusterSettings) -> anyhow::Result<()> {
+    let recorded_values = read_record(data_directory);
+    for (key, value) in format_values(settings) {
+        let recorded_value = recorded_values.get(&key).unwrap_or(&value);
+        ensure!(
+            *recorded_value == value,
+            "{data_directory:?} is already initialized with --{key} {recorded_value}, got {value}"
+        );
+    }
+    Ok(())
+}
+
+/// A failure is only logged, because a node on a full disk still has data to serve.
+pub fn record_settings(data_directory: &Path, settings: &ClusterSettings) {
+    let path = data_directory.join(RECORD_FILE_NAME);
+    if let Err(error) = fs::write(&path, serde_json::json!(format_values(settings)).to_string()) {
+        tracing::warn!(%error, ?path, "cannot record the cluster's settings");
+    }
+}
+
+fn read_record(data_directory: &Path) -> Values {
+    serde_json::from_slice(&fs::read(data_directory.join(RECORD_FILE_NAME)).unwrap_or_default()).unwrap_or_default()
+}
+
+fn format_values(settings: &ClusterSettings) -> Values {
+    Values::from([
+        ("replicas".into(), settings.replica_count.to_string()),
+        ("write-quorum".into(), settings.write_quorum.to_string()),
+        ("retention".into(), format!("{:?}", settings.retention)),
+        ("shards".into(), settings.initial_shard_count.to_string()),
+        ("max-payload-bytes".into(), settings.max_payload_bytes.to_string()),
+    ])
+}
