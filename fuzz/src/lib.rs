@@ -4,7 +4,7 @@
 pub mod harness;
 
 use listcast_directory::testing::create_admission;
-use listcast_directory::{Change, ClusterSettings, Context, Delta, Directory, ShardId};
+use listcast_directory::{Change, ClusterSettings, Context, Directory, ShardId};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
 use std::sync::LazyLock;
 
@@ -18,7 +18,7 @@ static DIRECTORY: LazyLock<Directory> = LazyLock::new(|| {
     let settings = ClusterSettings { replica_count: 1, write_quorum: 1, initial_shard_count: 1, ..Default::default() };
     let mut directory = Directory::new([0; 16], settings);
     directory
-        .apply_delta(&Delta { version: 1, changes: (0..8).map(admit_peer).chain([set_primary]).collect() })
+        .apply_changes((0..8).map(admit_peer).chain([set_primary]).collect())
         .unwrap();
     directory
 });

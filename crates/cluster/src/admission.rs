@@ -21,6 +21,9 @@ pub enum FatalError {
     /// An operator has revoked the identity.
     #[error("this peer's identity has been revoked")]
     Revoked,
+    /// An operator has decommissioned the peer.
+    #[error("this peer has been decommissioned")]
+    Decommissioned,
     /// The site or host name is too long.
     #[error("the site or host name is longer than {MAX_NAME_BYTES} bytes")]
     NameTooLong,
@@ -134,7 +137,8 @@ impl Admission {
             Refusal::Revoked => self.fatal_error = Some(FatalError::Revoked),
             Refusal::WrongCluster if self.endpoint.is_none() => self.fatal_error = Some(FatalError::WrongCluster),
             Refusal::NameTooLong => self.fatal_error = Some(FatalError::NameTooLong),
-            Refusal::DirectoryFull => self.progress = Progress::Refused(refusal),
+            Refusal::Decommissioned => self.fatal_error = Some(FatalError::Decommissioned),
+            Refusal::DirectoryFull | Refusal::Diverged => self.progress = Progress::Refused(refusal),
             // A restart takes the identity over, so it needs both the removal in the directory (the leader may be
             // deposed and behind) and the leader's word that no newer process followed (the directory may be behind).
             Refusal::NotAdmitted => self.needs_restart |= self.is_removed,
@@ -146,7 +150,15 @@ impl Admission {
     pub fn check_entry(&mut self, directory: &Directory, local: Endpoint, local_id: PeerId) {
         match directory.find_index(&local_id).and_then(|index| directory.get_peer(index)) {
             Some(record) if record.incarnation == local.incarnation => {}
+            // The restored directory may have lost this process's admission.
+            record
+                if record.map_or(0, |record| record.incarnation).max(local.incarnation)
+                    < directory.restored_version() =>
+            {
+                self.needs_restart = true;
+            }
             Some(_) => self.fatal_error = Some(FatalError::Superseded),
+            None if directory.is_decommissioned(&local_id) => self.fatal_error = Some(FatalError::Decommissioned),
             None if directory.is_revoked(&local_id) => self.fatal_error = Some(FatalError::Revoked),
             None => self.is_removed = true,
         }

@@ -163,13 +163,13 @@ impl ConditionReporter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use listcast_directory::{ClusterSettings, Delta, testing::create_admission};
+    use listcast_directory::{ClusterSettings, testing::create_admission};
     use listcast_wire::PeerIndex;
     use rand::SeedableRng;
 
     fn is_request_due(reporter: &mut ConditionReporter, second: u64) -> bool {
         let mut directory = Directory::new([0; 16], ClusterSettings::default());
-        directory.apply_delta(&Delta { version: 1, changes: vec![create_admission(0, "main", 0)] }).unwrap();
+        directory.apply_changes(vec![create_admission(0, "main", 0)]).unwrap();
         let (local, mut random) = (Endpoint { index: PeerIndex(0), incarnation: 1 }, SmallRng::seed_from_u64(0));
         reporter.poll_request(Time(second * 1_000_000), &directory, local, &mut random).is_some()
     }

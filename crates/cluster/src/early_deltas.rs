@@ -58,7 +58,7 @@ mod tests {
         let mut early = EarlyDeltas::default();
         for version in (2..100).rev().chain(2..100) {
             let changes = vec![Change::SetControllers { controllers: vec![PeerIndex(0); 50_000] }];
-            early.insert_delta(Delta { version, changes });
+            early.insert_delta(Delta { version, parent_hash: [0; 3], changes });
         }
         // Ten deltas of 200 kB fit.
         assert!((3..100).filter(|&version| early.take_delta(version).is_some()).eq(3..12));

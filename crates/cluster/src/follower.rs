@@ -69,9 +69,12 @@ impl Follower {
         self.apply_early_deltas(now, statistics);
     }
 
-    /// Returns whether `snapshot` belongs to this cluster and is ahead of the directory.
+    /// Returns whether `snapshot` belongs to this cluster and descends from the directory.
     pub fn is_newer_snapshot(&self, snapshot: &Directory) -> bool {
-        snapshot.version() > self.version() && self.cluster_id.is_none_or(|expected| expected == snapshot.cluster_id())
+        let position = self.directory.as_ref().and_then(Directory::get_position);
+        snapshot.version() > self.version()
+            && position.is_none_or(|position| snapshot.contains_position(&position))
+            && self.cluster_id.is_none_or(|expected| expected == snapshot.cluster_id())
     }
 
     /// Replaces the directory if `snapshot` is newer.

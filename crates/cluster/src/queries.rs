@@ -1,7 +1,7 @@
 //! Operators' requests to the controllers: the cluster status, revocations and forced recoveries.
 
 use crate::retry::Retry;
-use listcast_directory::control::ToController;
+use listcast_directory::control::{CommandError, ToController};
 use listcast_wire::Time;
 use rand::rngs::SmallRng;
 use std::collections::VecDeque;
@@ -19,9 +19,9 @@ pub enum QueryError {
     /// The request may have been received.
     #[error("the controllers did not answer within {QUERY_TIMEOUT:?}")]
     TimedOut,
-    /// The request no longer applies. An earlier copy of it may be the cause.
-    #[error("the state of the cluster changed during the request; check the status")]
-    Conflict,
+    /// The controllers refused the command.
+    #[error(transparent)]
+    Refused(CommandError),
 }
 
 struct Query {

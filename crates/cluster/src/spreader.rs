@@ -111,7 +111,7 @@ mod tests {
         let (mut spreader, mut batches) = (Spreader::default(), Vec::new());
         for version in 0..10 * rate {
             let changes = vec![Change::Restart { index: PeerIndex(100_000), exchange_key: [1; 32] }];
-            spreader.add_delta(Delta { version, changes });
+            spreader.add_delta(Delta { version, parent_hash: [0; 3], changes });
             batches.extend(spreader.poll_batch(Time(version * 1_000_000 / rate), 150_000));
         }
         batches.extend(spreader.poll_batch(Time(11_000_000), 150_000));

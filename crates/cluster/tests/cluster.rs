@@ -27,12 +27,20 @@ fn create_directory(peer_count: u32) -> Directory {
     let changes =
         (0..peer_count).map(create_change).chain([Change::SetControllers { controllers: vec![PeerIndex(0)] }]);
     let mut directory = Directory::new(CLUSTER_ID, ClusterSettings::default());
-    directory.apply_delta(&Delta { version: 1, changes: changes.collect() }).unwrap();
+    directory.apply_changes(changes.collect()).unwrap();
     directory
 }
 
-fn create_delta(version: u64) -> Delta {
-    Delta { version, changes: vec![Change::Remove { index: PeerIndex(1 << 20) }] }
+/// Returns a part of the history that follows `create_directory(peer_count)`.
+fn create_deltas(peer_count: u32, versions: std::ops::RangeInclusive<u64>) -> Vec<Delta> {
+    let mut directory = create_directory(peer_count);
+    let deltas =
+        (2..=*versions.end()).map(|_| directory.apply_changes(vec![Change::Remove { index: PeerIndex(1 << 20) }]));
+    deltas.map(Result::unwrap).filter(|delta| versions.contains(&delta.version)).collect()
+}
+
+fn create_delta(peer_count: u32, version: u64) -> Delta {
+    create_deltas(peer_count, version..=version).remove(0)
 }
 
 fn take_outputs(cluster: &mut Cluster, now: Time) -> Vec<ClusterOutput> {
@@ -46,6 +54,7 @@ fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
     let (site, host) = ("main".into(), "host".into());
     let admission = AdmissionRequest {
         has_directory: true,
+        position: None,
         nonce: 1,
         address,
         site,
@@ -100,7 +109,7 @@ fn snapshot_download_follows_a_directory_that_changes_meanwhile() {
     let mut client = admit_peer(2, None);
     for version in 2..5 {
         exchange_messages(&mut client, &mut server, Time(0));
-        server.handle_spread_deltas(Time(0), vec![create_delta(version)]);
+        server.handle_spread_deltas(Time(0), vec![create_delta(15_000, version)]);
         assert!(!client.is_ready());
     }
     while exchange_messages(&mut client, &mut server, Time(0)) {}
@@ -116,7 +125,7 @@ fn lagging_peer_gets_deltas_within_the_history_and_a_snapshot_beyond_it() {
     for (last_version, now, expected_chunk_count) in cases {
         let directory = create_directory(5);
         let (mut server, mut client) = (admit_peer(1, Some(&directory)), admit_peer(2, Some(&directory)));
-        server.handle_spread_deltas(Time(0), (2..=last_version).map(create_delta).collect());
+        server.handle_spread_deltas(Time(0), create_deltas(5, 2..=last_version));
         server.flush(now);
         client.request_version_from_endpoint(now, create_sender(1).endpoint, last_version);
         // Time advances, because the server limits its rate.
@@ -131,7 +140,7 @@ fn lagging_peer_gets_deltas_within_the_history_and_a_snapshot_beyond_it() {
 #[test]
 fn missed_batch_is_fetched_from_the_same_host() {
     let mut cluster = admit_peer(42, Some(&create_directory(1000)));
-    cluster.handle_spread_deltas(Time(0), vec![create_delta(3)]);
+    cluster.handle_spread_deltas(Time(0), vec![create_delta(1000, 3)]);
     let find_source = |output| match output {
         ClusterOutput::ToPeer { to, message: ClusterMessage::RequestDirectory { .. } } => to.endpoint,
         _ => None,
@@ -166,7 +175,7 @@ fn unanswered_catch_up_keeps_asking_both_the_own_host_and_the_neighbor_that_is_a
 fn reordered_batches_need_no_catch_up() {
     let mut cluster = admit_peer(2, Some(&create_directory(5)));
     for version in [4, 3, 2] {
-        cluster.handle_spread_deltas(Time(0), vec![create_delta(version)]);
+        cluster.handle_spread_deltas(Time(0), vec![create_delta(5, version)]);
         take_outputs(&mut cluster, Time(0));
     }
     assert_eq!(take_outputs(&mut cluster, Time(500_000)), []);
@@ -177,24 +186,30 @@ fn reordered_batches_need_no_catch_up() {
 fn leader_spreads_the_first_delta_at_once_and_batches_the_next() {
     let mut cluster = admit_peer(0, Some(&create_directory(1000)));
     let mut commit_delta = |version| {
-        cluster.handle_committed_delta(Time(0), create_delta(version), true);
+        cluster.handle_committed_delta(Time(0), create_delta(1000, version), true);
         take_outputs(&mut cluster, Time(0))
     };
-    assert_eq!([2, 3, 4].map(&mut commit_delta), [vec![ClusterOutput::Spread(vec![create_delta(2)])], vec![], vec![]]);
+    assert_eq!(
+        [2, 3, 4].map(&mut commit_delta),
+        [vec![ClusterOutput::Spread(vec![create_delta(1000, 2)])], vec![], vec![]]
+    );
     let deadline = cluster.poll_timeout().unwrap();
-    assert_eq!(take_outputs(&mut cluster, deadline), [ClusterOutput::Spread(vec![create_delta(3), create_delta(4)])]);
+    assert_eq!(
+        take_outputs(&mut cluster, deadline),
+        [ClusterOutput::Spread(vec![create_delta(1000, 3), create_delta(1000, 4)])]
+    );
 }
 
 #[test]
 fn new_leader_repeats_the_last_batch_and_what_its_predecessor_did_not_spread() {
     let mut cluster = admit_peer(0, Some(&create_directory(1000)));
-    (2..=5).for_each(|version| cluster.handle_committed_delta(Time(0), create_delta(version), false));
+    (2..=5).for_each(|version| cluster.handle_committed_delta(Time(0), create_delta(1000, version), false));
     for version in [2, 3] {
-        cluster.handle_spread_deltas(Time(0), vec![create_delta(version)]);
+        cluster.handle_spread_deltas(Time(0), vec![create_delta(1000, version)]);
     }
     assert_eq!(take_outputs(&mut cluster, Time(0)), []);
-    cluster.handle_committed_delta(Time(0), create_delta(6), true);
-    assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::Spread((3..=6).map(create_delta).collect())]);
+    cluster.handle_committed_delta(Time(0), create_delta(1000, 6), true);
+    assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::Spread(create_deltas(1000, 3..=6))]);
 }
 
 #[test]
@@ -214,7 +229,7 @@ fn directive_waits_for_its_directory_version() {
     cluster.handle_controller_message(Time(0), create_sender(0), FromController::Shards(directive.clone()));
     let message = ClusterMessage::RequestDirectory { cluster_id: CLUSTER_ID, version: Some(1) };
     assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::ToPeer { to: create_sender(0).into(), message }]);
-    cluster.handle_spread_deltas(Time(0), vec![create_delta(2)]);
+    cluster.handle_spread_deltas(Time(0), vec![create_delta(5, 2)]);
     assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::ToShards(directive)]);
 }
 
@@ -283,7 +298,7 @@ fn only_live_peer_searches_for_a_newer_directory_unless_it_leads() {
 fn few_peers_of_a_large_cluster_search_for_its_leader() {
     let mut directory = create_directory(500);
     let changes = vec![Change::SetState { index: PeerIndex(0), state: PeerState::Down }];
-    directory.apply_delta(&Delta { version: 2, changes }).unwrap();
+    directory.apply_changes(changes).unwrap();
     let ping_count: usize = (1..500).map(|index| count_seed_pings(&mut admit_peer(index, Some(&directory)), 0)).sum();
     assert!((1..50).contains(&ping_count), "{ping_count} pings");
 }

@@ -5,7 +5,7 @@ use listcast_directory::{
     Assignment, ClusterSettings, Delta, DeltaError, Directory, PeerRecord, ShardId, SiteId, SnapshotDecoder,
     SnapshotError,
 };
-use listcast_wire::{DecodeError, PeerId, PeerIndex, encode_into};
+use listcast_wire::{DecodeError, DirectoryVersion, PeerId, PeerIndex, encode_into};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +21,12 @@ pub(crate) type SiteDistances = BTreeMap<(SiteId, SiteId), u32>;
 
 /// The Raft ID of the peer that created the cluster.
 pub(crate) const FOUNDER_ID: RaftId = 1;
+
+/// Returns the version with which a restore continues after `known_version`. The gap exceeds three days of the reference
+/// fleet's changes, and covers the lost versions that no peer has reported.
+pub(crate) fn get_restored_version(known_version: DirectoryVersion) -> DirectoryVersion {
+    known_version.saturating_add(1 << 24)
+}
 
 /// Derives the run ID from the exchange key, which is fresh in every process.
 pub(crate) fn get_run_id(exchange_key: &[u8; 32]) -> RunId {
@@ -98,7 +104,15 @@ impl State {
 
     pub fn apply_batch(&mut self, batch: &Batch) -> Result<(), StateError> {
         for delta in &batch.deltas {
+            let skipped_count = delta.version.saturating_sub(self.directory.version() + 1);
             self.directory.apply_delta(delta)?;
+            // Replicas may hold epochs and revisions of the lost history.
+            for assignment in self.tables.assignments.values_mut().take_while(|_| skipped_count > 0) {
+                let assignment = Arc::make_mut(assignment);
+                assignment.epoch += skipped_count;
+                assignment.revision += skipped_count;
+                assignment.directory_version = delta.version;
+            }
         }
         let tables = &mut self.tables;
         for assignment in &batch.assignments {

@@ -135,6 +135,13 @@ pub enum ShardReport {
         /// The target.
         replica: Endpoint,
     },
+    /// The shard has committed the removal of decommissioned peers. Repeated while the directory lists one of them.
+    Decommissioned {
+        /// The shard.
+        shard: ShardId,
+        /// The directory version up to which it has removed them.
+        version: DirectoryVersion,
+    },
     /// The shard is too large or too busy and should be split.
     Oversized {
         /// The shard.

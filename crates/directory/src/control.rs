@@ -4,29 +4,8 @@
 //! its answer arrives or its effect shows in the directory. Only the leader acts on requests, and it sends only
 //! committed state. Any other peer, controller or not, answers [`FromController::Redirect`]. The leader is also the
 //! first entry of the directory's controller list, so a peer repeats its pending requests when that entry changes.
-//!
-//! Every peer owns a `listcast_controller::Controller`, which is dormant until the leader enrolls it:
-//!
-//! ```text
-//! create_cluster(&mut dyn Storage, founder: PeerId, cluster_id: [u8; 16], ClusterSettings)
-//! Controller::open(now, ControllerOptions, Box<dyn Storage>) -> Result<Controller, StorageError>
-//! ControllerOptions { peer_id, exchange_key, address, seeds, expected_cluster_id, random_seed: u64 }
-//!
-//! handle_request(now, Option<&Directory>, Sender, ToController)
-//! handle_consensus_message(now, Option<&Directory>, Sender, ConsensusMessage)   // opaque, serde
-//! flush(now)   // after each batch of inputs, at poll_timeout and on storage progress
-//! poll_output() -> Option<ControllerOutput>;  poll_timeout() -> Option<Time>
-//! set_seeds(Vec<SocketAddr>);  begin_drain(now);  is_drained();  is_controller();  is_leader();  statistics()
-//! get_directory() -> Option<&Directory>   // the committed directory, on a controller
-//!
-//! ControllerOutput::ToPeer { to: Recipient, message: FromController }   // on Lane::Control
-//! ControllerOutput::ToController { address, lane, message: ConsensusMessage }
-//! ControllerOutput::Delta { delta: Delta, is_leader: bool }   // committed; the leader spreads it
-//! ```
-//!
-//! The `Option<&Directory>` is the peer's own copy. The composition loops back whatever is addressed to itself.
 
-use crate::{Epoch, ShardDirective, ShardId, ShardReport};
+use crate::{DirectoryPosition, Epoch, ShardDirective, ShardId, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, Lane, PeerId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -87,6 +66,8 @@ pub struct AdmissionRequest {
     pub replaced_incarnation: Option<Incarnation>,
     /// Whether the process has a directory. A large cluster admits none without: see [`FromController::FetchDirectory`].
     pub has_directory: bool,
+    /// The position of the last directory that the peer has followed. The leader's directory must contain it.
+    pub position: Option<DirectoryPosition>,
 }
 
 /// A message from a peer to the controllers.
@@ -121,11 +102,6 @@ pub enum ToController {
     },
     /// The process exits now and is marked down without a probe. Answered by `ExitConfirmed`.
     Exit,
-    /// Marks a peer down and refuses its identity from then on. Answered by `RevokeConfirmed`.
-    Revoke {
-        /// The identity to refuse.
-        peer_id: PeerId,
-    },
     /// Reports of the sender's shard replicas.
     Shards(Vec<ShardReport>),
     /// Answered by `Status`. The sender need not be admitted.
@@ -133,14 +109,82 @@ pub enum ToController {
         /// Returned in the answer.
         token: u64,
     },
-    /// An operator accepts data loss: a blocked shard continues from the intact logs that its primary has seen.
-    /// Answered by `RecoveryResult`.
-    ForceRecovery {
+    /// Answered by `CommandResult`. The sender need not be admitted.
+    Command {
+        /// Returned in the answer.
+        token: u64,
+        /// The command.
+        command: OperatorCommand,
+    },
+}
+
+/// An operator's request to the controllers. A repeated or delayed copy has no further effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OperatorCommand {
+    /// Removes a peer and refuses its identity from then on.
+    Revoke {
+        /// The identity to refuse.
+        peer_id: PeerId,
+    },
+    /// Removes a peer from the directory and from all groups.
+    Decommission {
+        /// The peer, which need not be in the directory.
+        peer_id: PeerId,
+    },
+    /// Replaces the cluster's retention period by compare-and-swap.
+    SetRetention {
+        /// The new period.
+        retention: Duration,
+        /// The current period.
+        expected_retention: Duration,
+    },
+    /// Starts a recovery of controllers that have no leader, on the assertion that no running one's disk was rolled back.
+    RecoverControllers {
+        /// Whether to continue from the best log even without a read quorum.
+        accepts_data_loss: bool,
+        /// [`ClusterStatus::directory_version`] during the outage.
+        version: DirectoryVersion,
+    },
+    /// Makes the same assertion for the shards: see [`crate::Change::TrustLogs`].
+    TrustLogs {
+        /// A recent [`ClusterStatus::directory_version`].
+        version: DirectoryVersion,
+    },
+    /// Makes diverged peers follow the controllers' directory, and lowers the replica target if too few hosts are live.
+    Restore {
+        /// A recent [`ClusterStatus::directory_version`].
+        version: DirectoryVersion,
+    },
+    /// Makes a blocked shard continue from the intact logs that its primary has seen, at the risk of data loss.
+    RecoverShard {
         /// The shard.
         shard: ShardId,
-        /// From [`UnavailableShard::recoverable_epoch`]. A delayed request cannot affect a later outage.
+        /// From [`UnavailableShard::recoverable_epoch`].
         epoch: Epoch,
     },
+}
+
+/// Why an [`OperatorCommand`] was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CommandError {
+    /// The command no longer applies. An earlier copy of it may be the cause.
+    #[error("the state of the cluster changed during the request; check the status")]
+    Conflict,
+    /// The command came from a revoked peer.
+    #[error("this peer's identity has been revoked")]
+    SenderRevoked,
+    /// The peer's vote is needed.
+    #[error("without that peer the controllers would have no live majority; add or start storage nodes first")]
+    ControllerQuorum,
+    /// The peer's replica is needed.
+    #[error("without that peer shard {0} would have too few live replicas to recover; start the others, or drain it")]
+    ShardQuorum(ShardId),
+    /// The peer's host is needed.
+    #[error("without that peer there would be too few storage hosts to save a message; add one first")]
+    TooFewHosts,
+    /// The list of decommissioned peers is full.
+    #[error("too many decommissioned peers are waiting to leave their groups; check for unavailable shards")]
+    TooManyDecommissions,
 }
 
 impl ToController {
@@ -208,11 +252,6 @@ pub enum FromController {
     },
     /// The process is marked down.
     ExitConfirmed,
-    /// The identity is revoked.
-    RevokeConfirmed {
-        /// The value from the request.
-        peer_id: PeerId,
-    },
     /// Assignments for the receiver's shard replicas.
     Shards(ShardDirective),
     /// The answer to `QueryStatus`.
@@ -230,14 +269,14 @@ pub enum FromController {
         /// A few live peers to fetch it from, near ones first.
         snapshot_sources: Vec<SocketAddr>,
     },
-    /// The answer to `ForceRecovery`.
-    RecoveryResult {
+    /// The answer to `Command`.
+    CommandResult {
         /// The value from the request.
-        shard: ShardId,
+        token: u64,
         /// The value from the request.
-        epoch: Epoch,
-        /// False if the shard is no longer blocked in `epoch`, which an earlier copy of the request may have caused.
-        is_applied: bool,
+        command: OperatorCommand,
+        /// Whether the command has taken effect.
+        result: Result<(), CommandError>,
     },
 }
 
@@ -257,6 +296,10 @@ pub enum Refusal {
     NameTooLong,
     /// The directory has reached its limit of peers or of sites.
     DirectoryFull,
+    /// The peer has been decommissioned, and the shards are removing it from its groups.
+    Decommissioned,
+    /// The leader's directory does not descend from the peer's. The leader may be deposed, so the peer keeps asking.
+    Diverged,
 }
 
 impl fmt::Display for Refusal {
@@ -268,6 +311,11 @@ impl fmt::Display for Refusal {
             Self::NotAdmitted => "this peer is not in the directory",
             Self::NameTooLong => "the site or host name is longer than 255 bytes",
             Self::DirectoryFull => "the directory has reached its limit of peers or sites",
+            Self::Decommissioned => "this peer has been decommissioned",
+            Self::Diverged => {
+                "the controllers' directory does not descend from this peer's; if they were restored from a backup, run \
+                 `listcast cluster recover --accept-data-loss`"
+            }
         })
     }
 }
@@ -320,6 +368,6 @@ pub struct UnavailableShard {
     pub awaited_peers: Vec<PeerId>,
     /// The cause, for operators.
     pub reason: String,
-    /// The shard's epoch, if it has no safe recovery and [`ToController::ForceRecovery`] would apply.
+    /// The shard's epoch, if it has no safe recovery and [`OperatorCommand::RecoverShard`] would apply.
     pub recoverable_epoch: Option<Epoch>,
 }

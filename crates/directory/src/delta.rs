@@ -1,9 +1,10 @@
 //! The entries of the directory log.
 
-use crate::{Directory, HostId, PeerState, ShardId};
+use crate::{Directory, FinalId, HostId, PeerState, ShardId};
 use listcast_wire::{DirectoryVersion, PeerId, PeerIndex};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// One modification of the directory. A change that names a vacant index or a shard that is not a leaf has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,13 +68,53 @@ pub enum Change {
         /// The X25519 public key of the process.
         exchange_key: [u8; 32],
     },
+    /// The first change of a generation of the controllers.
+    StartGeneration {
+        /// A random number.
+        generation_id: u64,
+    },
+    /// Publishes the ID that the cluster has got with its second voter.
+    SetFinalId {
+        /// The ID.
+        final_id: FinalId,
+    },
+    /// An operator accepts the loss of every other history that ends before this delta. As the first change of a delta,
+    /// it lets the version skip ahead, so that no incarnation of a lost history is used again.
+    Restore,
+    /// An operator asserts that some processes' disks were not rolled back.
+    TrustLogs {
+        /// The highest incarnation of those processes.
+        version: DirectoryVersion,
+    },
+    /// Stops counting a peer as a storage peer, until its next admission.
+    StopStorage {
+        /// The peer.
+        index: PeerIndex,
+    },
+    /// Replaces the retention period of the cluster's settings.
+    SetRetention {
+        /// The new period.
+        retention: Duration,
+    },
+    /// Removes a peer, if present, and lists it for the shards, which remove it from their groups.
+    Decommission {
+        /// The peer.
+        peer_id: PeerId,
+    },
+    /// Drops decommissioned peers from that list.
+    ForgetDecommissions {
+        /// The version up to which every shard has removed them.
+        version: DirectoryVersion,
+    },
 }
 
 /// The changes that lead from one directory version to the next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delta {
-    /// The resulting version: the previous one plus 1.
+    /// The resulting version: the previous one plus 1, or more after [`Change::Restore`].
     pub version: DirectoryVersion,
+    /// The low bytes of [`Directory::history_hash`] before this delta.
+    pub parent_hash: [u8; 3],
     /// The changes in order of application.
     pub changes: Vec<Change>,
 }
@@ -101,6 +142,9 @@ pub enum DeltaError {
         /// The delta's version.
         actual: DirectoryVersion,
     },
+    /// The delta belongs to another history.
+    #[error("the delta with version {0} does not descend from the local directory")]
+    WrongParent(DirectoryVersion),
     /// The version does not fit the 44 bits that a record has for its incarnation.
     #[error("directory version {0} exceeds 2^44 - 1")]
     VersionOutOfRange(DirectoryVersion),
@@ -155,10 +199,19 @@ impl DirectoryUpdate {
                 Change::SetState { index, state: PeerState::Down } | Change::Remove { index } => {
                     self.departed.push(index);
                 }
-                Change::Revoke { ref peer_id } => self.departed.extend(before.find_index(peer_id)),
+                Change::Revoke { ref peer_id } | Change::Decommission { ref peer_id } => {
+                    self.departed.extend(before.find_index(peer_id))
+                }
                 Change::SetPrimary { shard, .. } => self.shards.push(shard),
                 Change::Split { shard } => self.shards.extend(shard.get_children().into_iter().flatten()),
-                Change::SetControllers { .. } => {}
+                Change::Restore => self.is_reset = true,
+                Change::SetControllers { .. }
+                | Change::StartGeneration { .. }
+                | Change::SetFinalId { .. }
+                | Change::TrustLogs { .. }
+                | Change::StopStorage { .. }
+                | Change::SetRetention { .. }
+                | Change::ForgetDecommissions { .. } => {}
             }
         }
     }

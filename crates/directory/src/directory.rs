@@ -1,7 +1,9 @@
 //! The directory value: its lookups and the application of deltas.
 
+use crate::lineage::Lineage;
 use crate::peer_table::{MAX_VERSION, PeerTable};
 use crate::shard_table::ShardTable;
+use crate::storage_hosts::StorageHosts;
 use crate::{
     Change, ClusterSettings, Delta, DeltaError, DirectoryCache, HostId, Location, PeerRecord, PeerState, ShardId,
     SiteId,
@@ -30,6 +32,10 @@ pub(crate) struct Contents {
     pub(crate) controllers: Vec<PeerIndex>,
     pub(crate) site_names: Arc<Vec<String>>,
     pub(crate) revoked_peers: Arc<BTreeSet<PeerId>>,
+    /// The decommissioned peers that some shard may still hold, in ascending order of version.
+    pub(crate) decommissions: Arc<Vec<(DirectoryVersion, PeerId)>>,
+    pub(crate) lineage: Arc<Lineage>,
+    pub(crate) storage_hosts: StorageHosts,
     pub(crate) peers: PeerTable,
     pub(crate) shards: ShardTable,
 }
@@ -49,6 +55,9 @@ impl Directory {
             controllers: Vec::new(),
             site_names: Arc::default(),
             revoked_peers: Arc::default(),
+            decommissions: Arc::default(),
+            lineage: Arc::default(),
+            storage_hosts: StorageHosts::default(),
             peers: PeerTable::default(),
             shards: ShardTable::new(settings.initial_shard_count),
             settings,
@@ -68,6 +77,21 @@ impl Directory {
         self.cache.as_ref()
     }
 
+    /// Returns the delta that applies `changes` to this version.
+    pub fn create_delta(&self, changes: Vec<Change>) -> Delta {
+        Delta { version: self.version() + 1, parent_hash: self.get_parent_hash(), changes }
+    }
+
+    fn get_parent_hash(&self) -> [u8; 3] {
+        std::array::from_fn(|index| self.history_hash().to_le_bytes()[index])
+    }
+
+    /// Applies `changes` as the next version, and returns their delta.
+    pub fn apply_changes(&mut self, changes: Vec<Change>) -> Result<Delta, DeltaError> {
+        let delta = self.create_delta(changes);
+        self.apply_delta(&delta).map(|_| delta)
+    }
+
     /// Advances to `delta.version`. After an error the directory is unchanged. Returns the encoding of `delta`, unless
     /// an attached cache retains the delta.
     pub fn apply_delta(&mut self, delta: &Delta) -> Result<Option<Bytes>, DeltaError> {
@@ -82,6 +106,7 @@ impl Directory {
         let encoding = listcast_wire::encode(delta);
         contents.history_hash = xxh3_64_with_seed(&encoding, previous_hash);
         delta.changes.iter().for_each(|change| contents.apply_change(change));
+        contents.storage_hosts.revalidate_peers(&contents.peers, &contents.settings);
         let Some(cache) = &self.cache else { return Ok(Some(encoding)) };
         cache.intern_contents(&mut self.contents, Some((previous_hash, delta.clone())));
         Ok(None)
@@ -89,8 +114,12 @@ impl Directory {
 
     /// Returns the error that [`Self::apply_delta`] would return.
     pub fn validate_delta(&self, delta: &Delta) -> Result<(), DeltaError> {
-        if delta.version != self.version() + 1 {
+        let is_restore = delta.version > self.version() && delta.changes.first() == Some(&Change::Restore);
+        if delta.version != self.version() + 1 && !is_restore {
             return Err(DeltaError::UnexpectedVersion { expected: self.version() + 1, actual: delta.version });
+        }
+        if delta.parent_hash != self.get_parent_hash() {
+            return Err(DeltaError::WrongParent(delta.version));
         }
         if delta.version > MAX_VERSION {
             return Err(DeltaError::VersionOutOfRange(delta.version));
@@ -111,7 +140,7 @@ impl Directory {
         Ok(())
     }
 
-    /// The number of deltas applied since [`Self::new`].
+    /// The version of the last delta.
     #[inline]
     pub fn version(&self) -> DirectoryVersion {
         self.contents.version
@@ -122,12 +151,12 @@ impl Directory {
         self.contents.history_hash
     }
 
-    /// The random ID that `init` gave the cluster.
+    /// The random ID that `init` gave the cluster. It never changes: see also [`Self::final_id`].
     pub fn cluster_id(&self) -> [u8; 16] {
         self.contents.cluster_id
     }
 
-    /// The cluster's fixed settings.
+    /// The cluster's settings.
     pub fn settings(&self) -> &ClusterSettings {
         &self.contents.settings
     }
@@ -207,6 +236,20 @@ impl Directory {
     /// Returns whether `peer_id` has been revoked.
     pub fn is_revoked(&self, peer_id: &PeerId) -> bool {
         self.contents.revoked_peers.contains(peer_id)
+    }
+
+    /// Returns whether `peer_id` has been decommissioned, and some shard may still hold it.
+    pub fn is_decommissioned(&self, peer_id: &PeerId) -> bool {
+        self.contents.decommissions.iter().any(|(_, other_id)| other_id == peer_id)
+    }
+
+    /// Iterates in ascending order over the peers decommissioned after `version` that some shard may still hold.
+    pub fn iter_decommissioned_after(
+        &self,
+        version: DirectoryVersion,
+    ) -> impl ExactSizeIterator<Item = (DirectoryVersion, PeerId)> {
+        let decommissions = &self.contents.decommissions;
+        decommissions[decommissions.partition_point(|&(other_version, _)| other_version <= version)..].iter().copied()
     }
 
     /// Iterates over the peers in any state, in index order.
@@ -302,6 +345,7 @@ impl Contents {
                 let (site, incarnation, state) = (self.intern_site(site_name), self.version, PeerState::Up);
                 let record = PeerRecord { peer_id, incarnation, address, site, host, exchange_key, is_storage, state };
                 self.peers.insert_record(index, &record);
+                self.storage_hosts.add_peer(&self.peers, &self.settings, index);
             }
             Change::Restart { index, exchange_key } => {
                 if let Some(previous) = self.peers.get_record(index) {
@@ -312,9 +356,7 @@ impl Contents {
             Change::SetState { index, state } => self.peers.set_state(index, state),
             Change::Remove { index } => self.peers.remove_record(index),
             Change::Revoke { peer_id } => {
-                if let Some(index) = self.peers.find_index(&peer_id) {
-                    self.peers.remove_record(index);
-                }
+                self.remove_peer(&peer_id);
                 Arc::make_mut(&mut self.revoked_peers).insert(peer_id);
             }
             Change::SetPrimary { shard, primary } => {
@@ -324,6 +366,33 @@ impl Contents {
             }
             Change::Split { shard } => self.shards.split_leaf(shard),
             Change::SetControllers { ref controllers } => self.controllers.clone_from(controllers),
+            Change::StartGeneration { generation_id } => {
+                Arc::make_mut(&mut self.lineage).start_generation(self.version, generation_id);
+            }
+            Change::SetFinalId { final_id } => Arc::make_mut(&mut self.lineage).final_id = Some(final_id),
+            Change::Restore => Arc::make_mut(&mut self.lineage).restored_version = self.version,
+            Change::TrustLogs { version } => {
+                Arc::make_mut(&mut self.lineage).trusted_version = self.lineage.trusted_version.max(version);
+            }
+            Change::StopStorage { index } => {
+                if let Some(record) = self.peers.get_record(index) {
+                    self.peers.insert_record(index, &PeerRecord { is_storage: false, ..record });
+                }
+            }
+            Change::SetRetention { retention } => self.settings.retention = retention,
+            Change::Decommission { peer_id } => {
+                self.remove_peer(&peer_id);
+                Arc::make_mut(&mut self.decommissions).push((self.version, peer_id));
+            }
+            Change::ForgetDecommissions { version } => {
+                Arc::make_mut(&mut self.decommissions).retain(|&(other_version, _)| other_version > version);
+            }
+        }
+    }
+
+    fn remove_peer(&mut self, peer_id: &PeerId) {
+        if let Some(index) = self.peers.find_index(peer_id) {
+            self.peers.remove_record(index);
         }
     }
 

@@ -1,7 +1,7 @@
 //! The versioned peer directory, and the shard configurations that the controllers issue.
 //!
 //! Invariants:
-//! - A [`Directory`] is a function of its log of [`Delta`]s, so equal versions of one cluster have equal contents.
+//! - A [`Directory`] is a function of its log of [`Delta`]s, which form a hash chain.
 //! - A delta is applied completely or not at all, and never changes a clone.
 //! - A peer ID has at most one index, and an incarnation is the version that admitted the process.
 //! - Every hash belongs to exactly one shard.
@@ -13,12 +13,14 @@ mod context;
 pub mod control;
 mod delta;
 mod directory;
+mod lineage;
 mod peer_table;
 mod record;
 mod settings;
 mod shard_id;
 mod shard_table;
 mod snapshot;
+mod storage_hosts;
 #[doc(hidden)]
 pub mod testing;
 
@@ -27,6 +29,7 @@ pub use cache::DirectoryCache;
 pub use context::{Context, NetworkConditions};
 pub use delta::{Change, Delta, DeltaError, DirectoryUpdate};
 pub use directory::Directory;
+pub use lineage::{DirectoryPosition, FinalId};
 pub use record::{HostId, Location, PeerRecord, PeerState, SiteId};
 pub use settings::ClusterSettings;
 pub use shard_id::ShardId;

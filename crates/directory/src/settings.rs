@@ -1,9 +1,9 @@
-//! Settings that `init` fixes for the whole cluster.
+//! The settings of the whole cluster.
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Settings that `init` fixes for the whole cluster.
+/// The settings of the whole cluster. `init` fixes all but `retention`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {
     /// The number of replicas that each shard should have.

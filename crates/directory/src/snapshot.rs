@@ -1,8 +1,10 @@
 //! The encoding of a whole directory as a sequence of chunks, so that neither side holds the whole encoding.
 
 use crate::directory::Contents;
+use crate::lineage::Lineage;
 use crate::peer_table::{MAX_VERSION, PeerTable};
 use crate::shard_table::ShardTable;
+use crate::storage_hosts::StorageHosts;
 use crate::{ClusterSettings, Directory, PeerRecord, ShardId};
 use bytes::Bytes;
 use listcast_wire::{DecodeError, DirectoryVersion, PeerId, PeerIndex};
@@ -11,7 +13,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const PEER_INDEXES_PER_CHUNK: u32 = 512;
 const SHARD_IDS_PER_CHUNK: u32 = 1024;
 
@@ -37,6 +39,8 @@ struct Header {
     controllers: Vec<PeerIndex>,
     site_names: Arc<Vec<String>>,
     revoked_peers: Arc<BTreeSet<PeerId>>,
+    decommissions: Arc<Vec<(DirectoryVersion, PeerId)>>,
+    lineage: Arc<Lineage>,
 }
 
 /// Why a snapshot chunk was refused. The decoder is unchanged.
@@ -89,6 +93,8 @@ impl Directory {
             controllers: contents.controllers.clone(),
             site_names: contents.site_names.clone(),
             revoked_peers: contents.revoked_peers.clone(),
+            decommissions: contents.decommissions.clone(),
+            lineage: contents.lineage.clone(),
         });
         let indexes = get_chunk_range(chunk_index, PEER_INDEXES_PER_CHUNK).map(PeerIndex);
         Chunk {
@@ -162,6 +168,7 @@ impl SnapshotDecoder {
         if self.next_chunk_index < self.chunk_count {
             return Ok(None);
         }
+        contents.storage_hosts = StorageHosts::scan_peers(&contents.peers, &contents.settings, |_| true);
         Ok(std::mem::take(self).contents.map(|contents| Directory { contents: Arc::new(contents), cache: None }))
     }
 }
@@ -182,9 +189,24 @@ fn create_contents(header: Header, history_hash: u64) -> Result<Contents, Snapsh
     let mut peers = PeerTable::default();
     peers.reserve_slots(header.peer_count as usize);
     peers.index_limit = header.index_limit;
-    let Header { cluster_id, settings, version, controllers, site_names, revoked_peers, .. } = header;
+    let Header {
+        cluster_id, settings, version, controllers, site_names, revoked_peers, decommissions, lineage, ..
+    } = header;
     let shards = ShardTable::default();
-    Ok(Contents { cluster_id, settings, version, history_hash, controllers, site_names, revoked_peers, peers, shards })
+    Ok(Contents {
+        cluster_id,
+        settings,
+        version,
+        history_hash,
+        controllers,
+        site_names,
+        revoked_peers,
+        decommissions,
+        lineage,
+        storage_hosts: StorageHosts::default(),
+        peers,
+        shards,
+    })
 }
 
 fn validate_peers(contents: &Contents, peers: &[(PeerIndex, PeerRecord)]) -> Result<(), SnapshotError> {

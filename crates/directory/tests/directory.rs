@@ -31,7 +31,7 @@ fn admit_peer(index: u32) -> Change {
 }
 
 fn apply_changes(directory: &mut Directory, changes: impl IntoIterator<Item = Change>) -> Delta {
-    let delta = Delta { version: directory.version() + 1, changes: changes.into_iter().collect() };
+    let delta = directory.create_delta(changes.into_iter().collect());
     directory.apply_delta(&delta).unwrap();
     delta
 }
@@ -117,9 +117,9 @@ fn size_is_proportional_to_the_cluster() {
 fn a_refused_delta_changes_nothing() {
     let mut directory = create_directory(2, 1);
     let changes = vec![admit_peer(2), admit_peer(Directory::MAX_PEER_COUNT)];
-    let error = directory.apply_delta(&Delta { version: 2, changes });
+    let error = directory.apply_delta(&directory.create_delta(changes));
     assert_eq!(error, Err(DeltaError::IndexOutOfRange(Directory::MAX_PEER_COUNT)));
-    let error = directory.apply_delta(&Delta { version: 3, changes: vec![admit_peer(2)] });
+    let error = directory.apply_delta(&Delta { version: 3, ..directory.create_delta(vec![admit_peer(2)]) });
     assert_eq!(error, Err(DeltaError::UnexpectedVersion { expected: 2, actual: 3 }));
     assert_eq!((directory.version(), directory.peer_count()), (1, 2));
 }
@@ -183,7 +183,7 @@ fn directories_with_one_cache_share_equal_versions_only() {
     joiner.attach_cache(&cache);
     assert!(follower.shares_contents(&leader) && joiner.shares_contents(&leader));
     apply_changes(&mut diverged, []);
-    deltas[1..].iter().for_each(|delta| _ = diverged.apply_delta(delta).unwrap());
+    deltas[1..].iter().for_each(|delta| _ = diverged.apply_changes(delta.changes.clone()).unwrap());
     assert_eq!(diverged.peer_count(), leader.peer_count() - 1);
 }
 

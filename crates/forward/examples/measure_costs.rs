@@ -1,7 +1,7 @@
 //! Prints the CPU time of directory and forwarding operations at 150,000 peers and 65,536 shards. Run with `--release`.
 
 use bytes::Bytes;
-use listcast_directory::{Change, ClusterSettings, Context, Delta, Directory, HostId, SnapshotDecoder};
+use listcast_directory::{Change, ClusterSettings, Context, Directory, HostId, SnapshotDecoder};
 use listcast_forward::Forwarder;
 use listcast_wire::{DestinationSet, Lane, PeerId, PeerIndex, Time, decode, encode};
 use std::hint::black_box;
@@ -40,7 +40,7 @@ fn print_cost<T>(name: &str, iteration_count: u32, mut operation: impl FnMut(u32
 }
 
 fn readmit_peer(directory: &mut Directory, number: u32) {
-    let delta = Delta { version: directory.version() + 1, changes: vec![create_admission(choose_index(number))] };
+    let delta = directory.create_delta(vec![create_admission(choose_index(number))]);
     directory.apply_delta(&delta).expect("the delta follows the directory's version");
 }
 
@@ -89,7 +89,7 @@ fn measure_forwarder(directory: &Directory) {
 fn main() {
     let mut directory = Directory::new([0; 16], ClusterSettings { initial_shard_count: 65_536, ..Default::default() });
     let changes = (0..PEER_COUNT).map(create_admission).collect();
-    directory.apply_delta(&Delta { version: 1, changes }).expect("the peer count is within the directory's limit");
+    directory.apply_changes(changes).expect("the peer count is within the directory's limit");
     measure_directory(&mut directory);
     measure_forwarder(&directory);
 }

@@ -1,7 +1,7 @@
 //! One member against a scripted primary.
 
 use listcast_directory::testing::create_admission;
-use listcast_directory::{Change, ClusterSettings, Context, Delta, Directory, ShardId};
+use listcast_directory::{Change, ClusterSettings, Context, Directory, ShardId};
 use listcast_group::protocol::{
     Audit, Broadcast, Call, GroupStatus, Interval, Message, SizeClass, ToMember, ToShard, hash_membership,
 };
@@ -27,7 +27,7 @@ impl Harness {
         let admit_peer = |number: u8| create_admission(number, "main", number);
         let set_primary = Change::SetPrimary { shard: ShardId::ROOT, primary: Some(PRIMARY.index) };
         let mut directory = Directory::new([1; 16], ClusterSettings { initial_shard_count: 1, ..Default::default() });
-        directory.apply_delta(&Delta { version: 1, changes: vec![admit_peer(0), admit_peer(1), set_primary] }).unwrap();
+        directory.apply_changes(vec![admit_peer(0), admit_peer(1), set_primary]).unwrap();
         let mut harness = Self { member: Member::new(1), directory, now: Time(0) };
         harness.call_member(|member, context| member.subscribe(context, SubscribeOptions::default()));
         harness

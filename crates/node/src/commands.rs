@@ -59,15 +59,10 @@ impl Callers {
                 self.status_queries.insert(token, reply);
                 peer.query_cluster_status(now, token);
             }
-            Command::RevokePeer(_, reply) if is_overloaded => drop(reply.send(Err(refuse()))),
-            Command::RevokePeer(peer_id, reply) => {
+            Command::Operate(_, reply) if is_overloaded => drop(reply.send(Err(refuse()))),
+            Command::Operate(command, reply) => {
                 self.operator_commands.insert(token, reply);
-                peer.revoke_peer(now, token, peer_id);
-            }
-            Command::ForceRecovery(.., reply) if is_overloaded => drop(reply.send(Err(refuse()))),
-            Command::ForceRecovery(shard, epoch, reply) => {
-                self.operator_commands.insert(token, reply);
-                peer.force_recovery(now, token, shard, epoch);
+                peer.submit_command(now, token, command);
             }
             Command::SetSecrets(next, reply) => drop(reply.send(secrets.replace_with(next, peer))),
             Command::Trace(_, reply) if is_overloaded => drop(reply.send(Err(refuse()))),

@@ -5,6 +5,7 @@ use crate::responder::{Reply, Responder, create_interrupted_error};
 use crate::rotation::{SecretFingerprints, Secrets};
 use crate::supervisor::{Supervisor, run_blocking};
 use crate::{NodeError, NodeOptions, OperationFuture};
+use listcast_directory::control::OperatorCommand;
 use listcast_directory::{Directory, ShardId};
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId};
 use listcast_peer::{ClusterStatus, PeerStatus, Trace};
@@ -173,7 +174,7 @@ impl Node {
 
     /// Bans the identity `peer_id` from the cluster.
     pub async fn revoke_peer(&self, peer_id: PeerId) -> Result<(), OperationError> {
-        self.call(|reply| Command::RevokePeer(peer_id, reply)).await
+        self.call(|reply| Command::Operate(OperatorCommand::Revoke { peer_id }, reply)).await
     }
 
     /// Makes a shard that has no safe recovery continue from its best intact log. **Acknowledged operations may be
@@ -186,7 +187,7 @@ impl Node {
         let epoch = outage.recoverable_epoch.ok_or_else(|| {
             refuse(format!("shard {shard} is not blocked, or has no intact log on a live peer: {}", outage.reason))
         })?;
-        self.call(|reply| Command::ForceRecovery(shard, epoch, reply)).await
+        self.call(|reply| Command::Operate(OperatorCommand::RecoverShard { shard, epoch }, reply)).await
     }
 
     /// Reads the secret file again, and `<secret file>.accepted` if that exists: a second secret that is accepted from

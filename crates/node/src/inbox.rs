@@ -3,10 +3,10 @@
 use crate::responder::{Reply, Responder, create_stopped_error, reject_request};
 use crate::rotation::{SecretFingerprints, Secrets};
 use crate::subscription::Subscriber;
-use listcast_directory::{Directory, Epoch, ShardId};
+use listcast_directory::Directory;
+use listcast_directory::control::OperatorCommand;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence, SessionId, SubscribeOptions};
 use listcast_peer::{ClusterStatus, PeerStatus, Trace};
-use listcast_wire::PeerId;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::VecDeque;
 use std::task::{Context, Poll, Waker};
@@ -28,8 +28,7 @@ pub(crate) enum Command {
     GetStatus(Reply<PeerStatus>),
     GetClusterStatus(Reply<ClusterStatus>),
     GetDirectory(Reply<Directory>),
-    RevokePeer(PeerId, Reply<()>),
-    ForceRecovery(ShardId, Epoch, Reply<()>),
+    Operate(OperatorCommand, Reply<()>),
     SetSecrets(Secrets, Reply<SecretFingerprints>),
     Trace(GroupName, Reply<Trace>),
 }
@@ -49,9 +48,7 @@ impl Command {
         match self {
             Self::Submit(request, responder) => responder.respond(Err(reject_request(&request, error))),
             Self::Ack(..) => {}
-            Self::Subscribe(_, _, reply) | Self::RevokePeer(_, reply) | Self::ForceRecovery(.., reply) => {
-                drop(reply.send(Err(error)))
-            }
+            Self::Subscribe(_, _, reply) | Self::Operate(_, reply) => drop(reply.send(Err(error))),
             Self::CreateSession(reply) => drop(reply.send(Err(error))),
             Self::SetSecrets(_, reply) => drop(reply.send(Err(error))),
             Self::Trace(_, reply) => drop(reply.send(Err(error))),

@@ -3,7 +3,7 @@
 //! `cargo run --release -p listcast-transport --example frame_cost`
 
 use bytes::Bytes;
-use listcast_directory::{Change, ClusterSettings, Delta, Directory, HostId};
+use listcast_directory::{Change, ClusterSettings, Directory, HostId};
 use listcast_transport::{ACK_DELAY, ClusterSecret, Destination, Identity, Transport};
 use listcast_wire::{Endpoint, Lane, PeerIndex, Time};
 use std::net::SocketAddr;
@@ -34,7 +34,7 @@ fn create_peers(peer_count: usize) -> (Directory, Vec<Transport>) {
         transports.push(transport);
     }
     let mut directory = Directory::new([0; 16], ClusterSettings::default());
-    directory.apply_delta(&Delta { version: 1, changes }).expect("the delta follows version 0");
+    directory.apply_changes(changes).expect("the delta follows version 0");
     (directory, transports)
 }
 

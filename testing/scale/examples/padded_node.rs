@@ -64,6 +64,7 @@ fn add_exited_peers(controller: &mut Controller) {
         expected_cluster_id: None,
         replaced_incarnation: None,
         has_directory: true,
+        position: None,
     });
     let mut now = wait_for_live_peers(controller, Time(0), 0);
     for _ in 0..BATCH_COUNT {

@@ -106,12 +106,9 @@ impl Cluster {
                 self.request_version(now, directory_version, Some(source));
             }
             FromController::ExitConfirmed => self.reporter.handle_exit_confirmed(),
-            FromController::RevokeConfirmed { peer_id } => {
-                self.operator_commands.handle_answer(&ToController::Revoke { peer_id }, Ok(()));
-            }
-            FromController::RecoveryResult { shard, epoch, is_applied } => {
-                let result = if is_applied { Ok(()) } else { Err(crate::QueryError::Conflict) };
-                self.operator_commands.handle_answer(&ToController::ForceRecovery { shard, epoch }, result);
+            FromController::CommandResult { token, command, result } => {
+                let result = result.map_err(crate::QueryError::Refused);
+                self.operator_commands.handle_answer(&ToController::Command { token, command }, result);
             }
             FromController::Shards(directive) => {
                 let version = self.shard_relay.add_directive(directive);

@@ -16,8 +16,8 @@ use crate::snapshot_server::SnapshotServer;
 use crate::spreader::{Spreader, StandbyDeltas};
 use crate::suspicions::Suspicions;
 use crate::{ClusterOutput, ClusterStatistics, FatalError, QueryError};
-use listcast_directory::control::{AdmissionRequest, ClusterStatus, ToController};
-use listcast_directory::{Context, Directory, DirectoryCache, DirectoryUpdate, Epoch, ShardId, ShardReport};
+use listcast_directory::control::{AdmissionRequest, ClusterStatus, OperatorCommand, ToController};
+use listcast_directory::{Context, Directory, DirectoryCache, DirectoryUpdate, ShardReport};
 use listcast_wire::{Endpoint, PeerId, Time};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -231,20 +231,13 @@ impl Cluster {
         self.status_queries.poll_result()
     }
 
-    /// Asks the leader to ban `peer_id`. The result comes from [`Self::poll_operator_result`] within 2 s.
-    pub fn revoke_peer(&mut self, now: Time, token: u64, peer_id: PeerId) {
-        self.operator_commands.start_query(now, token, ToController::Revoke { peer_id });
+    /// Sends `command` to the controllers. The result comes from [`Self::poll_operator_result`] within 2 s.
+    pub fn submit_command(&mut self, now: Time, token: u64, command: OperatorCommand) {
+        self.operator_commands.start_query(now, token, ToController::Command { token, command });
         self.is_dirty = true;
     }
 
-    /// Asks the leader to recover `shard`, which is blocked in `epoch`, at the risk of data loss. The result comes from
-    /// [`Self::poll_operator_result`] within 2 s.
-    pub fn force_recovery(&mut self, now: Time, token: u64, shard: ShardId, epoch: Epoch) {
-        self.operator_commands.start_query(now, token, ToController::ForceRecovery { shard, epoch });
-        self.is_dirty = true;
-    }
-
-    /// Returns the result of a [`Self::revoke_peer`] or [`Self::force_recovery`] call, with its token.
+    /// Returns the result of a [`Self::submit_command`] call, with its token.
     pub fn poll_operator_result(&mut self) -> Option<(u64, Result<(), QueryError>)> {
         self.operator_commands.poll_result()
     }

@@ -5,17 +5,18 @@ use super::draft::Draft;
 use super::shard_table::ShardTable;
 use crate::state::find_peer;
 use listcast_directory::control::{AdmissionRequest, FromController, MAX_NAME_BYTES, Refusal, Sender, ToController};
-use listcast_directory::{Change, Directory, HostId, PeerState};
-use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
+use listcast_directory::{Change, Directory, DirectoryPosition, HostId, PeerState};
+use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 /// The time for which a peer stays in the directory after it was marked down.
 const REMOVAL_DELAY: Duration = Duration::from_secs(600);
+const MAX_DIVERGED_PEER_COUNT: usize = 64;
 const SNAPSHOT_SOURCE_COUNT: usize = 5;
 const SAME_HOST_SOURCE_COUNT: usize = 2;
 /// From this size on, a process downloads the directory before its admission.
@@ -34,6 +35,8 @@ pub(super) struct Roster {
     changed_peers: FxHashSet<PeerId>,
     changed_indexes: Vec<PeerIndex>,
     new_site_names: BTreeSet<String>,
+    /// Some of the peers of this cluster whose directory the leader's does not descend from.
+    pub diverged_peers: BTreeMap<PeerId, DirectoryPosition>,
 }
 
 impl Roster {
@@ -47,6 +50,7 @@ impl Roster {
             changed_peers: FxHashSet::default(),
             changed_indexes: Vec::new(),
             new_site_names: BTreeSet::new(),
+            diverged_peers: BTreeMap::new(),
         };
         (0..directory.index_limit()).for_each(|index| roster.track_index(now, directory, shards, PeerIndex(index)));
         roster
@@ -73,8 +77,7 @@ impl Roster {
         sender: Sender,
         request: ToController,
     ) -> Option<ToController> {
-        let subject = if let ToController::Revoke { peer_id } = request { peer_id } else { sender.peer_id };
-        if self.changed_peers.contains(&subject) {
+        if self.changed_peers.contains(&sender.peer_id) {
             return Some(request);
         }
         let answer = match (request, draft.find_endpoint(&sender)) {
@@ -98,18 +101,6 @@ impl Roster {
                 let directory_version = draft.directory.version() + u64::from(is_changed);
                 FromController::AliveConfirmed { is_draining, is_storage_full, directory_version }
             }
-            (ToController::Revoke { peer_id }, Ok(_)) => {
-                if !draft.directory.is_revoked(&peer_id) {
-                    self.changed_indexes.extend(draft.directory.find_index(&peer_id));
-                    self.changed_peers.insert(peer_id);
-                    draft.changes.push(Change::Revoke { peer_id });
-                }
-                FromController::RevokeConfirmed { peer_id }
-            }
-            (ToController::ForceRecovery { shard, epoch }, Ok(_)) => {
-                let is_applied = shards.force_recovery(draft, shard, epoch).is_some();
-                FromController::RecoveryResult { shard, epoch, is_applied }
-            }
             _ => return None,
         };
         draft.send_message(sender, answer);
@@ -126,6 +117,8 @@ impl Roster {
     ) -> Result<FromController, Refusal> {
         let Sender { peer_id, exchange_key, .. } = *sender;
         validate_admission(&draft.directory, &peer_id, &request)?;
+        request.position.map_or(Ok(()), |position| self.check_position(&draft.directory, peer_id, position))?;
+        self.diverged_peers.remove(&peer_id);
         let nonce = request.nonce;
         let snapshot_sources = choose_snapshot_sources(&draft.directory, random, &peer_id, &request);
         let endpoint = match find_peer(&draft.directory, &peer_id) {
@@ -169,6 +162,34 @@ impl Roster {
             directory_version,
             snapshot_sources,
         })
+    }
+
+    /// Fails, and remembers the peer, unless `directory` contains `position`.
+    pub fn check_position(
+        &mut self,
+        directory: &Directory,
+        peer_id: PeerId,
+        position: DirectoryPosition,
+    ) -> Result<(), Refusal> {
+        if directory.contains_position(&position) {
+            return Ok(());
+        }
+        if directory.final_id() == Some(position.final_id) && self.diverged_peers.len() < MAX_DIVERGED_PEER_COUNT {
+            self.diverged_peers.insert(peer_id, position);
+        }
+        Err(Refusal::Diverged)
+    }
+
+    /// Returns the highest version of a diverged peer, or 0.
+    pub fn get_diverged_version(&self) -> DirectoryVersion {
+        self.diverged_peers.values().map(|position| position.version).max().unwrap_or(0)
+    }
+
+    /// Adds `change`, which removes `peer_id` if it is in the directory.
+    pub fn remove_peer(&mut self, draft: &mut Draft, peer_id: PeerId, change: Change) {
+        self.changed_indexes.extend(draft.directory.find_index(&peer_id));
+        self.diverged_peers.remove(&peer_id);
+        draft.changes.push(change);
     }
 
     fn reserve_site(&mut self, directory: &Directory, site_name: &str) -> Result<(), Refusal> {
@@ -221,8 +242,9 @@ impl Roster {
         }
     }
 
-    /// Removes the peers that have been down for long and that no shard names. It runs with the leader's heartbeat.
+    /// Removes the peers that have been down for long, unless they have a role or count toward the replica target.
     pub fn remove_expired_peers(&mut self, draft: &mut Draft, shards: &ShardTable) {
+        let mut removed_indexes = Vec::new();
         for _ in 0..MAX_BATCH_ITEM_COUNT {
             let Some((time, index)) = self.removal_queue.pop_front_if(|(time, _)| *time <= draft.now) else { return };
             let peer_id = draft.directory.get_peer(index).map(|record| record.peer_id);
@@ -230,9 +252,16 @@ impl Roster {
             if is_changed || self.removal_times.get(&index) != Some(&time) {
                 continue;
             }
-            match peer_id.filter(|_| !shards.loads.is_named(index)) {
+            removed_indexes.push(index);
+            let is_needed = shards.loads.is_named(index)
+                || draft.directory.controllers().contains(&index)
+                || draft.directory.count_storage_hosts_without(&removed_indexes) < draft.directory.storage_host_count();
+            match peer_id.filter(|_| !is_needed) {
                 Some(peer_id) => self.add_change(draft, peer_id, index, Change::Remove { index }),
-                None => self.track_index(draft.now, &draft.directory, shards, index),
+                None => {
+                    removed_indexes.pop();
+                    self.track_index(draft.now, &draft.directory, shards, index);
+                }
             }
         }
     }
@@ -253,6 +282,8 @@ fn validate_admission(directory: &Directory, peer_id: &PeerId, request: &Admissi
         Err(Refusal::WrongCluster)
     } else if directory.is_revoked(peer_id) {
         Err(Refusal::Revoked)
+    } else if directory.is_decommissioned(peer_id) {
+        Err(Refusal::Decommissioned)
     } else if request.site.len().max(request.host.len()) > MAX_NAME_BYTES {
         Err(Refusal::NameTooLong)
     } else {

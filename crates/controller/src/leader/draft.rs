@@ -4,7 +4,7 @@ use crate::ControllerOutput;
 use crate::output::OutputQueue;
 use crate::state::{Batch, StateError, find_peer};
 use listcast_directory::control::{FromController, Recipient, Refusal, Sender};
-use listcast_directory::{Change, Delta, Directory};
+use listcast_directory::{Change, Directory};
 use listcast_wire::{Endpoint, PeerIndex, Time};
 
 pub(super) struct Draft {
@@ -31,9 +31,7 @@ impl Draft {
     /// Turns the pending changes into a delta of the batch.
     pub fn apply_changes(&mut self) -> Result<(), StateError> {
         if !self.changes.is_empty() {
-            let delta = Delta { version: self.directory.version() + 1, changes: std::mem::take(&mut self.changes) };
-            self.directory.apply_delta(&delta)?;
-            self.batch.deltas.push(delta);
+            self.batch.deltas.push(self.directory.apply_changes(std::mem::take(&mut self.changes))?);
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 mod admission;
 mod blockage;
+mod commands;
 mod detector;
 mod draft;
 mod grace;
@@ -28,12 +29,13 @@ use crate::output::OutputQueue;
 use crate::state::{Batch, State, StateError, find_peer};
 use crate::{ControllerOptions, ControllerOutput};
 use admission::Roster;
+use commands::DecommissionProgress;
 use detector::Detector;
 use draft::Draft;
 use group::GroupPlanner;
 use listcast_directory::ShardReport;
-use listcast_directory::control::{FromController, Sender, ToController};
-use listcast_wire::{Endpoint, PeerId, Time};
+use listcast_directory::control::{FromController, OperatorCommand, Sender, ToController};
+use listcast_wire::{DirectoryVersion, Endpoint, PeerId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use shard_table::ShardTable;
@@ -66,6 +68,11 @@ pub(crate) struct Leader {
     peer_requests: VecDeque<(Sender, ToController)>,
     shard_reports: VecDeque<(Sender, Endpoint, ShardReport)>,
     status_queries: VecDeque<(Sender, u64)>,
+    commands: VecDeque<(Sender, u64, OperatorCommand)>,
+    is_restore_pending: bool,
+    /// The directory's restored version when `shards` was built. A restore changes every assignment.
+    restored_version: DirectoryVersion,
+    decommissions: DecommissionProgress,
     last_flush_time: Time,
     random: SmallRng,
 }
@@ -97,6 +104,10 @@ impl Leader {
             peer_requests: VecDeque::new(),
             shard_reports: VecDeque::new(),
             status_queries: VecDeque::new(),
+            commands: VecDeque::new(),
+            is_restore_pending: false,
+            restored_version: state.directory.restored_version(),
+            decommissions: DecommissionProgress::default(),
             last_flush_time: now,
             random: SmallRng::seed_from_u64(options.random_seed ^ term),
         }
@@ -118,6 +129,9 @@ impl Leader {
         match (request, endpoint) {
             (request @ ToController::Admit(_), _) => return push_bounded(&mut self.admissions, (sender, request)),
             (ToController::QueryStatus { token }, _) => return push_bounded(&mut self.status_queries, (sender, token)),
+            (ToController::Command { token, command }, _) => {
+                return push_bounded(&mut self.commands, (sender, token, command));
+            }
             (ToController::Shards(reports), Some(endpoint)) => {
                 return reports
                     .into_iter()
@@ -229,6 +243,15 @@ impl Leader {
 
     /// Plans the peers' changes first, so that the shards are repaired against their result in the same entry.
     fn plan_batch(&mut self, replica: &Replica, state: &State) -> Result<Batch, StateError> {
+        if self.plan_restore()? {
+            return Ok(std::mem::take(&mut self.draft.batch));
+        }
+        if self.restored_version != state.directory.restored_version() {
+            self.restored_version = state.directory.restored_version();
+            self.shards = ShardTable::new(self.draft.now, state);
+        }
+        let voters = replica.get_members().iter().filter(|member| member.is_voter);
+        self.plan_commands(&Vec::from_iter(voters.map(|voter| voter.peer_id)))?;
         let failures = self.detector.take_failures();
         self.sweep_sites(&failures);
         let Self { draft, roster, shards, random, .. } = self;
@@ -247,7 +270,12 @@ impl Leader {
         draft.batch.site_distances = self.survey.take_changes(&state.tables.site_distances);
         shards.update_site_distances(&draft.batch.site_distances);
         for (sender, endpoint, report) in take_batch(&mut self.shard_reports) {
-            shards.handle_report(draft, sender, endpoint, report);
+            match report {
+                ShardReport::Decommissioned { shard, version } => {
+                    self.decommissions.record_report(&draft.directory, shard, version);
+                }
+                report => shards.handle_report(draft, sender, endpoint, report),
+            }
         }
         shards.run_watches(draft);
         shards.repair_shards(draft);
@@ -262,6 +290,7 @@ impl Leader {
         let has_requests = !(self.admissions.is_empty()
             && self.peer_requests.is_empty()
             && self.shard_reports.is_empty()
+            && self.commands.is_empty()
             && self.status_queries.is_empty());
         let planning_deadlines = [
             has_requests.then_some(self.last_flush_time),

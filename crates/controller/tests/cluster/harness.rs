@@ -177,6 +177,7 @@ impl Cluster {
             sender,
             admission: AdmissionRequest {
                 has_directory: true,
+                position: None,
                 nonce: self.event_count,
                 address,
                 site,

@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, get_peer_id};
 use listcast_directory::PeerState;
-use listcast_directory::control::{Refusal, ToController};
+use listcast_directory::control::{OperatorCommand, Refusal, ToController};
 use std::time::Duration;
 
 #[test]
@@ -26,7 +26,10 @@ fn a_repeated_or_delayed_admission_changes_nothing() {
 #[test]
 fn bad_admissions_are_refused_with_their_cause() {
     let mut cluster = Cluster::start_settled(2, 4, 1);
-    cluster.send_request(0, ToController::Revoke { peer_id: get_peer_id(3) });
+    cluster.send_request(
+        0,
+        ToController::Command { token: 0, command: OperatorCommand::Revoke { peer_id: get_peer_id(3) } },
+    );
     cluster.wait_until(|cluster| cluster.get_state(3).is_none());
     cluster.kill_node(3);
     cluster.start_node(3);
@@ -74,7 +77,7 @@ fn a_lost_site_is_healed() {
 
 #[test]
 fn an_exited_peer_is_removed_and_its_index_reused() {
-    let mut cluster = Cluster::start_settled(6, 4, 1);
+    let mut cluster = Cluster::start_settled(6, 6, 1);
     let index = cluster.get_endpoint(3).unwrap().index;
     cluster.send_request(3, ToController::Exit);
     cluster.run_for(Duration::from_secs(1));
@@ -84,7 +87,7 @@ fn an_exited_peer_is_removed_and_its_index_reused() {
     assert_eq!(cluster.get_state(3), None);
     cluster.add_nodes(1);
     cluster.wait_until_settled();
-    assert_eq!(cluster.get_endpoint(4).unwrap().index, index);
+    assert_eq!(cluster.get_endpoint(6).unwrap().index, index);
 }
 
 #[test]
@@ -97,4 +100,12 @@ fn a_down_peer_stays_while_a_configuration_names_it() {
     let status = cluster.query_status().unwrap();
     assert_eq!(status.unavailable_shard_count, 8);
     assert!(status.unavailable_shards.iter().all(|shard| shard.awaited_peers == [get_peer_id(3)]));
+}
+
+#[test]
+fn a_down_peer_stays_while_the_replica_target_depends_on_it() {
+    let mut cluster = Cluster::start_settled(6, 6, 1);
+    (4..6).for_each(|node| cluster.kill_node(node));
+    cluster.run_for(Duration::from_secs(1300));
+    assert_eq!((cluster.directory.peer_count(), cluster.directory.get_replica_target()), (5, 5));
 }

@@ -1,7 +1,7 @@
 //! Targets, primaries, splits and balance.
 
 use crate::harness::Cluster;
-use listcast_directory::control::ToController;
+use listcast_directory::control::{OperatorCommand, ToController};
 use listcast_directory::{Assignment, ClusterSettings, ShardReport};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -190,12 +190,18 @@ fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
         let missing_replicas = vec![target[0], target[1], target[4]];
         ToController::Shards(vec![ShardReport::Blocked { shard, epoch, missing_replicas, best_holder }])
     };
-    let request = ToController::ForceRecovery { shard, epoch };
+    let request = ToController::Command { token: 0, command: OperatorCommand::RecoverShard { shard, epoch } };
     assert_eq!(send_request(primary, request.clone()), blocked);
     send_request(successor, create_report(None));
     assert_eq!(send_request(primary, request.clone()), blocked);
     send_request(successor, create_report(Some(target[2])));
-    assert_eq!(send_request(primary, ToController::ForceRecovery { shard, epoch: epoch - 1 }), blocked);
+    assert_eq!(
+        send_request(
+            primary,
+            ToController::Command { token: 0, command: OperatorCommand::RecoverShard { shard, epoch: epoch - 1 } }
+        ),
+        blocked
+    );
 
     let recovered = send_request(primary, request.clone());
     assert_eq!(send_request(primary, request), recovered);

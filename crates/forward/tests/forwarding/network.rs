@@ -1,7 +1,7 @@
 //! A network without latency. A frame on a broken link is reported as unresponsive once all other frames have arrived.
 
 use bytes::Bytes;
-use listcast_directory::{Change, ClusterSettings, Context, Delta, Directory, HostId};
+use listcast_directory::{Change, ClusterSettings, Context, Directory, HostId};
 use listcast_forward::{ForwardOptions, ForwardOutput, ForwardStatistics, Forwarder, Trace};
 use listcast_wire::{DestinationSet, Endpoint, Lane, PeerId, PeerIndex, Time};
 use rand::SeedableRng;
@@ -84,7 +84,7 @@ impl Network {
     }
 
     pub fn apply_changes(&mut self, changes: Vec<Change>) {
-        self.directory.apply_delta(&Delta { version: self.directory.version() + 1, changes }).unwrap();
+        self.directory.apply_changes(changes).unwrap();
     }
 
     pub fn get_endpoint(&self, index: u32) -> Endpoint {

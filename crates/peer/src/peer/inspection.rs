@@ -6,11 +6,12 @@ use super::drain::DrainPhase;
 use crate::counters::{PeerStatistics, StorageStatistics, add_counters};
 use crate::{ClusterStatus, PeerRoles, PeerStatus};
 use listcast_cluster::QueryError;
-use listcast_directory::{Context, Directory, Epoch, ShardId};
+use listcast_directory::control::{CommandError, OperatorCommand};
+use listcast_directory::{Context, Directory};
 use listcast_forward::{Forwarder, Trace, TraceId};
 use listcast_group::{ErrorCode, GroupName, OperationError};
 use listcast_storage::StorageHealth;
-use listcast_wire::{DestinationSet, PeerId, Time};
+use listcast_wire::{DestinationSet, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
@@ -105,25 +106,19 @@ impl Peer {
         Some((token, result.map_err(|error| OperationError::refused(get_error_code(error), error.to_string()))))
     }
 
-    /// Bans an identity from the cluster. The result comes from [`Self::poll_operator_result`] within 2 s.
-    pub fn revoke_peer(&mut self, now: Time, token: u64, peer_id: PeerId) {
-        self.cluster.revoke_peer(now, token, peer_id);
+    /// Sends `command` to the controllers. The result comes from [`Self::poll_operator_result`] within 2 s.
+    pub fn submit_command(&mut self, now: Time, token: u64, command: OperatorCommand) {
+        self.cluster.submit_command(now, token, command);
     }
 
-    /// Recovers `shard`, which is blocked in `epoch`, at the risk of data loss. The result comes from
-    /// [`Self::poll_operator_result`] within 2 s.
-    pub fn force_recovery(&mut self, now: Time, token: u64, shard: ShardId, epoch: Epoch) {
-        self.cluster.force_recovery(now, token, shard, epoch);
-    }
-
-    /// Returns the result of a [`Self::revoke_peer`] or [`Self::force_recovery`] call, with its token.
+    /// Returns the result of a [`Self::submit_command`] call, with its token.
     pub fn poll_operator_result(&mut self) -> Option<(u64, Result<(), OperationError>)> {
         let (token, result) = self.cluster.poll_operator_result()?;
         let convert_error = |error: QueryError| match error {
-            QueryError::TooManyPending => OperationError::refused(get_error_code(error), error.to_string()),
-            QueryError::TimedOut | QueryError::Conflict => {
+            QueryError::TimedOut | QueryError::Refused(CommandError::Conflict) => {
                 OperationError::unknown(get_error_code(error), error.to_string())
             }
+            _ => OperationError::refused(get_error_code(error), error.to_string()),
         };
         Some((token, result.map_err(convert_error)))
     }
@@ -159,7 +154,8 @@ impl Peer {
 
 fn get_error_code(error: QueryError) -> ErrorCode {
     match error {
-        QueryError::TooManyPending => ErrorCode::Overloaded,
-        QueryError::TimedOut | QueryError::Conflict => ErrorCode::Unavailable,
+        QueryError::TooManyPending | QueryError::Refused(CommandError::TooManyDecommissions) => ErrorCode::Overloaded,
+        QueryError::TimedOut | QueryError::Refused(CommandError::Conflict) => ErrorCode::Unavailable,
+        QueryError::Refused(_) => ErrorCode::InvalidRequest,
     }
 }

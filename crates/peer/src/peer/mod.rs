@@ -105,6 +105,7 @@ impl Peer {
             expected_cluster_id,
             replaced_incarnation: None,
             has_directory: false,
+            position: None,
         };
         Ok(Self {
             network: Network::new(transport, address),

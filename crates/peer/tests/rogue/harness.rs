@@ -85,6 +85,7 @@ impl Harness {
     pub fn admit_neighbor(&mut self, index: usize) -> Endpoint {
         let request = AdmissionRequest {
             has_directory: true,
+            position: None,
             nonce: 0,
             address: get_address(index as u8 + 1),
             site: "main".into(),

@@ -59,7 +59,9 @@ fn revoked_peer_fails_and_is_not_admitted_again() {
     let mut network = Network::start_cluster(3, 5);
     let index = add_relay(&mut network);
     let peer_id = network.get_peer(index).peer_id();
-    network.call_peer(1, |peer, now| peer.revoke_peer(now, 8, peer_id));
+    network.call_peer(1, |peer, now| {
+        peer.submit_command(now, 8, listcast_directory::control::OperatorCommand::Revoke { peer_id })
+    });
     assert_eq!(network.wait_for_result(1, Peer::poll_operator_result), (8, Ok(())));
     assert_eq!(wait_for_fatal_error(&mut network, index), FatalError::Revoked);
     network.kill_node(index);

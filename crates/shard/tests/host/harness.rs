@@ -2,7 +2,7 @@
 
 use listcast_directory::testing::create_admission;
 use listcast_directory::{
-    Assignment, Change, ClusterSettings, Context, Delta, Directory, ShardDirective, ShardId, ShardReport,
+    Assignment, Change, ClusterSettings, Context, Directory, ShardDirective, ShardId, ShardReport,
 };
 use listcast_group::protocol::{Audit, Broadcast, Call, MissingRange, ToMember, ToShard};
 use listcast_group::{ErrorCode, GroupName, Operation, Response, SessionTag};
@@ -66,7 +66,7 @@ impl Harness {
     }
 
     pub fn apply_change(&mut self, change: Change) {
-        self.directory.apply_delta(&Delta { version: self.directory.version() + 1, changes: vec![change] }).unwrap();
+        self.directory.apply_changes(vec![change]).unwrap();
     }
 
     pub fn admit_peer(&mut self, number: u8) {

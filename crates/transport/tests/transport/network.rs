@@ -1,7 +1,7 @@
 //! Transports on a virtual clock, with a network that loses, duplicates and reorders datagrams.
 
 use bytes::Bytes;
-use listcast_directory::{Change, ClusterSettings, Delta, Directory, DirectoryUpdate, HostId};
+use listcast_directory::{Change, ClusterSettings, Directory, DirectoryUpdate, HostId};
 use listcast_transport::{
     ClusterSecret, Destination, Identity, MAX_DATAGRAM_SIZE, Source, Transport, TransportEvent, TransportStatistics,
 };
@@ -119,7 +119,7 @@ impl Network {
     }
 
     pub fn apply_change(&mut self, change: Change) {
-        self.directory.apply_delta(&Delta { version: self.directory.version() + 1, changes: vec![change] }).unwrap();
+        self.directory.apply_changes(vec![change]).unwrap();
     }
 
     pub fn publish_directory(&mut self, nodes: impl IntoIterator<Item = usize>) {

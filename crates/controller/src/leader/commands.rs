@@ -1,0 +1,148 @@
+//! The operators' commands.
+
+use super::{Leader, take_batch};
+use crate::state::{StateError, find_peer, get_restored_version};
+use listcast_directory::control::{CommandError, FromController, OperatorCommand};
+use listcast_directory::{Change, Delta, Directory, PeerState, ShardId};
+use listcast_wire::{DirectoryVersion, PeerId, PeerIndex};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// The limit on decommissioned peers that some shard has yet to remove from its groups. Every peer holds that list.
+const MAX_PENDING_DECOMMISSION_COUNT: usize = 65_536;
+
+/// The version up to which each shard has removed the decommissioned peers. Shards repeat their reports to a new leader.
+#[derive(Default)]
+pub(super) struct DecommissionProgress {
+    versions: FxHashMap<ShardId, DirectoryVersion>,
+    has_changed: bool,
+}
+
+impl DecommissionProgress {
+    pub fn record_report(&mut self, directory: &Directory, shard: ShardId, version: DirectoryVersion) {
+        if directory.has_shard(shard) && self.versions.get(&shard) < Some(&version) {
+            self.versions.insert(shard, version);
+            self.has_changed = true;
+        }
+    }
+
+    /// Returns the change that drops the peers which every shard has removed.
+    pub fn take_change(&mut self, directory: &Directory) -> Option<Change> {
+        std::mem::take(&mut self.has_changed).then_some(())?;
+        let (first_version, _) = directory.iter_decommissioned_after(0).next()?;
+        let version = directory.iter_shards().try_fold(directory.version(), |minimum, (shard, _)| {
+            self.versions.get(&shard).filter(|&&version| version >= first_version).map(|&version| version.min(minimum))
+        })?;
+        Some(Change::ForgetDecommissions { version })
+    }
+}
+
+impl Leader {
+    /// Plans the queued commands. It runs while the draft has no pending change.
+    pub(super) fn plan_commands(&mut self, voters: &[PeerId]) -> Result<(), StateError> {
+        for (sender, token, command) in take_batch(&mut self.commands) {
+            // The check of a removal must see the removals before it.
+            self.draft.apply_changes()?;
+            let result = match command {
+                _ if self.draft.directory.is_revoked(&sender.peer_id) => Err(CommandError::SenderRevoked),
+                OperatorCommand::Revoke { peer_id } => self.revoke_peer(peer_id, voters),
+                OperatorCommand::Decommission { peer_id } => self.decommission_peer(peer_id, voters),
+                OperatorCommand::SetRetention { retention, expected_retention } => {
+                    let current_retention = self.draft.directory.settings().retention;
+                    let is_expected = current_retention == expected_retention;
+                    self.draft.changes.extend(is_expected.then_some(Change::SetRetention { retention }));
+                    (is_expected || current_retention == retention).then_some(()).ok_or(CommandError::Conflict)
+                }
+                OperatorCommand::RecoverControllers { .. } => Ok(()),
+                OperatorCommand::TrustLogs { version } => {
+                    self.draft.changes.push(Change::TrustLogs { version: version.min(self.draft.directory.version()) });
+                    Ok(())
+                }
+                OperatorCommand::Restore { version } if version > self.draft.directory.version() => {
+                    Err(CommandError::Conflict)
+                }
+                OperatorCommand::Restore { version } if version >= self.draft.directory.restored_version() => {
+                    self.is_restore_pending = true;
+                    self.commands.push_back((sender, token, command));
+                    continue;
+                }
+                OperatorCommand::Restore { .. } => Ok(()),
+                OperatorCommand::RecoverShard { shard, epoch } => {
+                    self.shards.force_recovery(&self.draft, shard, epoch).ok_or(CommandError::Conflict)
+                }
+            };
+            self.draft.send_message(sender, FromController::CommandResult { token, command, result });
+        }
+        self.draft.changes.extend(self.decommissions.take_change(&self.draft.directory));
+        self.draft.apply_changes()
+    }
+
+    /// Plans a batch with only the restore, if one is pending. Returns whether it did.
+    pub(super) fn plan_restore(&mut self) -> Result<bool, StateError> {
+        if !std::mem::take(&mut self.is_restore_pending) {
+            return Ok(false);
+        }
+        let directory = &mut self.draft.directory;
+        tracing::error!(version = directory.version(), "restoring the directory: later histories are discarded");
+        let storage_peers = || directory.iter_peers().filter(|(_, record)| record.is_storage);
+        let live_hosts: FxHashSet<_> =
+            storage_peers().filter(|(_, record)| record.is_live()).map(|(_, record)| record.host).collect();
+        let mut changes = vec![Change::Restore];
+        if live_hosts.len() < directory.get_replica_floor() {
+            let down_peers = storage_peers().filter(|(_, record)| !record.is_live());
+            changes.extend(down_peers.map(|(index, _)| Change::StopStorage { index }));
+        }
+        let version = get_restored_version(directory.version().max(self.roster.get_diverged_version()));
+        let delta = Delta { version, ..directory.create_delta(changes) };
+        directory.apply_delta(&delta)?;
+        self.draft.batch.deltas.push(delta);
+        Ok(true)
+    }
+
+    fn revoke_peer(&mut self, peer_id: PeerId, voters: &[PeerId]) -> Result<(), CommandError> {
+        let directory = &self.draft.directory;
+        if !directory.is_revoked(&peer_id) {
+            directory.find_index(&peer_id).map_or(Ok(()), |index| self.check_quorums_without(index, voters))?;
+            self.roster.remove_peer(&mut self.draft, peer_id, Change::Revoke { peer_id });
+        }
+        Ok(())
+    }
+
+    /// A peer that is down is not checked: the operator states that its disk is gone.
+    fn decommission_peer(&mut self, peer_id: PeerId, voters: &[PeerId]) -> Result<(), CommandError> {
+        let directory = &self.draft.directory;
+        if directory.is_decommissioned(&peer_id) {
+            return Ok(());
+        }
+        if directory.iter_decommissioned_after(0).len() >= MAX_PENDING_DECOMMISSION_COUNT {
+            return Err(CommandError::TooManyDecommissions);
+        }
+        let live_peer = find_peer(directory, &peer_id).filter(|(_, record)| record.is_live());
+        live_peer.map_or(Ok(()), |(index, _)| self.check_quorums_without(index, voters))?;
+        self.roster.remove_peer(&mut self.draft, peer_id, Change::Decommission { peer_id });
+        Ok(())
+    }
+
+    /// Fails if the controllers or a shard could not continue without the peer at `index`.
+    fn check_quorums_without(&self, index: PeerIndex, voters: &[PeerId]) -> Result<(), CommandError> {
+        let directory = &self.draft.directory;
+        let is_remaining = |other: PeerIndex| other != index && directory.get_state(other) == Some(PeerState::Up);
+        let voter_indexes = || voters.iter().filter_map(|voter| directory.find_index(voter));
+        let remaining_voter_count = voter_indexes().filter(|&voter| is_remaining(voter)).count();
+        if voter_indexes().any(|voter| voter == index) && 2 * remaining_voter_count <= voters.len() {
+            return Err(CommandError::ControllerQuorum);
+        }
+        for shard in self.shards.loads.iter_shards(index) {
+            let members = self.shards.assignments.get(&shard).map_or(&[][..], |assignment| assignment.get_members());
+            let read_quorum = members.len().saturating_sub(directory.settings().get_write_quorum(members.len())) + 1;
+            let remaining = members.iter().filter(|&&member| is_remaining(member.index) && directory.is_live(member));
+            if members.iter().any(|member| member.index == index) && remaining.count() < read_quorum {
+                return Err(CommandError::ShardQuorum(shard));
+            }
+        }
+        let host_count = directory.count_storage_hosts_without(&[index]);
+        if host_count < directory.storage_host_count().min(directory.settings().get_min_replica_count()) {
+            return Err(CommandError::TooFewHosts);
+        }
+        Ok(())
+    }
+}

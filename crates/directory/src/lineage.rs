@@ -1,0 +1,118 @@
+//! Which directories descend from which.
+//!
+//! Each delta names the hash of the history before it. A snapshot cannot show that chain, but a history can fork only
+//! where the controllers start a generation, so a directory lists its generations. See `journal/directory-lineage.md`.
+
+use crate::Directory;
+use listcast_wire::{DirectoryVersion, Endpoint};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// A position from before the oldest retained generation is accepted unchecked.
+const MAX_GENERATION_COUNT: usize = 1024;
+
+/// The random ID that a cluster gets with its second voter. No image of the founder alone has it.
+pub type FinalId = [u8; 16];
+
+/// One version of one history of a directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryPosition {
+    /// The cluster.
+    pub final_id: FinalId,
+    /// The random ID of the last generation that started at or before `version`.
+    pub generation_id: u64,
+    /// The directory version.
+    pub version: DirectoryVersion,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    pub final_id: Option<FinalId>,
+    /// The first version and the ID of each generation, in ascending order.
+    generations: VecDeque<(DirectoryVersion, u64)>,
+    pub restored_version: DirectoryVersion,
+    pub trusted_version: DirectoryVersion,
+}
+
+impl Lineage {
+    pub fn start_generation(&mut self, version: DirectoryVersion, generation_id: u64) {
+        if self.generations.len() >= MAX_GENERATION_COUNT {
+            self.generations.pop_front();
+        }
+        self.generations.push_back((version, generation_id));
+    }
+
+    fn find_generation_id(&self, version: DirectoryVersion) -> Option<u64> {
+        let generation = self.generations.iter().rfind(|(first_version, _)| *first_version <= version);
+        generation.map(|&(_, generation_id)| generation_id)
+    }
+}
+
+impl Directory {
+    /// The cluster's final ID, once it has had two voters.
+    pub fn final_id(&self) -> Option<FinalId> {
+        self.contents.lineage.final_id
+    }
+
+    /// The version of the last [`crate::Change::Restore`], or 0. It supersedes every history that ends before it.
+    pub fn restored_version(&self) -> DirectoryVersion {
+        self.contents.lineage.restored_version
+    }
+
+    /// Returns the position of this directory, once the cluster has its final ID.
+    pub fn get_position(&self) -> Option<DirectoryPosition> {
+        let generation_id = self.contents.lineage.find_generation_id(self.version())?;
+        Some(DirectoryPosition { final_id: self.final_id()?, generation_id, version: self.version() })
+    }
+
+    /// Returns whether a peer at `position` may follow this directory: it is at that position or descends from it, or
+    /// an operator has accepted its loss.
+    pub fn contains_position(&self, position: &DirectoryPosition) -> bool {
+        let lineage = &self.contents.lineage;
+        let is_ancestor = position.version <= self.version()
+            && lineage.find_generation_id(position.version).is_none_or(|id| id == position.generation_id);
+        lineage.final_id == Some(position.final_id) && (is_ancestor || position.version < lineage.restored_version)
+    }
+
+    /// Returns whether an operator has asserted that the disk of the process `endpoint` was not rolled back.
+    pub fn is_log_trusted(&self, endpoint: Endpoint) -> bool {
+        endpoint.incarnation <= self.contents.lineage.trusted_version
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Change, ClusterSettings, Delta, DeltaError, Directory};
+
+    fn extend_directory(directory: &Directory, changes: &[Change]) -> Directory {
+        let mut result = directory.clone();
+        changes.iter().for_each(|change| drop(result.apply_changes(vec![change.clone()]).unwrap()));
+        result
+    }
+
+    fn create_root(final_id: u8) -> Directory {
+        let changes = [Change::StartGeneration { generation_id: 1 }, Change::SetFinalId { final_id: [final_id; 16] }];
+        extend_directory(&Directory::new([0; 16], ClusterSettings::default()), &changes)
+    }
+
+    fn is_descendant(directory: &Directory, ancestor: &Directory) -> bool {
+        directory.contains_position(&ancestor.get_position().unwrap())
+    }
+
+    #[test]
+    fn fork_is_refused_as_delta_and_as_snapshot_until_it_is_restored() {
+        let (root, filler) = (create_root(1), Change::SetControllers { controllers: Vec::new() });
+        let mut original = extend_directory(&root, std::slice::from_ref(&filler));
+        let mut fork = extend_directory(&root, &[Change::StartGeneration { generation_id: 2 }]);
+        let delta = fork.apply_changes(vec![filler]).unwrap();
+        assert_eq!(original.apply_delta(&delta), Err(DeltaError::WrongParent(delta.version)));
+        let mut fork: Directory = listcast_wire::decode(&listcast_wire::encode(&fork)).unwrap();
+        assert!(is_descendant(&fork, &root) && is_descendant(&original, &root) && is_descendant(&fork, &fork));
+        assert!(
+            !is_descendant(&fork, &original) && !is_descendant(&original, &fork) && !is_descendant(&root, &original)
+        );
+
+        fork.apply_delta(&Delta { version: 1000, ..fork.create_delta(vec![Change::Restore]) }).unwrap();
+        assert!(is_descendant(&fork, &original) && !is_descendant(&fork, &create_root(2)));
+    }
+}
