@@ -157,7 +157,7 @@ impl Inbox {
 
     /// Returns false for a membership event that the application has received already.
     fn advance_position(&mut self, event: &Event) -> bool {
-        let group = event.group();
+        let Some(group) = event.group() else { return true };
         let position = match self.positions.get_mut(group) {
             Some(position) => position,
             None => self.positions.entry(group.clone()).or_default(),
@@ -169,6 +169,7 @@ impl Inbox {
             }
             Event::Joined { first_sequence, .. } => position.record_membership(first_sequence.saturating_sub(1), true),
             Event::Left { last_sequence, .. } => position.record_membership(last_sequence, false),
+            Event::LongAbsence => true,
         }
     }
 }

@@ -116,7 +116,7 @@ fn get_room() -> GroupName {
 }
 
 fn create_message(sequence: u64) -> Event {
-    Event::Message { group: get_room(), sequence, sender: PeerId::default(), payload: Bytes::new() }
+    Event::Message { group: get_room(), sequence, sender: PeerId::default(), key: None, payload: Bytes::new() }
 }
 
 #[tokio::test]
@@ -155,7 +155,7 @@ async fn timeout_is_refused_only_if_the_request_was_never_written() {
 #[tokio::test]
 async fn subscription_resumes_after_the_received_events_and_repeats_acks() {
     let (listener, client, mut connection) = connect_client().await;
-    let joined = Event::Joined { group: get_room(), first_sequence: 1 };
+    let joined = Event::Joined { group: get_room(), first_sequence: 1, event_id: 1 };
     let gap = Event::Gap { group: get_room(), first_sequence: 2, last_sequence: 5, reason: GapReason::Expired };
     let events = vec![joined.clone(), create_message(1), gap, create_message(6)];
     let (mut subscription, subscriber_id) = subscribe(&client, &mut connection, events.clone()).await;

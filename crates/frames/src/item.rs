@@ -130,6 +130,7 @@ pub fn get_event_cost(event: &Event) -> u64 {
     let byte_count = match event {
         Event::Message { group, payload, .. } => group.as_str().len() + payload.len(),
         Event::Gap { group, .. } | Event::Joined { group, .. } | Event::Left { group, .. } => group.as_str().len(),
+        Event::LongAbsence => 0,
     };
     (EVENT_OVERHEAD_BYTES + byte_count) as u64
 }

@@ -1,6 +1,6 @@
 //! What a subscriber receives.
 
-use crate::{GroupName, Sequence};
+use crate::{EventId, GroupName, Sequence};
 use bytes::Bytes;
 use listcast_wire::PeerId;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ pub enum GapReason {
     Expired,
     /// The subscription's cursor is lower than an earlier ack, which released the messages.
     Acknowledged,
+    /// An admin purged the group's backlog.
+    Purged,
 }
 
 /// One item of a subscription. The events of one group arrive in the group's order.
@@ -35,6 +37,8 @@ pub enum Event {
         sequence: Sequence,
         /// The peer that sent it.
         sender: PeerId,
+        /// The key whose value the message replaces, in a compact group.
+        key: Option<String>,
         /// The application's bytes.
         payload: Bytes,
     },
@@ -49,29 +53,38 @@ pub enum Event {
         /// The cause.
         reason: GapReason,
     },
-    /// This peer became a member. A later subscription that resumes before `first_sequence` repeats the event.
+    /// This peer became a member. Later subscriptions repeat the event until it, or a later message, is acknowledged.
     Joined {
         /// The group.
         group: GroupName,
         /// The first message that this peer receives.
         first_sequence: Sequence,
+        /// Identifies the event in an ack. The libraries acknowledge it themselves.
+        event_id: EventId,
     },
-    /// This peer left or was removed, or the group was deleted.
+    /// This peer left or was removed, or the group was deleted. It is repeated like [`Event::Joined`].
     Left {
         /// The group.
         group: GroupName,
         /// The last message that this peer receives.
         last_sequence: Sequence,
+        /// Identifies the event in an ack. The libraries acknowledge it themselves.
+        event_id: EventId,
     },
+    /// This peer was away for so long that memberships which ended meanwhile may have been dropped, with their
+    /// messages and gap notices.
+    LongAbsence,
 }
 
 impl Event {
-    /// Returns the group that the event belongs to.
-    pub fn group(&self) -> &GroupName {
-        let (Self::Message { group, .. }
-        | Self::Gap { group, .. }
-        | Self::Joined { group, .. }
-        | Self::Left { group, .. }) = self;
-        group
+    /// Returns the group that the event belongs to, or `None` for [`Event::LongAbsence`].
+    pub fn group(&self) -> Option<&GroupName> {
+        match self {
+            Self::Message { group, .. }
+            | Self::Gap { group, .. }
+            | Self::Joined { group, .. }
+            | Self::Left { group, .. } => Some(group),
+            Self::LongAbsence => None,
+        }
     }
 }

@@ -87,7 +87,7 @@ impl Inbox {
 
     pub fn unsubscribe(&mut self) {
         for event in self.subscription.take().into_iter().flat_map(|subscription| subscription.ready) {
-            if let Event::Left { group, last_sequence } = event
+            if let Event::Left { group, last_sequence, .. } = event
                 && let Some(position) = self.positions.get_mut(&group)
             {
                 position.restore_leave(last_sequence);
@@ -278,7 +278,9 @@ impl Inbox {
         if let Event::Joined { group, .. } | Event::Left { group, .. } = &event
             && let Some(position) = self.positions.get_mut(group)
         {
-            let count_queued = || subscription.ready.iter().filter(|&queued| *queued == event).count();
+            let count_queued = || {
+                subscription.ready.iter().filter(|&queued| matches!((queued, &event), (Event::Left { last_sequence: first, .. }, Event::Left { last_sequence: second, .. }) if first == second) && queued.group() == event.group()).count()
+            };
             let is_leave_confirmed = match event {
                 Event::Left { last_sequence, .. } => position.handle_left_taken(last_sequence, count_queued),
                 _ => position.handle_joined_taken(),

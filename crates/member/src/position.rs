@@ -192,7 +192,7 @@ impl Position {
             return None;
         }
         if let Some(last_sequence) = self.take_rare_field(|fields| fields.unannounced_leave.take()) {
-            return Some(Event::Left { group: group.clone(), last_sequence });
+            return Some(Event::Left { group: group.clone(), last_sequence, event_id: self.announced_index + 1 });
         }
         if !self.has_given_cursor {
             self.delivered = self.delivered.max(self.acked);
@@ -213,7 +213,7 @@ impl Position {
             return None;
         } else if let Some(Message { sequence, sender, payload }) = take_message(first_sequence) {
             self.delivered = sequence;
-            return Some(Event::Message { group: group.clone(), sequence, sender, payload });
+            return Some(Event::Message { group: group.clone(), sequence, sender, key: None, payload });
         } else if owed.is_some() && first_sequence <= self.expired_through {
             (self.expired_through, GapReason::Expired)
         } else {
@@ -232,7 +232,7 @@ impl Position {
                 self.announced_index = interval.join_index;
                 // A repeated `Joined` needs its `Left` again, so the shard must keep the interval until then.
                 self.confirmed_leave_index = self.confirmed_leave_index.min(interval.join_index);
-                Event::Joined { group: group.clone(), first_sequence }
+                Event::Joined { group: group.clone(), first_sequence, event_id: interval.join_index }
             })
         } else {
             // If messages of a later membership have overtaken its status, the `Left` waits for that status.
@@ -240,7 +240,7 @@ impl Position {
                 self.intervals.last() == Some(interval) && self.status_sequence < self.delivered.min(self.head);
             (last_sequence <= self.delivered && !is_overtaken).then(|| {
                 self.announced_index = interval.leave_index;
-                Event::Left { group: group.clone(), last_sequence }
+                Event::Left { group: group.clone(), last_sequence, event_id: interval.leave_index }
             })
         }
     }
@@ -260,10 +260,10 @@ mod tests {
         let mut position =
             Position { status_index, status_sequence: 1, intervals, confirmed_leave_index: 3, ..Position::default() };
         position.rewind(None);
-        let joined = Event::Joined { group: group.clone(), first_sequence: 1 };
+        let joined = Event::Joined { group: group.clone(), first_sequence: 1, event_id: 1 };
         assert_eq!(position.pop_event(&group, |_| None), Some(joined));
         position.acked = 1;
         position.rewind(None);
-        assert_eq!(position.pop_event(&group, |_| None), Some(Event::Left { group, last_sequence: 1 }));
+        assert_eq!(position.pop_event(&group, |_| None), Some(Event::Left { group, last_sequence: 1, event_id: 3 }));
     }
 }

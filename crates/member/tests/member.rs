@@ -71,6 +71,14 @@ impl Harness {
         std::iter::from_fn(|| self.member.poll_output()).filter_map(get_message).collect()
     }
 
+    fn poll_event_without_id(&mut self) -> Option<Event> {
+        let mut event = self.member.poll_event()?;
+        if let Event::Joined { event_id, .. } | Event::Left { event_id, .. } = &mut event {
+            *event_id = 0;
+        }
+        Some(event)
+    }
+
     fn take_calls(&mut self) -> Vec<Call> {
         let get_call = |message| if let ToShard::Call(call) = message { Some(call) } else { None };
         self.take_shard_messages().into_iter().filter_map(get_call).collect()
@@ -322,12 +330,12 @@ fn repeated_leave_survives_a_delayed_report_and_the_end_of_its_subscription() {
         let (mut harness, group, mut interval) = (Harness::new(), get_group(0), Interval::open(1, 1));
         interval.close(1, 3);
         let status = create_status(group.clone(), 3, 1, &[interval]);
-        let left = Event::Left { group: group.clone(), last_sequence: 1 };
+        let left = Event::Left { group: group.clone(), last_sequence: 1, event_id: 0 };
         // The second subscription takes the repeated `Joined` and the message, but not the `Left`.
         for event_count in [3, 2] {
             harness.call_member(|member, context| member.subscribe(context, SubscribeOptions::default()));
             harness.deliver_message(ToMember::Messages { status: status.clone(), messages: vec![create_message(1)] });
-            (0..event_count).for_each(|_| _ = harness.member.poll_event().unwrap());
+            (0..event_count).for_each(|_| _ = harness.poll_event_without_id().unwrap());
         }
         harness.call_member(|member, context| member.ack(context, &group, 1));
         if !is_status_first {
@@ -336,7 +344,7 @@ fn repeated_leave_survives_a_delayed_report_and_the_end_of_its_subscription() {
         // The first subscription's report arrives after the ack, so the shard drops the interval.
         harness.deliver_message(ToMember::Statuses(vec![create_status(group, 5, 1, &[])]));
         harness.call_member(|member, context| member.subscribe(context, SubscribeOptions::default()));
-        assert_eq!(harness.member.poll_event(), Some(left), "is_status_first: {is_status_first}");
+        assert_eq!(harness.poll_event_without_id(), Some(left), "is_status_first: {is_status_first}");
     }
 }
 
@@ -390,7 +398,7 @@ fn take_two_messages(group: &GroupName, interval: Interval) -> Harness {
     let broadcast =
         Broadcast::Message { group: group.clone(), size_class: SizeClass::default(), message: create_message(2) };
     harness.call_member(|member, context| member.handle_broadcast(context, broadcast));
-    assert_eq!(std::iter::from_fn(|| harness.member.poll_event()).count(), 3);
+    assert_eq!(std::iter::from_fn(|| harness.poll_event_without_id()).count(), 3);
     harness
 }
 
@@ -401,13 +409,15 @@ fn leave_of_an_empty_membership_is_not_confirmed_by_its_own_joined() {
     intervals[0].close(1, 3);
     intervals[1].close(1, 5);
     harness.deliver_message(ToMember::Statuses(vec![create_status(group.clone(), 6, 1, &intervals)]));
-    let (left, joined) =
-        (Event::Left { group: group.clone(), last_sequence: 1 }, Event::Joined { group, first_sequence: 2 });
+    let (left, joined) = (
+        Event::Left { group: group.clone(), last_sequence: 1, event_id: 0 },
+        Event::Joined { group, first_sequence: 2, event_id: 0 },
+    );
     for expected in [&left, &joined, &left] {
-        assert_eq!(harness.member.poll_event().as_ref(), Some(expected));
+        assert_eq!(harness.poll_event_without_id().as_ref(), Some(expected));
         assert!(take_confirmed_index(&mut harness) < 5, "confirmed by {expected:?}");
     }
-    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (Some(joined), 5));
+    assert_eq!((harness.poll_event_without_id(), take_confirmed_index(&mut harness)), (Some(joined), 5));
 }
 
 #[test]
@@ -417,13 +427,13 @@ fn leave_is_confirmed_only_after_the_joined_of_a_membership_whose_message_overto
     // After a confirmation, a new process whose cursor is 2 would not announce the second membership.
     interval.close(1, 3);
     harness.deliver_message(ToMember::Statuses(vec![create_status(group.clone(), 3, 1, &[interval])]));
-    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (None, 0));
+    assert_eq!((harness.poll_event_without_id(), take_confirmed_index(&mut harness)), (None, 0));
     let status = create_status(group.clone(), 4, 1, &[interval, Interval::open(2, 4)]);
     harness.deliver_message(ToMember::Statuses(vec![status]));
-    let left = Event::Left { group: group.clone(), last_sequence: 1 };
-    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (Some(left), 0));
-    let joined = Event::Joined { group, first_sequence: 2 };
-    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (Some(joined), 3));
+    let left = Event::Left { group: group.clone(), last_sequence: 1, event_id: 0 };
+    assert_eq!((harness.poll_event_without_id(), take_confirmed_index(&mut harness)), (Some(left), 0));
+    let joined = Event::Joined { group, first_sequence: 2, event_id: 0 };
+    assert_eq!((harness.poll_event_without_id(), take_confirmed_index(&mut harness)), (Some(joined), 3));
 }
 
 #[test]
@@ -433,10 +443,10 @@ fn status_that_crosses_the_last_report_does_not_repeat_a_membership() {
     interval.close(2, 4);
     let status = GroupStatus { cursor: 2, ..create_status(group.clone(), 5, 2, &[interval]) };
     harness.deliver_message(ToMember::Statuses(vec![status.clone()]));
-    assert_eq!(harness.member.poll_event(), Some(Event::Left { group, last_sequence: 2 }));
+    assert_eq!(harness.poll_event_without_id(), Some(Event::Left { group, last_sequence: 2, event_id: 0 }));
     harness.call_member(|member, context| member.subscribe(context, SubscribeOptions::default()));
     harness.deliver_message(ToMember::Statuses(vec![status]));
-    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (None, 4));
+    assert_eq!((harness.poll_event_without_id(), take_confirmed_index(&mut harness)), (None, 4));
 }
 
 #[test]
@@ -446,10 +456,10 @@ fn equal_left_events_each_confirm_their_own_leave() {
     intervals[0].close(2, 4);
     intervals[1].close(2, 6);
     harness.deliver_message(ToMember::Statuses(vec![create_status(group.clone(), 6, 2, &intervals)]));
-    let left = Event::Left { group: group.clone(), last_sequence: 2 };
-    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (Some(left.clone()), 4));
-    assert_eq!(harness.member.poll_event(), Some(Event::Joined { group, first_sequence: 3 }));
-    assert_eq!((harness.member.poll_event(), take_confirmed_index(&mut harness)), (Some(left), 6));
+    let left = Event::Left { group: group.clone(), last_sequence: 2, event_id: 0 };
+    assert_eq!((harness.poll_event_without_id(), take_confirmed_index(&mut harness)), (Some(left.clone()), 4));
+    assert_eq!(harness.poll_event_without_id(), Some(Event::Joined { group, first_sequence: 3, event_id: 0 }));
+    assert_eq!((harness.poll_event_without_id(), take_confirmed_index(&mut harness)), (Some(left), 6));
 }
 
 #[test]
@@ -464,7 +474,7 @@ fn empty_membership_behind_an_unacknowledged_one_is_confirmed_by_every_subscript
         let broadcast =
             Broadcast::Message { group: group.clone(), size_class: SizeClass::default(), message: create_message(1) };
         harness.call_member(|member, context| member.handle_broadcast(context, broadcast));
-        let event_count = std::iter::from_fn(|| harness.member.poll_event()).count();
+        let event_count = std::iter::from_fn(|| harness.poll_event_without_id()).count();
         assert_eq!((event_count, take_confirmed_index(&mut harness)), (6, 6));
     }
 }

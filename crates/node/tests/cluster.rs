@@ -154,7 +154,10 @@ async fn primary_whose_rows_are_damaged_while_it_runs_restarts_and_serves_nothin
         if !matches!(event, Event::Joined { .. }) {
             let sender = cluster.nodes[0].peer_id();
             let (group, payload) = (group.clone(), payload.clone().into());
-            assert!(event == Event::Message { group, sequence: next_sequence, sender, payload }, "{next_sequence}");
+            assert!(
+                event == Event::Message { group, sequence: next_sequence, sender, key: None, payload },
+                "{next_sequence}"
+            );
             next_sequence += 1;
         }
     }

@@ -97,14 +97,14 @@ async fn replay_game(node: &Node) -> Result<Board> {
                     board.entry(cell).or_insert(sender);
                 }
             }
-            Event::Left { group, last_sequence } => {
+            Event::Left { group, last_sequence, .. } => {
                 node.ack_durably(&group, last_sequence).await?;
                 return Ok(board);
             }
             Event::Gap { first_sequence, last_sequence, .. } => {
                 bail!("the claims {first_sequence} to {last_sequence} are no longer stored")
             }
-            Event::Joined { .. } => {}
+            Event::Joined { .. } | Event::LongAbsence => {}
         }
     }
 }

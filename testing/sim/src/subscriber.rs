@@ -77,7 +77,7 @@ impl Subscriber {
 
     fn process_event(&mut self, event: Event, messages: &MessageTable) -> Observation {
         let (group, sequence, observation) = match event {
-            Event::Message { group, sequence, sender, payload } => {
+            Event::Message { group, sequence, sender, payload, .. } => {
                 let (group, message) = (parse_group_name(&group), messages.find_message(sender, &payload));
                 (group, sequence, Observation::Message { group, sequence, message })
             }
@@ -85,10 +85,11 @@ impl Subscriber {
                 let group = parse_group_name(&group);
                 (group, last_sequence, Observation::Gap { group, first_sequence, last_sequence, reason })
             }
-            Event::Joined { group, first_sequence } => {
+            Event::Joined { group, first_sequence, .. } => {
                 return Observation::Joined { group: parse_group_name(&group), first_sequence };
             }
-            Event::Left { group, last_sequence } => {
+            Event::LongAbsence => unreachable!("only a node emits this event"),
+            Event::Left { group, last_sequence, .. } => {
                 return Observation::Left { group: parse_group_name(&group), last_sequence };
             }
         };

@@ -98,7 +98,7 @@ impl Ledger {
     pub fn check_event(&mut self, workload: &Workload, event: &Event) -> Option<Delivery> {
         let peer = self.peer;
         match event {
-            Event::Message { group: name, sequence, sender, payload } => {
+            Event::Message { group: name, sequence, sender, payload, .. } => {
                 let group = parse_group_name(name.as_str());
                 let decoded = group.and_then(|group| Some((group, PayloadHeader::decode(group, sender, payload)?)));
                 let Some((group, (header, checksum))) = decoded else {
@@ -116,7 +116,7 @@ impl Ledger {
                 self.verdict.record_violation(Violation::GapNotice, format_args!("peer {peer}, {event:?}"));
                 None
             }
-            Event::Joined { .. } | Event::Left { .. } => None,
+            Event::Joined { .. } | Event::Left { .. } | Event::LongAbsence => None,
         }
     }
 

@@ -31,7 +31,7 @@ impl DeliveryChecker {
             result.with_context(|| format!("received only {received_count} of {message_count} messages"))??;
             for event in events.drain(..) {
                 match event {
-                    Event::Message { group, sequence, sender, payload } => {
+                    Event::Message { group, sequence, sender, payload, .. } => {
                         let last_sequence = self.last_sequences.get_mut(&group);
                         let expected = last_sequence.with_context(|| format!("unexpected message in {group:?}"))?;
                         *expected += 1;
@@ -40,7 +40,7 @@ impl DeliveryChecker {
                         ensure!(is_intact, "sequence {sequence} of {group:?} has a wrong sender or payload");
                         received_count += 1;
                     }
-                    Event::Gap { .. } => bail!("unexpected {event:?}"),
+                    Event::Gap { .. } | Event::LongAbsence => bail!("unexpected {event:?}"),
                     Event::Joined { .. } | Event::Left { .. } => {}
                 }
             }

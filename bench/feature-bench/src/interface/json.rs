@@ -52,7 +52,7 @@ impl<'a> Frame<'a> {
         else {
             return Ok(None);
         };
-        Ok(Some(Event::Message { group, sequence, sender, payload: STANDARD.decode(payload)?.into() }))
+        Ok(Some(Event::Message { group, sequence, sender, key: None, payload: STANDARD.decode(payload)?.into() }))
     }
 }
 

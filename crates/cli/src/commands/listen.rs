@@ -60,7 +60,9 @@ async fn print_events(
     while remaining_count > 0 {
         let mut events = Vec::new();
         subscription.recv_many(&mut events, remaining_count.min(BATCH_EVENT_COUNT)).await?;
-        events.retain(|event| arguments.groups.is_empty() || arguments.groups.contains(event.group()));
+        events.retain(|event| {
+            arguments.groups.is_empty() || event.group().is_none_or(|group| arguments.groups.contains(group))
+        });
         remaining_count -= events.iter().filter(|event| matches!(event, Event::Message { .. })).count();
         let text = events.iter().fold(String::new(), |text, event| text + &format_event(event, output) + "\n");
         stdout.write_all(text.as_bytes()).await?;
@@ -78,15 +80,20 @@ async fn print_events(
 fn format_event(event: &Event, output: Output) -> String {
     match event {
         _ if output.is_json => escape_json(encode_event(event)),
-        Event::Message { group, sequence, sender, payload } => {
+        Event::Message { group, sequence, sender, payload, .. } => {
             format!("{group:?} {sequence} from {sender}: {}", escape_bytes(payload))
         }
         Event::Gap { group, first_sequence, last_sequence, reason } => {
-            let reason = if *reason == GapReason::Expired { "expired" } else { "acknowledged earlier" };
+            let reason = match reason {
+                GapReason::Expired => "expired",
+                GapReason::Acknowledged => "acknowledged earlier",
+                GapReason::Purged => "purged",
+            };
             format!("{group:?} gap: sequences {first_sequence} to {last_sequence} {reason}")
         }
-        Event::Joined { group, first_sequence } => format!("{group:?} joined; first sequence {first_sequence}"),
-        Event::Left { group, last_sequence } => format!("{group:?} left; last sequence {last_sequence}"),
+        Event::Joined { group, first_sequence, .. } => format!("{group:?} joined; first sequence {first_sequence}"),
+        Event::LongAbsence => "long absence: memberships that ended meanwhile may have been dropped".to_owned(),
+        Event::Left { group, last_sequence, .. } => format!("{group:?} left; last sequence {last_sequence}"),
     }
 }
 

@@ -150,7 +150,7 @@ async fn assert_owed_messages(member: &Client, expected_sender: PeerId) {
     let mut subscription = member.subscribe(SubscribeOptions::default()).await.unwrap();
     while !expected.values().all(RangeInclusive::is_empty) {
         match await_in_time(subscription.recv()).await.unwrap() {
-            Event::Message { group, sequence, sender, payload } => {
+            Event::Message { group, sequence, sender, payload, .. } => {
                 assert_eq!(Some(sequence), expected.get_mut(&group).and_then(Iterator::next), "{group:?}");
                 assert_eq!((sender, payload), (expected_sender, create_payload(&group, sequence).into()));
             }

@@ -99,7 +99,7 @@ async fn receive_messages(client: Client, history: Arc<Mutex<History>>) {
     let mut subscription = client.subscribe(SubscribeOptions::default()).await.unwrap();
     loop {
         match subscription.recv().await.unwrap() {
-            Event::Message { group, sequence, sender, payload } => {
+            Event::Message { group, sequence, sender, payload, .. } => {
                 client.ack(&group, sequence);
                 let number = u64::from_be_bytes(payload[..].try_into().unwrap());
                 history.lock().unwrap().entry(group).or_default().push((sequence, sender, number));

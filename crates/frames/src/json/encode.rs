@@ -2,7 +2,7 @@
 
 use super::{EmptyBody, ErrorBody, JsonId, ResponseBody, payload::append_payload};
 use crate::{Reply, ServerItem};
-use listcast_group::{Event, GapReason, GroupName, Sequence};
+use listcast_group::{Event, EventId, GapReason, GroupName, Sequence};
 use listcast_wire::PeerId;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
@@ -13,10 +13,30 @@ const MESSAGE_OVERHEAD_BYTES: usize = 136;
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 enum EventFrame<'a> {
-    Message { group: &'a GroupName, sequence: Sequence, sender: PeerId },
-    Gap { group: &'a GroupName, first_sequence: Sequence, last_sequence: Sequence, reason: GapReason },
-    Joined { group: &'a GroupName, first_sequence: Sequence },
-    Left { group: &'a GroupName, last_sequence: Sequence },
+    Message {
+        group: &'a GroupName,
+        sequence: Sequence,
+        sender: PeerId,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        key: Option<&'a str>,
+    },
+    Gap {
+        group: &'a GroupName,
+        first_sequence: Sequence,
+        last_sequence: Sequence,
+        reason: GapReason,
+    },
+    Joined {
+        group: &'a GroupName,
+        first_sequence: Sequence,
+        event_id: EventId,
+    },
+    Left {
+        group: &'a GroupName,
+        last_sequence: Sequence,
+        event_id: EventId,
+    },
+    LongAbsence,
 }
 
 #[derive(Serialize)]
@@ -66,14 +86,19 @@ pub fn encode_server_item(item: ServerItem<JsonId>) -> String {
 /// Returns the text frame of `event`.
 pub fn encode_event(event: &Event) -> String {
     encode_frame(&match *event {
-        Event::Message { ref group, sequence, sender, ref payload } => {
-            return encode_message(&EventFrame::Message { group, sequence, sender }, group, payload);
+        Event::Message { ref group, sequence, sender, ref key, ref payload } => {
+            return encode_message(
+                &EventFrame::Message { group, sequence, sender, key: key.as_deref() },
+                group,
+                payload,
+            );
         }
         Event::Gap { ref group, first_sequence, last_sequence, reason } => {
             EventFrame::Gap { group, first_sequence, last_sequence, reason }
         }
-        Event::Joined { ref group, first_sequence } => EventFrame::Joined { group, first_sequence },
-        Event::Left { ref group, last_sequence } => EventFrame::Left { group, last_sequence },
+        Event::Joined { ref group, first_sequence, event_id } => EventFrame::Joined { group, first_sequence, event_id },
+        Event::Left { ref group, last_sequence, event_id } => EventFrame::Left { group, last_sequence, event_id },
+        Event::LongAbsence => EventFrame::LongAbsence,
     })
 }
 

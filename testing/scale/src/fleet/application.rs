@@ -56,7 +56,7 @@ impl Application {
             match &event {
                 Event::Message { group, sequence, .. } => peer.ack(now, group, *sequence),
                 Event::Joined { .. } | Event::Left { .. } => continue,
-                Event::Gap { .. } => {}
+                Event::Gap { .. } | Event::LongAbsence => {}
             }
             let delivery = verify_message(&event, subscription_time);
             observe(delivery.unwrap_or_else(|| Observation::Violation(format!("unexpected event {event:?}"))));
@@ -71,7 +71,7 @@ impl Application {
 }
 
 fn verify_message(event: &Event, subscription_time: Time) -> Option<Observation> {
-    let &Event::Message { ref group, sequence, ref sender, ref payload } = event else { return None };
+    let &Event::Message { ref group, sequence, ref sender, ref payload, .. } = event else { return None };
     let group = parse_group_name(group.as_str())?;
     let (PayloadHeader { scheduled_us, phase, .. }, checksum) = PayloadHeader::decode(group, sender, payload)?;
     Some(Observation::Delivery { group, sequence, checksum, phase, send_time: Time(scheduled_us), subscription_time })

@@ -109,7 +109,7 @@ fn convert_message(message: Message) -> Result<Event> {
     let sequence = sequence.context("a republished message has no sequence")?.as_str().parse()?;
     // NATS does not name the sender, so the payload's checksum covers the sender that the payload names.
     let sender = create_peer_id(PayloadHeader::decode_unverified(&message.payload).unwrap_or_default().sender);
-    Ok(Event::Message { group, sequence, sender, payload: message.payload })
+    Ok(Event::Message { group, sequence, sender, key: None, payload: message.payload })
 }
 
 fn create_peer_id(peer: u32) -> PeerId {

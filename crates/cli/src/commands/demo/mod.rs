@@ -102,7 +102,7 @@ async fn receive_messages(client: &Client) -> anyhow::Result<Vec<Delivery>> {
         })?;
         match event? {
             Event::Message { payload, .. } if payload == END_PAYLOAD => return Ok(deliveries),
-            Event::Message { group, sequence, sender, payload } => {
+            Event::Message { group, sequence, sender, payload, .. } => {
                 deliveries.push(Delivery { sequence, sender, payload: payload.into() });
                 client.ack(&group, sequence);
             }

@@ -1,0 +1,72 @@
+//! The borrowed form in which a member hands events to a subscriber's buffer.
+
+use crate::{Event, EventId, GapReason, Sequence};
+use bytes::Bytes;
+use listcast_wire::PeerId;
+
+/// Names a subscriber among those of one peer. The driver chooses it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SubscriberId(pub u32);
+
+/// An [`Event`] of a group that borrows its data, or the confirmation of a leave. `group` is a valid group name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the variants and fields are those of `Event`")]
+pub enum EventRef<'a> {
+    Message {
+        group: &'a str,
+        sequence: Sequence,
+        sender: PeerId,
+        key: Option<&'a str>,
+        payload: &'a [u8],
+    },
+    Gap {
+        group: &'a str,
+        first_sequence: Sequence,
+        last_sequence: Sequence,
+        reason: GapReason,
+    },
+    Joined {
+        group: &'a str,
+        first_sequence: Sequence,
+        event_id: EventId,
+    },
+    Left {
+        group: &'a str,
+        last_sequence: Sequence,
+        event_id: EventId,
+    },
+    /// No subscription will repeat anything of `group` up to `event_id`, so a client may forget the group.
+    LeftConfirmed {
+        group: &'a str,
+        event_id: EventId,
+    },
+}
+
+impl EventRef<'_> {
+    /// Copies the event. Returns `None` for [`EventRef::LeftConfirmed`], which applications do not see.
+    pub fn to_event(self) -> Option<Event> {
+        Some(match self {
+            Self::Message { group, sequence, sender, key, payload } => {
+                let (key, payload) = (key.map(str::to_owned), Bytes::copy_from_slice(payload));
+                Event::Message { group: group.parse().ok()?, sequence, sender, key, payload }
+            }
+            Self::Gap { group, first_sequence, last_sequence, reason } => {
+                Event::Gap { group: group.parse().ok()?, first_sequence, last_sequence, reason }
+            }
+            Self::Joined { group, first_sequence, event_id } => {
+                Event::Joined { group: group.parse().ok()?, first_sequence, event_id }
+            }
+            Self::Left { group, last_sequence, event_id } => {
+                Event::Left { group: group.parse().ok()?, last_sequence, event_id }
+            }
+            Self::LeftConfirmed { .. } => return None,
+        })
+    }
+}
+
+/// The bounded buffers of a peer's subscribers.
+pub trait EventSink {
+    /// Writes `event` to the buffer of `subscriber`. Returns false, and writes nothing, if that buffer is full. The
+    /// member then keeps the group's position, and writes no more until the driver resumes the subscriber.
+    fn push_event(&mut self, subscriber: SubscriberId, event: EventRef<'_>) -> bool;
+}
