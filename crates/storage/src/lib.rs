@@ -13,6 +13,7 @@
 mod file;
 mod interface;
 mod memory;
+pub mod next;
 
 #[cfg(feature = "file")]
 pub use file::{FileStorage, FileStorageOptions, OpenError, StorageMonitor};

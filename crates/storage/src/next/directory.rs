@@ -1,0 +1,24 @@
+//! The files under the engine, which are real or in memory.
+
+use std::io;
+
+/// The files of one directory, by name.
+pub(crate) trait Directory {
+    /// Writes `bytes` at `offset` of the file `name`, which is created if it is absent, ends it there, and syncs it.
+    fn write_file(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes the names of the created files durable.
+    fn sync_names(&mut self) -> io::Result<()>;
+
+    /// Returns up to `max_bytes` from `offset`, and fewer if they are proven to be lost, as those of an absent file are.
+    /// An error says nothing about the data.
+    fn read_file(&self, name: &str, offset: u64, max_bytes: usize) -> io::Result<Vec<u8>>;
+
+    /// Makes the next read of these bytes come from the device. A `byte_count` of 0 means the rest of the file.
+    fn evict_from_cache(&self, _name: &str, _offset: u64, _byte_count: usize) {}
+
+    /// A failure only wastes space until the next open.
+    fn remove_file(&mut self, name: &str);
+
+    fn list_names(&self) -> io::Result<Vec<String>>;
+}

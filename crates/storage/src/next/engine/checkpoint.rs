@@ -1,0 +1,71 @@
+//! A checkpoint: writes the staged rows to new segments, and then a manifest that names them.
+
+use super::super::Region;
+use super::super::directory::Directory;
+use super::super::segment::SegmentWriter;
+use super::manifest::TableSegment;
+use super::{Engine, Layer, STEP_BYTES};
+use bytes::Bytes;
+use std::cmp::Reverse;
+use std::io;
+use std::ops::Bound;
+
+#[derive(Clone)]
+struct TableOutput {
+    writer: SegmentWriter,
+    /// The start of the rows that `writer` lacks, or `None` once it is closed.
+    next_row: Option<Bound<(Bytes, Reverse<u64>)>>,
+}
+
+#[derive(Clone)]
+pub(super) struct Checkpoint {
+    pub layers: [Layer; 2],
+    pub holes: Vec<Region>,
+    pub first_frame: Option<u64>,
+    outputs: [TableOutput; 2],
+}
+
+impl Checkpoint {
+    pub fn new(layers: [Layer; 2], holes: Vec<Region>, writer: SegmentWriter) -> Self {
+        let output = TableOutput { writer, next_row: Some(Bound::Unbounded) };
+        Self { layers, holes, first_frame: None, outputs: [output.clone(), output] }
+    }
+}
+
+impl<D: Directory + Default> Engine<D> {
+    /// Returns whether there was a step to run.
+    pub fn step_checkpoint(&mut self) -> io::Result<bool> {
+        let Some(checkpoint) = &mut self.checkpoint else { return Ok(false) };
+        let Some(first_frame) = checkpoint.first_frame else { return Ok(false) };
+        for (layer, output) in checkpoint.layers.iter().zip(&mut checkpoint.outputs) {
+            output.writer.write_files(&mut self.directory)?;
+            let Some(start) = output.next_row.take() else { continue };
+            let mut byte_count = 0;
+            for (sort_key @ (key, Reverse(index)), value) in layer.rows.range((start, Bound::Unbounded)) {
+                if byte_count > STEP_BYTES >> self.size_shift {
+                    output.next_row = Some(Bound::Included(sort_key.clone()));
+                    return Ok(true);
+                }
+                output.writer.add_row(&mut self.next_segment_id, key, *index, value);
+                byte_count += key.len() + value.len();
+            }
+            output.writer.close_segment();
+            return Ok(true);
+        }
+
+        let mut manifest = self.manifest.clone();
+        (manifest.header.first_frame, manifest.header.holes) = (first_frame, checkpoint.holes.clone());
+        let masks = checkpoint.layers.each_ref().map(|layer| layer.masks.clone());
+        for ((segments, masks), output) in manifest.tables.iter_mut().zip(&masks).zip(&checkpoint.outputs) {
+            segments.retain(|next| !masks.iter().any(|mask| mask.covers(&next.segment.summary.region)));
+            segments.iter_mut().for_each(|next| next.add_masks(masks));
+            segments
+                .extend(output.writer.get_closed_segments().iter().map(|next| TableSegment::new(next.clone(), &[])));
+        }
+        self.install_manifest(manifest)?;
+        self.compaction.add_masks(&masks);
+        self.checkpoint = None;
+        self.statistics.checkpoint_count += 1;
+        Ok(true)
+    }
+}

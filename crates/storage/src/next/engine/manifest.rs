@@ -1,0 +1,161 @@
+//! The manifest: which segments, holes and log frames make up the storage. It is stored twice.
+
+use super::super::Region;
+use super::super::directory::Directory;
+use super::super::integrity::{seal, unseal};
+use super::super::segment::{Condition, Finding, Segment, SegmentId, Summary};
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::sync::Arc;
+
+/// The format version of a whole storage directory.
+pub(crate) const FORMAT_VERSION: u64 = 2;
+pub(crate) const MANIFEST_NAMES: [&str; 2] = ["manifest-0", "manifest-1"];
+
+/// A segment as a part of a table.
+#[derive(Clone)]
+pub(crate) struct TableSegment {
+    pub segment: Arc<Segment>,
+    /// Its rows in these regions have been discarded.
+    pub masks: Vec<Region>,
+    /// The last estimate of the size that a rewrite would have. This field and the following ones are not stored.
+    pub live_bytes: u64,
+    pub is_damaged: bool,
+    /// The blocks whose loss has been reported in this run.
+    pub lost_blocks: Vec<usize>,
+}
+
+impl TableSegment {
+    pub fn new(segment: Arc<Segment>, masks: &[Region]) -> Self {
+        let live_bytes = segment.get_file_bytes();
+        let mut this = Self { segment, masks: Vec::new(), live_bytes, is_damaged: false, lost_blocks: Vec::new() };
+        this.add_masks(masks);
+        this
+    }
+
+    pub fn get_id(&self) -> SegmentId {
+        self.segment.summary.id
+    }
+
+    pub fn add_masks(&mut self, masks: &[Region]) {
+        for mask in masks.iter().filter(|mask| mask.overlaps(&self.segment.summary.region)) {
+            if !self.masks.iter().any(|earlier| earlier.covers(mask)) {
+                self.masks.push(mask.clone());
+            }
+        }
+    }
+
+    /// Returns the parts of the region of `block` that are not masked.
+    pub fn get_unmasked_regions(&self, block: usize) -> Vec<Region> {
+        let subtract_mask = |parts: Vec<Region>, mask| parts.iter().flat_map(|part| part.subtract(mask)).collect();
+        self.masks.iter().fold(vec![self.segment.get_block_region(block)], subtract_mask)
+    }
+}
+
+/// The part of a manifest that is the same in memory and in the file.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// Counts the manifests of the storage.
+    number: u64,
+    /// Random. It seeds the checksums of the log.
+    pub storage_id: u64,
+    /// The number of the log frame at which replay starts.
+    pub first_frame: u64,
+    pub holes: Vec<Region>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Manifest {
+    pub header: Header,
+    /// The segments of each [`super::Table`], oldest first.
+    pub tables: [Vec<TableSegment>; 2],
+}
+
+type StoredManifest = (Header, [Vec<(Summary, Vec<Region>)>; 2]);
+
+/// Why no manifest can be read.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ManifestError {
+    #[error("both manifests are absent or invalid")]
+    Lost,
+    #[error("the manifest has format version {0}")]
+    UnsupportedVersion(u64),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Which of the two files is written first. The other one is intact, so a crash leaves a valid manifest.
+#[derive(Clone, Default)]
+pub(crate) struct ManifestFiles {
+    first_index: usize,
+    /// Whether a file is damaged or out of date.
+    pub needs_rewrite: bool,
+    /// The number of the last attempted write.
+    last_number: u64,
+}
+
+impl ManifestFiles {
+    /// Returns the newest manifest, and notes whether the other file equals it.
+    fn read_newest(&mut self, directory: &dyn Directory) -> Result<StoredManifest, ManifestError> {
+        let [first, second] = MANIFEST_NAMES.map(|name| directory.read_file(name, 0, usize::MAX));
+        let files = [first?, second?];
+        self.needs_rewrite = true;
+        let is_identical = files[0] == files[1];
+        let [first, second] = files.map(decode_manifest);
+        let mut copies = [first?, second?];
+        let numbers = copies.each_ref().map(|copy| copy.as_ref().map(|(header, _)| header.number));
+        self.first_index = usize::from(numbers[1] < numbers[0]);
+        let newest = copies[1 - self.first_index].take().ok_or(ManifestError::Lost)?;
+        self.needs_rewrite = !is_identical || newest.0.number < self.last_number;
+        self.last_number = self.last_number.max(newest.0.number);
+        Ok(newest)
+    }
+
+    /// Sets `needs_rewrite` if a file is damaged.
+    pub fn verify_files(&mut self, directory: &dyn Directory) {
+        MANIFEST_NAMES.iter().for_each(|name| directory.evict_from_cache(name, 0, 0));
+        drop(self.read_newest(directory));
+    }
+
+    /// Reads the manifest and the index of each segment. Also returns the indexes that were not intact.
+    pub fn read_manifest(&mut self, directory: &dyn Directory) -> Result<(Manifest, Vec<Finding>), ManifestError> {
+        let (header, stored_tables) = self.read_newest(directory)?;
+        let (mut manifest, mut findings) = (Manifest { header, tables: Default::default() }, Vec::new());
+        for (table, stored_segments) in manifest.tables.iter_mut().zip(stored_tables) {
+            for (summary, masks) in stored_segments {
+                let (segment, condition) = Segment::open(directory, summary)?;
+                if condition != Condition::Intact {
+                    findings.push(Finding { segment_id: segment.summary.id, block: 0, condition });
+                }
+                table.push(TableSegment::new(Arc::new(segment), &masks));
+            }
+        }
+        Ok((manifest, findings))
+    }
+
+    /// Overwrites both files in place, which needs no free space unless the manifest has grown.
+    pub fn write_manifest(&mut self, directory: &mut dyn Directory, manifest: &Manifest) -> io::Result<()> {
+        self.last_number = self.last_number.saturating_add(1);
+        let get_stored_segment = |next: &TableSegment| (next.segment.summary.clone(), next.masks.clone());
+        let tables = manifest.tables.each_ref().map(|table| table.iter().map(get_stored_segment).collect());
+        let stored: StoredManifest = (Header { number: self.last_number, ..manifest.header.clone() }, tables);
+        let mut bytes = postcard::to_stdvec(&(FORMAT_VERSION, stored)).map_err(io::Error::other)?;
+        seal(&mut bytes, 0, 0);
+        directory.sync_names()?;
+        for _ in MANIFEST_NAMES {
+            directory.write_file(MANIFEST_NAMES[self.first_index], 0, &bytes)?;
+            self.first_index = 1 - self.first_index;
+        }
+        self.needs_rewrite = false;
+        Ok(())
+    }
+}
+
+/// Returns `None` for a damaged file.
+fn decode_manifest(mut bytes: Vec<u8>) -> Result<Option<StoredManifest>, ManifestError> {
+    let Some(unsealed) = unseal(&mut bytes, 0) else { return Ok(None) };
+    match postcard::take_from_bytes(&bytes[..unsealed.data_bytes]).map_err(io::Error::other)? {
+        (FORMAT_VERSION, rest) => Ok(Some(postcard::from_bytes(rest).map_err(io::Error::other)?)),
+        (version, _) => Err(ManifestError::UnsupportedVersion(version)),
+    }
+}

@@ -1,0 +1,271 @@
+//! The engine: keeps the state and the rows in segments. It has no thread and no clock.
+//!
+//! Its driver passes it commands, and runs the checkpoint and the compaction in steps, so that reads wait for one step
+//! at most. A step that fails changes nothing that a repetition would not write again.
+
+mod checkpoint;
+mod compaction;
+mod manifest;
+mod policy;
+mod read;
+mod scrub;
+
+pub(crate) use manifest::ManifestError;
+
+use super::directory::Directory;
+use super::segment::{Condition, FILE_PREFIX, Finding, SegmentId, SegmentWriter, get_file_name};
+use super::{KeyRange, Liveness, MaintenanceRequest, Read, Region, Row, Space};
+use bytes::{Buf, BufMut, Bytes};
+use checkpoint::Checkpoint;
+use compaction::Compaction;
+use manifest::{Header, Manifest, ManifestFiles, TableSegment};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+
+const BLOCK_BYTES: usize = 32 << 10;
+/// The size of the rows that one step writes and syncs. The log's syncs would wait behind a larger write.
+const STEP_BYTES: usize = 1 << 20;
+
+/// The records of the state are rows with index 0, of which the newest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Table {
+    State,
+    Rows,
+}
+
+/// Encoded rows, which cost their producer no allocation.
+#[derive(Clone, Default)]
+pub struct Batch(Vec<u8>);
+
+impl Batch {
+    /// Returns the new size of the batch.
+    pub(crate) fn add_row(&mut self, table: Table, key: &[u8], index: u64, value: &[u8]) -> usize {
+        self.0.put_u8(table as u8);
+        self.0.put_u64_le(index);
+        for bytes in [key, value] {
+            self.0.put_u32_le(u32::try_from(bytes.len()).expect("a key or value is smaller than 4 GiB"));
+            self.0.extend_from_slice(bytes);
+        }
+        self.0.len()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+#[derive(Clone)]
+pub enum Command {
+    Put(Batch),
+    Discard(Table, Region),
+    Read(Read, usize),
+    /// Each range is that of the prefix which is its start.
+    CopyRows {
+        source: KeyRange,
+        target: KeyRange,
+    },
+    StartCheckpoint {
+        holes: Vec<Region>,
+        space: Space,
+    },
+    /// Lets the checkpoint run: the log is durable up to this frame, with which the log after the checkpoint starts.
+    SetFirstFrame(u64),
+    StartCompaction(Space),
+    SubmitLiveness(Vec<Liveness>),
+    FinishCompaction {
+        is_confirmed: bool,
+    },
+}
+
+#[derive(Clone)]
+pub enum Event {
+    /// Answers the oldest read with its rows, and the region that they cover.
+    Rows(Vec<Row>, Region),
+    /// Precedes the answer to the read that found it.
+    Hole(Region),
+    Maintenance(MaintenanceRequest),
+}
+
+/// Counts from the open.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EngineStatistics {
+    /// Completed checkpoints.
+    pub checkpoint_count: u64,
+    /// The present size of the segments.
+    pub segment_bytes: u64,
+    /// The size of the segments that compactions wrote.
+    pub compacted_bytes: u64,
+    /// The size of the blocks that the scrub verified.
+    pub scrubbed_bytes: u64,
+    /// Segments in which parity corrected a block or the index.
+    pub corrected_segment_count: u64,
+    /// Blocks and indexes that could not be corrected.
+    pub lost_block_count: u64,
+}
+
+/// Changes in memory. `masks` discard rows of older layers and of the segments.
+#[derive(Clone, Default)]
+struct Layer {
+    masks: Vec<Region>,
+    rows: BTreeMap<(Bytes, Reverse<u64>), Bytes>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Engine<D> {
+    pub directory: D,
+    pub commands: VecDeque<Command>,
+    pub events: VecDeque<Event>,
+    pub statistics: EngineStatistics,
+    /// Divides the sizes of blocks and segments by `2^size_shift`.
+    pub size_shift: u32,
+    manifest: Manifest,
+    manifest_files: ManifestFiles,
+    next_segment_id: SegmentId,
+    staged: [Layer; 2],
+    checkpoint: Option<Box<Checkpoint>>,
+    compaction: Compaction,
+    /// The next block to scrub.
+    scrub_position: (SegmentId, usize),
+}
+
+impl<D: Directory + Default> Engine<D> {
+    /// Returns an empty engine that has written nothing. `random_number` must differ between the runs of a storage.
+    pub fn new(directory: D, random_number: u64) -> Self {
+        let mut engine = Self { directory, next_segment_id: random_number, ..Self::default() };
+        engine.manifest.header.storage_id = random_number;
+        engine
+    }
+
+    /// Reads the manifest and the indexes. `events` then has the holes that damage to them has caused.
+    pub fn load_manifest(&mut self) -> Result<(), ManifestError> {
+        let findings;
+        (self.manifest, findings) = self.manifest_files.read_manifest(&self.directory)?;
+        self.statistics.segment_bytes = self.iter_segments().map(|next| next.segment.get_file_bytes()).sum();
+        self.report_findings(&findings);
+        let used_names = self.get_segment_names();
+        for name in self.directory.list_names()? {
+            if name.starts_with(FILE_PREFIX) && !used_names.contains(&name) {
+                self.directory.remove_file(&name);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_header(&self) -> &Header {
+        &self.manifest.header
+    }
+
+    pub fn get_segment_names(&self) -> BTreeSet<String> {
+        self.iter_segments().map(|next| get_file_name(next.get_id())).collect()
+    }
+
+    fn iter_segments(&self) -> impl Iterator<Item = &TableSegment> {
+        self.manifest.tables.iter().flatten()
+    }
+
+    /// Executes `commands`. A read that fails stays at their front.
+    pub fn run_commands(&mut self) -> io::Result<()> {
+        while let Some(command) = self.commands.pop_front() {
+            match command {
+                Command::Put(batch) => self.stage_batch(batch),
+                Command::Discard(table, region) => {
+                    let layer = &mut self.staged[table as usize];
+                    layer.rows.retain(|(key, Reverse(index)), _| !region.contains(key, *index));
+                    layer.masks.push(region);
+                }
+                Command::Read(read, max_bytes) => {
+                    if let Err(error) = self.execute_read(&read, max_bytes) {
+                        self.commands.push_front(Command::Read(read, max_bytes));
+                        return Err(error);
+                    }
+                }
+                Command::CopyRows { source, target } => {
+                    if let Err(error) = self.copy_rows(&source, &target) {
+                        self.commands.push_front(Command::CopyRows { source, target });
+                        return Err(error);
+                    }
+                }
+                Command::StartCheckpoint { holes, space } => {
+                    let layers = std::mem::take(&mut self.staged);
+                    self.checkpoint = Some(Box::new(Checkpoint::new(layers, holes, self.create_writer(space))));
+                }
+                Command::SetFirstFrame(frame) => {
+                    self.checkpoint.iter_mut().for_each(|next| next.first_frame = Some(frame))
+                }
+                Command::StartCompaction(space) => self.start_compaction(space),
+                Command::SubmitLiveness(liveness) => self.apply_liveness(liveness),
+                Command::FinishCompaction { is_confirmed } => self.finish_compaction(is_confirmed),
+            }
+        }
+        Ok(())
+    }
+
+    fn stage_batch(&mut self, Batch(mut bytes): Batch) {
+        bytes.shrink_to_fit();
+        let mut bytes = Bytes::from(bytes);
+        while !bytes.is_empty() {
+            let (table, index) = (bytes.get_u8(), bytes.get_u64_le());
+            let [key, value] = [(); 2].map(|()| {
+                let length = bytes.get_u32_le();
+                bytes.split_to(length as usize)
+            });
+            self.staged[usize::from(table)].rows.insert((key, Reverse(index)), value);
+        }
+    }
+
+    fn get_segment_bytes(&self, space: Space) -> u64 {
+        policy::get_segment_bytes(space) >> self.size_shift
+    }
+
+    fn create_writer(&self, space: Space) -> SegmentWriter {
+        SegmentWriter::new((BLOCK_BYTES >> self.size_shift).max(256), self.get_segment_bytes(space))
+    }
+
+    /// Makes `manifest` durable, and removes the segments that it no longer names.
+    fn install_manifest(&mut self, manifest: Manifest) -> io::Result<()> {
+        self.manifest_files.write_manifest(&mut self.directory, &manifest)?;
+        let previous_names = self.get_segment_names();
+        self.manifest = manifest;
+        previous_names.difference(&self.get_segment_names()).for_each(|name| self.directory.remove_file(name));
+        self.statistics.segment_bytes = self.iter_segments().map(|next| next.segment.get_file_bytes()).sum();
+        Ok(())
+    }
+
+    /// Writes the manifest as it is.
+    pub fn rewrite_manifest(&mut self) -> io::Result<()> {
+        self.manifest_files.write_manifest(&mut self.directory, &self.manifest)
+    }
+
+    /// Reports each lost block once, and has the damaged segments rewritten.
+    fn report_findings(&mut self, findings: &[Finding]) {
+        for &Finding { segment_id, block, condition } in findings {
+            for (table, segments) in [Table::State, Table::Rows].into_iter().zip(&mut self.manifest.tables) {
+                let Some(found) = segments.iter_mut().find(|next| next.get_id() == segment_id) else { continue };
+                let is_first_damage = !std::mem::replace(&mut found.is_damaged, true);
+                self.compaction.is_requested |= is_first_damage;
+                if condition == Condition::Corrected && is_first_damage {
+                    tracing::warn!(
+                        file = get_file_name(segment_id),
+                        "a segment is damaged without loss, and is written again"
+                    );
+                    self.statistics.corrected_segment_count += 1;
+                } else if condition == Condition::Lost && !found.lost_blocks.contains(&block) {
+                    tracing::error!(
+                        file = get_file_name(segment_id),
+                        block,
+                        "a block is lost, and waits for its repair"
+                    );
+                    found.lost_blocks.push(block);
+                    self.statistics.lost_block_count += 1;
+                    match table {
+                        Table::State => self.events.push_back(Event::Maintenance(MaintenanceRequest::RewriteState)),
+                        Table::Rows => {
+                            self.events.extend(found.get_unmasked_regions(block).into_iter().map(Event::Hole))
+                        }
+                    }
+                }
+            }
+        }
+    }
+}

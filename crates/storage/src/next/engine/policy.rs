@@ -1,0 +1,79 @@
+//! Chooses the segments that a compaction rewrites.
+
+use super::super::Space;
+use super::super::segment::{Sample, hash_key_prefix};
+use super::manifest::TableSegment;
+
+/// Small segments are merged once there are this many.
+const MERGE_COUNT: usize = 8;
+
+/// Returns the size at which a segment ends. A rewrite needs twice that, which fits the file system's reserve.
+pub(super) fn get_segment_bytes(space: Space) -> u64 {
+    (space.capacity_bytes / 64).clamp(256 << 10, 64 << 20)
+}
+
+/// Returns whether space is worth more than the cost of rewriting.
+fn is_space_scarce(space: Space) -> bool {
+    space.used_bytes >= space.capacity_bytes / 4 * 3
+}
+
+/// Returns the estimated size of the unmasked rows that satisfy `is_live`, which is called for every sample.
+pub(super) fn estimate_live_bytes(next: &TableSegment, mut is_live: impl FnMut(&Sample) -> bool) -> u64 {
+    let (mut live_bytes, mut total_bytes) = (0, 0);
+    for sample in next.segment.get_samples() {
+        total_bytes += u128::from(sample.byte_count);
+        if is_live(sample) && !next.masks.iter().any(|mask| mask.contains(&sample.key, sample.index)) {
+            live_bytes += u128::from(sample.byte_count);
+        }
+    }
+    (u128::from(next.segment.get_file_bytes()) * live_bytes / total_bytes.max(1)) as u64
+}
+
+/// Returns the longest suffix of small segments in which the first is at most half, if it is long enough. So each
+/// rewrite of a row at least doubles its segment.
+fn find_mergeable_suffix(mut segments: Vec<&TableSegment>, segment_bytes: u64) -> Vec<&TableSegment> {
+    let (mut later_bytes, mut start) = (0, segments.len());
+    for (index, next) in segments.iter().enumerate().rev() {
+        let file_bytes = next.segment.get_file_bytes();
+        if file_bytes >= segment_bytes / 4 || later_bytes >= 2 * segment_bytes {
+            break;
+        }
+        if file_bytes <= later_bytes && segments.len() - index >= MERGE_COUNT {
+            start = index;
+        }
+        later_bytes += file_bytes;
+    }
+    segments.split_off(start)
+}
+
+/// Returns a suffix of `segments`, because the order of the state's segments matters.
+pub(super) fn select_state_inputs(segments: &[TableSegment], space: Space, segment_bytes: u64) -> Vec<&TableSegment> {
+    if segments.iter().any(|next| !next.lost_blocks.is_empty()) {
+        return Vec::new();
+    }
+    let (mut live_bytes, mut file_bytes) = (0, 0);
+    for (index, next) in segments.iter().enumerate() {
+        let is_replaced = |hash| segments[index + 1..].iter().any(|newer| newer.segment.may_contain_prefix(hash));
+        live_bytes +=
+            estimate_live_bytes(next, |sample| !sample.is_empty && !is_replaced(hash_key_prefix(&sample.key)));
+        file_bytes += next.segment.get_file_bytes();
+    }
+    let max_dead_bytes = if is_space_scarce(space) { live_bytes / 8 } else { live_bytes / 2 + segment_bytes / 8 };
+    if file_bytes - live_bytes > max_dead_bytes || segments.iter().any(|next| next.is_damaged) {
+        return segments.iter().collect();
+    }
+    find_mergeable_suffix(segments.iter().collect(), segment_bytes)
+}
+
+/// Returns the damaged or sparse segment whose rewrite needs the least space, or else small ones.
+pub(super) fn select_row_inputs(segments: &[TableSegment], space: Space, segment_bytes: u64) -> Vec<&TableSegment> {
+    let min_live_percent = if is_space_scarce(space) { 90 } else { 72 };
+    let is_sparse = |next: &TableSegment| next.live_bytes * 100 < next.segment.get_file_bytes() * min_live_percent;
+    let candidates = segments.iter().filter(|next| next.is_damaged || is_sparse(next));
+    if let Some(input) = candidates.min_by_key(|next| next.live_bytes) {
+        return vec![input];
+    }
+    let mut segments: Vec<_> = segments.iter().collect();
+    segments.sort_by_key(|next| std::cmp::Reverse(next.segment.get_file_bytes()));
+    find_mergeable_suffix(segments, segment_bytes)
+}

@@ -1,0 +1,130 @@
+//! Reads through the layers in memory and the segments.
+
+use super::super::directory::Directory;
+use super::super::segment::{Condition, Cursor, get_filter_hash};
+use super::super::{KeyRange, Read, Region, Row, StateItem};
+use super::{Engine, Event, Layer, Table};
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::io;
+
+/// A scan narrows its indexes to those of about this many segments, because it reads a block of each.
+const SCAN_SEGMENT_COUNT: usize = 8;
+
+/// Collects rows up to the end of the key that reaches `max_bytes`.
+struct Page {
+    rows: VecDeque<Row>,
+    remaining_bytes: usize,
+}
+
+impl Page {
+    fn new(max_bytes: usize) -> Self {
+        Self { rows: VecDeque::new(), remaining_bytes: max_bytes.max(1) }
+    }
+
+    /// Returns whether `row` was added.
+    fn add_row(&mut self, row: Row) -> bool {
+        let has_room = self.remaining_bytes > 0 || self.rows.back().is_some_and(|last| last.key == row.key);
+        if has_room {
+            self.remaining_bytes = self.remaining_bytes.saturating_sub(row.key.len() + row.value.len());
+            self.rows.push_back(row);
+        }
+        has_room
+    }
+}
+
+impl Layer {
+    fn read_page(&self, region: &Region, masks: &[Region], max_bytes: usize) -> VecDeque<Row> {
+        let mut page = Page::new(max_bytes);
+        (self.rows.range((region.keys.start.clone(), Reverse(u64::MAX))..))
+            .take_while(|((key, _), _)| *key < region.keys.end)
+            .filter(|((key, Reverse(index)), _)| {
+                region.indexes.contains(index) && !masks.iter().any(|mask| mask.contains(key, *index))
+            })
+            .all(|((key, index), value)| page.add_row(Row { key: key.clone(), index: index.0, value: value.clone() }));
+        page.rows
+    }
+}
+
+impl<D: Directory + Default> Engine<D> {
+    /// Returns a cursor that is valid for the first `max_bytes` of the rows of `region`.
+    fn create_cursor(&self, region: &Region, prefix_hash: Option<u64>, max_bytes: usize) -> Cursor {
+        let (mut cursor, mut masks) = (Cursor::new(region.clone()), Vec::new());
+        for layers in [&self.staged].into_iter().chain(self.checkpoint.as_ref().map(|checkpoint| &checkpoint.layers)) {
+            let layer = &layers[Table::Rows as usize];
+            cursor.add_rows(layer.read_page(region, &masks, max_bytes));
+            masks.extend(layer.masks.iter().filter(|mask| mask.overlaps(region)).cloned());
+        }
+        for next in &self.manifest.tables[Table::Rows as usize] {
+            if prefix_hash.is_none_or(|hash| next.segment.may_contain_prefix(hash)) {
+                cursor.add_segment(&next.segment, [&masks[..], &next.masks].concat());
+            }
+        }
+        cursor
+    }
+
+    pub(super) fn copy_rows(&mut self, source: &KeyRange, target: &KeyRange) -> io::Result<()> {
+        let mut cursor = self.create_cursor(&source.clone().into(), None, usize::MAX);
+        while let Some(Row { key, index, value }) = cursor.read_row(&self.directory)? {
+            let key = [&target.start[..], &key[source.start.len()..]].concat().into();
+            self.staged[Table::Rows as usize].rows.insert((key, Reverse(index)), value);
+        }
+        self.report_findings(&cursor.findings);
+        for finding in cursor.findings.iter().filter(|finding| finding.condition == Condition::Lost) {
+            let found = self.iter_segments().find(|next| next.get_id() == finding.segment_id);
+            let indexes = found.map(|found| found.segment.get_block_indexes(finding.block));
+            self.events.extend(indexes.map(|indexes| Event::Hole(Region { keys: target.clone(), indexes })));
+        }
+        Ok(())
+    }
+
+    pub(super) fn execute_read(&mut self, read: &Read, max_bytes: usize) -> io::Result<()> {
+        let mut region = if let Read::Scan(region) = read { self.narrow_scan(region) } else { read.get_region() };
+        let mut cursor = self.create_cursor(&region, get_filter_hash(read), max_bytes);
+        let mut page = Page::new(max_bytes);
+        while cursor.read_row(&self.directory)?.is_some_and(|row| page.add_row(row)) {}
+        if let Some(last) = page.rows.back().filter(|_| page.remaining_bytes == 0) {
+            region.keys = KeyRange::from_inclusive(&region.keys.start, &last.key);
+        }
+        let mut rows = Vec::from(page.rows);
+        if let Read::Lookup { first_key, .. } = read {
+            rows.retain(|row| row.key.len() == first_key.len());
+        }
+        if !matches!(read, Read::Scan(_)) {
+            rows.dedup_by(|later, earlier| later.key == earlier.key);
+        }
+        self.report_findings(&cursor.findings);
+        self.events.push_back(Event::Rows(rows, region));
+        Ok(())
+    }
+
+    fn narrow_scan(&self, region: &Region) -> Region {
+        let segments = self.manifest.tables[Table::Rows as usize].iter().map(|next| &next.segment);
+        let mut last_indexes: Vec<u64> = segments
+            .filter_map(|segment| Some(*segment.get_block_indexes(segment.find_block(region, 0)?).end()))
+            .collect();
+        if last_indexes.len() <= 2 * SCAN_SEGMENT_COUNT {
+            return region.clone();
+        }
+        let last_index = *last_indexes.select_nth_unstable(SCAN_SEGMENT_COUNT - 1).1;
+        Region { keys: region.keys.clone(), indexes: region.intersect_indexes(&(0..=last_index)) }
+    }
+
+    pub fn load_state(&mut self, visit: &mut dyn FnMut(StateItem)) -> io::Result<()> {
+        let mut cursor = Cursor::new(KeyRange::all().into());
+        for next in self.manifest.tables[Table::State as usize].iter().rev() {
+            cursor.add_segment(&next.segment, next.masks.clone());
+        }
+        while let Some(row) = cursor.read_row(&self.directory)? {
+            if !row.value.is_empty() {
+                visit(StateItem::Record(&row.key, &row.value));
+            }
+        }
+        self.report_findings(&cursor.findings);
+        for next in &self.manifest.tables[Table::State as usize] {
+            let regions = next.lost_blocks.iter().flat_map(|&block| next.get_unmasked_regions(block));
+            regions.for_each(|region| visit(StateItem::Lost(region.keys)));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,287 @@
+//! A [`super::Storage`] in memory with fault injection, for tests and the simulator. It runs the real engine.
+
+use super::directory::Directory;
+use super::engine::{Command, Engine, EngineStatistics, Event};
+use super::image::{DiskImage, FileFault, MemoryDirectory};
+use super::store::{Backend, Progress, Store, StoredRecord};
+use super::{StateItem, StorageError};
+use bytes::Bytes;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+const INFALLIBLE: &str = "files in memory do not fail";
+
+/// Which incomplete writes reach the disk in a crash. The default is none of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CrashOutcome {
+    /// The number of unsynced records that survive. Larger values than exist mean all of them.
+    pub kept_unsynced_count: usize,
+    /// Whether a running checkpoint is applied.
+    pub is_checkpoint_applied: bool,
+}
+
+impl CrashOutcome {
+    /// Every incomplete write survives.
+    pub const KEEP_ALL: Self = Self { kept_unsynced_count: usize::MAX, is_checkpoint_applied: true };
+}
+
+#[derive(Clone, Default)]
+struct DiskState {
+    engine: Engine<MemoryDirectory>,
+    /// All records after the last completed checkpoint, durable or not.
+    records: Vec<StoredRecord>,
+    run_count: u64,
+    is_replayed: bool,
+    /// The length of the log prefix that the running checkpoint discards, and `appended_count` at its start.
+    checkpoint: Option<(usize, u64)>,
+    appended_count: u64,
+    sync_target: u64,
+    durable_count: u64,
+    quota_bytes: Option<u64>,
+    is_automatic: bool,
+    is_full: bool,
+    has_read_errors: bool,
+    are_reads_deferred: bool,
+}
+
+impl DiskState {
+    fn check_readable(&self) -> Result<(), StorageError> {
+        if self.has_read_errors { Err(StorageError("injected read error".to_owned())) } else { Ok(()) }
+    }
+
+    fn run_engine(&mut self) {
+        self.engine.run_commands().expect(INFALLIBLE);
+        while self.engine.step_compaction().expect(INFALLIBLE) {}
+    }
+
+    fn complete_checkpoint(&mut self) {
+        let Some((discarded_count, appended_count)) = self.checkpoint.take() else { return };
+        self.engine.commands.push_back(Command::SetFirstFrame(0));
+        self.run_engine();
+        while self.engine.step_checkpoint().expect(INFALLIBLE) {}
+        self.records.drain(..discarded_count);
+        self.durable_count = self.durable_count.max(appended_count);
+    }
+
+    fn complete_writes(&mut self) {
+        self.durable_count = self.sync_target;
+        self.complete_checkpoint();
+    }
+
+    fn capture_image(&self, kept_unsynced_count: usize) -> DiskImage {
+        let lost_count = ((self.appended_count - self.durable_count) as usize).saturating_sub(kept_unsynced_count);
+        let records = self.records[..self.records.len().saturating_sub(lost_count)].to_vec();
+        DiskImage { directory: self.engine.directory.clone(), records, run_count: self.run_count + 1 }
+    }
+}
+
+/// The driver's handle to a [`MemoryStorage`]: it completes writes and injects faults.
+#[derive(Clone)]
+pub struct MemoryDisk(Arc<Mutex<DiskState>>);
+
+impl std::fmt::Debug for MemoryDisk {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("MemoryDisk").finish_non_exhaustive()
+    }
+}
+
+impl MemoryDisk {
+    fn lock_state(&self) -> MutexGuard<'_, DiskState> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns the durable count that the started syncs will reach, or `None` if all have completed.
+    pub fn get_pending_sync(&self) -> Option<u64> {
+        let state = self.lock_state();
+        (state.sync_target > state.durable_count).then_some(state.sync_target)
+    }
+
+    /// Returns whether a checkpoint has started and not completed.
+    pub fn is_checkpoint_running(&self) -> bool {
+        self.lock_state().checkpoint.is_some()
+    }
+
+    /// Makes the first `record_count` records of this run durable, as far as a sync was started for them.
+    pub fn complete_sync(&self, record_count: u64) {
+        let mut state = self.lock_state();
+        state.durable_count = state.durable_count.max(record_count.min(state.sync_target));
+    }
+
+    /// Completes the running checkpoint, if any.
+    pub fn complete_checkpoint(&self) {
+        self.lock_state().complete_checkpoint();
+    }
+
+    /// Completes all started syncs and the running checkpoint, and returns whether there were any.
+    pub fn complete_writes(&self) -> bool {
+        let mut state = self.lock_state();
+        let had_pending_writes = state.sync_target > state.durable_count || state.checkpoint.is_some();
+        state.complete_writes();
+        had_pending_writes
+    }
+
+    /// Sets whether reads and the steps of compactions wait for [`MemoryDisk::complete_reads`]. At first they do not.
+    pub fn set_reads_deferred(&self, are_reads_deferred: bool) {
+        self.lock_state().are_reads_deferred = are_reads_deferred;
+    }
+
+    /// Returns whether [`MemoryDisk::complete_reads`] has work.
+    pub fn has_pending_reads(&self) -> bool {
+        !self.lock_state().engine.commands.is_empty()
+    }
+
+    /// Completes the started reads, and runs a compaction until it needs an answer.
+    pub fn complete_reads(&self) {
+        self.lock_state().run_engine();
+    }
+
+    /// Returns the number of appended records that are not durable.
+    pub fn get_unsynced_count(&self) -> usize {
+        let state = self.lock_state();
+        (state.appended_count - state.durable_count) as usize
+    }
+
+    /// Returns the engine's counters.
+    pub fn get_statistics(&self) -> EngineStatistics {
+        self.lock_state().engine.statistics
+    }
+
+    /// Returns what a crash at this instant would leave on the disk. The storage itself is not affected.
+    pub fn capture_image(&self, outcome: CrashOutcome) -> DiskImage {
+        let state = self.lock_state();
+        if state.checkpoint.is_none() || !outcome.is_checkpoint_applied {
+            return state.capture_image(outcome.kept_unsynced_count);
+        }
+        let mut state = state.clone();
+        state.complete_checkpoint();
+        state.capture_image(outcome.kept_unsynced_count)
+    }
+
+    /// Damages a segment or a manifest under the running storage. `random_number` selects the bytes.
+    pub fn inject_fault(&self, fault: FileFault, random_number: u64) {
+        self.lock_state().engine.directory.inject_fault(fault, random_number);
+    }
+
+    /// Runs one pass of the scrub.
+    pub fn scrub_files(&self) {
+        let mut state = self.lock_state();
+        if !state.engine.directory.is_empty() {
+            while state.engine.scrub_block().expect(INFALLIBLE).is_some() {}
+            state.run_engine();
+        }
+    }
+
+    /// Sets whether the storage reports that it is full. The driver decides if writes complete.
+    pub fn set_full(&self, is_full: bool) {
+        self.lock_state().is_full = is_full;
+    }
+
+    /// Sets the storage's capacity, which is unlimited at first.
+    pub fn set_quota(&self, quota_bytes: Option<u64>) {
+        self.lock_state().quota_bytes = quota_bytes;
+    }
+
+    /// Scales the size thresholds down by `2^size_shift`, so that small tests reach them.
+    pub fn set_size_shift(&self, size_shift: u32) {
+        self.lock_state().engine.size_shift = size_shift;
+    }
+
+    /// Sets whether loading the state and replaying the log fail.
+    pub fn set_read_errors(&self, has_read_errors: bool) {
+        self.lock_state().has_read_errors = has_read_errors;
+    }
+}
+
+impl Backend for MemoryDisk {
+    fn load_state(&mut self, visit: &mut dyn FnMut(StateItem)) -> Result<(), StorageError> {
+        let mut state = self.lock_state();
+        state.check_readable().map(|()| state.engine.load_state(visit).expect(INFALLIBLE))
+    }
+
+    fn read_log(&mut self) -> Result<Vec<StoredRecord>, StorageError> {
+        let mut state = self.lock_state();
+        state.check_readable()?;
+        Ok(if std::mem::replace(&mut state.is_replayed, true) { Vec::new() } else { state.records.clone() })
+    }
+
+    fn append_record(&mut self, record: &[u8]) -> u64 {
+        let mut state = self.lock_state();
+        state.records.push(Some(Bytes::copy_from_slice(record)));
+        state.appended_count += 1;
+        state.appended_count
+    }
+
+    fn start_sync(&mut self, is_checkpoint: bool) {
+        let mut state = self.lock_state();
+        state.sync_target = state.appended_count;
+        if is_checkpoint {
+            state.checkpoint = Some((state.records.len(), state.appended_count));
+        }
+        if state.is_automatic {
+            state.complete_writes();
+        }
+    }
+
+    fn send_command(&mut self, command: Command) {
+        let mut state = self.lock_state();
+        state.engine.commands.push_back(command);
+        if !state.are_reads_deferred {
+            state.run_engine();
+        }
+    }
+
+    fn poll_event(&mut self) -> Option<Event> {
+        self.lock_state().engine.events.pop_front()
+    }
+
+    fn get_progress(&self) -> Progress {
+        let DiskState { engine, durable_count, .. } = &*self.lock_state();
+        let EngineStatistics { checkpoint_count, segment_bytes, .. } = engine.statistics;
+        Progress { durable_count: *durable_count, checkpoint_count, segment_bytes, size_shift: engine.size_shift }
+    }
+
+    fn get_capacity_bytes(&self) -> u64 {
+        let state = self.lock_state();
+        if state.is_full { state.engine.statistics.segment_bytes } else { state.quota_bytes.unwrap_or(1 << 50) }
+    }
+}
+
+/// One run of a process on an in-memory disk. To restart, pass [`MemoryDisk::capture_image`] to a new one.
+pub type MemoryStorage = Store<MemoryDisk>;
+
+impl Default for MemoryStorage {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl MemoryStorage {
+    /// Creates an empty storage whose writes complete as soon as they start.
+    pub fn new() -> Self {
+        Self::open_automatic(DiskImage::default())
+    }
+
+    /// Opens `image`. Writes complete only through [`MemoryStorage::get_disk`]. An image that has lost both manifests
+    /// opens empty.
+    pub fn open(DiskImage { directory, mut records, run_count }: DiskImage) -> Self {
+        let mut engine = Engine::new(directory, run_count << 32);
+        if !engine.directory.is_empty() && engine.load_manifest().is_err() {
+            engine.directory.list_names().expect(INFALLIBLE).iter().for_each(|name| engine.directory.remove_file(name));
+            records.clear();
+        }
+        let holes = engine.get_header().holes.clone();
+        let state = DiskState { engine, records, run_count, ..DiskState::default() };
+        Self::from_backend(MemoryDisk(Arc::new(Mutex::new(state))), holes)
+    }
+
+    /// Opens `image`. Writes complete as soon as they start.
+    pub fn open_automatic(image: DiskImage) -> Self {
+        let storage = Self::open(image);
+        storage.backend.lock_state().is_automatic = true;
+        storage
+    }
+
+    /// Returns the driver's handle, which outlives the storage.
+    pub fn get_disk(&self) -> MemoryDisk {
+        self.backend.clone()
+    }
+}

@@ -1,0 +1,184 @@
+//! Decides when a storage checkpoints and compacts, for all the partitions that share it.
+
+mod liveness;
+mod staging;
+
+use super::{KeyRange, MaintenanceRequest, Storage, StorageHealth};
+use listcast_wire::Time;
+use liveness::Classifier;
+use staging::Staging;
+use std::time::Duration;
+
+/// A checkpoint is due when the log, or the data in memory, has been at these sizes for `DEFERRAL`, or reaches
+/// `BURST_FACTOR` times them. Most messages are acknowledged within that time, and never become rows.
+const LOG_BYTES: u64 = 8 << 20;
+const MEMORY_BYTES: u64 = 4 << 20;
+const DEFERRAL: Duration = Duration::from_secs(10);
+const BURST_FACTOR: u64 = 4;
+/// Sizes and deferral vary by this much either way, so that the replicas of a partition do not checkpoint together.
+const JITTER_PERCENT: u64 = 35;
+/// The time from a change to the compaction that frees its dead rows. It grows by as much for each GiB that is stored.
+const COMPACTION_DELAY: Duration = Duration::from_secs(1);
+
+/// A replicated state machine that owns a range of a storage's keys.
+pub trait Partition {
+    /// Returns its keys, in the state and in the rows.
+    fn get_keys(&self) -> KeyRange;
+    /// Returns the index of the last log entry that it has applied.
+    fn get_applied_index(&self) -> u64;
+    /// Returns the index of the last log entry that it knows to be committed.
+    fn get_committed_index(&self) -> u64;
+    /// Returns the number of records that have changed since they were staged.
+    fn get_dirty_count(&self) -> usize;
+    /// Stages one changed record and its rows. Returns false if there was none.
+    fn stage_change(&mut self, storage: &mut dyn Storage) -> bool;
+    /// Stages whatever else a checkpoint needs. No record is dirty, and the checkpoint starts next.
+    fn stage_header(&mut self, storage: &mut dyn Storage);
+    /// Marks every record, and the header, as changed.
+    fn mark_all_dirty(&mut self);
+    /// Returns whether a row is still needed. A dead row must stay dead, and so must the older rows of its key.
+    fn is_row_live(&self, key: &[u8], index: u64) -> bool;
+}
+
+/// Call [`Scheduler::run`] after each batch of inputs, at [`Scheduler::poll_timeout`] and on storage progress.
+#[derive(Default)]
+pub struct Scheduler {
+    started_count: u64,
+    is_checkpoint_requested: bool,
+    /// Chosen anew for each checkpoint.
+    jitter_percent: Option<u64>,
+    deferral_end: Option<Time>,
+    staging: Option<Staging>,
+    classifier: Classifier,
+    /// The durable and the completed count when `compaction_time` was last considered.
+    observed_progress: Option<(u64, u64)>,
+    compaction_time: Option<Time>,
+}
+
+impl Scheduler {
+    /// Returns the value of [`Scheduler::get_completed_count`] at which the present state is durable.
+    pub fn request_checkpoint(&mut self) -> u64 {
+        self.is_checkpoint_requested = true;
+        self.started_count + 1
+    }
+
+    /// Returns the number of completed checkpoints.
+    pub fn get_completed_count(&self, storage: &dyn Storage) -> u64 {
+        self.started_count - u64::from(storage.is_checkpoint_running())
+    }
+
+    /// Returns when [`Scheduler::run`] must be called next.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let step_time = self.staging.as_ref().map(|staging| staging.next_step_time);
+        [self.deferral_end, step_time, self.compaction_time, self.classifier.deadline].into_iter().flatten().min()
+    }
+
+    /// Does the work that is due, and returns whether a checkpoint has started. `seed` must differ between hosts and
+    /// over time. `unstaged_bytes` is the size of the rows that `partitions`, which are in key order, hold in memory.
+    pub fn run<'a, P: Partition + 'a>(
+        &mut self,
+        now: Time,
+        seed: u64,
+        storage: &mut dyn Storage,
+        unstaged_bytes: u64,
+        partitions: impl Iterator<Item = &'a mut P>,
+    ) -> bool {
+        storage.set_unstaged_bytes(unstaged_bytes);
+        self.schedule_compaction(now, storage);
+        let request = storage.poll_maintenance();
+        let is_staging_due = self.poll_staging_due(now, seed, storage, unstaged_bytes);
+        if request.is_none() && self.classifier.deadline.is_none() && !is_staging_due {
+            return false;
+        }
+        let partitions = &mut partitions.map(|next| next as &mut dyn Partition).collect::<Vec<_>>()[..];
+        self.handle_requests(now, storage, request, partitions);
+        if !self.poll_staging_due(now, seed, storage, unstaged_bytes)
+            || !self.staging.get_or_insert_with(|| Staging::new(now, partitions)).run_step(now, storage, partitions)
+        {
+            return false;
+        }
+        partitions.iter_mut().for_each(|partition| partition.stage_header(storage));
+        storage.set_unstaged_bytes(0);
+        storage.start_checkpoint();
+        self.started_count += 1;
+        (self.is_checkpoint_requested, self.jitter_percent, self.deferral_end, self.staging) =
+            (false, None, None, None);
+        true
+    }
+
+    fn schedule_compaction(&mut self, now: Time, storage: &mut dyn Storage) {
+        if self.compaction_time.take_if(|time| *time <= now).is_some() {
+            storage.start_compaction();
+            // Only a checkpoint frees deleted records, and dead rows that are in memory.
+            let has_changes = storage.get_log_bytes() + storage.get_staged_bytes() > 0;
+            self.is_checkpoint_requested |= has_changes && storage.get_health() == StorageHealth::Full;
+        }
+        let progress = (storage.get_durable_count(), self.get_completed_count(storage));
+        if self.observed_progress.replace(progress) != Some(progress) {
+            self.request_compaction(now, storage);
+        }
+    }
+
+    fn request_compaction(&mut self, now: Time, storage: &dyn Storage) {
+        if self.compaction_time.is_none()
+            && let used_bytes @ 1.. = storage.get_space().used_bytes
+        {
+            self.compaction_time = Some(now + COMPACTION_DELAY * (1 + (used_bytes >> 30) as u32));
+        }
+    }
+
+    fn handle_requests(
+        &mut self,
+        now: Time,
+        storage: &mut dyn Storage,
+        mut request: Option<MaintenanceRequest>,
+        partitions: &mut [&mut dyn Partition],
+    ) {
+        loop {
+            if let Some(is_committed) = self.classifier.poll_confirmation(now, partitions)
+                && !storage.finish_compaction(is_committed)
+            {
+                self.request_compaction(now, storage);
+            }
+            match request.take().or_else(|| storage.poll_maintenance()) {
+                None => return,
+                Some(MaintenanceRequest::ClassifyRows(rows)) => {
+                    storage.submit_liveness(self.classifier.classify_rows(&rows, partitions));
+                    if self.classifier.has_stalled_partition() {
+                        self.request_compaction(now, storage);
+                    }
+                }
+                Some(MaintenanceRequest::ConfirmCompaction) => self.classifier.start_confirmation(now),
+                Some(MaintenanceRequest::RewriteState) => {
+                    storage.delete_state(KeyRange::all());
+                    partitions.iter_mut().for_each(|partition| partition.mark_all_dirty());
+                    (self.is_checkpoint_requested, self.staging) = (true, None);
+                }
+                Some(MaintenanceRequest::StartCheckpoint) => {
+                    self.is_checkpoint_requested |= storage.get_log_bytes() > 0
+                }
+            }
+        }
+    }
+
+    /// Returns whether a step of a checkpoint's staging is due, and updates `deferral_end`.
+    fn poll_staging_due(&mut self, now: Time, seed: u64, storage: &dyn Storage, unstaged_bytes: u64) -> bool {
+        if let Some(staging) = &self.staging {
+            return staging.next_step_time <= now;
+        }
+        if storage.is_checkpoint_running() {
+            return false;
+        }
+        let percent = *self.jitter_percent.get_or_insert(100 - JITTER_PERCENT + seed % (2 * JITTER_PERCENT + 1));
+        let (log_bytes, memory_bytes) = (storage.get_log_bytes(), storage.get_staged_bytes() + unstaged_bytes);
+        let factor = (log_bytes * 100 / (LOG_BYTES * percent)).max(memory_bytes * 100 / (MEMORY_BYTES * percent));
+        let deferral_end = (factor > 0).then(|| self.deferral_end.unwrap_or(now + DEFERRAL * percent as u32 / 100));
+        self.is_checkpoint_requested |= factor >= BURST_FACTOR
+            || deferral_end.is_some_and(|time| time <= now)
+            || storage.is_congested()
+            // The log's two files must fit a small disk.
+            || (log_bytes >= LOG_BYTES / 8 && log_bytes >= storage.get_space().capacity_bytes / 16);
+        self.deferral_end = deferral_end.filter(|_| !self.is_checkpoint_requested);
+        self.is_checkpoint_requested
+    }
+}

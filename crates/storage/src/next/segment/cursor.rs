@@ -1,0 +1,89 @@
+//! Merges segments and rows in memory into one sequence, by ascending key and descending index.
+
+use super::super::directory::Directory;
+use super::super::{Region, Row};
+use super::{Condition, Segment, SegmentId};
+use bytes::Bytes;
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+/// A block that was not intact.
+#[derive(Clone, Copy)]
+pub(crate) struct Finding {
+    pub segment_id: SegmentId,
+    pub block: usize,
+    pub condition: Condition,
+}
+
+#[derive(Clone)]
+struct Source {
+    rows: VecDeque<Row>,
+    /// The block that follows `rows`.
+    next_block: Option<(Arc<Segment>, usize)>,
+    masks: Vec<Region>,
+}
+
+impl Source {
+    /// A block is read only when it may have the next row, so it sorts before the rows with its lower bound.
+    fn get_sort_key(&self) -> Option<(&[u8], Option<Reverse<u64>>)> {
+        let next_row = self.rows.front().map(|row| (&row.key[..], Some(Reverse(row.index))));
+        next_row.or_else(|| self.next_block.as_ref().map(|(segment, block)| (segment.get_lower_bound(*block), None)))
+    }
+}
+
+/// Of the rows with the same key and index, it returns that of the source that was added first.
+#[derive(Clone)]
+pub(crate) struct Cursor {
+    region: Region,
+    sources: Vec<Source>,
+    previous: Option<(Bytes, u64)>,
+    pub findings: Vec<Finding>,
+}
+
+impl Cursor {
+    pub fn new(region: Region) -> Self {
+        Self { region, sources: Vec::new(), previous: None, findings: Vec::new() }
+    }
+
+    /// Adds sorted rows of the cursor's region.
+    pub fn add_rows(&mut self, rows: VecDeque<Row>) {
+        self.sources.push(Source { rows, next_block: None, masks: Vec::new() });
+    }
+
+    /// Adds the rows of `segment` that are in none of `masks`.
+    pub fn add_segment(&mut self, segment: &Arc<Segment>, masks: Vec<Region>) {
+        if let Some(block) = segment.find_block(&self.region, 0) {
+            self.sources.push(Source { rows: VecDeque::new(), next_block: Some((segment.clone(), block)), masks });
+        }
+    }
+
+    /// Skips lost blocks, and adds them to `findings`.
+    pub fn read_row(&mut self, directory: &dyn Directory) -> io::Result<Option<Row>> {
+        loop {
+            let sort_keys =
+                self.sources.iter().zip(0..).filter_map(|(next, index)| Some((next.get_sort_key()?, index)));
+            let Some((_, source_index)): Option<(_, usize)> = sort_keys.min() else { return Ok(None) };
+            let Source { rows, next_block, masks } = &mut self.sources[source_index];
+            if let Some(row) = rows.pop_front() {
+                if self.previous.as_ref().is_none_or(|(key, index)| *index != row.index || *key != row.key) {
+                    self.previous = Some((row.key.clone(), row.index));
+                    return Ok(Some(row));
+                }
+            } else if let Some((segment, block)) = next_block.clone() {
+                if !masks.iter().any(|mask| mask.covers(&segment.get_block_region(block))) {
+                    let (block_rows, condition) = segment.read_block(directory, block)?;
+                    if condition != Condition::Intact {
+                        self.findings.push(Finding { segment_id: segment.summary.id, block, condition });
+                    }
+                    *rows = block_rows.into();
+                    rows.retain(|Row { key, index, .. }| {
+                        self.region.contains(key, *index) && !masks.iter().any(|mask| mask.contains(key, *index))
+                    });
+                }
+                *next_block = segment.find_block(&self.region, block + 1).map(|block| (segment, block));
+            }
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! A segment: an immutable file of sealed blocks of sorted rows, followed by their sealed index.
+
+mod cursor;
+mod filter;
+mod writer;
+
+pub(crate) use cursor::{Cursor, Finding};
+pub(crate) use writer::SegmentWriter;
+
+use super::directory::Directory;
+use super::integrity::unseal;
+use super::interface::get_key_prefix;
+use super::{KeyRange, Read, Region, Row};
+use bytes::Bytes;
+use filter::Filter;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::ops::{Range, RangeInclusive};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+pub(crate) const FILE_PREFIX: &str = "segment-";
+
+pub(crate) type SegmentId = u64;
+
+/// What the manifest says about a segment.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub id: SegmentId,
+    /// The offsets of the index, which ends the file.
+    pub index_offsets: Range<u64>,
+    /// Covers all rows.
+    pub region: Region,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct BlockEntry {
+    end_offset: u32,
+    /// The end of the block's last key in [`Index::last_keys`].
+    key_end: u32,
+    first_index: u64,
+    last_index: u64,
+}
+
+/// Stands for the `byte_count` bytes of rows from it to the next sample.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub key: Bytes,
+    pub index: u64,
+    pub is_empty: bool,
+    pub byte_count: u32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Index {
+    blocks: Vec<BlockEntry>,
+    last_keys: Bytes,
+    /// Has the hash of each key's prefix and head.
+    filter: Filter,
+    samples: Vec<Sample>,
+}
+
+pub(crate) struct Segment {
+    pub summary: Summary,
+    index: Index,
+}
+
+/// Whether stored bytes were as they had been written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Condition {
+    Intact,
+    Corrected,
+    Lost,
+}
+
+pub(crate) fn get_file_name(id: SegmentId) -> String {
+    format!("{FILE_PREFIX}{id:016x}")
+}
+
+pub(crate) fn hash_key_prefix(key: &[u8]) -> u64 {
+    xxh3_64(get_key_prefix(key))
+}
+
+/// Returns what the keys of a narrow [`Read::Range`] have in common.
+fn get_key_head(key: &[u8]) -> Option<&[u8]> {
+    key.get(..24)
+}
+
+/// Returns a hash that the filter of each segment with a row of `read` has.
+pub(crate) fn get_filter_hash(read: &Read) -> Option<u64> {
+    match read {
+        Read::Lookup { first_key, .. } => Some(hash_key_prefix(first_key)),
+        Read::Range(keys) => get_key_head(&keys.start).filter(|head| keys.end.starts_with(head)).map(xxh3_64),
+        Read::Scan(_) => None,
+    }
+}
+
+fn get_seed(id: SegmentId, offset: u64) -> u64 {
+    xxh3_64_with_seed(&offset.to_le_bytes(), id)
+}
+
+/// Returns the decoded data at `offsets`, or the default value if it is lost.
+fn read_sealed<T: Default>(
+    directory: &dyn Directory,
+    id: SegmentId,
+    offsets: Range<u64>,
+    decode: impl FnOnce(Bytes) -> Option<T>,
+) -> io::Result<(T, Condition)> {
+    let byte_count = offsets.end.saturating_sub(offsets.start) as usize;
+    let mut bytes = directory.read_file(&get_file_name(id), offsets.start, byte_count)?;
+    let decoded = unseal(&mut bytes, get_seed(id, offsets.start)).and_then(|unsealed| {
+        bytes.truncate(unsealed.data_bytes);
+        Some((decode(bytes.into())?, if unsealed.is_corrected { Condition::Corrected } else { Condition::Intact }))
+    });
+    Ok(decoded.unwrap_or((T::default(), Condition::Lost)))
+}
+
+impl Segment {
+    /// Reads the index. If that is lost, the segment consists of one block that is lost.
+    pub fn open(directory: &dyn Directory, summary: Summary) -> io::Result<(Self, Condition)> {
+        let is_valid = |index: &Index| {
+            index.blocks.is_sorted_by_key(|block| block.key_end)
+                && index.blocks.last().is_some_and(|block| block.key_end as usize == index.last_keys.len())
+        };
+        let decode = |bytes: Bytes| postcard::from_bytes(&bytes).ok().filter(is_valid);
+        let (mut index, condition) = read_sealed(directory, summary.id, summary.index_offsets.clone(), decode)?;
+        if condition == Condition::Lost {
+            let (first_index, last_index) = summary.region.indexes.clone().into_inner();
+            index.last_keys = Bytes::copy_from_slice(get_key_prefix(&summary.region.keys.end));
+            index.blocks.push(BlockEntry {
+                end_offset: 0,
+                key_end: index.last_keys.len() as u32,
+                first_index,
+                last_index,
+            });
+        }
+        Ok((Self { summary, index }, condition))
+    }
+
+    /// Returns whether the index on the device is intact.
+    pub fn verify_index(&self, directory: &dyn Directory) -> io::Result<bool> {
+        let Summary { id, index_offsets, .. } = &self.summary;
+        directory.evict_from_cache(&get_file_name(*id), index_offsets.start, 0);
+        Ok(read_sealed(directory, *id, index_offsets.clone(), |_| Some(()))?.1 == Condition::Intact)
+    }
+
+    pub fn get_file_bytes(&self) -> u64 {
+        self.summary.index_offsets.end
+    }
+
+    pub fn get_block_count(&self) -> usize {
+        self.index.blocks.len()
+    }
+
+    pub fn get_samples(&self) -> &[Sample] {
+        &self.index.samples
+    }
+
+    /// `hash` comes from [`hash_key_prefix`] or [`get_filter_hash`].
+    pub fn may_contain_prefix(&self, hash: u64) -> bool {
+        self.index.filter.may_contain(hash)
+    }
+
+    fn get_last_key(&self, block: usize) -> &[u8] {
+        let start = block.checked_sub(1).map_or(0, |previous| self.index.blocks[previous].key_end);
+        &self.index.last_keys[start as usize..self.index.blocks[block].key_end as usize]
+    }
+
+    /// Returns a key that is at most every key of `block`.
+    fn get_lower_bound(&self, block: usize) -> &[u8] {
+        block.checked_sub(1).map_or(&self.summary.region.keys.start, |previous| self.get_last_key(previous))
+    }
+
+    pub fn get_block_indexes(&self, block: usize) -> RangeInclusive<u64> {
+        self.index.blocks[block].first_index..=self.index.blocks[block].last_index
+    }
+
+    pub fn get_block_region(&self, block: usize) -> Region {
+        let keys = KeyRange::from_inclusive(self.get_lower_bound(block), self.get_last_key(block));
+        Region { keys, indexes: self.get_block_indexes(block) }
+    }
+
+    pub fn get_block_offsets(&self, block: usize) -> Range<u64> {
+        let start = block.checked_sub(1).map_or(0, |previous| self.index.blocks[previous].end_offset);
+        start.into()..self.index.blocks[block].end_offset.into()
+    }
+
+    /// Returns the first block from `first_block` on that may have a row of `region`.
+    pub fn find_block(&self, region: &Region, first_block: usize) -> Option<usize> {
+        if !self.summary.region.overlaps(region) {
+            return None;
+        }
+        let blocks = &self.index.blocks;
+        let is_before = |block: usize| *self.get_last_key(block) < *region.keys.start;
+        let start = blocks.partition_point(|entry| blocks.element_offset(entry).is_some_and(is_before));
+        (start.max(first_block)..blocks.len())
+            .find(|&block| !region.intersect_indexes(&self.get_block_indexes(block)).is_empty())
+            .filter(|&block| *self.get_lower_bound(block) < *region.keys.end)
+    }
+
+    pub fn read_block(&self, directory: &dyn Directory, block: usize) -> io::Result<(Vec<Row>, Condition)> {
+        read_sealed(directory, self.summary.id, self.get_block_offsets(block), decode_block)
+    }
+}
+
+/// A row is the length of the prefix that its key shares with the previous one, the rest of the key, its index and value.
+fn decode_block(block: Bytes) -> Option<Vec<Row>> {
+    let (mut rest, mut keys, mut rows, mut key_offsets) = (&block[..], Vec::new(), Vec::new(), 0..0);
+    while !rest.is_empty() {
+        let (shared_bytes, suffix, index, value): (usize, &[u8], u64, &[u8]);
+        ((shared_bytes, suffix, index, value), rest) = postcard::take_from_bytes(rest).ok()?;
+        let start = keys.len();
+        keys.extend_from_within(key_offsets.start..key_offsets.start + shared_bytes.min(key_offsets.len()));
+        keys.extend_from_slice(suffix);
+        key_offsets = start..keys.len();
+        rows.push((key_offsets.clone(), index, value));
+    }
+    let keys = Bytes::from(keys);
+    let create_row = |(offsets, index, value)| Row { key: keys.slice(offsets), index, value: block.slice_ref(value) };
+    Some(rows.into_iter().map(create_row).collect())
+}

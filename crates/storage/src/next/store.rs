@@ -1,0 +1,302 @@
+//! The side of a storage that runs on the data thread. It only fills buffers, and keeps the holes.
+
+use super::engine::{Batch, Command, Event, Table};
+use super::region::{add_region, remove_region};
+use super::{
+    KeyRange, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Region, Space, StateItem, Storage,
+    StorageError,
+};
+use bytes::Bytes;
+use std::collections::VecDeque;
+
+/// The storage is congested once the log, or the rows in memory, that no completed checkpoint covers reach these sizes.
+const MAX_LOG_BYTES: u64 = 96 << 20;
+const MAX_ROW_BYTES: u64 = 48 << 20;
+/// The memory that a staged row takes besides its key and value.
+const ROW_OVERHEAD_BYTES: usize = 96;
+const BATCH_BYTES: usize = 240 << 10;
+
+/// What a [`Backend`] has completed.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    pub durable_count: u64,
+    pub checkpoint_count: u64,
+    pub segment_bytes: u64,
+    /// Multiplies the sizes that make checkpoints due by `2^size_shift`.
+    pub size_shift: u32,
+}
+
+/// An owned [`LogItem`]. `None` stands for lost records.
+pub type StoredRecord = Option<Bytes>;
+
+/// Runs a log and an engine.
+pub trait Backend: Send {
+    fn load_state(&mut self, visit: &mut dyn FnMut(StateItem)) -> Result<(), StorageError>;
+    /// Returns the next part of the previous run's log, which is empty at its end.
+    fn read_log(&mut self) -> Result<Vec<StoredRecord>, StorageError>;
+    fn append_record(&mut self, record: &[u8]) -> u64;
+    /// With `is_checkpoint`, also sends [`Command::SetFirstFrame`] once the sync is complete.
+    fn start_sync(&mut self, is_checkpoint: bool);
+    fn send_command(&mut self, command: Command);
+    fn poll_event(&mut self) -> Option<Event>;
+    fn get_progress(&self) -> Progress;
+    fn get_capacity_bytes(&self) -> u64;
+}
+
+/// The sizes of the changes between two checkpoints.
+#[derive(Clone, Copy, Default)]
+struct Sizes {
+    log_bytes: u64,
+    state_bytes: u64,
+    row_bytes: u64,
+}
+
+/// A [`Storage`] on a backend.
+pub struct Store<B> {
+    pub(crate) backend: B,
+    batch: Batch,
+    staged: Sizes,
+    /// The sizes of the last checkpoint that started.
+    checkpointed: Sizes,
+    unstaged_bytes: u64,
+    started_checkpoint_count: u64,
+    holes: Vec<Region>,
+    /// For each unanswered read, the holes that have overlapped it since it started.
+    running_reads: VecDeque<Vec<Region>>,
+    started_read_count: u64,
+    finished_reads: VecDeque<(ReadId, ReadResult)>,
+    requests: VecDeque<MaintenanceRequest>,
+    /// Whether rows were discarded after a classification on which the running compaction may rest.
+    is_liveness_stale: Option<bool>,
+}
+
+impl<B: Backend> Store<B> {
+    pub(crate) fn from_backend(backend: B, holes: Vec<Region>) -> Self {
+        let mut store = Self {
+            backend,
+            batch: Batch::default(),
+            staged: Sizes::default(),
+            checkpointed: Sizes::default(),
+            unstaged_bytes: 0,
+            started_checkpoint_count: 0,
+            holes,
+            running_reads: VecDeque::new(),
+            started_read_count: 0,
+            finished_reads: VecDeque::new(),
+            requests: VecDeque::new(),
+            is_liveness_stale: None,
+        };
+        store.receive_events();
+        store
+    }
+
+    fn stage_row(&mut self, table: Table, key: &[u8], index: u64, value: &[u8]) -> u64 {
+        if self.batch.add_row(table, key, index, value) >= BATCH_BYTES {
+            self.send_batch();
+        }
+        (key.len() + value.len() + ROW_OVERHEAD_BYTES) as u64
+    }
+
+    fn send_batch(&mut self) {
+        if !self.batch.is_empty() {
+            self.backend.send_command(Command::Put(std::mem::take(&mut self.batch)));
+        }
+    }
+
+    fn send_in_order(&mut self, command: Command) {
+        self.send_batch();
+        self.backend.send_command(command);
+    }
+
+    fn receive_events(&mut self) {
+        while let Some(event) = self.backend.poll_event() {
+            match event {
+                Event::Rows(rows, covered) => {
+                    let holes = self.running_reads.pop_front().expect("the engine answers each read once");
+                    let is_complete = !holes.iter().any(|hole| hole.overlaps(&covered));
+                    let id = self.started_read_count - self.running_reads.len() as u64;
+                    self.finished_reads.push_back((id, ReadResult { rows, covered, is_complete }));
+                }
+                Event::Hole(region) => self.add_hole(region),
+                Event::Maintenance(request) if self.requests.contains(&request) => {}
+                Event::Maintenance(request) => self.requests.push_back(request),
+            }
+        }
+    }
+
+    /// Returns the sizes of the changes that no completed checkpoint covers.
+    fn get_pending_sizes(&self, progress: Progress) -> Sizes {
+        let is_running = progress.checkpoint_count < self.started_checkpoint_count;
+        let running = if is_running { self.checkpointed } else { Sizes::default() };
+        Sizes {
+            log_bytes: running.log_bytes + self.staged.log_bytes,
+            state_bytes: running.state_bytes + self.staged.state_bytes,
+            row_bytes: running.row_bytes + self.staged.row_bytes + self.unstaged_bytes,
+        }
+    }
+}
+
+/// Shrinks `region` so that it avoids `hole`, unless that has its first key and index.
+fn avoid_hole(region: &mut Region, hole: &Region) {
+    if !hole.overlaps(region) {
+        return;
+    }
+    if hole.keys.start > region.keys.start {
+        region.keys.end = hole.keys.start.clone();
+    } else if hole.indexes.start() > region.indexes.start() {
+        region.indexes = *region.indexes.start()..=hole.indexes.start() - 1;
+    }
+}
+
+impl<B: Backend> Storage for Store<B> {
+    fn load_state(&mut self, visit: &mut dyn FnMut(StateItem)) -> Result<(), StorageError> {
+        self.backend.load_state(visit)
+    }
+
+    fn replay_log(&mut self, visit: &mut dyn FnMut(&mut dyn Storage, LogItem)) -> Result<(), StorageError> {
+        loop {
+            let records = self.backend.read_log()?;
+            if records.is_empty() {
+                return Ok(());
+            }
+            for record in records {
+                self.staged.log_bytes += record.as_ref().map_or(0, |record| record.len() as u64);
+                visit(self, record.as_deref().map_or(LogItem::Lost, LogItem::Record));
+            }
+        }
+    }
+
+    fn append_record(&mut self, record: &[u8]) -> u64 {
+        self.staged.log_bytes += record.len() as u64;
+        self.backend.append_record(record)
+    }
+
+    fn start_sync(&mut self) {
+        self.backend.start_sync(false);
+    }
+
+    fn get_durable_count(&self) -> u64 {
+        self.backend.get_progress().durable_count
+    }
+
+    fn get_log_bytes(&self) -> u64 {
+        self.staged.log_bytes << self.backend.get_progress().size_shift
+    }
+
+    fn put_state(&mut self, key: &[u8], value: &[u8]) {
+        self.staged.state_bytes += self.stage_row(Table::State, key, 0, value);
+    }
+
+    fn delete_state(&mut self, keys: KeyRange) {
+        self.staged.state_bytes += ROW_OVERHEAD_BYTES as u64;
+        self.send_in_order(Command::Discard(Table::State, keys.into()));
+    }
+
+    fn put_row(&mut self, key: &[u8], index: u64, value: &[u8]) {
+        self.staged.row_bytes += self.stage_row(Table::Rows, key, index, value);
+    }
+
+    fn copy_rows(&mut self, source_prefix: &[u8], target_prefix: &[u8]) {
+        let [source, target] = [source_prefix, target_prefix].map(KeyRange::from_prefix);
+        for hole in self.holes.clone().into_iter().filter(|hole| hole.keys.overlaps(&source)) {
+            self.add_hole(Region { keys: target.clone(), indexes: hole.indexes });
+        }
+        self.send_in_order(Command::CopyRows { source, target });
+    }
+
+    fn discard_rows(&mut self, region: Region) {
+        remove_region(&mut self.holes, &region);
+        self.running_reads.iter_mut().for_each(|holes| holes.push(region.clone()));
+        self.is_liveness_stale = self.is_liveness_stale.and(Some(true));
+        self.staged.row_bytes += ROW_OVERHEAD_BYTES as u64;
+        self.send_in_order(Command::Discard(Table::Rows, region));
+    }
+
+    fn add_hole(&mut self, region: Region) {
+        self.running_reads.iter_mut().for_each(|holes| holes.push(region.clone()));
+        add_region(&mut self.holes, region);
+    }
+
+    fn fill_hole(&mut self, region: &Region) {
+        remove_region(&mut self.holes, region);
+    }
+
+    fn get_holes(&self) -> &[Region] {
+        &self.holes
+    }
+
+    fn start_read(&mut self, mut read: Read, max_bytes: usize) -> ReadId {
+        if let Read::Scan(region) = &mut read {
+            self.holes.iter().for_each(|hole| avoid_hole(region, hole));
+        }
+        let region = read.get_region();
+        self.running_reads.push_back(self.holes.iter().filter(|hole| hole.overlaps(&region)).cloned().collect());
+        self.send_in_order(Command::Read(read, max_bytes));
+        self.started_read_count += 1;
+        self.started_read_count
+    }
+
+    fn poll_read(&mut self) -> Option<(ReadId, ReadResult)> {
+        self.receive_events();
+        self.finished_reads.pop_front()
+    }
+
+    fn get_staged_bytes(&self) -> u64 {
+        (self.staged.state_bytes + self.staged.row_bytes) << self.backend.get_progress().size_shift
+    }
+
+    fn set_unstaged_bytes(&mut self, byte_count: u64) {
+        self.unstaged_bytes = byte_count;
+    }
+
+    fn start_checkpoint(&mut self) {
+        assert!(!self.is_checkpoint_running(), "start_checkpoint was called while a checkpoint is running");
+        self.send_in_order(Command::StartCheckpoint { holes: self.holes.clone(), space: self.get_space() });
+        self.checkpointed = std::mem::take(&mut self.staged);
+        self.started_checkpoint_count += 1;
+        self.backend.start_sync(true);
+    }
+
+    fn is_checkpoint_running(&self) -> bool {
+        self.backend.get_progress().checkpoint_count < self.started_checkpoint_count
+    }
+
+    fn is_congested(&self) -> bool {
+        let progress = self.backend.get_progress();
+        let Sizes { log_bytes, row_bytes, .. } = self.get_pending_sizes(progress);
+        // Half of the shift makes congestion rare in a simulation, as it is in a real cluster.
+        let size_shift = progress.size_shift / 2;
+        log_bytes << size_shift >= MAX_LOG_BYTES || row_bytes << size_shift >= MAX_ROW_BYTES
+    }
+
+    fn start_compaction(&mut self) {
+        if self.backend.get_progress().segment_bytes > 0 {
+            self.backend.send_command(Command::StartCompaction(self.get_space()));
+        }
+    }
+
+    fn poll_maintenance(&mut self) -> Option<MaintenanceRequest> {
+        self.receive_events();
+        self.requests.pop_front()
+    }
+
+    fn submit_liveness(&mut self, liveness: Vec<Liveness>) {
+        self.is_liveness_stale.get_or_insert(false);
+        self.backend.send_command(Command::SubmitLiveness(liveness));
+    }
+
+    fn finish_compaction(&mut self, is_committed: bool) -> bool {
+        let is_confirmed = self.is_liveness_stale.take() != Some(true) && is_committed;
+        self.backend.send_command(Command::FinishCompaction { is_confirmed });
+        is_confirmed
+    }
+
+    fn get_space(&self) -> Space {
+        let progress = self.backend.get_progress();
+        let Sizes { state_bytes, row_bytes, .. } = self.get_pending_sizes(progress);
+        Space {
+            used_bytes: progress.segment_bytes + state_bytes + row_bytes,
+            capacity_bytes: self.backend.get_capacity_bytes(),
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Drives a storage with the scheduler and two small state machines.
+
+use super::*;
+use listcast_storage::next::{FileFault, Partition, Scheduler};
+use listcast_wire::Time;
+
+/// Each entry writes one row, and changes one of 50 records.
+#[derive(Default)]
+struct Machine {
+    prefix: u8,
+    applied_index: u64,
+    committed_index: u64,
+    first_live_index: u64,
+    dirty: std::collections::BTreeSet<u8>,
+}
+
+impl Partition for Machine {
+    fn get_keys(&self) -> KeyRange {
+        KeyRange::from_prefix(&[self.prefix])
+    }
+
+    fn get_applied_index(&self) -> u64 {
+        self.applied_index
+    }
+
+    fn get_committed_index(&self) -> u64 {
+        self.committed_index
+    }
+
+    fn get_dirty_count(&self) -> usize {
+        self.dirty.len()
+    }
+
+    fn stage_change(&mut self, storage: &mut dyn Storage) -> bool {
+        self.dirty.pop_first().map(|record| storage.put_state(&[self.prefix, record, 0], &[1; 100])).is_some()
+    }
+
+    fn stage_header(&mut self, _: &mut dyn Storage) {
+        assert!(self.dirty.is_empty());
+    }
+
+    fn mark_all_dirty(&mut self) {
+        self.dirty.extend(0..50);
+    }
+
+    fn is_row_live(&self, _: &[u8], index: u64) -> bool {
+        index >= self.first_live_index || index.is_multiple_of(100)
+    }
+}
+
+struct Host {
+    storage: MemoryStorage,
+    scheduler: Scheduler,
+    machines: [Machine; 2],
+    now: Time,
+}
+
+impl Host {
+    fn new() -> Self {
+        let machines = [0, 1].map(|prefix| Machine { prefix, ..Machine::default() });
+        Self { storage: create_storage(), scheduler: Scheduler::default(), machines, now: Time(0) }
+    }
+
+    fn apply_entries(&mut self, entry_count: u64, is_committed: [bool; 2]) {
+        for _ in 0..entry_count {
+            for (machine, is_committed) in self.machines.iter_mut().zip(is_committed) {
+                machine.applied_index += 1;
+                let index = machine.applied_index;
+                machine.committed_index = if is_committed { index } else { machine.committed_index };
+                machine.dirty.insert((index % 50) as u8);
+                self.storage.append_record(&[0; 8]);
+                self.storage.put_row(
+                    &[&[machine.prefix, (index % 13) as u8][..], &index.to_be_bytes()].concat(),
+                    index,
+                    &[7; 400],
+                );
+            }
+            self.storage.start_sync();
+            self.run_timers(3);
+        }
+    }
+
+    fn run_timers(&mut self, run_count: usize) {
+        for _ in 0..run_count {
+            self.scheduler.run(self.now, self.now.0, &mut self.storage, 0, self.machines.iter_mut());
+            self.now = self.scheduler.poll_timeout().unwrap_or(self.now);
+        }
+    }
+
+    fn count_rows(&mut self) -> [usize; 2] {
+        let (rows, _) = scan_rows(&mut self.storage, usize::MAX);
+        [0, 1].map(|prefix| rows.keys().filter(|(key, _)| key[0] == prefix).count())
+    }
+}
+
+#[test]
+fn files_follow_the_live_data_and_an_idle_storage_has_no_timer() {
+    let mut host = Host::new();
+    for round in 1..=30 {
+        host.machines
+            .iter_mut()
+            .for_each(|machine| machine.first_live_index = machine.applied_index.saturating_sub(400));
+        host.apply_entries(100, [true; 2]);
+        let live_bytes = 2 * ((500 + round) * 410 + 50 * 103);
+        assert!(host.storage.get_space().used_bytes < live_bytes * 3 / 2, "round {round}");
+    }
+    host.machines.iter_mut().for_each(|machine| machine.first_live_index = u64::MAX);
+    host.apply_entries(1, [true; 2]);
+    host.run_timers(20);
+    assert!(host.storage.get_space().used_bytes < 2 * (30 * 410 + 50 * 103) * 3 / 2 + (8 << 10));
+    assert_eq!(host.scheduler.poll_timeout(), None);
+}
+
+#[test]
+fn an_uncommitted_entry_drops_no_row_and_blocks_no_other_partition() {
+    let mut host = Host::new();
+    host.apply_entries(500, [true; 2]);
+    host.machines.iter_mut().for_each(|machine| machine.first_live_index = u64::MAX);
+    host.apply_entries(1, [false, true]);
+    host.run_timers(20);
+    assert!(matches!(host.count_rows(), [501, ..100]));
+    host.machines[0].committed_index = 501;
+    host.run_timers(20);
+    assert!(matches!(host.count_rows(), [..30, ..30]));
+}
+
+#[test]
+fn damaged_state_is_written_again_from_memory() {
+    let mut host = Host::new();
+    host.apply_entries(50, [true; 2]);
+    host.scheduler.request_checkpoint();
+    host.run_timers(50);
+    let expected = load_state(&mut restart_storage(&host.storage));
+    for offset in (0..).step_by(3001).take_while(|_| load_state(&mut restart_storage(&host.storage)).1.is_empty()) {
+        host.storage.get_disk().inject_fault(FileFault::LostWrite, offset + 5000);
+    }
+    host.storage.get_disk().scrub_files();
+    host.run_timers(100);
+    assert_eq!(load_state(&mut restart_storage(&host.storage)), expected);
+}
+
+#[test]
+fn a_stalled_checkpoint_causes_congestion_until_it_completes() {
+    let mut storage = MemoryStorage::open(Default::default());
+    storage.start_checkpoint();
+    let row_count = (1u64..).find(|index| {
+        storage.put_row(&index.to_be_bytes(), *index, &[0; 64 << 10]);
+        storage.is_congested()
+    });
+    assert_eq!(row_count, Some(767));
+    storage.get_disk().complete_checkpoint();
+    storage.start_checkpoint();
+    assert!(storage.is_congested());
+    storage.get_disk().complete_checkpoint();
+    assert!(!storage.is_congested());
+}
