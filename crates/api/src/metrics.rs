@@ -33,14 +33,10 @@ pub(crate) struct RequestTimer {
 impl RequestTimer {
     pub fn start(operation: &Operation) -> Self {
         let kind = match operation {
-            Operation::Send { .. } => OperationKind::Send,
+            Operation::Send { .. } | Operation::SendWithOptions { .. } => OperationKind::Send,
             Operation::Ack { .. } => OperationKind::Ack,
-            Operation::Describe | Operation::ListMembers { .. } => OperationKind::Read,
-            Operation::Create { .. }
-            | Operation::Delete
-            | Operation::Join { .. }
-            | Operation::Leave { .. }
-            | Operation::SetAdmin { .. } => OperationKind::Membership,
+            _ if operation.is_read() => OperationKind::Read,
+            _ => OperationKind::Membership,
         };
         Self { kind, start: Instant::now() }
     }

@@ -127,7 +127,12 @@ impl CallTable {
             let outcome =
                 if call.attempt_count > 0 && has_effect(&call.command) { Outcome::Unknown } else { Outcome::Refused };
             let message = format!("the operation timed out: {cause}");
-            let _ = call.result_sender.send(Err(OperationError { code: ErrorCode::Unavailable, outcome, message }));
+            let _ = call.result_sender.send(Err(OperationError {
+                code: ErrorCode::Unavailable,
+                outcome,
+                message,
+                last_sequence: None,
+            }));
         }
     }
 

@@ -1,5 +1,6 @@
 //! Why an operation was not acknowledged.
 
+use crate::Sequence;
 use serde::{Deserialize, Serialize};
 
 /// The cause of a failure. The variant order is part of the disk and wire formats: add new codes at the end.
@@ -26,7 +27,7 @@ pub enum ErrorCode {
     Unavailable,
     /// A later operation of the same session took effect first, so this retry never will.
     Superseded,
-    /// The disks of the group's shard are at their quota.
+    /// The group has reached `max_bytes` or its share of the disk, or the disk of its shard is full.
     StorageFull,
     /// The peer has another subscriber.
     SubscriberExists,
@@ -34,6 +35,12 @@ pub enum ErrorCode {
     TakenOver,
     /// The shard no longer remembers the session of this retry.
     SessionExpired,
+    /// The idempotency key was used for another payload.
+    IdempotencyConflict,
+    /// The send would not get its `expected_sequence`.
+    SequenceConflict,
+    /// The group's admins are not the `expected_admins`.
+    AdminsConflict,
 }
 
 /// What a failed operation did.
@@ -56,16 +63,19 @@ pub struct OperationError {
     pub outcome: Outcome,
     /// The cause as text.
     pub message: String,
+    /// The group's newest message, with [`ErrorCode::SequenceConflict`].
+    #[serde(default)]
+    pub last_sequence: Option<Sequence>,
 }
 
 impl OperationError {
     /// Creates an error for an operation that has had and will have no effect.
     pub fn refused(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, outcome: Outcome::Refused, message: message.into() }
+        Self { code, outcome: Outcome::Refused, message: message.into(), last_sequence: None }
     }
 
     /// Creates an error for an operation that may have taken effect.
     pub fn unknown(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, outcome: Outcome::Unknown, message: message.into() }
+        Self { code, outcome: Outcome::Unknown, message: message.into(), last_sequence: None }
     }
 }

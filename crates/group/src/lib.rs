@@ -2,22 +2,33 @@
 
 mod error;
 mod event;
+mod limits;
 mod methods;
 mod name;
 mod operation;
+mod options;
 mod position;
 pub mod protocol;
+mod refusal;
+mod response;
 mod sink;
 
 pub use error::{ErrorCode, OperationError, Outcome};
 pub use event::{Event, GapReason, SubscribeOptions};
+pub use limits::{
+    MAX_GROUP_KEYS, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_KEY_BYTES, MAX_PAGE_BYTES, MAX_PAGE_LENGTH,
+    MAX_PAGE_MEMBERS, MAX_UNCONFIRMED_MEMBERSHIPS, MESSAGE_OVERHEAD_BYTES,
+};
 pub use methods::{OperationFuture, extract_value};
 pub use name::GroupName;
-pub use operation::{
-    DEFAULT_TIMEOUT, GroupInfo, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PAGE_MEMBERS,
-    MAX_UNCONFIRMED_MEMBERSHIPS, MemberInfo, MemberPage, Operation, Request, Response, SessionId, SessionTag,
-};
+pub use operation::{DEFAULT_TIMEOUT, Operation, Request, SendRef, SessionId, SessionTag};
+pub use options::{CreateOptions, GroupOrder, GroupQuery, GroupSettings, GroupSortKey, GroupUpdate, SendOptions};
 pub use position::{EventId, Position, get_head_position};
+pub use refusal::{Refusal, RefusalReason};
+pub use response::{
+    BacklogHolder, GroupInfo, GroupPage, GroupSummary, MemberInfo, MemberPage, MessageInfo, MessagePage, Receipts,
+    Response, StatePage,
+};
 pub use sink::{EventRef, EventSink, SubscriberId};
 
 /// The position of a message in its group. The first message has sequence 1.

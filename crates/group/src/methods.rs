@@ -34,7 +34,9 @@ macro_rules! implement_operation_methods {
             use bytes::Bytes;
             use listcast_wire::PeerId;
             use $crate::implement_operation_methods as methods;
-            use $crate::{GroupInfo, GroupName, MemberPage, Operation, OperationFuture, Response, Sequence};
+            use $crate::{CreateOptions, GroupName, GroupQuery, GroupUpdate, Operation, SendOptions, Sequence};
+            use $crate::{GroupInfo, GroupPage, MemberPage, MessagePage, Receipts, StatePage};
+            use $crate::{OperationFuture, Response};
 
             /// Each method enqueues its request when it is called, not when its future is first polled.
             impl $handle {
@@ -130,6 +132,93 @@ macro_rules! implement_operation_methods {
                 ) -> impl OperationFuture<MemberPage> + use<> {
                     let response = self.$submit(group.clone(), Operation::ListMembers { after, limit });
                     methods!(@extract response, Response::Members(page) => *page)
+                }
+
+                /// Like [`Self::send`], for a compact group or with a condition.
+                pub fn send_with_options<P: Into<Bytes>>(
+                    &self,
+                    group: &GroupName,
+                    payload: P,
+                    options: SendOptions,
+                ) -> impl OperationFuture<Sequence> + use<P> {
+                    let operation = Operation::SendWithOptions { payload: payload.into(), options: options.into() };
+                    methods!(@extract self.$submit(group.clone(), operation), Response::Sent { sequence } => sequence)
+                }
+
+                /// Like [`Self::create_group`], with settings and further admins.
+                pub fn create_group_with_options(
+                    &self,
+                    group: &GroupName,
+                    members: Vec<PeerId>,
+                    options: CreateOptions,
+                ) -> impl OperationFuture<Sequence> + use<> {
+                    let operation = Operation::CreateWithOptions { members, options: options.into() };
+                    let response = self.$submit(group.clone(), operation);
+                    methods!(@extract response, Response::Created { first_sequence } => first_sequence)
+                }
+
+                /// Changes a group's settings.
+                pub fn update_group(&self, group: &GroupName, update: GroupUpdate) -> impl OperationFuture<()> + use<> {
+                    methods!(@extract self.$submit(group.clone(), Operation::Update(update)), Response::Updated => ())
+                }
+
+                /// Drops every retained message of a group, and returns the sequence of its last message.
+                pub fn purge_group(&self, group: &GroupName) -> impl OperationFuture<Sequence> + use<> {
+                    let response = self.$submit(group.clone(), Operation::Purge);
+                    methods!(@extract response, Response::Purged { last_sequence } => last_sequence)
+                }
+
+                /// Replaces all admins in one step, unless `expected_admins` is given and differs from the current ones.
+                pub fn replace_admins(
+                    &self,
+                    group: &GroupName,
+                    admins: Vec<PeerId>,
+                    expected_admins: Option<Vec<PeerId>>,
+                ) -> impl OperationFuture<()> + use<> {
+                    let response = self.$submit(group.clone(), Operation::ReplaceAdmins { admins, expected_admins });
+                    methods!(@extract response, Response::AdminSet => ())
+                }
+
+                /// Returns up to `limit` retained messages whose sequences are greater than `after`. It moves no cursor.
+                pub fn read_messages(
+                    &self,
+                    group: &GroupName,
+                    after: Sequence,
+                    limit: u32,
+                ) -> impl OperationFuture<MessagePage> + use<> {
+                    let response = self.$submit(group.clone(), Operation::ReadMessages { after, limit });
+                    methods!(@extract response, Response::Messages(page) => *page)
+                }
+
+                /// Returns the latest values of up to `limit` keys of a compact group that are greater than `after`.
+                pub fn read_state(
+                    &self,
+                    group: &GroupName,
+                    after: Option<String>,
+                    limit: u32,
+                ) -> impl OperationFuture<StatePage> + use<> {
+                    let response = self.$submit(group.clone(), Operation::ReadState { after, limit });
+                    methods!(@extract response, Response::State(page) => *page)
+                }
+
+                /// Returns who has yet to acknowledge the message `sequence`: up to `limit` peers whose IDs are greater
+                /// than `after`. It answers once nobody is pending, or after `wait`.
+                pub fn get_receipts(
+                    &self,
+                    group: &GroupName,
+                    sequence: Sequence,
+                    after: Option<PeerId>,
+                    limit: u32,
+                    wait: std::time::Duration,
+                ) -> impl OperationFuture<Receipts> + use<> {
+                    let response = self.$submit(group.clone(), Operation::GetReceipts { sequence, after, limit, wait });
+                    methods!(@extract response, Response::Receipts(receipts) => *receipts)
+                }
+
+                /// Returns one page of the cluster's groups.
+                pub fn list_groups(&self, query: GroupQuery) -> impl OperationFuture<GroupPage> + use<> {
+                    let $crate::Request { group, operation, .. } = $crate::Request::list_groups(query);
+                    methods!(@extract self.$submit(group, operation), Response::Groups(page) => *page)
                 }
             }
         };

@@ -1,6 +1,6 @@
-//! Operations on a group and their results.
+//! Operations on a group.
 
-use crate::{GroupName, Sequence};
+use crate::{CreateOptions, GroupName, GroupQuery, GroupUpdate, SendOptions, Sequence};
 use bytes::Bytes;
 use listcast_wire::{Incarnation, PeerId};
 use serde::{Deserialize, Serialize};
@@ -8,14 +8,6 @@ use std::time::Duration;
 
 /// The timeout of an operation whose caller sets none.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The largest number of members of one group.
-pub const MAX_GROUP_MEMBERS: usize = 200_000;
-/// The largest number of one peer's past memberships of one group whose messages it has yet to acknowledge.
-pub const MAX_UNCONFIRMED_MEMBERSHIPS: usize = 1024;
-/// The length limit of an idempotency key.
-pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
-/// The largest page of [`Operation::ListMembers`].
-pub const MAX_PAGE_MEMBERS: u32 = 10_000;
 
 /// An operation on one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,86 +56,124 @@ pub enum Operation {
     ListMembers {
         /// The last peer of the previous page.
         after: Option<PeerId>,
-        /// The page size, 1 to [`MAX_PAGE_MEMBERS`].
+        /// The page size, 1 to [`MAX_PAGE_LENGTH`](crate::MAX_PAGE_LENGTH).
         limit: u32,
     },
-}
-
-/// The result of an acknowledged operation. Each variant answers the [`Operation`] in the same position.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Response {
-    /// The group exists.
-    Created {
-        /// The sequence of its first message.
-        first_sequence: Sequence,
+    /// Like [`Self::Create`], with further options.
+    CreateWithOptions {
+        /// The first members.
+        members: Vec<PeerId>,
+        /// The options.
+        options: Box<CreateOptions>,
     },
-    /// The group is deleted.
-    Deleted {
-        /// The sequence of its last message.
-        last_sequence: Sequence,
+    /// Like [`Self::Send`], with further options.
+    SendWithOptions {
+        /// The application's bytes.
+        payload: Bytes,
+        /// The options.
+        options: Box<SendOptions>,
     },
-    /// The peer is a member.
-    Joined {
-        /// The first message that it receives.
-        first_sequence: Sequence,
+    /// Changes the group's settings.
+    Update(GroupUpdate),
+    /// Drops every retained message, also of a deleted group. Each peer that was owed one gets a gap.
+    Purge,
+    /// Replaces all admins in one step.
+    ReplaceAdmins {
+        /// The new admins, at least one.
+        admins: Vec<PeerId>,
+        /// If given, the operation is refused unless these are the current admins, in any order.
+        expected_admins: Option<Vec<PeerId>>,
     },
-    /// The peer is not a member.
-    Left {
-        /// The last message that it receives, or 0 if it has not been a member within the retention period. It may
-        /// also be 0 if the membership ended before the group was created again.
-        last_sequence: Sequence,
+    /// Reads one page of retained messages. It moves no cursor.
+    ReadMessages {
+        /// The page starts at the first retained message after this one.
+        after: Sequence,
+        /// The largest page size. A page also ends at [`MAX_PAGE_BYTES`](crate::MAX_PAGE_BYTES).
+        limit: u32,
     },
-    /// The role is set.
-    AdminSet,
-    /// The message is saved.
-    Sent {
-        /// Its position in the group.
+    /// Reads one page of a compact group's latest values, in key order.
+    ReadState {
+        /// The last key of the previous page.
+        after: Option<String>,
+        /// The largest page size. A page also ends at [`MAX_PAGE_BYTES`](crate::MAX_PAGE_BYTES).
+        limit: u32,
+    },
+    /// Reads who has yet to acknowledge a message.
+    GetReceipts {
+        /// The message.
         sequence: Sequence,
+        /// The last peer of the previous page.
+        after: Option<PeerId>,
+        /// The page size.
+        limit: u32,
+        /// How long to wait until nobody is pending. The request's timeout does not include this time.
+        wait: Duration,
     },
-    /// The cursor is replicated.
-    Acked {
-        /// The acknowledged sequence.
-        sequence: Sequence,
-    },
-    /// The group's summary.
-    Group(Box<GroupInfo>),
-    /// One page of members.
-    Members(Box<MemberPage>),
+    /// Reads one page of the cluster's groups. See [`Request::list_groups`].
+    ListGroups(Box<GroupQuery>),
 }
 
-/// The summary of a group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GroupInfo {
-    /// The number of current members.
-    pub member_count: u32,
-    /// The sequence of the newest message, or 0.
-    pub last_sequence: Sequence,
-    /// The number of messages that are stored because a peer is still owed them.
-    pub retained_message_count: u64,
-    /// Whether any peer may join by itself.
-    pub is_open: bool,
-    /// The peers that may change the membership.
-    pub admins: Vec<PeerId>,
+/// The fields of [`Operation::Send`] or [`Operation::SendWithOptions`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SendRef<'a> {
+    /// The application's bytes.
+    pub payload: &'a Bytes,
+    /// See [`SendOptions::idempotency_key`].
+    pub idempotency_key: Option<&'a str>,
+    /// See [`SendOptions::key`].
+    pub key: Option<&'a str>,
+    /// See [`SendOptions::expected_sequence`].
+    pub expected_sequence: Option<Sequence>,
 }
 
-/// A current member of a group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MemberInfo {
-    /// The member.
-    pub peer_id: PeerId,
-    /// The first message of its current membership.
-    pub first_sequence: Sequence,
-    /// The highest sequence that it has acknowledged, as far as its shard has heard.
-    pub cursor: Sequence,
-}
+impl Operation {
+    /// Returns the fields of a send, with or without options.
+    pub fn as_send(&self) -> Option<SendRef<'_>> {
+        let (payload, idempotency_key, key, expected_sequence) = match self {
+            Self::Send { payload, idempotency_key } => (payload, idempotency_key, None, None),
+            Self::SendWithOptions { payload, options } => {
+                (payload, &options.idempotency_key, options.key.as_deref(), options.expected_sequence)
+            }
+            _ => return None,
+        };
+        Some(SendRef { payload, idempotency_key: idempotency_key.as_deref(), key, expected_sequence })
+    }
 
-/// One page of a group's members.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MemberPage {
-    /// The members in peer ID order.
-    pub members: Vec<MemberInfo>,
-    /// The `after` of the next page, if there is one.
-    pub next_after: Option<PeerId>,
+    /// Returns whether the operation changes nothing.
+    pub fn is_read(&self) -> bool {
+        matches!(
+            self,
+            Self::Describe
+                | Self::ListMembers { .. }
+                | Self::ReadMessages { .. }
+                | Self::ReadState { .. }
+                | Self::GetReceipts { .. }
+                | Self::ListGroups(_)
+        )
+    }
+
+    /// Returns whether a repetition is harmless, so that the operation needs no [`SessionTag`].
+    pub fn is_repeatable(&self) -> bool {
+        self.is_read() || matches!(self, Self::Ack { .. })
+    }
+
+    /// Returns the size of the operation's payload, keys and peer lists, which counts against queue bounds.
+    pub fn get_heap_bytes(&self) -> usize {
+        if let Some(SendRef { payload, idempotency_key, key, .. }) = self.as_send() {
+            return payload.len() + idempotency_key.map_or(0, str::len) + key.map_or(0, str::len);
+        }
+        let peer_count = match self {
+            Self::Create { members, .. } => members.len(),
+            Self::CreateWithOptions { members, options } => members.len() + options.admins.len(),
+            Self::ReplaceAdmins { admins, expected_admins } => {
+                admins.len() + expected_admins.as_ref().map_or(0, Vec::len)
+            }
+            Self::ReadState { after, .. } => return after.as_ref().map_or(0, String::len),
+            Self::ListGroups(query) => return query.prefix.len() + query.after.as_ref().map_or(0, String::len),
+            _ => 0,
+        };
+        peer_count * size_of::<PeerId>()
+    }
 }
 
 /// Names a client session of one peer. The node issues it, and a later session has a greater ID.
@@ -179,11 +209,19 @@ pub struct Request {
     pub session: Option<SessionTag>,
     /// The time after which the request ends as refused or unknown.
     pub timeout: Duration,
+    /// Whether the caller acts as an admin of any group. The node sets it from the client's token.
+    #[serde(skip)]
+    pub is_operator: bool,
 }
 
 impl Request {
     /// Creates a request without a session and with [`DEFAULT_TIMEOUT`].
     pub fn new(group: GroupName, operation: Operation) -> Self {
-        Self { group, operation, session: None, timeout: DEFAULT_TIMEOUT }
+        Self { group, operation, session: None, timeout: DEFAULT_TIMEOUT, is_operator: false }
+    }
+
+    /// Creates a request for [`Operation::ListGroups`], which ignores [`Self::group`].
+    pub fn list_groups(query: GroupQuery) -> Self {
+        Self::new("*".parse().expect("the name has 1 byte"), Operation::ListGroups(Box::new(query)))
     }
 }

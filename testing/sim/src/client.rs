@@ -93,7 +93,7 @@ impl Client {
         let index = history.calls.len();
         history.calls.push(Call { peer, group, action, attempts: Vec::new() });
         let session = self.session.map(|id| SessionTag { id, counter: index as u64 + 1, floor: 0, is_retry: false });
-        let request = Request { group: format_group_name(group), operation, session, timeout };
+        let request = Request { group: format_group_name(group), operation, session, timeout, is_operator: false };
         self.open_calls.insert(index, OpenCall { request, is_in_flight: false });
         self.start_attempt(now, process, history, index);
         Some(index)

@@ -100,7 +100,6 @@ fn convert_response(response: Response) -> Answer {
         | Response::Left { last_sequence: sequence }
         | Response::Sent { sequence }
         | Response::Acked { sequence } => Answer { sequence, ..Answer::default() },
-        Response::AdminSet => Answer::default(),
         Response::Group(group) => {
             Answer { sequence: group.last_sequence, member_count: group.member_count as usize, ..Answer::default() }
         }
@@ -109,5 +108,6 @@ fn convert_response(response: Response) -> Answer {
             next_after: page.next_after,
             ..Answer::default()
         },
+        _ => Answer::default(),
     }
 }

@@ -28,6 +28,9 @@ impl From<OperationError> for ApiError {
             | ErrorCode::Superseded
             | ErrorCode::SubscriberExists
             | ErrorCode::TakenOver
+            | ErrorCode::IdempotencyConflict
+            | ErrorCode::SequenceConflict
+            | ErrorCode::AdminsConflict
             | ErrorCode::SessionExpired => StatusCode::CONFLICT,
         };
         Self { status, error }

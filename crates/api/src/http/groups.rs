@@ -142,7 +142,8 @@ pub(super) async fn trace_group(state: SharedState, target: GroupTarget) -> Resu
 
 async fn submit_operation(state: &ApiState, target: GroupTarget, operation: Operation) -> OperationResult {
     let timer = RequestTimer::start(&operation);
-    let request = Request { group: target.group, operation, session: None, timeout: target.timeout };
+    let request =
+        Request { group: target.group, operation, session: None, timeout: target.timeout, is_operator: false };
     let result = state.node.submit(request).await;
     state.metrics.record_result(&timer, &result);
     Ok(Json(result?.into()))

@@ -5,16 +5,18 @@ mod decode;
 mod encode;
 mod fields;
 mod operator;
+mod pages;
 mod payload;
 mod trace;
 
 pub use body::{
-    EmptyBody, ErrorBody, FirstSequenceBody, GroupBody, LastSequenceBody, MemberBody, MemberPageBody, ResponseBody,
-    SequenceBody,
+    BacklogHolderBody, EmptyBody, ErrorBody, FirstSequenceBody, GroupBody, LastSequenceBody, MemberBody,
+    MemberPageBody, ResponseBody, SequenceBody,
 };
 pub use decode::{DEFAULT_PAGE_MEMBERS, decode_command, parse_peer, parse_timeout};
 pub use encode::{encode_event, encode_server_item};
 pub use operator::{PeerBody, PeerPageBody, SecretBody};
+pub use pages::{GroupPageBody, GroupSummaryBody, MessageBody, MessagePageBody, ReceiptsBody, StatePageBody};
 pub use trace::{TraceBody, TraceHopBody};
 
 /// The `id` of a command: any JSON value, which the answer repeats.

@@ -208,6 +208,7 @@ impl Server<'_> {
             Operation::ListMembers { after, limit } => {
                 Response::Members(Box::new(list_members(self.find_existing_group(name)?, after, limit)))
             }
+            _ => return Err(ErrorCode::InvalidRequest),
         })
     }
 
@@ -223,6 +224,7 @@ fn describe_group(group: &Group) -> GroupInfo {
         retained_message_count: group.get_retained_count(),
         is_open: group.is_open,
         admins: group.admins.to_vec(),
+        ..GroupInfo::default()
     }
 }
 

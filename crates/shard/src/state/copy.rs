@@ -180,7 +180,7 @@ impl ShardCopy {
                 let message = Message { sequence, sender: caller, payload };
                 disk.unstored_bytes += group.add_message(StoredMessage { clock, message });
             }
-            Operation::Ack { .. } | Operation::Describe | Operation::ListMembers { .. } => {}
+            _ => {}
         }
     }
 

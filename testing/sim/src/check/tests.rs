@@ -110,7 +110,7 @@ fn create_send(message: MessageNumber) -> Action {
 }
 
 fn create_summary(member_count: u32, last_sequence: Sequence) -> Response {
-    let info = GroupInfo { member_count, last_sequence, retained_message_count: 0, is_open: true, admins: vec![] };
+    let info = GroupInfo { member_count, last_sequence, is_open: true, ..GroupInfo::default() };
     Response::Group(Box::new(info))
 }
 

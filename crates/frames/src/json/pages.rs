@@ -1,0 +1,135 @@
+//! The JSON objects of pages of messages, receipts and groups.
+
+use super::payload::append_payload;
+use listcast_group::{GroupPage, GroupSummary, MessageInfo, MessagePage, Receipts, StatePage};
+use listcast_wire::PeerId;
+use serde::Serialize;
+
+/// A message of a group's history or state.
+#[derive(Debug, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct MessageBody {
+    /// Its key, only in a compact group.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    /// Its position in the group.
+    pub sequence: u64,
+    /// The peer that sent it.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub sender: PeerId,
+    /// The payload in standard base64.
+    pub payload: String,
+}
+
+/// One page of a group's retained messages.
+#[derive(Debug, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct MessagePageBody {
+    /// The messages in sequence order.
+    pub messages: Vec<MessageBody>,
+    /// The oldest message that the caller can read or, if there is none, the sequence of the group's next message.
+    pub first_available_sequence: u64,
+    /// The `after` of the next page, or null on the last page.
+    pub next_after: Option<u64>,
+}
+
+/// One page of a compact group's latest values.
+#[derive(Debug, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct StatePageBody {
+    /// Each key's latest message, in key order.
+    pub entries: Vec<MessageBody>,
+    /// The page shows the state after this message.
+    pub last_sequence: u64,
+    /// The `after` of the next page, or null on the last page.
+    pub next_after: Option<String>,
+}
+
+/// Who has acknowledged a message.
+#[derive(Debug, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ReceiptsBody {
+    /// The number of peers that were members when the message was saved.
+    pub owed_count: u32,
+    /// How many of them have acknowledged the message, or the gap in its place.
+    pub acknowledged_count: u32,
+    /// One page of the others, in peer ID order.
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub pending: Vec<PeerId>,
+    /// The `after` of the next page, or null on the last page.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub next_after: Option<PeerId>,
+}
+
+/// A group in a list.
+#[derive(Debug, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct GroupSummaryBody {
+    /// Its name.
+    pub name: String,
+    /// The number of current members.
+    pub member_count: u32,
+    /// The sequence of the newest message, or 0.
+    pub last_sequence: u64,
+    /// The number of stored messages.
+    pub retained_message_count: u64,
+    /// Their size.
+    pub retained_bytes: u64,
+    /// Whether the group is deleted, and retains messages for former members. Only `sort=backlog` lists those.
+    pub deleted: bool,
+    /// The sends per second, rounded up, only with `sort=rate`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub send_rate: Option<u64>,
+}
+
+/// One page of groups.
+#[derive(Debug, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct GroupPageBody {
+    /// The groups in the requested order.
+    pub groups: Vec<GroupSummaryBody>,
+    /// The `after` of the next page, or null on the last page.
+    pub next_after: Option<String>,
+}
+
+fn convert_messages(messages: Vec<MessageInfo>) -> Vec<MessageBody> {
+    let convert_message = |MessageInfo { sequence, sender, key, payload }| {
+        let mut text = String::new();
+        append_payload(&payload, &mut text);
+        MessageBody { key, sequence, sender, payload: text }
+    };
+    messages.into_iter().map(convert_message).collect()
+}
+
+impl From<MessagePage> for MessagePageBody {
+    fn from(MessagePage { messages, first_available_sequence, next_after }: MessagePage) -> Self {
+        Self { messages: convert_messages(messages), first_available_sequence, next_after }
+    }
+}
+
+impl From<StatePage> for StatePageBody {
+    fn from(StatePage { entries, last_sequence, next_after }: StatePage) -> Self {
+        Self { entries: convert_messages(entries), last_sequence, next_after }
+    }
+}
+
+impl From<Receipts> for ReceiptsBody {
+    fn from(Receipts { owed_count, acknowledged_count, pending, next_after }: Receipts) -> Self {
+        Self { owed_count, acknowledged_count, pending, next_after }
+    }
+}
+
+impl From<GroupPage> for GroupPageBody {
+    fn from(page: GroupPage) -> Self {
+        let convert_group = |group: GroupSummary| GroupSummaryBody {
+            name: group.name.to_string(),
+            member_count: group.member_count,
+            last_sequence: group.last_sequence,
+            retained_message_count: group.retained_message_count,
+            retained_bytes: group.retained_bytes,
+            deleted: group.is_deleted,
+            send_rate: group.send_rate,
+        };
+        Self { groups: page.groups.into_iter().map(convert_group).collect(), next_after: page.next_after }
+    }
+}

@@ -1,0 +1,100 @@
+//! The limits of operations' parameters.
+
+use crate::{ErrorCode, GroupName, GroupSettings, Operation, OperationError};
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+
+/// The largest number of members of one group, and of its admins.
+pub const MAX_GROUP_MEMBERS: usize = 200_000;
+/// The largest number of one peer's past memberships of one group whose messages it has yet to acknowledge.
+pub const MAX_UNCONFIRMED_MEMBERSHIPS: usize = 1024;
+/// The length limit of an idempotency key.
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
+/// The length limit of a key in a compact group.
+pub const MAX_KEY_BYTES: usize = 255;
+/// The largest number of keys of one compact group, with the removed ones whose removal is still owed.
+pub const MAX_GROUP_KEYS: usize = 200_000;
+/// The largest `limit` of a page.
+pub const MAX_PAGE_LENGTH: u32 = 10_000;
+/// The largest page of [`Operation::ListMembers`].
+pub const MAX_PAGE_MEMBERS: u32 = MAX_PAGE_LENGTH;
+/// A page of messages ends with the one that reaches this size.
+pub const MAX_PAGE_BYTES: usize = 1 << 20;
+/// What a message adds to its group's retained bytes, besides its key and payload.
+pub const MESSAGE_OVERHEAD_BYTES: u64 = 32;
+/// The shortest retention period of a group.
+const MIN_RETENTION_MS: u64 = 100;
+/// The longest retention period or history of a group: ten years.
+const MAX_PERIOD_MS: u64 = 3650 * 24 * 3600 * 1000;
+const MAX_WAIT_MS: u128 = 3600 * 1000;
+
+fn check_range<T: PartialOrd + Display>(
+    subject: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), OperationError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    let message = format!("{subject} must be {} to {}, got {value}", range.start(), range.end());
+    Err(OperationError::refused(ErrorCode::InvalidRequest, message))
+}
+
+fn check_length(subject: &str, text: Option<&str>, range: RangeInclusive<usize>) -> Result<(), OperationError> {
+    text.map_or(Ok(()), |text| check_range(subject, text.len(), range))
+}
+
+fn check_settings(settings: GroupSettings) -> Result<(), OperationError> {
+    check_range("retention_ms", settings.retention_ms.unwrap_or(MAX_PERIOD_MS), MIN_RETENTION_MS..=MAX_PERIOD_MS)?;
+    check_range("max_bytes", settings.max_bytes.unwrap_or(1), 1..=1 << 53)?;
+    check_range("history_ms", settings.history_ms, 0..=MAX_PERIOD_MS)
+}
+
+fn check_page_limit(limit: u32) -> Result<(), OperationError> {
+    check_range("the page limit", limit, 1..=MAX_PAGE_LENGTH)
+}
+
+impl Operation {
+    /// Returns an error that names the first parameter which is outside its limits.
+    pub fn check_limits(&self, max_payload_bytes: u32) -> Result<(), OperationError> {
+        if let Some(send) = self.as_send() {
+            check_length("the idempotency key length", send.idempotency_key, 1..=MAX_IDEMPOTENCY_KEY_BYTES)?;
+            check_length("the key length", send.key, 1..=MAX_KEY_BYTES)?;
+            return check_range("the payload length", send.payload.len(), 0..=max_payload_bytes as usize)
+                .map_err(|error| OperationError { code: ErrorCode::PayloadTooLarge, ..error });
+        }
+        match self {
+            Self::Create { members, .. } => check_range("the member count", members.len(), 0..=MAX_GROUP_MEMBERS),
+            Self::CreateWithOptions { members, options } => {
+                check_range("the member count", members.len(), 0..=MAX_GROUP_MEMBERS)?;
+                check_range("the count of further admins", options.admins.len(), 0..=MAX_GROUP_MEMBERS - 1)?;
+                check_settings(options.settings)
+            }
+            Self::Update(update) => check_settings(GroupSettings::default().apply_update(update)),
+            Self::ReplaceAdmins { admins, expected_admins } => {
+                let expected_count = expected_admins.as_ref().map_or(0, Vec::len);
+                check_range("the admin count", admins.len(), 1..=MAX_GROUP_MEMBERS)?;
+                check_range("the expected admin count", expected_count, 0..=MAX_GROUP_MEMBERS)
+            }
+            Self::ListMembers { limit, .. } | Self::ReadMessages { limit, .. } => check_page_limit(*limit),
+            Self::ReadState { after, limit } => {
+                check_length("the length of after", after.as_deref(), 0..=MAX_KEY_BYTES)?;
+                check_page_limit(*limit)
+            }
+            Self::GetReceipts { limit, wait, .. } => {
+                check_range("wait_ms", wait.as_millis(), 0..=MAX_WAIT_MS)?;
+                check_page_limit(*limit)
+            }
+            Self::ListGroups(query) => {
+                check_range("the prefix length", query.prefix.len(), 0..=GroupName::MAX_BYTES)?;
+                check_length("the length of after", query.after.as_deref(), 0..=2 * GroupName::MAX_BYTES)?;
+                if let Some(after) = query.after.as_ref().filter(|_| query.parse_after().is_none()) {
+                    let message = format!("after must be the next_after of a page with the same sort, got {after:?}");
+                    return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
+                }
+                check_page_limit(query.limit)
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Why a shard refused a call. A refusal is small, because it is logged and remembered for repetitions of the call.
+
+use crate::{
+    ErrorCode, GroupName, MAX_GROUP_KEYS, MAX_GROUP_MEMBERS, MAX_UNCONFIRMED_MEMBERSHIPS, OperationError, Outcome,
+};
+use serde::{Deserialize, Serialize};
+
+/// The variant order is part of the disk format: add new reasons at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "`Refusal::into_error` describes each variant")]
+pub enum RefusalReason {
+    GroupNotFound,
+    GroupExists,
+    NotMember,
+    NotAdmin,
+    OutsideLimits,
+    PayloadTooLarge,
+    TooManyMembers,
+    TooManyMemberships,
+    TooManyKeys,
+    TooManyAbsentPeers,
+    InvalidAdminCount,
+    KeyRequired,
+    NotCompact,
+    SequenceNotFound,
+    SequenceConflict,
+    AdminsConflict,
+    IdempotencyConflict,
+    CounterReused,
+    Superseded,
+    SessionExpired,
+    DiskFull,
+    DiskShareReached,
+    MaxBytesReached,
+}
+
+/// A shard's refusal of a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    /// The cause.
+    pub reason: RefusalReason,
+    /// The number that the error message names, or 0.
+    pub value: u64,
+}
+
+impl From<RefusalReason> for Refusal {
+    fn from(reason: RefusalReason) -> Self {
+        Self { reason, value: 0 }
+    }
+}
+
+impl Refusal {
+    /// Returns the error that the application gets for its operation on `group`.
+    pub fn into_error(self, group: &GroupName) -> OperationError {
+        use {ErrorCode as Code, RefusalReason::*};
+        let value = self.value;
+        let (code, message) = match self.reason {
+            GroupNotFound => (Code::GroupNotFound, format!("group {group:?} does not exist")),
+            GroupExists => (Code::GroupExists, format!("group {group:?} exists already")),
+            NotMember => (Code::NotMember, format!("this peer is not a member of group {group:?}")),
+            NotAdmin => (Code::Forbidden, format!("this peer is not an admin of group {group:?}")),
+            OutsideLimits => (Code::InvalidRequest, format!("a parameter for group {group:?} is outside its limits")),
+            PayloadTooLarge => (Code::PayloadTooLarge, "the payload exceeds the cluster's limit".into()),
+            TooManyMembers => {
+                (Code::InvalidRequest, format!("group {group:?} has reached {MAX_GROUP_MEMBERS} members"))
+            }
+            TooManyMemberships => (
+                Code::Overloaded,
+                format!(
+                    "a new member has {MAX_UNCONFIRMED_MEMBERSHIPS} past memberships of group {group:?} with unread \
+                     messages"
+                ),
+            ),
+            TooManyKeys => (Code::StorageFull, format!("group {group:?} has reached {MAX_GROUP_KEYS} keys")),
+            TooManyAbsentPeers => (
+                Code::Overloaded,
+                format!("group {group:?} owes notices to {value} offline peers; receipts cover {MAX_GROUP_MEMBERS}"),
+            ),
+            InvalidAdminCount => {
+                (Code::InvalidRequest, format!("group {group:?} needs 1 to {MAX_GROUP_MEMBERS} admins"))
+            }
+            KeyRequired => (Code::InvalidRequest, format!("group {group:?} is compact, so a send needs a key")),
+            NotCompact => (Code::InvalidRequest, format!("group {group:?} is not compact, so it has no keys")),
+            SequenceNotFound => (
+                Code::InvalidRequest,
+                format!("group {group:?} has no message with that sequence; its last sequence is {value}"),
+            ),
+            SequenceConflict => (
+                Code::SequenceConflict,
+                format!("expected_sequence does not follow the last sequence of group {group:?}, which is {value}"),
+            ),
+            AdminsConflict => {
+                (Code::AdminsConflict, format!("the admins of group {group:?} differ from expected_admins"))
+            }
+            IdempotencyConflict => (
+                Code::IdempotencyConflict,
+                format!("the idempotency key was used for another payload, at sequence {value} of group {group:?}"),
+            ),
+            CounterReused => (Code::InvalidRequest, "the session counter was used for another request".into()),
+            Superseded => {
+                (Code::Superseded, format!("a later operation of this session on group {group:?} took effect first"))
+            }
+            SessionExpired => {
+                (Code::SessionExpired, format!("the shard of group {group:?} has forgotten this session"))
+            }
+            DiskFull => {
+                (Code::StorageFull, format!("the disk of the shard of group {group:?} is full or at its quota"))
+            }
+            DiskShareReached => (
+                Code::StorageFull,
+                format!("group {group:?} retains {value} bytes, which is its share of its shard's disk or quota"),
+            ),
+            MaxBytesReached => (Code::StorageFull, format!("group {group:?} has reached its max_bytes of {value}")),
+        };
+        let outcome = if self.reason == SessionExpired { Outcome::Unknown } else { Outcome::Refused };
+        OperationError { code, outcome, message, last_sequence: (self.reason == SequenceConflict).then_some(value) }
+    }
+}

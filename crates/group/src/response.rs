@@ -1,0 +1,217 @@
+//! The results of operations.
+
+use crate::{GroupName, GroupOrder, GroupSortKey, Sequence};
+use bytes::Bytes;
+use listcast_wire::PeerId;
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+
+/// The result of an acknowledged operation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// The group exists.
+    Created {
+        /// The sequence of its first message.
+        first_sequence: Sequence,
+    },
+    /// The group is deleted.
+    Deleted {
+        /// The sequence of its last message.
+        last_sequence: Sequence,
+    },
+    /// The peer is a member.
+    Joined {
+        /// The first message that it receives.
+        first_sequence: Sequence,
+    },
+    /// The peer is not a member.
+    Left {
+        /// The last message that it receives, or 0 if it has not been a member within the retention period. It may
+        /// also be 0 if the membership ended before the group was created again.
+        last_sequence: Sequence,
+    },
+    /// The admins are set.
+    AdminSet,
+    /// The message is saved.
+    Sent {
+        /// Its position in the group.
+        sequence: Sequence,
+    },
+    /// The cursor is replicated.
+    Acked {
+        /// The acknowledged sequence.
+        sequence: Sequence,
+    },
+    /// The group's summary.
+    Group(Box<GroupInfo>),
+    /// One page of members.
+    Members(Box<MemberPage>),
+    /// The settings are changed.
+    Updated,
+    /// The group retains no message.
+    Purged {
+        /// The sequence of the group's newest message.
+        last_sequence: Sequence,
+    },
+    /// One page of messages.
+    Messages(Box<MessagePage>),
+    /// One page of a compact group's values.
+    State(Box<StatePage>),
+    /// Who has acknowledged a message.
+    Receipts(Box<Receipts>),
+    /// One page of groups.
+    Groups(Box<GroupPage>),
+}
+
+/// The summary of a group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupInfo {
+    /// The number of current members.
+    pub member_count: u32,
+    /// The sequence of the newest message, or 0.
+    pub last_sequence: Sequence,
+    /// The number of stored messages: those that are owed, the history, and the values of a compact group.
+    pub retained_message_count: u64,
+    /// Whether any peer may join by itself.
+    pub is_open: bool,
+    /// The peers that may change the membership.
+    pub admins: Vec<PeerId>,
+    /// The size of the stored messages, each with [`MESSAGE_OVERHEAD_BYTES`](crate::MESSAGE_OVERHEAD_BYTES). Where
+    /// only a part of a run of messages is left, its size is interpolated.
+    pub retained_bytes: u64,
+    /// The group's retention period, or else the cluster's.
+    pub retention_ms: u64,
+    /// See [`GroupSettings::max_bytes`](crate::GroupSettings::max_bytes).
+    pub max_bytes: Option<u64>,
+    /// See [`GroupSettings::history_ms`](crate::GroupSettings::history_ms).
+    pub history_ms: u64,
+    /// Whether each send has a key, and replaces that key's earlier value.
+    pub is_compact: bool,
+    /// The members that are offline and have missed messages. They are not in `backlog_holders`.
+    pub absent_member_count: u32,
+    /// The current and former members that are owed the most messages, at most 16.
+    pub backlog_holders: Vec<BacklogHolder>,
+}
+
+/// A peer for which a group retains messages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BacklogHolder {
+    /// The peer.
+    pub peer_id: PeerId,
+    /// The number of retained messages that it has yet to acknowledge.
+    pub owed_message_count: u64,
+    /// False after it has left.
+    pub is_member: bool,
+    /// Whether its node is up. If so, its application is slow, or is not subscribed, or does not ack.
+    pub is_live: bool,
+}
+
+/// A current member of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberInfo {
+    /// The member.
+    pub peer_id: PeerId,
+    /// The first message of its current membership.
+    pub first_sequence: Sequence,
+    /// The highest sequence that it has acknowledged, as far as its shard has heard.
+    pub cursor: Sequence,
+}
+
+/// One page of a group's members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberPage {
+    /// The members in peer ID order.
+    pub members: Vec<MemberInfo>,
+    /// The `after` of the next page, if there is one.
+    pub next_after: Option<PeerId>,
+}
+
+/// A message that was read from a group's history or state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessageInfo {
+    /// Its position in the group.
+    pub sequence: Sequence,
+    /// The peer that sent it.
+    pub sender: PeerId,
+    /// Its key, in a compact group.
+    pub key: Option<String>,
+    /// The application's bytes.
+    pub payload: Bytes,
+}
+
+/// One page of a group's retained messages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessagePage {
+    /// The messages in sequence order.
+    pub messages: Vec<MessageInfo>,
+    /// The oldest message that the caller can read or, if there is none, the sequence of the group's next message.
+    pub first_available_sequence: Sequence,
+    /// The `after` of the next page, if there is one.
+    pub next_after: Option<Sequence>,
+}
+
+/// One page of a compact group's latest values.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatePage {
+    /// Each key's latest message, in key order.
+    pub entries: Vec<MessageInfo>,
+    /// The page shows the state after this message.
+    pub last_sequence: Sequence,
+    /// The `after` of the next page, if there is one.
+    pub next_after: Option<String>,
+}
+
+/// Who has acknowledged a message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipts {
+    /// The number of peers that were members when the message was saved.
+    pub owed_count: u32,
+    /// How many of them have acknowledged the message, or the gap in its place.
+    pub acknowledged_count: u32,
+    /// One page of the others, in peer ID order.
+    pub pending: Vec<PeerId>,
+    /// The `after` of the next page, if there is one.
+    pub next_after: Option<PeerId>,
+}
+
+/// A group in a list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupSummary {
+    /// Its name.
+    pub name: GroupName,
+    /// The number of current members.
+    pub member_count: u32,
+    /// The sequence of the newest message, or 0.
+    pub last_sequence: Sequence,
+    /// See [`GroupInfo::retained_message_count`].
+    pub retained_message_count: u64,
+    /// See [`GroupInfo::retained_bytes`].
+    pub retained_bytes: u64,
+    /// Whether the group is deleted, and retains messages for former members. Only [`GroupOrder::Backlog`] lists those.
+    pub is_deleted: bool,
+    /// The sends per second, rounded up. Only [`GroupOrder::Rate`] measures it.
+    pub send_rate: Option<u64>,
+}
+
+impl GroupSummary {
+    /// Returns the key that ascends in `order`.
+    pub fn get_sort_key(&self, order: GroupOrder) -> GroupSortKey<'_> {
+        let value = match order {
+            GroupOrder::Name => 0,
+            GroupOrder::Backlog => self.retained_bytes,
+            GroupOrder::Rate => self.send_rate.unwrap_or(0),
+        };
+        (Reverse(value), self.name.as_str())
+    }
+}
+
+/// One page of groups.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupPage {
+    /// The groups in the requested order.
+    pub groups: Vec<GroupSummary>,
+    /// The `after` of the next page, if there is one.
+    pub next_after: Option<String>,
+    /// In the page of one shard, the length of that shard's hash prefix. It is 0 in a page of the whole cluster.
+    pub shard_depth: u32,
+}
