@@ -3,9 +3,12 @@
 //! The controllers decide who leads a shard and where its replicas should be. The primary moves the data and proposes
 //! each configuration. Every message may be lost, repeated or reordered; the replica side repeats its requests.
 
-use crate::{ClusterSettings, ShardId};
+use crate::{ClusterSettings, Directory, ShardId};
 use listcast_wire::{DirectoryVersion, Endpoint};
 use serde::{Deserialize, Serialize};
+
+/// The oldest former members are kept, because they have the oldest rows.
+const MAX_FORMER_MEMBER_COUNT: usize = 64;
 
 /// Counts the appointments of a shard's primary. The halves of a split shard continue from their parent's epoch.
 pub type Epoch = u64;
@@ -20,13 +23,42 @@ pub struct LogPosition {
 }
 
 /// The in-sync replicas of a shard. Its write quorum is [`crate::ClusterSettings::get_write_quorum`].
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Configuration {
     /// Processes on different hosts.
     pub members: Vec<Endpoint>,
     /// A position that every member had made durable when it was named, in the epoch that proposed this configuration.
     /// A member's log that ends before it has been rolled back.
     pub start: LogPosition,
+    /// The members that lack part of the backlog. They count in write quorums, but not as copies.
+    pub incomplete_members: Vec<Endpoint>,
+    /// Dropped members, which keep and serve their backlog until the shard has enough complete copies again.
+    pub former_members: Vec<Endpoint>,
+}
+
+impl Configuration {
+    /// Returns the members that have the whole backlog.
+    pub fn iter_complete_members(&self) -> impl Iterator<Item = Endpoint> {
+        self.members.iter().copied().filter(|member| !self.incomplete_members.contains(member))
+    }
+
+    /// Sets the former members of the configuration that follows `previous`.
+    pub fn inherit_former_members(&mut self, previous: &Self, directory: &Directory) {
+        if !self.incomplete_members.is_empty() || self.members.len() < directory.get_replica_target() {
+            let is_former = |holder: &&Endpoint| {
+                directory.get_peer(holder.index).is_some()
+                    && self.members.iter().all(|member| member.index != holder.index)
+            };
+            let holders = previous.former_members.iter().chain(&previous.members);
+            self.former_members = holders.filter(is_former).take(MAX_FORMER_MEMBER_COUNT).copied().collect();
+        }
+    }
+
+    /// Returns whether `other` differs at most in its start.
+    pub fn has_same_replicas(&self, other: &Self) -> bool {
+        (&self.members, &self.incomplete_members, &self.former_members)
+            == (&other.members, &other.incomplete_members, &other.former_members)
+    }
 }
 
 /// The controllers' record of one shard.
@@ -43,6 +75,7 @@ pub struct Assignment {
     /// The appointed primary. It serves once the record [is activated](Self::is_activated).
     pub primary: Endpoint,
     /// The last activated configuration, or `None` if the shard has never served.
+    #[serde(with = "versioned_configuration")]
     pub active: Option<Configuration>,
     /// Counts the activations, for the compare-and-swap of [`ShardReport::Activate`].
     pub activation_count: u64,
@@ -83,6 +116,21 @@ impl Assignment {
     /// Returns the members of the active configuration. A shard that has never served has none.
     pub fn get_members(&self) -> &[Endpoint] {
         self.active.as_ref().map_or(&[], |active| &active.members)
+    }
+
+    /// See [`Configuration::incomplete_members`].
+    pub fn get_incomplete_members(&self) -> &[Endpoint] {
+        self.active.as_ref().map_or(&[], |active| &active.incomplete_members)
+    }
+
+    /// See [`Configuration::former_members`].
+    pub fn get_former_members(&self) -> &[Endpoint] {
+        self.active.as_ref().map_or(&[], |active| &active.former_members)
+    }
+
+    /// Returns the live members that have the whole backlog. Health and drains count only these.
+    pub fn iter_complete_replicas(&self, directory: &Directory) -> impl Iterator<Item = Endpoint> {
+        self.active.iter().flat_map(Configuration::iter_complete_members).filter(|&member| directory.is_live(member))
     }
 }
 
@@ -159,12 +207,21 @@ pub enum ShardReport {
         /// Whether the target should have one peer more than the cluster's replica count.
         needs_extra_replica: bool,
     },
-    /// The primary cannot activate a configuration before a whole copy has ended, and that copy is making progress.
+    /// The primary cannot activate a configuration before a snapshot is durable, and that snapshot is making progress.
     Copying {
         /// The shard.
         shard: ShardId,
         /// The primary's epoch.
         epoch: Epoch,
+    },
+    /// The primary, or the preferred one, answers much later than the other members, and should lead no shard.
+    Slow {
+        /// The shard.
+        shard: ShardId,
+        /// The sender's epoch.
+        epoch: Epoch,
+        /// The slow process.
+        replica: Endpoint,
     },
 }
 
@@ -174,4 +231,45 @@ pub struct ShardDirective {
     /// Committed records. Each change is sent to the shard's primary, and to the peers that it removes from both
     /// `active` and `target`.
     pub assignments: Vec<Assignment>,
+}
+
+/// Encodes [`Assignment::active`] so that the records of the first disk format, an `Option` of two fields, still decode.
+mod versioned_configuration {
+    use super::{Configuration, Endpoint, LogPosition};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[derive(Serialize, Deserialize)]
+    enum Version<C> {
+        Absent,
+        V1(Vec<Endpoint>, LogPosition),
+        V2(C),
+    }
+
+    pub fn serialize<S: Serializer>(active: &Option<Configuration>, serializer: S) -> Result<S::Ok, S::Error> {
+        active.as_ref().map_or(Version::Absent, Version::V2).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Configuration>, D::Error> {
+        Ok(match Version::deserialize(deserializer)? {
+            Version::Absent => None,
+            Version::V1(members, start) => Some(Configuration { members, start, ..Configuration::default() }),
+            Version::V2(configuration) => Some(configuration),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_wire::{PeerIndex, decode, encode};
+
+    #[test]
+    fn assignment_of_the_first_disk_format_decodes() {
+        let (member, start) = (Endpoint { index: PeerIndex(3), incarnation: 9 }, LogPosition { epoch: 2, index: 7 });
+        let bytes = encode(&(ShardId::ROOT, 0u64, 0u64, 2u64, member, Some((vec![member], start)), 0u64, vec![member]));
+        let active = Some(Configuration { members: vec![member], start, ..Configuration::default() });
+        let expected =
+            Assignment { epoch: 2, primary: member, active, target: vec![member], ..Assignment::new(ShardId::ROOT) };
+        assert_eq!(decode::<Assignment>(&bytes).unwrap(), expected);
+    }
 }

@@ -3,7 +3,7 @@
 use super::draft::Draft;
 use super::repair::appoint_primary;
 use super::shard_table::ShardTable;
-use listcast_directory::{Directory, Epoch, ShardId};
+use listcast_directory::{Directory, Epoch, LogPosition, ShardId};
 use listcast_wire::{Endpoint, Time};
 use std::time::Duration;
 
@@ -27,8 +27,7 @@ impl ShardTable {
     pub fn find_recoverable_epoch(&self, now: Time, directory: &Directory, shard: ShardId) -> Option<Epoch> {
         let best_holder = self.find_blockage(now, shard)?.best_holder?;
         let assignment = self.assignments.get(&shard)?;
-        let is_candidate = self.rank_primary_candidates(directory, assignment).contains(&best_holder);
-        (is_candidate && directory.is_live(assignment.primary)).then_some(assignment.epoch)
+        (directory.is_live(best_holder) && directory.is_live(assignment.primary)).then_some(assignment.epoch)
     }
 
     /// Removes the members without an intact log from the active configuration, and appoints the holder of the best
@@ -38,8 +37,17 @@ impl ShardTable {
         let Blockage { missing_replicas, best_holder, .. } = self.find_blockage(draft.now, shard)?;
         let primary = (*best_holder)?;
         let mut assignment = self.copy_assignment(shard)?;
-        let members = &mut assignment.active.as_mut()?.members;
-        members.retain(|member| member.index == primary.index || !missing_replicas.contains(member));
+        let previous = assignment.active.take()?;
+        let mut active = previous.clone();
+        active.members.retain(|member| !missing_replicas.contains(member));
+        if active.members.iter().all(|member| member.index != primary.index) {
+            // The best log is a former member's, or has been rolled back.
+            (active.members, active.start) = (vec![primary], LogPosition::default());
+        }
+        active.incomplete_members.retain(|member| active.members.contains(member));
+        active.inherit_former_members(&previous, &draft.directory);
+        active.former_members.retain(|former| former.index != primary.index);
+        assignment.active = Some(active);
         let records = missing_replicas.iter().filter_map(|replica| draft.directory.get_peer(replica.index));
         let dropped_peers: Vec<_> = records.map(|record| record.peer_id).collect();
         tracing::error!(%shard, epoch, ?dropped_peers, "forcing a recovery: acknowledged operations may be lost");

@@ -13,7 +13,7 @@ const MIN_DEDICATED_CONTROLLER_PEER_COUNT: usize = 128;
 pub(super) struct LoadIndex {
     /// By index, the location of each peer that may receive replicas.
     candidates: Vec<Option<Location>>,
-    /// The shards that name each peer as primary, member or target.
+    /// The shards that name each peer as primary, member, former member or target.
     named_shards: BTreeSet<(PeerIndex, ShardId)>,
     /// For each peer, the number of targets that include it.
     pub replicas: LoadTree,
@@ -26,7 +26,8 @@ pub(super) struct LoadIndex {
 
 /// Iterates over the processes that `assignment` names, with repetitions.
 pub(super) fn iter_named_endpoints(assignment: &Assignment) -> impl Iterator<Item = Endpoint> {
-    assignment.get_members().iter().chain(&assignment.target).copied().chain([assignment.primary])
+    let holders = assignment.get_members().iter().chain(assignment.get_former_members());
+    holders.chain(&assignment.target).copied().chain([assignment.primary])
 }
 
 impl LoadIndex {

@@ -13,6 +13,7 @@ mod group;
 mod load_index;
 mod load_tree;
 mod moves;
+mod penalties;
 mod placement;
 mod rebalance;
 mod repair;

@@ -161,7 +161,8 @@ impl ShardTable {
                 return;
             }
             let Some((assignment, target)) = self.get_movable_shard(shard) else { continue };
-            match find_move(&self.get_placement(&draft.directory), donor, &target) {
+            let new_target = find_move(&self.get_placement(&draft.directory), donor, &target);
+            match new_target.filter(|new_target| !self.slow_peers.contains(new_target[0].endpoint.index)) {
                 Some(new_target) => self.start_move(draft, assignment, &new_target),
                 None => failure_count += 1,
             }

@@ -3,8 +3,8 @@
 use super::MAX_BATCH_ITEM_COUNT;
 use super::draft::Draft;
 use super::shard_table::ShardTable;
-use listcast_directory::{Assignment, Directory, Location, PeerState, ShardId};
-use listcast_wire::Endpoint;
+use listcast_directory::{Assignment, Configuration, Directory, Location, PeerState, ShardId};
+use listcast_wire::{Endpoint, PeerIndex};
 
 /// Gives `primary` a new epoch. With `is_preferred`, it also keeps the role if it is a target.
 pub(super) fn appoint_primary(assignment: &mut Assignment, primary: Endpoint, is_preferred: bool) {
@@ -14,8 +14,14 @@ pub(super) fn appoint_primary(assignment: &mut Assignment, primary: Endpoint, is
     }
 }
 
-fn is_member_peer(assignment: &Assignment, location: &Location) -> bool {
-    assignment.get_members().iter().any(|member| member.index == location.endpoint.index)
+fn has_complete_copy(assignment: &Assignment, index: PeerIndex) -> bool {
+    assignment.active.iter().flat_map(Configuration::iter_complete_members).any(|member| member.index == index)
+}
+
+/// Returns the location of a storage peer that is neither down nor draining.
+fn find_eligible_peer(directory: &Directory, index: PeerIndex) -> Option<Location> {
+    directory.get_peer(index).filter(|peer| peer.is_storage && peer.state == PeerState::Up)?;
+    directory.get_live_location(index)
 }
 
 impl ShardTable {
@@ -58,9 +64,7 @@ impl ShardTable {
         let replica_count = assignment.get_replica_count(directory.settings());
         let mut target: Vec<Location> = Vec::new();
         for &Endpoint { index, .. } in &assignment.target {
-            let is_eligible =
-                directory.get_peer(index).is_some_and(|peer| peer.is_storage && peer.state == PeerState::Up);
-            let location = directory.get_live_location(index).filter(|_| is_eligible);
+            let location = find_eligible_peer(directory, index);
             target.extend(location.filter(|location| target.iter().all(|other| other.host != location.host)));
         }
         self.restore_members(assignment, replica_count, &mut target);
@@ -78,22 +82,44 @@ impl ShardTable {
                 target.push(substitute);
             }
         }
+        self.cancel_stalled_moves(directory, assignment, &mut target);
         self.order_target(directory, assignment, &mut target);
         target
     }
 
-    /// Adds the peers of the active configuration, which hold the data, where `target` has room. One that has restarted
-    /// also displaces a substitute that has not joined yet.
+    /// Leaves a replica on its member, even a full one, if the peer to which it was to move is stalled or has no space.
+    fn cancel_stalled_moves(&self, directory: &Directory, assignment: &Assignment, target: &mut [Location]) {
+        let members = assignment.get_members();
+        let is_stalled = |next: &&mut Location| {
+            self.stalled_peers.contains(next.endpoint.index) && !members.contains(&next.endpoint)
+        };
+        for member in members.iter().filter_map(|member| find_eligible_peer(directory, member.index)) {
+            if target.iter().all(|location| location.host != member.host)
+                && let Some(stalled) = target.iter_mut().find(is_stalled)
+            {
+                *stalled = member;
+            }
+        }
+    }
+
+    /// Adds the present and former members, which hold the data, where `target` has room. One that has restarted also
+    /// displaces a substitute whose copy is not complete yet.
     fn restore_members(&self, assignment: &Assignment, replica_count: usize, target: &mut Vec<Location>) {
-        for member in assignment.get_members() {
-            let Some(location) = self.loads.get_candidate(member.index) else { continue };
+        let holders = assignment.get_members().iter().chain(assignment.get_former_members());
+        let is_holder = |index| {
+            has_complete_copy(assignment, index)
+                || assignment.get_former_members().iter().any(|former| former.index == index)
+        };
+        for holder in holders {
+            let Some(location) = self.loads.get_candidate(holder.index) else { continue };
             let conflict = target.iter().position(|other| other.host == location.host);
             if conflict.is_none() && target.len() < replica_count {
                 target.push(location);
-            } else if location.endpoint != *member
+            } else if location.endpoint != *holder
+                && is_holder(holder.index)
                 && let Some(position) =
-                    conflict.or_else(|| target.iter().rposition(|other| !is_member_peer(assignment, other)))
-                && !is_member_peer(assignment, &target[position])
+                    conflict.or_else(|| target.iter().rposition(|other| !is_holder(other.endpoint.index)))
+                && !is_holder(target[position].endpoint.index)
             {
                 target[position] = location;
             }
@@ -101,14 +127,18 @@ impl ShardTable {
     }
 
     /// Puts the preferred primary first: the previous one, else the current primary, else a member in the same site.
+    /// A peer that is slow, stalled or full comes last.
     fn order_target(&self, directory: &Directory, assignment: &Assignment, target: &mut [Location]) {
         let preferred = assignment.target.first().copied();
         let home_site = preferred.and_then(|endpoint| directory.get_peer(endpoint.index)).map(|peer| peer.site);
         let best_position = (0..target.len()).min_by_key(|&position| {
             let Location { endpoint, site, .. } = target[position];
-            let is_member = assignment.get_members().contains(&endpoint);
+            let is_member =
+                assignment.get_members().contains(&endpoint) && has_complete_copy(assignment, endpoint.index);
             let primary_count = self.loads.primaries.get_load(endpoint.index);
             (
+                self.stalled_peers.contains(endpoint.index),
+                self.slow_peers.contains(endpoint.index) || self.loads.get_candidate(endpoint.index).is_none(),
                 Some(endpoint) != preferred,
                 endpoint != assignment.primary,
                 !is_member,
@@ -124,18 +154,30 @@ impl ShardTable {
     /// Returns the live processes that can recover the shard, the best first.
     pub fn rank_primary_candidates(&self, directory: &Directory, assignment: &Assignment) -> Vec<Endpoint> {
         let holders = if assignment.active.is_some() { assignment.get_members() } else { &assignment.target };
-        let records = holders.iter().filter_map(|holder| Some((holder, directory.get_peer(holder.index)?)));
-        let mut records: Vec<_> = records.filter(|(_, record)| record.is_live() && record.is_storage).collect();
+        let find_record = |holder: &Endpoint| {
+            Some((*holder, directory.get_peer(holder.index).filter(|record| record.is_live() && record.is_storage)?))
+        };
+        let mut records: Vec<_> = holders.iter().filter_map(find_record).collect();
+        if records.is_empty() {
+            // A former member cannot recover the shard, but it finds the best log for an operator.
+            records.extend(assignment.get_former_members().iter().filter_map(find_record));
+        }
         records.sort_by_key(|(holder, record)| {
             let position = assignment.target.iter().position(|target| target.index == holder.index);
-            (record.incarnation != holder.incarnation, record.state != PeerState::Up, position.unwrap_or(usize::MAX))
+            let is_incomplete = assignment.get_incomplete_members().contains(holder);
+            (
+                record.incarnation != holder.incarnation,
+                record.state != PeerState::Up,
+                is_incomplete,
+                position.unwrap_or(usize::MAX),
+            )
         });
         records.iter().map(|(holder, record)| record.get_endpoint(holder.index)).collect()
     }
 
     /// Repeats the directive of each shard that makes no progress, and rotates a primary that does not activate.
     pub fn run_watches(&mut self, draft: &Draft) {
-        self.expire_stalls(draft);
+        self.expire_penalties(draft);
         for _ in 0..MAX_BATCH_ITEM_COUNT {
             let Some(shard) = self.find_due_watch(draft.now) else { return };
             let watch = self.watches.entry(shard).or_default();

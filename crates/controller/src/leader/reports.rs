@@ -26,6 +26,7 @@ impl ShardTable {
             | ShardReport::Resign { shard, epoch, .. }
             | ShardReport::Blocked { shard, epoch, .. }
             | ShardReport::Stalled { shard, epoch, .. }
+            | ShardReport::Slow { shard, epoch, .. }
             | ShardReport::Backlog { shard, epoch, .. }
             | ShardReport::Copying { shard, epoch }
             | ShardReport::Oversized { shard, epoch } => (shard, epoch),
@@ -53,8 +54,11 @@ impl ShardTable {
                 self.mark_stalled(draft, replica.index);
                 self.dirty_shards.insert(shard);
             }
+            ShardReport::Slow { replica, .. } if assignment.target.contains(&replica) => {
+                self.mark_slow(draft, replica.index)
+            }
             ShardReport::Oversized { .. } if assignment.is_activated() => self.split_oversized_shard(draft, shard),
-            // Another primary would start the copy over.
+            // Another primary would start the snapshot over.
             ShardReport::Copying { .. } if !assignment.is_activated() => self.arm_watch(draft.now, shard),
             ShardReport::Backlog { needs_extra_replica, .. } => {
                 self.set_extra_replica(draft, assignment, needs_extra_replica);
@@ -97,5 +101,7 @@ impl ShardTable {
 fn are_members_valid(directory: &Directory, assignment: &Assignment, configuration: &Configuration) -> bool {
     let is_known =
         |member: &Endpoint| assignment.get_members().contains(member) || directory.get_peer(member.index).is_some();
-    (1..=MAX_ENDPOINT_COUNT).contains(&configuration.members.len()) && configuration.members.iter().all(is_known)
+    (1..=MAX_ENDPOINT_COUNT).contains(&configuration.members.len())
+        && configuration.members.iter().all(is_known)
+        && configuration.incomplete_members.len() + configuration.former_members.len() <= MAX_ENDPOINT_COUNT
 }

@@ -3,21 +3,20 @@
 use super::blockage::Blockage;
 use super::draft::{Draft, find_recipient};
 use super::load_index::{LoadIndex, iter_named_endpoints};
+use super::penalties::Penalties;
 use super::placement::Placement;
 use super::rebalance::RebalanceSchedule;
 use crate::state::{SiteDistances, State};
 use listcast_directory::control::FromController;
 use listcast_directory::{Assignment, Directory, PeerState, ShardDirective, ShardId};
 use listcast_wire::{Endpoint, PeerIndex, Time};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// The time for which an unsettled shard may show no progress before the leader acts. It doubles with each attempt.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_WATCH_BACKOFF_EXPONENT: u32 = 4;
-/// The time for which a peer that was reported as stalled receives no replica.
-const STALL_PENALTY: Duration = Duration::from_secs(30);
 /// The limit on the assignments in one message.
 const MAX_DIRECTIVE_LENGTH: usize = 1024;
 
@@ -35,8 +34,10 @@ pub(super) struct ShardTable {
     pub loads: LoadIndex,
     pub distances: SiteDistances,
     full_peers: BTreeSet<PeerIndex>,
-    stalled_peers: BTreeSet<PeerIndex>,
-    stall_deadlines: VecDeque<(Time, PeerIndex)>,
+    /// These receive no replica.
+    pub stalled_peers: Penalties,
+    /// These are no preferred primaries.
+    pub slow_peers: Penalties,
     /// Shards that name a peer whose state has changed.
     pub dirty_shards: BTreeSet<ShardId>,
     /// Shards whose target an additional storage peer could improve.
@@ -50,11 +51,12 @@ pub(super) struct ShardTable {
     directives: BTreeMap<PeerIndex, BTreeSet<ShardId>>,
 }
 
-/// Returns whether the shard serves with exactly its target and its preferred primary.
+/// Returns whether the shard serves with exactly its target, complete copies and its preferred primary.
 pub(super) fn is_settled(assignment: &Assignment) -> bool {
     let members = assignment.get_members();
     assignment.is_activated()
         && assignment.target.first() == Some(&assignment.primary)
+        && assignment.get_incomplete_members().is_empty()
         && members.len() == assignment.target.len()
         && members.iter().all(|member| assignment.target.contains(member))
 }
@@ -86,7 +88,7 @@ impl ShardTable {
 
     fn update_candidate(&mut self, directory: &Directory, index: PeerIndex) {
         let is_eligible = directory.get_peer(index).is_some_and(|peer| peer.is_storage && peer.state == PeerState::Up);
-        let is_healthy = !self.full_peers.contains(&index) && !self.stalled_peers.contains(&index);
+        let is_healthy = !self.full_peers.contains(&index) && !self.stalled_peers.contains(index);
         let location = directory.get_live_location(index).filter(|_| is_eligible && is_healthy);
         let site_count = self.loads.site_count();
         self.loads.set_candidate(index, location);
@@ -98,7 +100,8 @@ impl ShardTable {
     }
 
     pub fn handle_peer_change(&mut self, directory: &Directory, index: PeerIndex) {
-        self.stalled_peers.remove(&index);
+        self.stalled_peers.forget_peer(index);
+        self.slow_peers.forget_peer(index);
         self.update_candidate(directory, index);
         self.dirty_shards.extend(self.loads.iter_shards(index));
     }
@@ -112,15 +115,20 @@ impl ShardTable {
     }
 
     pub fn mark_stalled(&mut self, draft: &Draft, index: PeerIndex) {
-        if self.stalled_peers.insert(index) {
-            self.stall_deadlines.push_back((draft.now + STALL_PENALTY, index));
+        if self.stalled_peers.start_penalty(draft.now, index) {
             self.update_candidate(&draft.directory, index);
         }
     }
 
-    pub fn expire_stalls(&mut self, draft: &Draft) {
-        while let Some((_, index)) = self.stall_deadlines.pop_front_if(|(deadline, _)| *deadline <= draft.now) {
-            self.stalled_peers.remove(&index);
+    pub fn mark_slow(&mut self, draft: &Draft, index: PeerIndex) {
+        self.slow_peers.start_penalty(draft.now, index);
+        self.dirty_shards.extend(self.loads.iter_shards(index));
+    }
+
+    pub fn expire_penalties(&mut self, draft: &Draft) {
+        while let Some(index) =
+            self.stalled_peers.pop_expired(draft.now).or_else(|| self.slow_peers.pop_expired(draft.now))
+        {
             self.update_candidate(&draft.directory, index);
         }
     }

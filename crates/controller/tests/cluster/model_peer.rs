@@ -65,7 +65,8 @@ impl Process {
         members.extend((!target.contains(&primary)).then_some(primary));
         members.sort_unstable();
         if active.as_ref().is_none_or(|active| active.start.epoch != epoch || active.members != members) {
-            let configuration = Configuration { members, start: LogPosition { epoch, index: 0 } };
+            let configuration =
+                Configuration { members, start: LogPosition { epoch, index: 0 }, ..Configuration::default() };
             return Some(ShardReport::Activate { shard, epoch, activation_count, configuration });
         }
         (target[0] != primary).then_some(ShardReport::Resign { shard, epoch, successor: Some(target[0]) })

@@ -201,7 +201,7 @@ impl Leader<'_> {
             return self.primary.schedule_review(activation_deadline);
         }
         let start = LogPosition { epoch: primary.epoch(), index: start_index.unwrap_or(0) };
-        let configuration = Configuration { members, start };
+        let configuration = Configuration { members, start, ..Configuration::default() };
         // What is committed must be on a write quorum of the new members before a recovery can rely on them alone.
         if self.get_quorum_index(&configuration) >= primary.commit_index {
             self.primary.proposal = Some(configuration);
