@@ -14,7 +14,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         if let Ok((id, command)) = binary::take_command(&mut frame) {
             let mut encoded = Vec::new();
             binary::encode_command(id, &command, &mut encoded);
-            assert_eq!(binary::take_command(&mut encoded.into()).ok(), Some((id, command)));
+            assert_eq!(binary::take_command(&mut &encoded[..]).ok(), Some((id, command)));
         }
     }
 });

@@ -1,11 +1,9 @@
 //! Prometheus metrics. No label depends on a group or on any other text of a user.
 
+use listcast_frames::OperationKind;
 use listcast_group::{Operation, OperationError, Outcome, Response};
 use listcast_node::{ClusterStatus, PeerStatus, get_counter_help};
-use prometheus::{
-    Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
-    core::Collector,
-};
+use prometheus::{Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts, Registry, TextEncoder, core::Collector};
 use std::{
     fmt::Write,
     time::{Duration, Instant},
@@ -13,16 +11,8 @@ use std::{
 
 const LATENCY_BUCKET_SECONDS: [f64; 14] =
     [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.5, 5.0, 10.0];
+/// Indexed by `OperationKind`.
 const KIND_LABELS: [&str; 4] = ["send", "membership", "ack", "read"];
-
-/// The `operation` label of a request. The discriminant indexes `KIND_LABELS`.
-#[derive(Clone, Copy)]
-enum OperationKind {
-    Send,
-    Membership,
-    Ack,
-    Read,
-}
 
 /// A request whose latency is being measured.
 pub(crate) struct RequestTimer {
@@ -32,13 +22,7 @@ pub(crate) struct RequestTimer {
 
 impl RequestTimer {
     pub fn start(operation: &Operation) -> Self {
-        let kind = match operation {
-            Operation::Send { .. } | Operation::SendWithOptions { .. } => OperationKind::Send,
-            Operation::Ack { .. } => OperationKind::Ack,
-            _ if operation.is_read() => OperationKind::Read,
-            _ => OperationKind::Membership,
-        };
-        Self { kind, start: Instant::now() }
+        Self { kind: operation.into(), start: Instant::now() }
     }
 
     pub fn get_elapsed(&self) -> Duration {
@@ -50,8 +34,6 @@ pub(crate) struct Metrics {
     registry: Registry,
     latencies: [Histogram; KIND_LABELS.len()],
     errors: IntCounterVec,
-    pub events: IntCounter,
-    pub connections: IntGauge,
 }
 
 impl Metrics {
@@ -63,23 +45,23 @@ impl Metrics {
         let latencies = register_metric(&registry, latencies);
         let options = Opts::new("listcast_request_errors_total", "Requests that were not acknowledged.");
         let errors = IntCounterVec::new(options, &["operation", "code", "outcome"]);
-        let events = IntCounter::new("listcast_stream_events_total", "Events written to subscribers.");
-        let connections = IntGauge::new("listcast_stream_connections", "Open WebSocket connections.");
         Self {
             latencies: KIND_LABELS.map(|label| latencies.with_label_values(&[label])),
             errors: register_metric(&registry, errors),
-            events: register_metric(&registry, events),
-            connections: register_metric(&registry, connections),
             registry,
         }
     }
 
     pub fn record_result(&self, timer: &RequestTimer, result: &Result<Response, OperationError>) {
-        self.latencies[timer.kind as usize].observe(timer.get_elapsed().as_secs_f64());
+        self.record_request(timer.kind, timer.get_elapsed(), result);
+    }
+
+    pub fn record_request(&self, kind: OperationKind, duration: Duration, result: &Result<Response, OperationError>) {
+        self.latencies[kind as usize].observe(duration.as_secs_f64());
         if let Err(error) = result {
             let code = serde_json::json!(error.code);
             let outcome = if error.outcome == Outcome::Refused { "refused" } else { "unknown" };
-            let labels = [KIND_LABELS[timer.kind as usize], code.as_str().unwrap_or_default(), outcome];
+            let labels = [KIND_LABELS[kind as usize], code.as_str().unwrap_or_default(), outcome];
             self.errors.with_label_values(&labels).inc();
         }
     }

@@ -34,7 +34,6 @@ impl Role {
     pub fn required_for(method: &str, path: &str) -> Self {
         let segments: Vec<_> = path.split('?').next().unwrap_or(path).split('/').skip(1).take(4).collect();
         match (matches!(method, "GET" | "HEAD"), segments.as_slice()) {
-            (true, ["v1", "stream"]) => Self::Application,
             (true, ["v1", "groups", _, "messages" | "state"]) | (false, ["v1", "groups", ..]) => Self::Application,
             (true, _) => Self::Monitor,
             (false, _) => Self::Operator,

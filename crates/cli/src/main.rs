@@ -10,6 +10,7 @@ mod configuration;
 mod connection;
 mod duration;
 mod expected_settings;
+mod log_queue;
 mod member_list;
 mod output;
 #[cfg(target_os = "linux")]
@@ -18,12 +19,13 @@ mod signal;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, builder::FalseyValueParser};
 use commands::{cluster, dashboard, demo, group, init, listen, node, peer, secret, send, shard, status, trace};
-use listcast_node::moderate_wake_ups;
+use log_queue::LogQueue;
 use output::Output;
 use std::{io, path::PathBuf, process::ExitCode};
 use tokio::runtime::Builder;
 use tracing_subscriber::{
     filter::{LevelFilter, Targets},
+    fmt::writer::BoxMakeWriter,
     prelude::*,
 };
 
@@ -97,10 +99,14 @@ fn main() -> ExitCode {
     };
     let arguments = Arguments::from_arg_matches(&parser.get_matches()).unwrap_or_else(|error| error.exit());
     let output = Output { is_json: arguments.json };
-    start_logging(arguments.log, arguments.json);
-    match run_command(arguments.command, output) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => output.report_error(&error),
+    let log_queue = matches!(arguments.command, Command::Node(_)).then(LogQueue::start);
+    start_logging(arguments.log, arguments.json, log_queue.clone());
+    let result = run_command(arguments.command, output);
+    let unreported_exit_code = ExitCode::from(u8::from(result.is_err()));
+    let report_result = move || result.map_or_else(|error| output.report_error(&error), |()| ExitCode::SUCCESS);
+    match log_queue {
+        Some(queue) => queue.finish_with(report_result).unwrap_or(unreported_exit_code),
+        None => report_result(),
     }
 }
 
@@ -142,11 +148,12 @@ fn parse_log_filter(text: &str) -> anyhow::Result<Targets> {
     Ok(if directives.is_empty() { DEFAULT_LOG_FILTER.parse() } else { directives.join(",").parse() }?)
 }
 
-fn start_logging(filter: Targets, is_json: bool) {
+fn start_logging(filter: Targets, is_json: bool, queue: Option<LogQueue>) {
+    let writer = queue.map_or(BoxMakeWriter::new(io::stderr), |queue| BoxMakeWriter::new(move || queue.clone()));
     // The NATS client of `bench` logs each of its hundreds of connections at the info level.
     let filter = filter.with_target("async_nats", tracing::Level::WARN);
     // Another crate of the build may enable the `ansi` feature, which would put color codes into log files.
-    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(false).log_internal_errors(false);
+    let layer = tracing_subscriber::fmt::layer().with_writer(writer).with_ansi(false).log_internal_errors(false);
     let layer = if is_json { layer.json().flatten_event(true).boxed() } else { layer.boxed() };
     tracing_subscriber::registry().with(layer.with_filter(filter)).init();
 }
@@ -154,9 +161,7 @@ fn start_logging(filter: Targets, is_json: bool) {
 fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
         Command::Init(arguments) => init::run_init(arguments, output),
-        Command::Node(arguments) => {
-            run_on_runtime(moderate_wake_ups(&mut Builder::new_current_thread()), node::run_node(arguments))
-        }
+        Command::Node(arguments) => run_on_current_thread(node::run_node(arguments)),
         Command::Cluster(command) => run_on_current_thread(cluster::run_cluster(command, output)),
         Command::Demo(arguments) => run_on_current_thread(demo::run_demo(arguments, output)),
         Command::Group(command) => run_on_current_thread(group::run_group(command, output)),
@@ -177,13 +182,8 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     }
 }
 
-/// With one thread, the API and the peer exchange requests and events without a wake-up.
 fn run_on_current_thread(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    run_on_runtime(&mut Builder::new_current_thread(), future)
-}
-
-fn run_on_runtime(builder: &mut Builder, future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = builder.enable_all().build()?;
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(future);
     // A blocked read of standard input or a slow DNS query must not delay the exit.
     runtime.shutdown_background();

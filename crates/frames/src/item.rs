@@ -1,6 +1,8 @@
 //! Commands and server items, independent of their encoding. The variant order is part of the binary subprotocol.
 
-use listcast_group::{Event, GroupName, OperationError, Request, Response, Sequence, SessionId, SubscribeOptions};
+use listcast_group::{
+    Event, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId, SubscribeOptions,
+};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -116,6 +118,19 @@ pub enum ServerItem<Id> {
     },
 }
 
+impl<Id> ServerItem<Id> {
+    /// Converts the command ID, if the item has one.
+    pub fn map_id<Other>(self, convert: impl FnOnce(Id) -> Other) -> ServerItem<Other> {
+        match self {
+            Self::Event(event) => ServerItem::Event(event),
+            Self::Result { id, reply } => ServerItem::Result { id: convert(id), reply },
+            Self::Error { id, error } => ServerItem::Error { id: convert(id), error },
+            Self::AckError { group, sequence, error } => ServerItem::AckError { group, sequence, error },
+            Self::LeftConfirmed { group, event_id } => ServerItem::LeftConfirmed { group, event_id },
+        }
+    }
+}
+
 /// A command that could not be decoded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MalformedCommand<Id> {
@@ -123,14 +138,58 @@ pub struct MalformedCommand<Id> {
     pub id: Id,
     /// The cause.
     pub error: OperationError,
+    /// Whether it was a [`Command::Cursors`], without which the next subscription must not start.
+    pub is_cursor_page: bool,
+}
+
+impl<Id: Default> From<OperationError> for MalformedCommand<Id> {
+    fn from(error: OperationError) -> Self {
+        Self { id: Id::default(), error, is_cursor_page: false }
+    }
+}
+
+/// A message event that borrows its contents.
+#[derive(Clone, Copy)]
+#[allow(missing_docs, reason = "the fields are those of Event::Message")]
+pub struct MessageItem<'a> {
+    pub group: &'a str,
+    pub sequence: Sequence,
+    pub sender: listcast_wire::PeerId,
+    pub key: Option<&'a str>,
+    pub payload: &'a [u8],
+}
+
+/// The `operation` label of a request in the metrics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OperationKind {
+    /// A send.
+    Send,
+    /// Any other change of a group.
+    Membership,
+    /// An ack that is answered.
+    Ack,
+    /// An operation that changes nothing.
+    Read,
+}
+
+impl From<&Operation> for OperationKind {
+    fn from(operation: &Operation) -> Self {
+        match operation {
+            Operation::Send { .. } | Operation::SendWithOptions { .. } => Self::Send,
+            Operation::Ack { .. } => Self::Ack,
+            _ if operation.is_read() => Self::Read,
+            _ => Self::Membership,
+        }
+    }
 }
 
 /// Returns the subscription credit that `event` consumes.
 pub fn get_event_cost(event: &Event) -> u64 {
-    let byte_count = match event {
-        Event::Message { group, payload, .. } => group.as_str().len() + payload.len(),
-        Event::Gap { group, .. } | Event::Joined { group, .. } | Event::Left { group, .. } => group.as_str().len(),
-        Event::LongAbsence => 0,
-    };
-    (EVENT_OVERHEAD_BYTES + byte_count) as u64
+    let payload = if let Event::Message { payload, .. } = event { &payload[..] } else { &[] };
+    compute_event_cost(event.group().map_or("", GroupName::as_str), payload)
+}
+
+/// Returns the subscription credit that an event of `group` with `payload` consumes.
+pub fn compute_event_cost(group: &str, payload: &[u8]) -> u64 {
+    (EVENT_OVERHEAD_BYTES + group.len() + payload.len()) as u64
 }

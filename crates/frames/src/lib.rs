@@ -11,7 +11,9 @@ mod cursors;
 mod item;
 pub mod json;
 
-pub use item::{Command, MalformedCommand, Reply, ServerItem, get_event_cost};
+pub use item::{
+    Command, MalformedCommand, MessageItem, OperationKind, Reply, ServerItem, compute_event_cost, get_event_cost,
+};
 
 use listcast_group::{ErrorCode, OperationError};
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,7 @@
 //! The documented frames, and decoding of arbitrary input.
 
 use bytes::Bytes;
-use listcast_frames::{Command, Reply, ServerItem, binary, json};
+use listcast_frames::{Command, MessageItem, Reply, ServerItem, binary, binary_v1, json};
 use listcast_group::{ErrorCode, Event, GapReason, Operation, OperationError, Request, Response, SessionId};
 use proptest::{prelude::*, test_runner::RngSeed};
 use serde_json::{Value, json, value::to_raw_value};
@@ -38,6 +38,28 @@ fn unknown_and_misplaced_fields_are_refused_by_name() {
         assert_eq!((malformed.id.unwrap().get(), malformed.error.code), ("7", ErrorCode::InvalidRequest));
         assert!(malformed.error.message.contains(name), "{}", malformed.error);
     }
+}
+
+#[test]
+fn borrowed_message_has_the_encoding_of_its_event() {
+    let (group, sequence, sender, key, payload) = ("room", 300, Default::default(), Some("key"), &[1, 200][..]);
+    let event = listcast_group::EventRef::Message { group, sequence, sender, key, payload }.to_event().unwrap();
+    let (item, message) = (ServerItem::Event(event), MessageItem { group, sequence, sender, key, payload });
+    let (mut actual, mut expected) = (Vec::new(), Vec::new());
+    binary::encode_message(&message, &mut actual);
+    binary_v1::encode_message(&message, &mut actual);
+    binary::encode_server_item(&item, &mut expected);
+    binary_v1::encode_server_item(&item, &mut expected);
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn malformed_page_of_cursors_is_recognized() {
+    assert!(json::decode_command(r#"{"cursors":{"":1},"op":"cursors"}"#).unwrap_err().is_cursor_page);
+    let mut frame = Vec::new();
+    binary::encode_command(0, &Command::Cursors(Vec::new()), &mut frame);
+    *frame.last_mut().unwrap() = 1;
+    assert!(binary::take_command(&mut &frame[..]).unwrap_err().is_cursor_page);
 }
 
 #[test]
@@ -86,7 +108,7 @@ proptest! {
         let command = create_request(Operation::Send { payload: payload.into(), idempotency_key: Some("key".into()) });
         let mut frame = Vec::new();
         binary::encode_command(1, &command, &mut frame);
-        prop_assert_eq!(binary::take_command(&mut frame.clone().into()).unwrap(), (1, command));
+        prop_assert_eq!(binary::take_command(&mut &frame[..]).unwrap(), (1, command));
 
         let mut text = br#"{"op":"send","id":4,"group":"room","payload":"aGk=","cursors":{"a":1}}"#.to_vec();
         for (index, byte) in mutations.into_iter().take(3) {

@@ -1,110 +1,34 @@
-//! Applies commands to the peer, and routes its results and events back to the callers.
+//! Applies the handles' commands, and returns the controllers' answers to their callers.
 
-use crate::inbox::Command;
-use crate::responder::{Reply, Responder, create_interrupted_error};
-use crate::rotation::Secrets;
-use crate::subscription::Subscriber;
-use listcast_group::{ErrorCode, OperationError, SubscribeOptions};
-use listcast_peer::{ClusterStatus, Peer, PeerStatus, Trace};
+use crate::counters::{Counters, DROPPED_LOG_LINE_COUNT};
+use crate::event_loop::EventLoop;
+use crate::inbox::{Command, Reply};
+use crate::stream::{SocketStream, UpgradedConnection};
+use listcast_group::{ErrorCode, OperationError};
+use listcast_peer::{ClusterStatus, Peer, PeerStatus, Trace, add_counters};
 use listcast_wire::Time;
 use rustc_hash::FxHashMap;
 
 /// The largest number of unanswered queries, operator commands and traces. Further ones are refused as `overloaded`.
 const MAX_CONTROLLER_CALLS: usize = 1024;
 
-/// The callers that wait for one peer instance. The peer bounds the number of its requests.
+/// The callers that wait for the controllers or for a trace.
 #[derive(Default)]
 pub(crate) struct Callers {
     next_token: u64,
-    requests: FxHashMap<u64, Responder>,
     status_queries: FxHashMap<u64, Reply<ClusterStatus>>,
     operator_commands: FxHashMap<u64, Reply<()>>,
     traces: FxHashMap<u64, Reply<Trace>>,
-    subscriber: Option<Subscriber>,
 }
 
 impl Callers {
-    /// `add_counters` adds the driver's own counters to a status.
-    pub(crate) fn apply_command(
-        &mut self,
-        peer: &mut Peer,
-        now: Time,
-        command: Command,
-        secrets: &mut Secrets,
-        add_counters: impl FnOnce(PeerStatus) -> PeerStatus,
-    ) {
-        self.next_token += 1;
-        let token = self.next_token;
-        let is_overloaded =
-            self.status_queries.len() + self.operator_commands.len() + self.traces.len() >= MAX_CONTROLLER_CALLS;
-        let refuse =
-            || OperationError::refused(ErrorCode::Overloaded, "too many calls are waiting for the controllers");
-        match command {
-            Command::Submit(request, responder) => {
-                self.requests.insert(token, responder);
-                peer.submit_request(now, token, request);
-            }
-            Command::Ack(group, sequence) => peer.ack(now, &group, sequence),
-            Command::Subscribe(options, subscriber, reply) => {
-                drop(reply.send(self.subscribe(peer, now, options, subscriber)));
-            }
-            Command::CreateSession(reply) => drop(reply.send(peer.create_session(now))),
-            Command::GetStatus(reply) => drop(reply.send(Ok(add_counters(peer.get_status())))),
-            Command::GetDirectory(reply) => {
-                let create_error = || OperationError::refused(ErrorCode::Unavailable, "this peer is not admitted yet");
-                drop(reply.send(peer.get_directory().cloned().ok_or_else(create_error)));
-            }
-            Command::GetClusterStatus(reply) if is_overloaded => drop(reply.send(Err(refuse()))),
-            Command::GetClusterStatus(reply) => {
-                self.status_queries.insert(token, reply);
-                peer.query_cluster_status(now, token);
-            }
-            Command::Operate(_, reply) if is_overloaded => drop(reply.send(Err(refuse()))),
-            Command::Operate(command, reply) => {
-                self.operator_commands.insert(token, reply);
-                peer.submit_command(now, token, command);
-            }
-            Command::SetSecrets(next, reply) => drop(reply.send(secrets.replace_with(next, peer))),
-            Command::Trace(_, reply) if is_overloaded => drop(reply.send(Err(refuse()))),
-            Command::Trace(group, reply) => {
-                self.traces.insert(token, reply);
-                peer.start_trace(now, token, group);
-            }
-        }
-    }
-
-    fn subscribe(
-        &mut self,
-        peer: &mut Peer,
-        now: Time,
-        options: SubscribeOptions,
-        subscriber: Subscriber,
-    ) -> Result<(), OperationError> {
-        self.remove_closed_subscriber(peer);
-        peer.subscribe(now, options)?;
-        if let Some(previous) = self.subscriber.replace(subscriber) {
-            previous.end_by_takeover();
-        }
-        Ok(())
-    }
-
-    fn remove_closed_subscriber(&mut self, peer: &mut Peer) {
-        if self.subscriber.take_if(|subscriber| subscriber.is_closed()).is_some() {
-            peer.unsubscribe();
-        }
-    }
-
-    /// Moves events to the subscriber while it has room, and returns their number.
-    pub(crate) fn forward_events(&mut self, peer: &mut Peer) -> usize {
-        self.remove_closed_subscriber(peer);
-        self.subscriber.as_mut().map_or(0, |subscriber| subscriber.forward_events(|| peer.poll_event()))
+    fn count_calls(&self) -> usize {
+        self.status_queries.len() + self.operator_commands.len() + self.traces.len()
     }
 
     pub(crate) fn forward_results(&mut self, peer: &mut Peer) {
-        while let Some((token, result)) = peer.poll_completion() {
-            if let Some(responder) = self.requests.remove(&token) {
-                responder.respond(result);
-            }
+        if self.count_calls() == 0 {
+            return;
         }
         while let Some((token, result)) = peer.poll_cluster_status() {
             drop(self.status_queries.remove(&token).map(|reply| reply.send(result)));
@@ -116,17 +40,100 @@ impl Callers {
             drop(self.operator_commands.remove(&token).map(|reply| reply.send(result)));
         }
     }
-
-    pub(crate) async fn wait_for_subscriber_room(&self) {
-        match &self.subscriber {
-            Some(subscriber) => subscriber.wait_for_room().await,
-            None => std::future::pending().await,
-        }
-    }
 }
 
-impl Drop for Callers {
-    fn drop(&mut self) {
-        self.requests.drain().for_each(|(_, responder)| responder.respond(Err(create_interrupted_error())));
+impl EventLoop<'_> {
+    pub(crate) fn apply_command(&mut self, now: Time, command: Command) {
+        let (callers, dispatcher, peer) =
+            (&mut self.callers, &mut self.supervisor.dispatcher, &mut *self.instance.peer);
+        callers.next_token += 1;
+        let token = callers.next_token;
+        match command {
+            Command::Submit(request, callback) => dispatcher.submit_locally(peer, now, request, callback),
+            Command::Ack { group, sequence, event_id } => dispatcher.ack_locally(peer, now, &group, sequence, event_id),
+            Command::FlushAcks(timeout, callback) => dispatcher.flush_acks_locally(peer, now, timeout, callback),
+            Command::Subscribe(options, queue, reply) => {
+                let id = dispatcher.allocate_id();
+                queue.set_id(id);
+                drop(reply.send(dispatcher.subscribe_locally(peer, now, id, Box::new(queue), options)));
+            }
+            Command::Unsubscribe(state) => state.id.get().into_iter().for_each(|&id| dispatcher.unsubscribe(peer, id)),
+            Command::AddConnection(connection) => self.add_connection(now, connection),
+            Command::SetHooks(hooks) => {
+                dispatcher.set_observer(hooks.observe_request);
+                self.supervisor.query_handler = Some(hooks.answer_query);
+            }
+            Command::CompleteQuery(token, result) => dispatcher.complete_command(now, token, result),
+            Command::SetSeeds(seeds) => {
+                self.is_resolving_seeds = false;
+                peer.set_seeds(seeds);
+            }
+            Command::CreateSession(reply) => drop(reply.send(peer.create_session(now))),
+            Command::GetStatus(reply) => drop(reply.send(Ok(self.get_status()))),
+            Command::GetDirectory(reply) => {
+                let create_error = || OperationError::refused(ErrorCode::Unavailable, "this peer is not admitted yet");
+                drop(reply.send(peer.get_directory().cloned().ok_or_else(create_error)));
+            }
+            Command::SetSecrets(next, reply) => drop(reply.send(self.supervisor.secrets.replace_with(next, peer))),
+            Command::GetClusterStatus(_) | Command::Operate(..) | Command::Trace(..)
+                if callers.count_calls() >= MAX_CONTROLLER_CALLS =>
+            {
+                command.reject(OperationError::refused(
+                    ErrorCode::Overloaded,
+                    "too many calls are waiting for the controllers",
+                ));
+            }
+            Command::GetClusterStatus(reply) => {
+                callers.status_queries.insert(token, reply);
+                peer.query_cluster_status(now, token);
+            }
+            Command::Operate(command, reply) => {
+                callers.operator_commands.insert(token, reply);
+                peer.submit_command(now, token, command);
+            }
+            Command::Trace(group, reply) => {
+                callers.traces.insert(token, reply);
+                peer.start_trace(now, token, group);
+            }
+        }
+    }
+
+    /// Passes the connections' requests for documents to the runtime.
+    pub(crate) fn start_queries(&mut self) {
+        while let Some((token, query)) = self.supervisor.dispatcher.poll_query() {
+            let handler = self.supervisor.query_handler.as_ref().expect("a connection is added only after the hooks");
+            let (answer, inbox) = (handler(query), self.supervisor.inbox.clone());
+            tokio::spawn(async move { inbox.push_command(Command::CompleteQuery(token, answer.await)) });
+        }
+    }
+
+    fn add_connection(&mut self, now: Time, UpgradedConnection { socket, input, protocol, role }: UpgradedConnection) {
+        if self.supervisor.query_handler.is_none() {
+            return tracing::error!("serve_connection was called before set_connection_hooks");
+        }
+        let dispatcher = &mut self.supervisor.dispatcher;
+        let id = dispatcher.allocate_id();
+        match self.supervisor.poller.register_connection(socket, id) {
+            Ok(registration) => {
+                dispatcher.add_connection(now, id, SocketStream::new(registration), protocol, role, &input)
+            }
+            Err(error) => tracing::warn!(%error, "cannot register an API connection"),
+        }
+    }
+
+    fn get_status(&self) -> PeerStatus {
+        let mut status = self.instance.peer.get_status();
+        let send_error_count = self.supervisor.socket.send_error_count;
+        let dropped_log_line_count = DROPPED_LOG_LINE_COUNT.load(std::sync::atomic::Ordering::Relaxed);
+        add_counters(
+            &mut status.counters,
+            "node",
+            Counters { send_error_count, dropped_log_line_count, ..self.counters },
+        );
+        add_counters(&mut status.counters, "stream", self.supervisor.dispatcher.statistics());
+        for monitor in &self.instance.monitors {
+            add_counters(&mut status.counters, "storage", monitor.get_statistics());
+        }
+        status
     }
 }

@@ -1,26 +1,24 @@
-//! Drives one peer instance: takes a batch of inputs, flushes once, passes the outputs on, and waits.
+//! Drives one peer instance: takes a batch of inputs, flushes once, writes the outputs, and waits.
+//!
+//! A delivery is three system calls: `epoll_wait`, `recvmmsg` and `send`. See `journal/data-thread.md`.
 
+use crate::NodeError;
 use crate::commands::Callers;
 use crate::counters::Counters;
 use crate::handle::Lifecycle;
 use crate::hints::HintWriter;
-use crate::inbox::{Command, StopMode};
-use crate::moderation;
+use crate::inbox::{ACK_DEFERRAL, Command, StopMode};
+use crate::moderation::Moderator;
 use crate::supervisor::{PeerInstance, Supervisor};
-use listcast_peer::{FatalError, PeerStatus};
+use listcast_peer::FatalError;
 use listcast_wire::Time;
-use std::net::SocketAddr;
-use std::pin::pin;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
-use tokio::task::JoinSet;
+use tokio::io::{Interest, unix::AsyncFd};
 
-/// The batch limits bound the time for which one node occupies its runtime thread.
+/// The batch limits bound the time for which one kind of input delays the others.
 const MAX_BATCH_DATAGRAMS: usize = 512;
 const MAX_BATCH_COMMANDS: usize = 1024;
-/// While events follow each other within this time, their acks wait for the next iteration, at most this long. They are
-/// reported in batches anyway, and an iteration of their own costs a fifth of a delivery.
-const ACK_DEFERRAL: Duration = Duration::from_millis(250);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
 const SEED_RESOLVE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -34,144 +32,162 @@ pub(crate) enum Exit {
 }
 
 pub(crate) struct EventLoop<'a> {
-    supervisor: &'a mut Supervisor,
-    instance: &'a mut PeerInstance,
-    callers: Callers,
+    pub(crate) supervisor: &'a mut Supervisor,
+    pub(crate) instance: &'a mut PeerInstance,
+    pub(crate) callers: Callers,
+    pub(crate) counters: Counters,
+    pub(crate) is_resolving_seeds: bool,
     hint_writer: HintWriter,
-    /// Holds at most one task, which resolves the seeds again.
-    seed_lookup: JoinSet<Vec<SocketAddr>>,
     command_batch: Vec<Command>,
-    transmit_buffer: Vec<u8>,
     drain_deadline: Option<Time>,
-    last_event_time: Option<Time>,
-    ack_deadline: Time,
+    /// Until this time, an ack does not wake the loop.
+    ack_deadline: Option<Time>,
+    /// The start of the latest iteration, and its number of inputs.
+    iteration_time: Time,
+    input_count: usize,
+    /// Whether the next iteration has work without a new event.
+    has_more_work: bool,
     is_ready: bool,
-    counters: Counters,
 }
 
 impl<'a> EventLoop<'a> {
     pub(crate) fn new(supervisor: &'a mut Supervisor, instance: &'a mut PeerInstance) -> Self {
         Self {
             hint_writer: HintWriter::new(supervisor.data_directory.clone()),
+            counters: Counters { restart_count: supervisor.restart_count, ..Counters::default() },
             supervisor,
             instance,
             callers: Callers::default(),
-            seed_lookup: JoinSet::new(),
+            is_resolving_seeds: false,
             command_batch: Vec::new(),
-            transmit_buffer: Vec::new(),
             drain_deadline: None,
-            last_event_time: None,
-            ack_deadline: Time::default(),
+            ack_deadline: None,
+            iteration_time: Time::default(),
+            input_count: 0,
+            has_more_work: true,
             is_ready: false,
-            counters: Counters::default(),
         }
     }
 
-    pub(crate) async fn run(mut self) -> Exit {
-        let exit = loop {
-            if let Some(exit) = self.process_batch() {
-                break exit;
-            }
-            self.wait_for_input().await;
-        };
+    pub(crate) async fn run(mut self) -> Result<Exit, NodeError> {
+        let exit = if self.supervisor.has_own_thread { self.run_blocking() } else { self.run_as_task().await };
         self.supervisor.lifecycle.send_replace(Lifecycle::NotReady);
+        self.supervisor.dispatcher.handle_peer_stopped(self.supervisor.poller.get_time());
         drop(self.callers);
         self.hint_writer.finish(&mut self.instance.peer).await;
-        exit
+        exit.map_err(NodeError::for_system("wait for events"))
     }
 
-    fn process_batch(&mut self) -> Option<Exit> {
-        self.counters.iteration_count += 1;
-        let now = self.supervisor.timer.get_time();
-        let peer = &mut self.instance.peer;
-        let datagram_count = self.supervisor.socket.receive_datagrams(MAX_BATCH_DATAGRAMS, |from, datagram| {
-            peer.handle_datagram(now, from, datagram);
-        });
-        let stop_mode = self.supervisor.inbox.take_commands(&mut self.command_batch, MAX_BATCH_COMMANDS);
-        moderation::record_inputs(datagram_count + self.command_batch.len(), peer.get_shard_activity(now));
-        peer.set_commit_interval(moderation::get_commit_interval());
-        self.apply_commands(now);
-        match stop_mode {
-            Some(StopMode::Abort) => return Some(Exit::Stopped),
-            Some(StopMode::Drain) if self.drain_deadline.is_none() => {
-                tracing::info!("handing over the roles before stopping");
-                self.drain_deadline = Some(now + DRAIN_TIMEOUT);
-                self.instance.peer.begin_drain(now);
+    fn run_blocking(&mut self) -> std::io::Result<Exit> {
+        self.supervisor.inbox.set_waker(self.supervisor.poller.create_waker()?);
+        let mut moderator = Moderator::new();
+        loop {
+            if let Some(exit) = self.run_iteration(!self.has_more_work) {
+                return Ok(exit);
             }
-            _ => {}
+            let interval = moderator.record_iteration(self.iteration_time, self.input_count, &mut self.instance.peer);
+            if !interval.is_zero() && !self.has_more_work {
+                let pause = self.iteration_time + interval - self.supervisor.poller.get_time();
+                self.counters.pause_microseconds += pause.as_micros() as u64;
+                std::thread::sleep(pause);
+            }
         }
-        let has_events = self.flush_outputs(now);
-        let ack_deadline = has_events.then(|| self.defer_acks(now)).flatten();
-        moderation::set_catching_up(self.instance.peer.is_catching_up());
-        moderation::set_live_peer_count(
-            self.instance.peer.get_directory().map(|directory| directory.live_peer_count()),
-        );
+    }
+
+    /// The runtime watches the loop's own epoll instance, so any number of nodes share the application's threads.
+    #[allow(deprecated, reason = "the replacement is unsafe; an OwnedFd owns one descriptor, as both require")]
+    async fn run_as_task(&mut self) -> std::io::Result<Exit> {
+        let epoll = AsyncFd::with_interest(self.supervisor.poller.epoll.clone(), Interest::READABLE)?;
+        let inbox = self.supervisor.inbox.clone();
+        inbox.set_waker(std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await);
+        let poll_input = |context: &mut Context| match epoll.poll_read_ready(context) {
+            Poll::Pending if inbox.is_woken() => Poll::Ready(Ok(())),
+            poll => poll.map_ok(|mut guard| guard.clear_ready()),
+        };
+        loop {
+            if let Some(exit) = self.run_iteration(false) {
+                return Ok(exit);
+            }
+            // Under load an input is always ready, and other tasks, the subscriber among them, must run too.
+            if self.has_more_work || inbox.is_woken() {
+                tokio::task::yield_now().await;
+            } else {
+                std::future::poll_fn(poll_input).await?;
+            }
+        }
+    }
+
+    fn run_iteration(&mut self, may_block: bool) -> Option<Exit> {
+        let now = self.read_sockets(may_block);
+        let is_woken = self.supervisor.inbox.is_woken();
+        if is_woken || self.ack_deadline.is_some_and(|deadline| deadline - now < ACK_DEFERRAL / 2) {
+            match self.apply_commands(now) {
+                Some(StopMode::Abort) => return Some(Exit::Stopped),
+                Some(StopMode::Drain) if self.drain_deadline.is_none() => {
+                    tracing::info!("handing over the roles before stopping");
+                    self.drain_deadline = Some(now + DRAIN_TIMEOUT);
+                    self.instance.peer.begin_drain(now);
+                }
+                _ => {}
+            }
+        }
+        self.write_outputs(now);
         self.update_readiness();
         let hint_deadline = self.hint_writer.save_if_due(&self.instance.peer, now);
-        let deadlines = [self.instance.peer.poll_timeout(), self.drain_deadline, hint_deadline, ack_deadline];
-        self.supervisor.timer.set_deadline(deadlines.into_iter().flatten().min());
+        let Supervisor { dispatcher, poller, socket, .. } = &mut *self.supervisor;
+        let deadlines = [
+            self.instance.peer.poll_timeout(),
+            dispatcher.poll_timeout(),
+            self.drain_deadline,
+            self.ack_deadline,
+            hint_deadline,
+        ];
+        let deadline = deadlines.into_iter().flatten().min();
+        self.has_more_work |= socket.is_readable || deadline.is_some_and(|deadline| deadline <= now);
+        if !self.has_more_work {
+            poller.set_deadline(deadline);
+        }
         self.check_exit(now)
     }
 
-    fn apply_commands(&mut self, now: Time) {
-        let PeerInstance { peer, monitors } = &mut *self.instance;
-        let add_counters = |mut status: PeerStatus| {
-            let counters = Counters {
-                pause_microseconds: moderation::get_pause_microseconds(),
-                restart_count: self.supervisor.restart_count,
-                ..self.counters
-            };
-            listcast_peer::add_counters(&mut status.counters, "node", counters);
-            for monitor in &*monitors {
-                listcast_peer::add_counters(&mut status.counters, "storage", monitor.get_statistics());
-            }
-            status
-        };
-        for command in self.command_batch.drain(..) {
-            self.callers.apply_command(peer, now, command, &mut self.supervisor.secrets, add_counters);
-        }
+    /// Passes the received datagrams to the peer, and marks the ready connections. Returns the iteration's time.
+    fn read_sockets(&mut self, may_block: bool) -> Time {
+        (self.input_count, self.has_more_work) = self.supervisor.poll_sockets(may_block);
+        let Supervisor { dispatcher, poller, socket, .. } = &mut *self.supervisor;
+        let now = poller.get_time();
+        self.input_count += socket.receive_datagrams(MAX_BATCH_DATAGRAMS, |from, datagram| {
+            self.instance.peer.handle_datagram_into(now, from, datagram, dispatcher);
+        });
+        self.counters.iteration_count += 1;
+        self.iteration_time = now;
+        now
     }
 
-    /// Returns the time by which the acks of this iteration's events must be taken, if they are deferred.
-    fn defer_acks(&mut self, now: Time) -> Option<Time> {
-        self.last_event_time.replace(now).filter(|&time| now - time < ACK_DEFERRAL)?;
-        self.supervisor.inbox.defer_acks();
+    /// Applies the handles' commands, and returns their stop request.
+    fn apply_commands(&mut self, now: Time) -> Option<StopMode> {
+        let mut batch = std::mem::take(&mut self.command_batch);
+        let state = self.supervisor.inbox.take_commands(now, &mut batch, MAX_BATCH_COMMANDS);
+        self.has_more_work |= self.supervisor.inbox.is_woken();
         // The deadline moves in steps, because each move may cost a system call.
-        if self.ack_deadline - now < ACK_DEFERRAL / 2 {
-            self.ack_deadline = now + ACK_DEFERRAL;
-        }
-        Some(self.ack_deadline)
+        let kept_deadline = self.ack_deadline.filter(|&deadline| deadline - now >= ACK_DEFERRAL / 2);
+        self.ack_deadline = state.are_acks_deferred.then(|| kept_deadline.unwrap_or(now + ACK_DEFERRAL));
+        self.input_count += batch.len();
+        batch.drain(..).for_each(|command| self.apply_command(now, command));
+        self.command_batch = batch;
+        state.stop_mode
     }
 
-    /// Returns whether the subscriber got events.
-    fn flush_outputs(&mut self, now: Time) -> bool {
-        let peer = &mut self.instance.peer;
-        peer.flush(now);
-        // Taking events lets the peer release or fetch more. The subscriber's buffer normally ends the loop; the bound
-        // matters if another thread empties the buffer just as fast.
-        let mut round_count = 0;
-        while self.callers.forward_events(peer) > 0 {
-            peer.flush(now);
-            round_count += 1;
-            if round_count == 4 {
-                self.supervisor.inbox.wake_event_loop();
-                break;
-            }
-        }
-        self.transmit_buffer.clear();
-        while let Some(transmit) = peer.poll_transmit(now, &mut self.transmit_buffer) {
-            let (destination, contents) = (transmit.destination, &self.transmit_buffer);
-            let segment_size = transmit.segment_size.unwrap_or(contents.len()).max(1);
-            if let Err(error) = self.supervisor.socket.send_datagrams(destination, contents, segment_size) {
-                self.counters.send_error_count += 1;
-                if self.counters.send_error_count.is_power_of_two() {
-                    tracing::warn!(%destination, %error, count = self.counters.send_error_count, "cannot send a datagram");
-                }
-            }
-            self.transmit_buffer.clear();
-        }
+    fn write_outputs(&mut self, now: Time) {
+        let (Supervisor { dispatcher, socket, .. }, peer) = (&mut *self.supervisor, &mut *self.instance.peer);
+        dispatcher.flush(peer, now);
+        // Other peers go first: a relay's subtree waits for these datagrams.
+        let mut datagrams = Vec::new();
+        socket.send_datagrams(|buffer| {
+            peer.poll_transmit(now, &mut datagrams).inspect(|_| buffer.append(&mut datagrams))
+        });
+        dispatcher.write_streams(now);
         self.callers.forward_results(peer);
-        round_count > 0
+        self.start_queries();
     }
 
     fn update_readiness(&mut self) {
@@ -182,11 +198,12 @@ impl<'a> EventLoop<'a> {
             tracing::info!(is_ready, "the peer's readiness changed");
             self.supervisor.lifecycle.send_replace(if is_ready { Lifecycle::Ready } else { Lifecycle::NotReady });
         }
-        if self.instance.peer.needs_seeds() && self.seed_lookup.is_empty() && self.supervisor.seeds.has_dns_name() {
-            let seeds = self.supervisor.seeds.clone();
-            self.seed_lookup.spawn(async {
+        if self.instance.peer.needs_seeds() && !self.is_resolving_seeds && self.supervisor.seeds.has_dns_name() {
+            self.is_resolving_seeds = true;
+            let (seeds, inbox) = (self.supervisor.seeds.clone(), self.supervisor.inbox.clone());
+            tokio::spawn(async move {
                 tokio::time::sleep(SEED_RESOLVE_INTERVAL).await;
-                seeds.resolve().await
+                inbox.push_command(Command::SetSeeds(seeds.resolve().await));
             });
         }
     }
@@ -206,31 +223,6 @@ impl<'a> EventLoop<'a> {
         if is_drain_expired {
             tracing::warn!(timeout = ?DRAIN_TIMEOUT, "stopping before all roles are handed over");
         }
-        (is_drain_expired || peer.is_drained()).then_some(Exit::Stopped)
-    }
-
-    async fn wait_for_input(&mut self) {
-        let mut has_waited = false;
-        let Supervisor { socket, inbox, timer, .. } = &mut *self.supervisor;
-        let mut subscriber_room = pin!(self.callers.wait_for_subscriber_room());
-        std::future::poll_fn(|context| {
-            if !self.seed_lookup.is_empty()
-                && let Poll::Ready(Some(Ok(seeds))) = self.seed_lookup.poll_join_next(context)
-            {
-                self.instance.peer.set_seeds(seeds);
-                return Poll::Ready(());
-            }
-            let has_input = timer.poll_expired(context).is_ready()
-                || inbox.poll_woken(context).is_ready()
-                || socket.poll_readable(context).is_ready()
-                || subscriber_room.as_mut().poll(context).is_ready();
-            has_waited |= !has_input;
-            if has_input { Poll::Ready(()) } else { Poll::Pending }
-        })
-        .await;
-        // Under load an input is always ready, and other tasks on this thread, the subscriber among them, must run too.
-        if !has_waited {
-            tokio::task::yield_now().await;
-        }
+        (is_drain_expired || (peer.is_drained() && !self.has_more_work)).then_some(Exit::Stopped)
     }
 }

@@ -1,10 +1,10 @@
 //! The application's handle to a running node.
 
-use crate::inbox::{Command, Inbox, StopMode};
-use crate::responder::{Reply, Responder, create_interrupted_error};
+use crate::inbox::{Command, Inbox, Reply, StopMode};
 use crate::rotation::{SecretFingerprints, Secrets};
 use crate::supervisor::{Supervisor, run_blocking};
 use crate::{NodeError, NodeOptions, OperationFuture};
+use listcast_connection::{Callback, CommandResult, create_interrupted_error};
 use listcast_directory::control::OperatorCommand;
 use listcast_directory::{Directory, ShardId};
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId};
@@ -16,8 +16,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use tokio::sync::{oneshot, watch};
 
-/// A handle to a running peer. Clones are cheap. When the last clone, subscription and pipeline are dropped, the node
-/// shuts down in the background.
+/// A handle to a running peer. Clones are cheap. When the last clone and subscription are dropped, the node shuts down
+/// in the background.
 #[derive(Clone)]
 pub struct Node(Arc<SharedHandle>);
 
@@ -55,8 +55,19 @@ impl Node {
     /// Locks the data directory, binds the socket, recovers the stored state and spawns the node's task. It returns
     /// before the peer is admitted: see [`Node::wait_until_ready`]. The runtime must have I/O and time enabled.
     pub async fn start(options: NodeOptions) -> Result<Node, NodeError> {
+        Self::start_supervisor(options, false).await
+    }
+
+    /// Like [`Node::start`], but the event loop gets a thread of its own, which a busy runtime cannot delay. That is
+    /// cheaper for a node whose applications connect to its API, and costs an embedded one a wake-up per event.
+    pub async fn start_on_thread(options: NodeOptions) -> Result<Node, NodeError> {
+        Self::start_supervisor(options, true).await
+    }
+
+    async fn start_supervisor(options: NodeOptions, has_own_thread: bool) -> Result<Node, NodeError> {
         let secret_file = options.secret_file.clone();
-        let supervisor = Supervisor::prepare(options).await?;
+        let mut supervisor = Supervisor::prepare(options).await?;
+        supervisor.has_own_thread = has_own_thread;
         let instance = supervisor.open_peer().await?;
         let handle = SharedHandle {
             peer_id: instance.peer.peer_id(),
@@ -66,7 +77,14 @@ impl Node {
             inbox: supervisor.inbox.clone(),
             lifecycle: supervisor.lifecycle.subscribe(),
         };
-        tokio::spawn(supervisor.run(instance));
+        let task = Box::pin(supervisor.run(instance));
+        if has_own_thread {
+            let (thread, runtime) =
+                (std::thread::Builder::new().name("listcast-data".into()), tokio::runtime::Handle::current());
+            thread.spawn(move || runtime.block_on(task)).map_err(NodeError::for_system("start a thread"))?;
+        } else {
+            tokio::spawn(task);
+        }
         Ok(Node(Arc::new(handle)))
     }
 
@@ -131,9 +149,25 @@ impl Node {
     /// Enqueues `request` at once, so the requests for one group take effect in call order. Dropping the future does
     /// not cancel the request.
     pub fn submit(&self, request: Request) -> impl OperationFuture<Response> + use<> {
+        let result = self.start_command(|callback| Command::Submit(request, callback));
+        async {
+            match result.await.unwrap_or_else(|_| Err(create_interrupted_error()))? {
+                listcast_frames::Reply::Response(response) => Ok(response),
+                reply => unreachable!("a request was answered with {reply:?}"),
+            }
+        }
+    }
+
+    /// Completes once every earlier ack is replicated. It fails if one was refused since the previous call.
+    pub async fn flush_acks(&self) -> Result<(), OperationError> {
+        let result = self.start_command(|callback| Command::FlushAcks(listcast_group::DEFAULT_TIMEOUT, callback));
+        result.await.unwrap_or_else(|_| Err(create_interrupted_error())).map(drop)
+    }
+
+    fn start_command(&self, create_command: impl FnOnce(Callback) -> Command) -> oneshot::Receiver<CommandResult> {
         let (sender, receiver) = oneshot::channel();
-        self.push_command(Command::Submit(request, Responder::Future(sender)));
-        async { receiver.await.unwrap_or_else(|_| Err(create_interrupted_error())) }
+        self.push_command(create_command(Box::new(|result| drop(sender.send(result)))));
+        receiver
     }
 
     fn submit_operation(&self, group: GroupName, operation: Operation) -> impl OperationFuture<Response> + use<> {
@@ -143,7 +177,7 @@ impl Node {
     /// Reports that the application has processed `group` up to `sequence`. An ack that is lost in a crash or under
     /// overload only causes redelivery to a later subscription without cursors, and the next ack replaces it.
     pub fn ack(&self, group: &GroupName, sequence: Sequence) {
-        self.push_command(Command::Ack(group.clone(), sequence));
+        self.push_command(Command::Ack { group: group.clone(), sequence, event_id: 0 });
     }
 
     /// Issues a session ID, under which a client library numbers its requests.

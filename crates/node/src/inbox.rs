@@ -1,29 +1,46 @@
 //! The bounded queue of commands from the handles to the event loop.
 
-use crate::responder::{Reply, Responder, create_stopped_error, reject_request};
 use crate::rotation::{SecretFingerprints, Secrets};
-use crate::subscription::Subscriber;
+use crate::stream::{ConnectionHooks, UpgradedConnection};
+use crate::subscription::{SubscriptionQueue, SubscriptionState};
+use listcast_connection::{Callback, CommandResult, reject_request};
 use listcast_directory::Directory;
 use listcast_directory::control::OperatorCommand;
-use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence, SessionId, SubscribeOptions};
+use listcast_group::{ErrorCode, GroupName, OperationError, Request, Sequence, SessionId, SubscribeOptions};
 use listcast_peer::{ClusterStatus, PeerStatus, Trace};
-use parking_lot::{Mutex, MutexGuard};
+use listcast_wire::Time;
+use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::task::{Context, Poll, Waker};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Waker;
+use std::time::Duration;
+use tokio::sync::oneshot;
 
-/// The queued size from which commands other than acks are refused as `overloaded`.
+/// The queued size from which a command that has a result is refused as `overloaded`.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// The queued size from which acks are dropped. It is higher, because an ack has no result that could report a refusal.
 const MAX_QUEUED_BYTES_FOR_ACKS: usize = 2 * MAX_QUEUED_BYTES;
+/// While acks follow each other within this time, they wait at most this long for a wake-up with another cause.
+pub(crate) const ACK_DEFERRAL: Duration = Duration::from_millis(250);
 /// This many queued commands wake the event loop even if all of them are deferred acks.
 const MAX_DEFERRED_ACK_COUNT: usize = 256;
 /// The capacity that an empty queue keeps.
 const IDLE_CAPACITY: usize = 256;
 
+/// Receives the result of a command.
+pub(crate) type Reply<T> = oneshot::Sender<Result<T, OperationError>>;
+
 pub(crate) enum Command {
-    Submit(Request, Responder),
-    Ack(GroupName, Sequence),
-    Subscribe(SubscribeOptions, Subscriber, Reply<()>),
+    Submit(Request, Callback),
+    Ack { group: GroupName, sequence: Sequence, event_id: u64 },
+    FlushAcks(Duration, Callback),
+    Subscribe(SubscribeOptions, SubscriptionQueue, Reply<()>),
+    Unsubscribe(Arc<SubscriptionState>),
+    SetHooks(ConnectionHooks),
+    AddConnection(UpgradedConnection),
+    CompleteQuery(u64, CommandResult),
+    SetSeeds(Vec<std::net::SocketAddr>),
     CreateSession(Reply<SessionId>),
     GetStatus(Reply<PeerStatus>),
     GetClusterStatus(Reply<ClusterStatus>),
@@ -36,18 +53,28 @@ pub(crate) enum Command {
 impl Command {
     fn estimate_bytes(&self) -> usize {
         let heap_bytes = match self {
-            Self::Submit(Request { operation: Operation::Send { payload, .. }, .. }, _) => payload.len(),
-            Self::Submit(Request { operation: Operation::Create { members, .. }, .. }, _) => size_of_val(&members[..]),
+            Self::Submit(request, _) => request.operation.get_heap_bytes(),
             Self::Subscribe(options, ..) => size_of_val(&options.cursors[..]),
             _ => 0,
         };
         size_of::<Self>() + heap_bytes
     }
 
-    fn reject(self, error: OperationError) {
+    fn get_queue_limit(&self) -> usize {
         match self {
-            Self::Submit(request, responder) => responder.respond(Err(reject_request(&request, error))),
-            Self::Ack(..) => {}
+            Self::Ack { .. } => MAX_QUEUED_BYTES_FOR_ACKS,
+            // Each of these ends something that was within a limit when it began.
+            Self::Unsubscribe(_) | Self::CompleteQuery(..) | Self::SetSeeds(_) => usize::MAX,
+            _ => MAX_QUEUED_BYTES,
+        }
+    }
+
+    pub(crate) fn reject(self, error: OperationError) {
+        match self {
+            Self::Submit(request, callback) => callback(Err(reject_request(&request, error))),
+            Self::FlushAcks(_, callback) => callback(Err(error)),
+            Self::Ack { .. } | Self::Unsubscribe(_) | Self::SetSeeds(_) => {}
+            Self::SetHooks(_) | Self::AddConnection(_) | Self::CompleteQuery(..) => {}
             Self::Subscribe(_, _, reply) | Self::Operate(_, reply) => drop(reply.send(Err(error))),
             Self::CreateSession(reply) => drop(reply.send(Err(error))),
             Self::SetSecrets(_, reply) => drop(reply.send(Err(error))),
@@ -68,7 +95,15 @@ pub(crate) enum StopMode {
 
 #[derive(Default)]
 pub(crate) struct Inbox {
+    /// Whether the event loop has been woken since it last took commands. It changes only while `queue` is locked.
+    is_woken: AtomicBool,
     queue: Mutex<Queue>,
+}
+
+pub(crate) struct InboxState {
+    pub stop_mode: Option<StopMode>,
+    /// Whether the event loop must take commands again within [`ACK_DEFERRAL`], because no ack will wake it.
+    pub are_acks_deferred: bool,
 }
 
 #[derive(Default)]
@@ -77,59 +112,58 @@ struct Queue {
     queued_bytes: usize,
     stop_mode: Option<StopMode>,
     is_closed: bool,
-    /// Whether the event loop has been woken since it last took commands.
-    is_woken: bool,
     waker: Option<Waker>,
-    /// Whether the event loop will soon run anyway, so that an ack need not wake it.
-    is_ack_deferred: bool,
+    are_acks_deferred: bool,
+    last_ack_time: Option<Time>,
+    /// Whether an ack has been dropped since the last `FlushAcks`.
+    has_dropped_ack: bool,
 }
 
 impl Inbox {
     /// Enqueues `command`, or answers it with an error if the queue is full or the node has stopped.
     pub(crate) fn push_command(&self, command: Command) {
-        let is_ack = matches!(command, Command::Ack(..));
-        let limit = if is_ack { MAX_QUEUED_BYTES_FOR_ACKS } else { MAX_QUEUED_BYTES };
         let mut queue = self.queue.lock();
-        if queue.is_closed {
+        let is_ack = matches!(command, Command::Ack { .. });
+        let is_overloaded = queue.queued_bytes >= command.get_queue_limit()
+            || (matches!(command, Command::FlushAcks(..)) && std::mem::take(&mut queue.has_dropped_ack));
+        if queue.is_closed || is_overloaded {
+            queue.has_dropped_ack |= is_ack && is_overloaded;
             drop(queue);
-            return command.reject(create_stopped_error());
-        }
-        if queue.queued_bytes >= limit {
-            drop(queue);
-            return command.reject(OperationError::refused(ErrorCode::Overloaded, "the node's command queue is full"));
+            let overloaded_error = OperationError::refused(ErrorCode::Overloaded, "the node's command queue is full");
+            return command.reject(if is_overloaded { overloaded_error } else { create_stopped_error() });
         }
         queue.queued_bytes += command.estimate_bytes();
         queue.commands.push_back(command);
-        let can_wait = is_ack && queue.is_ack_deferred && queue.commands.len() < MAX_DEFERRED_ACK_COUNT;
+        let can_wait = is_ack && queue.are_acks_deferred && queue.commands.len() < MAX_DEFERRED_ACK_COUNT;
         if !can_wait {
-            wake_and_unlock(queue);
+            self.wake_locked(&queue);
         }
     }
 
-    /// Lets acks wait for the next [`Self::take_commands`], for which the caller must set a timer.
-    pub(crate) fn defer_acks(&self) {
-        self.queue.lock().is_ack_deferred = true;
-    }
-
-    /// Moves up to `limit` commands to `batch`, and returns the stop request, if any. This consumes the earlier
-    /// wake-ups, so the caller must flush the peer afterwards.
-    pub(crate) fn take_commands(&self, batch: &mut Vec<Command>, limit: usize) -> Option<StopMode> {
+    /// Moves up to `limit` commands to `batch`. This consumes the earlier wake-ups, so the caller must flush the peer
+    /// afterwards.
+    pub(crate) fn take_commands(&self, now: Time, batch: &mut Vec<Command>, limit: usize) -> InboxState {
         let queue = &mut *self.queue.lock();
+        let is_ack_recent = queue.last_ack_time.is_some_and(|time| now - time <= ACK_DEFERRAL);
         for command in queue.commands.drain(..limit.min(queue.commands.len())) {
+            if matches!(command, Command::Ack { .. }) {
+                (queue.last_ack_time, queue.are_acks_deferred) = (Some(now), true);
+            }
             queue.queued_bytes -= command.estimate_bytes();
             batch.push(command);
         }
-        (queue.is_woken, queue.is_ack_deferred) = (!queue.commands.is_empty(), false);
+        queue.are_acks_deferred &= is_ack_recent && queue.stop_mode.is_none();
+        self.is_woken.store(!queue.commands.is_empty(), Ordering::Release);
         if queue.commands.is_empty() {
             queue.commands.shrink_to(IDLE_CAPACITY);
         }
-        queue.stop_mode
+        InboxState { stop_mode: queue.stop_mode, are_acks_deferred: queue.are_acks_deferred }
     }
 
     pub(crate) fn request_stop(&self, mode: StopMode) {
         let mut queue = self.queue.lock();
         queue.stop_mode = queue.stop_mode.max(Some(mode));
-        wake_and_unlock(queue);
+        self.wake_locked(&queue);
     }
 
     pub(crate) fn is_stop_requested(&self) -> bool {
@@ -143,38 +177,41 @@ impl Inbox {
     }
 
     pub(crate) fn wake_event_loop(&self) {
-        wake_and_unlock(self.queue.lock());
+        self.wake_locked(&self.queue.lock());
     }
 
-    pub(crate) fn poll_woken(&self, context: &Context<'_>) -> Poll<()> {
-        let mut queue = self.queue.lock();
-        if queue.is_woken {
-            return Poll::Ready(());
+    /// The caller must check [`Self::is_woken`] afterwards.
+    pub(crate) fn set_waker(&self, waker: Waker) {
+        self.queue.lock().waker = Some(waker);
+    }
+
+    pub(crate) fn is_woken(&self) -> bool {
+        self.is_woken.load(Ordering::Acquire)
+    }
+
+    fn wake_locked(&self, queue: &Queue) {
+        if !self.is_woken.swap(true, Ordering::AcqRel) {
+            queue.waker.iter().for_each(Waker::wake_by_ref);
         }
-        queue.waker.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
-        Poll::Pending
     }
 }
 
-fn wake_and_unlock(mut queue: MutexGuard<'_, Queue>) {
-    queue.is_woken = true;
-    let waker = queue.waker.take();
-    drop(queue);
-    waker.into_iter().for_each(Waker::wake);
+/// Returns the error of a command that did not start because the node has stopped.
+pub(crate) fn create_stopped_error() -> OperationError {
+    OperationError::refused(ErrorCode::Unavailable, "the node has stopped")
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use listcast_group::{Outcome, Response, SessionTag};
-    use tokio::sync::oneshot;
+    use listcast_group::{Operation, Outcome, SessionTag};
 
-    fn push_send(inbox: &Inbox, is_retry: bool) -> oneshot::Receiver<Result<Response, OperationError>> {
+    fn push_send(inbox: &Inbox, is_retry: bool) -> oneshot::Receiver<CommandResult> {
         let operation = Operation::Send { payload: vec![0; MAX_QUEUED_BYTES].into(), idempotency_key: None };
         let mut request = Request::new("room".parse().unwrap(), operation);
         request.session = Some(SessionTag { id: SessionId::default(), counter: 1, floor: 1, is_retry });
         let (sender, receiver) = oneshot::channel();
-        inbox.push_command(Command::Submit(request, Responder::Future(sender)));
+        inbox.push_command(Command::Submit(request, Box::new(|result| drop(sender.send(result)))));
         receiver
     }
 
@@ -186,26 +223,28 @@ mod tests {
             let error = push_send(&inbox, is_retry).try_recv().unwrap().unwrap_err();
             assert_eq!((error.code, error.outcome), (ErrorCode::Overloaded, outcome));
         }
-        inbox.push_command(Command::Ack("room".parse().unwrap(), 1));
+        inbox.push_command(Command::Ack { group: "room".parse().unwrap(), sequence: 1, event_id: 0 });
         let mut batch = Vec::new();
-        inbox.take_commands(&mut batch, 10);
-        assert!(matches!(batch[..], [Command::Submit(..), Command::Ack(..)]));
+        inbox.take_commands(Time::default(), &mut batch, 10);
+        assert!(matches!(batch[..], [Command::Submit(..), Command::Ack { .. }]));
         assert!(push_send(&inbox, false).try_recv().is_err());
     }
 
     #[test]
     fn deferred_acks_wake_the_event_loop_only_together_with_another_command() {
         let inbox = Inbox::default();
-        let is_woken = || inbox.poll_woken(&Context::from_waker(Waker::noop())).is_ready();
-        let push_ack = || inbox.push_command(Command::Ack("room".parse().unwrap(), 1));
-        inbox.defer_acks();
+        let push_ack = || inbox.push_command(Command::Ack { group: "room".parse().unwrap(), sequence: 1, event_id: 0 });
+        for is_deferred in [false, true] {
+            push_ack();
+            assert_eq!(inbox.take_commands(Time::default(), &mut Vec::new(), 10).are_acks_deferred, is_deferred);
+        }
         push_ack();
-        assert!(!is_woken());
+        assert!(!inbox.is_woken());
         let _queued = push_send(&inbox, false);
-        assert!(is_woken());
-        inbox.take_commands(&mut Vec::new(), 10);
+        assert!(inbox.is_woken());
+        inbox.take_commands(Time::default() + 2 * ACK_DEFERRAL, &mut Vec::new(), 10);
         push_ack();
-        assert!(is_woken());
+        assert!(inbox.is_woken());
     }
 
     #[test]

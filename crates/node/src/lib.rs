@@ -1,4 +1,5 @@
-//! Runs a listcast peer on real sockets, timers and files, as a task on the caller's tokio runtime.
+//! Runs a listcast peer on real sockets, timers and files, as a task on the caller's tokio runtime or on a thread of
+//! its own. It needs Linux.
 //!
 //! ```no_run
 //! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
@@ -24,7 +25,8 @@
 //!
 //! Invariants:
 //! - This crate makes no protocol decision: it moves bytes, time and commands to and from `listcast_peer::Peer`.
-//! - One task owns the peer. It takes all available inputs, flushes once, and waits for one deadline.
+//! - One event loop owns the peer, the UDP socket and the WebSocket connections. It takes all available inputs, flushes
+//!   once, and waits for one deadline.
 //! - Commands take effect in call order. Each request gets exactly one result, also when the node stops, and is called
 //!   refused only if it can have no effect.
 //! - At most one node uses a data directory, and its lock is released only after the last write.
@@ -42,16 +44,15 @@ mod inbox;
 mod init;
 mod moderation;
 mod options;
-mod pipeline;
-mod responder;
+mod poller;
 mod rotation;
 mod secret;
 mod socket;
+mod stream;
 mod subscription;
 mod supervisor;
-mod timer;
 
-pub use counters::get_counter_help;
+pub use counters::{count_dropped_log_line, get_counter_help};
 pub use error::NodeError;
 pub use handle::Node;
 pub use init::{InitOutcome, init_cluster};
@@ -63,9 +64,9 @@ pub use listcast_group::{
 };
 pub use listcast_peer::{ClusterStatus, FatalError, MulticastSource, PeerRoles, PeerStatus, Trace, TraceHop};
 pub use listcast_wire::PeerId;
-pub use moderation::{MIN_MODERATED_PEER_COUNT, moderate_wake_ups};
+pub use moderation::MIN_MODERATED_PEER_COUNT;
 pub use options::{DEFAULT_SITE, InitOptions, NodeOptions};
-pub use pipeline::{MAX_PIPELINE_REQUESTS, RequestSender, ResultReceiver, TaggedResult};
 pub use rotation::SecretFingerprints;
 pub use secret::{load_api_token, load_tokens, read_api_token};
+pub use stream::{ConnectionHooks, QueryFuture, UpgradedConnection};
 pub use subscription::Subscription;

@@ -4,11 +4,11 @@
 //! run queues, and every step of every send then waits behind them. The interval follows the time that this thread waits
 //! in the run queue, so it is zero on a machine with an idle core. See `journal/wake-up-moderation.md`.
 
-use listcast_peer::ShardActivity;
-use std::cell::RefCell;
+use listcast_peer::{Peer, ShardActivity};
+use listcast_wire::Time;
 use std::fs::File;
-use std::io::{Read, Seek};
-use std::time::{Duration, Instant};
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 /// Waking an idle core of a virtual machine can take this long, so only the run-queue delay beyond it counts.
 const IDLE_DELAY: Duration = Duration::from_micros(130);
@@ -33,116 +33,56 @@ const MAX_DELAY_SAMPLE: Duration = Duration::from_micros(800);
 /// A smaller cluster cannot fill the run queues with wake-ups. Other programs do, and a pause would only add latency.
 pub const MIN_MODERATED_PEER_COUNT: usize = 32;
 
-thread_local! {
-    static MODERATOR: RefCell<Option<Moderator>> = const { RefCell::new(None) };
-}
-
-/// Makes a current-thread runtime batch its wake-ups while the machine is short of CPU. This has no effect outside Linux.
-///
-/// Every task of the runtime may then be delayed by up to 10 ms, so use it only for a runtime that is dedicated to one
-/// node and its API, on a machine that runs more nodes than it has cores.
-pub fn moderate_wake_ups(builder: &mut tokio::runtime::Builder) -> &mut tokio::runtime::Builder {
-    let pause_thread = || {
-        let pause = MODERATOR.with_borrow_mut(|moderator| moderator.get_or_insert_with(Moderator::new).choose_pause());
-        if !pause.is_zero() {
-            std::thread::sleep(pause);
-        }
-    };
-    let record_wake_up = || update_moderator(|moderator| moderator.wake_up_time = Instant::now());
-    builder.on_thread_park(pause_thread).on_thread_unpark(record_wake_up)
-}
-
-/// Records a pass of an event loop on this thread, which took `input_count` datagrams and commands.
-pub(crate) fn record_inputs(input_count: usize, activity: ShardActivity) {
-    update_moderator(|moderator| {
-        moderator.input_count = moderator.input_count.saturating_add(input_count as u32);
-        moderator.activity = activity;
-    });
-}
-
-/// Suspends the pauses of this thread during a catch-up, which advances by only one window of fetches per wake-up.
-pub(crate) fn set_catching_up(is_catching_up: bool) {
-    update_moderator(|moderator| moderator.is_catching_up = is_catching_up);
-}
-
-/// Returns the time over which a primary should collect a batch. It is zero unless the machine is short of CPU.
-pub(crate) fn get_commit_interval() -> Duration {
-    let interval =
-        MODERATOR.with_borrow(|moderator| moderator.as_ref().map(|moderator| moderator.load.get_full_interval()));
-    interval.unwrap_or_default().min(MAX_COMMIT_INTERVAL)
-}
-
-/// Makes this thread ignore its run-queue delay while the cluster is known to be small.
-pub(crate) fn set_live_peer_count(live_peer_count: Option<usize>) {
-    update_moderator(|moderator| {
-        moderator.is_cluster_small = live_peer_count.is_some_and(|count| count < MIN_MODERATED_PEER_COUNT)
-    });
-}
-
-/// Returns for how many microseconds this thread has paused.
-pub(crate) fn get_pause_microseconds() -> u64 {
-    MODERATOR
-        .with_borrow(|moderator| moderator.as_ref().map_or(0, |moderator| moderator.total_pause.as_micros() as u64))
-}
-
-fn update_moderator(update: impl FnOnce(&mut Moderator)) {
-    MODERATOR.with_borrow_mut(|moderator| moderator.as_mut().map(update));
-}
-
-struct Moderator {
+#[derive(Default)]
+pub(crate) struct Moderator {
     scheduler: Option<SchedulerStatistics>,
     load: LoadEstimate,
-    activity: ShardActivity,
-    is_catching_up: bool,
+    /// Whether the latest sample allows a pause, and whether it shows a shortage of CPU.
+    may_pause: bool,
+    is_busy: bool,
     is_cluster_small: bool,
-    wake_up_time: Instant,
-    total_pause: Duration,
     /// The start of the current sample, and the counts since then.
-    sample_time: Instant,
+    sample_time: Time,
     wake_up_count: u32,
     input_count: u32,
 }
 
 impl Moderator {
-    fn new() -> Self {
-        let now = Instant::now();
-        Self {
-            scheduler: SchedulerStatistics::open(),
-            load: LoadEstimate::default(),
-            activity: ShardActivity::Idle,
-            is_catching_up: false,
-            is_cluster_small: false,
-            wake_up_time: now,
-            total_pause: Duration::ZERO,
-            sample_time: now,
-            wake_up_count: 0,
-            input_count: 0,
-        }
+    /// Creates the moderator of the calling thread.
+    pub(crate) fn new() -> Self {
+        Self { scheduler: SchedulerStatistics::open(), ..Self::default() }
     }
 
-    fn is_sample_complete(&self, now: Instant) -> bool {
-        (self.wake_up_count >= SAMPLE_WAKE_UP_COUNT && now - self.sample_time >= SAMPLE_DURATION)
-            || (self.input_count >= BURST_INPUT_COUNT
-                && !self.is_cluster_small
-                && self.load.get_full_interval().is_zero())
-    }
-
-    /// Returns the remainder of the interval that began with the latest wake-up.
-    fn choose_pause(&mut self) -> Duration {
-        let now = Instant::now();
+    /// Records an iteration that began at `now`. Returns the time from then before which the next should not begin.
+    pub(crate) fn record_iteration(&mut self, now: Time, input_count: usize, peer: &mut Peer) -> Duration {
         self.wake_up_count += 1;
+        self.input_count = self.input_count.saturating_add(input_count as u32);
         if self.is_sample_complete(now) {
-            let delay = self.scheduler.as_mut().and_then(SchedulerStatistics::read_mean_delay);
-            let delay = delay.filter(|_| !self.is_cluster_small);
-            self.load.add_sample(delay.unwrap_or_default(), (now - self.sample_time) / self.input_count.max(1));
-            (self.sample_time, self.wake_up_count, self.input_count) = (now, 0, 0);
+            self.finish_sample(now, peer);
         }
-        if self.is_catching_up {
-            return Duration::ZERO;
+        // A catch-up advances by only one window of fetches per wake-up.
+        if self.may_pause && !peer.is_catching_up() {
+            self.load.get_interval(peer.get_shard_activity(now))
+        } else {
+            Duration::ZERO
         }
-        let pause = self.load.get_interval(self.activity).saturating_sub(now - self.wake_up_time);
-        self.total_pause += pause;
-        pause
+    }
+
+    fn is_sample_complete(&self, now: Time) -> bool {
+        (self.wake_up_count >= SAMPLE_WAKE_UP_COUNT && now - self.sample_time >= SAMPLE_DURATION)
+            || (self.input_count >= BURST_INPUT_COUNT && !self.is_cluster_small && !self.is_busy)
+    }
+
+    fn finish_sample(&mut self, now: Time, peer: &mut Peer) {
+        self.is_cluster_small =
+            peer.get_directory().is_some_and(|directory| directory.live_peer_count() < MIN_MODERATED_PEER_COUNT);
+        let delay =
+            self.scheduler.as_mut().filter(|_| !self.is_cluster_small).and_then(SchedulerStatistics::read_mean_delay);
+        self.load.add_sample(delay.unwrap_or_default(), (now - self.sample_time) / self.input_count.max(1));
+        (self.sample_time, self.wake_up_count, self.input_count) = (now, 0, 0);
+        self.may_pause = !self.load.get_interval(ShardActivity::Idle).is_zero();
+        self.is_busy = !self.load.get_full_interval().is_zero();
+        peer.set_commit_interval(self.load.get_full_interval().min(MAX_COMMIT_INTERVAL));
     }
 }
 
@@ -190,7 +130,7 @@ impl SchedulerStatistics {
     /// Returns the mean wait for a core since the previous call.
     fn read_mean_delay(&mut self) -> Option<Duration> {
         let mut buffer = [0; 64];
-        let length = self.file.rewind().and_then(|()| self.file.read(&mut buffer)).ok()?;
+        let length = self.file.read_at(&mut buffer, 0).ok()?;
         let mut fields = str::from_utf8(&buffer[..length]).ok()?.split_whitespace().skip(1);
         let mut read_increase = |previous: &mut u64| {
             let value: u64 = fields.next()?.parse().ok()?;
@@ -227,7 +167,7 @@ mod tests {
     fn burst_ends_a_sample_early_until_the_pauses_begin() {
         let mut moderator = Moderator { input_count: BURST_INPUT_COUNT, ..Moderator::new() };
         assert!(moderator.is_sample_complete(moderator.sample_time));
-        add_samples(&mut moderator.load, 2, 2000, 100);
+        moderator.is_busy = true;
         assert!(!moderator.is_sample_complete(moderator.sample_time));
     }
 

@@ -1,30 +1,46 @@
-//! The UDP socket, with segmentation offload in both directions.
+//! The UDP socket, with batches and segmentation offload in both directions.
 
 use crate::NodeError;
+use listcast_peer::Transmit;
 use quinn_udp::{RecvMeta, UdpSocketState};
+use rustix::io::Errno;
+use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg};
+use smallvec::SmallVec;
 use std::cell::RefCell;
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
-use std::task::{Context, Poll};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
 
 /// The requested size of each kernel buffer. Linux caps it at `net.core.rmem_max` and `net.core.wmem_max`.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 /// The most that receive offload coalesces into one message.
 const SLOT_BYTES: usize = 64 << 10;
 const SLOT_COUNT: usize = 8;
+/// The most datagrams of one `sendmmsg`.
+const SEND_BATCH_COUNT: usize = 16;
+
+type Batch<T> = SmallVec<[T; SEND_BATCH_COUNT]>;
 
 thread_local! {
     /// Shared by all nodes on a thread. Only the pages that the kernel writes to become resident.
     static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; SLOT_BYTES * SLOT_COUNT]);
+    static SEND_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
 pub(crate) struct Socket {
-    /// Registered only for reading: with write interest, every sent datagram would cause an epoll event.
-    socket: AsyncFd<UdpSocket>,
+    socket: UdpSocket,
     state: UdpSocketState,
     pub(crate) local_address: SocketAddr,
+    /// Set by the poller's event, and cleared once the socket's queue is empty.
+    pub(crate) is_readable: bool,
+    pub(crate) send_error_count: u64,
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
 }
 
 impl Socket {
@@ -34,7 +50,6 @@ impl Socket {
             .map_err(|cause| NodeError::Bind { address, cause: cause.into() })
     }
 
-    #[allow(deprecated, reason = "the replacement is unsafe; a UdpSocket owns one descriptor, as both require")]
     fn configure(socket: UdpSocket) -> io::Result<Self> {
         let state = UdpSocketState::new((&socket).into())?;
         let resized = state
@@ -43,85 +58,150 @@ impl Socket {
         if let Err(error) = resized {
             tracing::warn!(%error, "cannot enlarge the socket buffers");
         }
-        let local_address = socket.local_addr()?;
-        Ok(Self { socket: AsyncFd::with_interest(socket, Interest::READABLE)?, state, local_address })
-    }
-
-    pub(crate) fn poll_readable(&self, context: &mut Context<'_>) -> Poll<()> {
-        // An error means that the runtime is shutting down, which also drops the calling task.
-        self.socket.poll_read_ready(context).map(drop)
+        Ok(Self { local_address: socket.local_addr()?, socket, state, is_readable: false, send_error_count: 0 })
     }
 
     /// Passes queued datagrams to `visit` until none is left or it has passed at least `limit`. Returns their number.
-    pub(crate) fn receive_datagrams(&self, limit: usize, mut visit: impl FnMut(SocketAddr, &mut [u8])) -> usize {
+    pub(crate) fn receive_datagrams(&mut self, limit: usize, mut visit: impl FnMut(SocketAddr, &mut [u8])) -> usize {
         let mut datagram_count = 0;
-        let mut receive = |socket: &UdpSocket, buffer: &mut [u8]| {
-            while datagram_count < limit {
-                let mut chunks = buffer.chunks_mut(SLOT_BYTES);
-                let mut slots = [(); SLOT_COUNT].map(|()| IoSliceMut::new(chunks.next().unwrap_or_default()));
-                let mut metadata = [RecvMeta::default(); SLOT_COUNT];
-                let message_count = self.state.recv(socket.into(), &mut slots, &mut metadata)?;
-                for (slot, meta) in slots.iter_mut().zip(&metadata).take(message_count) {
-                    let from = SocketAddr::new(meta.addr.ip().to_canonical(), meta.addr.port());
-                    slot[..meta.len].chunks_mut(meta.stride.max(1)).for_each(|datagram| visit(from, datagram));
-                    datagram_count += meta.len.div_ceil(meta.stride.max(1)).max(1);
-                }
-                // A short batch has emptied the queue, so the system call that would return EAGAIN is saved.
-                if message_count < SLOT_COUNT.min(quinn_udp::BATCH_SIZE) {
-                    return Err(io::ErrorKind::WouldBlock.into());
-                }
-            }
-            Ok(())
-        };
-        let result = RECEIVE_BUFFER
-            .with_borrow_mut(|buffer| self.socket.try_io(Interest::READABLE, |socket| receive(socket, buffer)));
-        if let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::WouldBlock) {
-            tracing::debug!(%error, "cannot receive a datagram");
+        while self.is_readable && datagram_count < limit {
+            datagram_count += RECEIVE_BUFFER
+                .with_borrow_mut(|buffer| self.receive_batch(buffer, &mut visit))
+                .unwrap_or_else(|error| {
+                    // Another error stands for one datagram, and more may be queued behind it.
+                    self.is_readable = error.kind() != io::ErrorKind::WouldBlock;
+                    usize::from(self.is_readable)
+                });
         }
         datagram_count
     }
 
-    /// Sends `contents` as datagrams of `segment_size` bytes. A datagram that the kernel rejects, because its buffer is
-    /// full or the destination is unreachable, is lost like any other: the transport retransmits and backs off.
-    pub(crate) fn send_datagrams(
-        &self,
-        destination: SocketAddr,
-        contents: &[u8],
-        segment_size: usize,
-    ) -> io::Result<()> {
-        let destination = match destination {
+    fn receive_batch(&mut self, buffer: &mut [u8], visit: &mut impl FnMut(SocketAddr, &mut [u8])) -> io::Result<usize> {
+        let mut chunks = buffer.chunks_mut(SLOT_BYTES);
+        let mut slots = [(); SLOT_COUNT].map(|()| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let mut metadata = [RecvMeta::default(); SLOT_COUNT];
+        let message_count = self.state.recv((&self.socket).into(), &mut slots, &mut metadata)?;
+        // A short batch has emptied the queue, so the system call that would return EAGAIN is saved.
+        self.is_readable = message_count == SLOT_COUNT;
+        let mut datagram_count = 0;
+        for (slot, meta) in slots.iter_mut().zip(&metadata).take(message_count) {
+            let from = SocketAddr::new(meta.addr.ip().to_canonical(), meta.addr.port());
+            slot[..meta.len].chunks_mut(meta.stride.max(1)).for_each(|datagram| visit(from, datagram));
+            datagram_count += meta.len.div_ceil(meta.stride.max(1)).max(1);
+        }
+        Ok(datagram_count)
+    }
+
+    /// Sends all that `poll_transmit` appends to its argument. A datagram that the kernel rejects, because its buffer is
+    /// full or the destination is unreachable, is lost like any other.
+    pub(crate) fn send_datagrams(&mut self, mut poll_transmit: impl FnMut(&mut Vec<u8>) -> Option<Transmit>) {
+        SEND_BUFFER.with_borrow_mut(|buffer| {
+            buffer.clear();
+            let (mut batch, mut start) = (Batch::new(), 0);
+            while let Some(transmit) = poll_transmit(buffer) {
+                let destination = self.map_address(transmit.destination);
+                let segment_size = transmit.segment_size.filter(|size| (1..buffer.len() - start).contains(size));
+                if segment_size.is_none() {
+                    batch.push((destination, start..buffer.len()));
+                }
+                if segment_size.is_some() || batch.len() == SEND_BATCH_COUNT {
+                    self.send_batch(buffer, &mut batch);
+                    segment_size.into_iter().for_each(|size| self.send_segments(destination, &buffer[start..], size));
+                    buffer.clear();
+                }
+                start = buffer.len();
+            }
+            if !batch.is_empty() {
+                self.send_batch(buffer, &mut batch);
+            }
+        });
+    }
+
+    /// Its arrays would otherwise enlarge the stack frame of every iteration.
+    #[inline(never)]
+    fn send_batch(&mut self, buffer: &[u8], batch: &mut Batch<(SocketAddr, Range<usize>)>) {
+        let mut parts = Batch::new();
+        for (destination, range) in batch.iter().cloned() {
+            parts.push((
+                SocketAddrAny::from(destination),
+                [IoSlice::new(&buffer[range])],
+                SendAncillaryBuffer::default(),
+            ));
+        }
+        let mut messages = Batch::new();
+        messages.extend(
+            parts.iter_mut().map(|(address, slices, control)| MMsgHdr::new_with_addr(address, slices, control)),
+        );
+        let mut index = 0;
+        while index < messages.len() {
+            index += sendmmsg(&self.socket, &mut messages[index..], SendFlags::empty()).unwrap_or_else(|error| {
+                self.record_send_error(batch[index].0, error.into());
+                1
+            });
+        }
+        batch.clear();
+    }
+
+    fn send_segments(&mut self, destination: SocketAddr, contents: &[u8], segment_size: usize) {
+        let max_message_bytes = usize::from(u16::MAX) - 512;
+        let segment_count = self.state.max_gso_segments().min(max_message_bytes / segment_size).max(1);
+        for contents in contents.chunks(segment_count * segment_size) {
+            let segment_size = Some(segment_size);
+            let transmit = quinn_udp::Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+            if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
+                return self.record_send_error(destination, error);
+            }
+        }
+    }
+
+    fn record_send_error(&mut self, destination: SocketAddr, error: io::Error) {
+        // The transport probes for a larger path MTU.
+        if Errno::from_io_error(&error) != Some(Errno::MSGSIZE) {
+            self.send_error_count += 1;
+            if self.send_error_count.is_power_of_two() {
+                tracing::warn!(%destination, %error, count = self.send_error_count, "cannot send a datagram");
+            }
+        }
+    }
+
+    fn map_address(&self, destination: SocketAddr) -> SocketAddr {
+        match destination {
             SocketAddr::V4(address) if self.local_address.is_ipv6() => {
                 SocketAddr::new(address.ip().to_ipv6_mapped().into(), address.port())
             }
             address => address,
-        };
-        let max_message_bytes = usize::from(u16::MAX) - 512;
-        let segment_count = self.state.max_gso_segments().min(max_message_bytes / segment_size).max(1);
-        contents.chunks(segment_count * segment_size).try_for_each(|contents| {
-            let segment_size = Some(segment_size);
-            let transmit = quinn_udp::Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-            self.state.try_send(self.socket.get_ref().into(), &transmit)
-        })
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::poller::Poller;
 
-    #[tokio::test]
-    async fn segments_arrive_as_separate_datagrams() {
-        let [sender, receiver] = [(); 2].map(|()| Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
+    #[test]
+    fn batches_and_segments_arrive_as_separate_datagrams_despite_a_rejected_one() {
+        let [mut sender, mut receiver] = [(); 2].map(|()| Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
+        let mut poller = Poller::new(&receiver).unwrap();
         let contents: Vec<u8> = (0..70_001u32).map(|index| (index % 251) as u8).collect();
-        sender.send_datagrams(receiver.local_address, &contents, 1400).unwrap();
+        let (lengths, rejected_length) = ((1..=20).chain([contents.len(), 30]), 7);
+        let mut unsent_lengths = lengths.clone();
+        sender.send_datagrams(|buffer| {
+            let length = unsent_lengths.next()?;
+            buffer.extend_from_slice(&contents[..length]);
+            let port = if length == rejected_length { 0 } else { receiver.local_address.port() };
+            Some(Transmit { destination: SocketAddr::new(receiver.local_address.ip(), port), segment_size: Some(1400) })
+        });
+        let lengths = lengths.filter(|&length| length != rejected_length);
+        let expected: Vec<_> = lengths.flat_map(|length| contents[..length].chunks(1400)).collect();
         let mut received = Vec::new();
-        while received.len() < contents.len().div_ceil(1400) {
-            std::future::poll_fn(|context| receiver.poll_readable(context)).await;
+        while received.len() < expected.len() {
+            poller.poll_events(!receiver.is_readable, |_| receiver.is_readable = true);
             receiver.receive_datagrams(1, |from, datagram| {
                 assert_eq!(from, sender.local_address);
                 received.push(datagram.to_vec());
             });
         }
-        assert_eq!(received, contents.chunks(1400).collect::<Vec<_>>());
+        assert_eq!((received, sender.send_error_count), (expected.into_iter().map(Vec::from).collect(), 1));
     }
 }

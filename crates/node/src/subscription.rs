@@ -1,106 +1,138 @@
-//! The two ends of a subscription, with a small buffer between them.
+//! The two ends of an embedded application's subscription, with a small buffer between them.
 
 use crate::Node;
 use crate::inbox::Command;
-use listcast_group::{ErrorCode, Event, OperationError, SubscribeOptions};
+use listcast_connection::EventQueue;
+use listcast_group::{ErrorCode, Event, OperationError, SubscribeOptions, SubscriberId};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
-use tokio::sync::mpsc;
+use std::task::{Context, Poll, Waker};
 
-const BUFFERED_EVENT_COUNT: usize = 256;
+const BUFFERED_EVENT_COUNT: usize = 1024;
 
 /// The events of all of a peer's groups. Dropping it unsubscribes.
 ///
 /// It ends with `taken_over` when another subscription takes over, and with `unavailable` when the node stops or has to
 /// be admitted again. To continue without repeats, subscribe with the cursors of the processed messages.
 pub struct Subscription {
-    events: mpsc::Receiver<Event>,
-    takeover_error: Arc<OnceLock<OperationError>>,
+    state: Arc<SubscriptionState>,
     node: Node,
 }
 
 /// The event loop's end of a [`Subscription`].
-pub(crate) struct Subscriber {
-    events: mpsc::Sender<Event>,
-    takeover_error: Arc<OnceLock<OperationError>>,
-    /// Whether the peer may have events that did not fit in the buffer.
+pub(crate) struct SubscriptionQueue(Arc<SubscriptionState>);
+
+#[derive(Default)]
+pub(crate) struct SubscriptionState {
+    pub(crate) id: OnceLock<SubscriberId>,
+    buffer: Mutex<Buffer>,
+}
+
+#[derive(Default)]
+struct Buffer {
+    events: VecDeque<Event>,
+    end_error: Option<OperationError>,
+    application_waker: Option<Waker>,
+    /// Whether the buffer has been full, and not half empty since.
     is_blocked: bool,
 }
 
 impl Node {
     /// Subscribes to all of this peer's groups. A second subscription is refused unless `options.takeover` is set.
     pub async fn subscribe(&self, options: SubscribeOptions) -> Result<Subscription, OperationError> {
-        let (sender, receiver) = mpsc::channel(BUFFERED_EVENT_COUNT);
-        let takeover_error = Arc::<OnceLock<_>>::default();
-        let subscriber = Subscriber { events: sender, takeover_error: takeover_error.clone(), is_blocked: false };
-        self.call(|reply| Command::Subscribe(options, subscriber, reply)).await?;
-        Ok(Subscription { events: receiver, takeover_error, node: self.clone() })
+        // It exists before the call, so that cancelling the call unsubscribes too.
+        let subscription = Subscription { state: Arc::default(), node: self.clone() };
+        self.call(|reply| Command::Subscribe(options, SubscriptionQueue(subscription.state.clone()), reply)).await?;
+        Ok(subscription)
     }
 }
 
 impl Subscription {
     /// Returns the next event, or why the subscription has ended. Cancel safe.
     pub async fn recv(&mut self) -> Result<Event, OperationError> {
-        self.check_takeover()?;
-        self.events.recv().await.ok_or_else(|| self.get_end_error())
+        let mut next_event = None;
+        std::future::poll_fn(|context| self.poll_events(context, 1, |event| next_event = Some(event))).await?;
+        Ok(next_event.expect("a successful poll passes an event"))
     }
 
     /// Appends 1 to `limit` events to `buffer` and returns their number, or why the subscription has ended.
     /// Cancel safe.
     pub async fn recv_many(&mut self, buffer: &mut Vec<Event>, limit: usize) -> Result<usize, OperationError> {
-        self.check_takeover()?;
-        match self.events.recv_many(buffer, limit.max(1)).await {
-            0 => Err(self.get_end_error()),
-            event_count => Ok(event_count),
+        std::future::poll_fn(|context| self.poll_events(context, limit.max(1), |event| buffer.push(event))).await
+    }
+
+    /// Passes up to `limit` events to the application, and acknowledges the membership events among them.
+    fn poll_events(
+        &self,
+        context: &Context,
+        limit: usize,
+        mut accept: impl FnMut(Event),
+    ) -> Poll<Result<usize, OperationError>> {
+        let buffer = &mut *self.state.buffer.lock();
+        let event_count = limit.min(buffer.events.len());
+        if event_count == 0 {
+            buffer.application_waker = Some(context.waker().clone());
+            return buffer.end_error.clone().map_or(Poll::Pending, |error| Poll::Ready(Err(error)));
         }
-    }
-
-    /// After a takeover, the buffered events belong to the new subscription.
-    fn check_takeover(&self) -> Result<(), OperationError> {
-        self.takeover_error.get().cloned().map_or(Ok(()), Err)
-    }
-
-    fn get_end_error(&self) -> OperationError {
-        let create_error = || OperationError::refused(ErrorCode::Unavailable, "the node stopped or restarted");
-        self.check_takeover().err().unwrap_or_else(create_error)
+        for event in buffer.events.drain(..event_count) {
+            if let Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. } = &event {
+                self.node.push_command(Command::Ack { group: group.clone(), sequence: 0, event_id: *event_id });
+            }
+            accept(event);
+        }
+        if buffer.events.len() <= BUFFERED_EVENT_COUNT / 2 && std::mem::take(&mut buffer.is_blocked) {
+            self.node.wake_event_loop();
+        }
+        Poll::Ready(Ok(event_count))
     }
 }
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        self.events.close();
-        self.node.wake_event_loop();
+        self.node.push_command(Command::Unsubscribe(self.state.clone()));
     }
 }
 
-impl Subscriber {
-    pub(crate) fn is_closed(&self) -> bool {
-        self.events.is_closed()
+impl SubscriptionQueue {
+    pub(crate) fn set_id(&self, id: SubscriberId) {
+        self.0.id.get_or_init(|| id);
     }
 
-    /// Moves events from `poll_event` to the buffer while it has room, and returns their number.
-    pub(crate) fn forward_events(&mut self, mut poll_event: impl FnMut() -> Option<Event>) -> usize {
-        let capacity = self.events.capacity();
-        let mut event_count = 0;
-        for event in std::iter::from_fn(&mut poll_event).take(capacity) {
-            // This is the only sender, so a send fails only if the subscription has been dropped.
-            drop(self.events.try_send(event));
-            event_count += 1;
-        }
-        self.is_blocked = event_count == capacity;
-        event_count
+    fn update_buffer(&self, update: impl FnOnce(&mut Buffer)) {
+        let mut buffer = self.0.buffer.lock();
+        update(&mut buffer);
+        let waker = buffer.application_waker.take();
+        drop(buffer);
+        waker.into_iter().for_each(Waker::wake);
+    }
+}
+
+impl EventQueue for SubscriptionQueue {
+    fn has_room(&self) -> bool {
+        !self.0.buffer.lock().is_blocked
     }
 
-    /// Returns when a buffer that was full is half empty. Cancel safe.
-    pub(crate) async fn wait_for_room(&self) {
-        if self.is_blocked {
-            drop(self.events.reserve_many(BUFFERED_EVENT_COUNT / 2).await);
-        } else {
-            std::future::pending().await
-        }
+    fn push_event(&mut self, event: Event) {
+        self.update_buffer(|buffer| {
+            buffer.events.push_back(event);
+            buffer.is_blocked = buffer.events.len() >= BUFFERED_EVENT_COUNT;
+        });
     }
 
-    pub(crate) fn end_by_takeover(self) {
-        self.takeover_error
-            .get_or_init(|| OperationError::refused(ErrorCode::TakenOver, "another subscriber took over"));
+    fn end_with(self: Box<Self>, error: OperationError) {
+        self.update_buffer(|buffer| {
+            // After a takeover, the buffered events belong to the new subscription.
+            if error.code == ErrorCode::TakenOver {
+                buffer.events.clear();
+            }
+            buffer.end_error = Some(error);
+        });
+    }
+}
+
+impl Drop for SubscriptionQueue {
+    fn drop(&mut self) {
+        self.update_buffer(|buffer| _ = buffer.end_error.get_or_insert_with(crate::inbox::create_stopped_error));
     }
 }

@@ -5,11 +5,13 @@ use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SHARD_STORE};
 use crate::event_loop::{EventLoop, Exit};
 use crate::handle::Lifecycle;
 use crate::inbox::Inbox;
+use crate::poller::{Poller, Readiness};
 use crate::rotation::Secrets;
 use crate::secret::generate_random_bytes;
 use crate::socket::Socket;
-use crate::timer::Timer;
+use crate::stream::{QueryHandler, SocketStream};
 use crate::{DirectoryCache, NodeError, NodeOptions};
+use listcast_connection::Dispatcher;
 use listcast_peer::{MulticastSource, Peer, PeerOptions};
 use listcast_storage::{FileStorage, FileStorageOptions, StorageMonitor};
 use listcast_wire::Time;
@@ -20,6 +22,9 @@ use tokio::sync::watch;
 /// Limits the restart rate while a disk keeps failing.
 const STORAGE_RESTART_DELAY: Duration = Duration::from_millis(500);
 
+/// The time that clients have to read their last results after the node has stopped.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// One incarnation of the peer, with its two stores.
 pub(crate) struct PeerInstance {
     pub(crate) peer: Box<Peer>,
@@ -29,7 +34,10 @@ pub(crate) struct PeerInstance {
 pub(crate) struct Supervisor {
     pub(crate) data_directory: Arc<DataDirectory>,
     pub(crate) socket: Socket,
-    pub(crate) timer: Timer,
+    pub(crate) poller: Poller,
+    pub(crate) dispatcher: Dispatcher<SocketStream>,
+    pub(crate) query_handler: Option<QueryHandler>,
+    pub(crate) has_own_thread: bool,
     pub(crate) seeds: Seeds,
     pub(crate) peer_options: PeerOptions,
     /// They replace the secret in `peer_options`, which is that of the start.
@@ -78,8 +86,11 @@ impl Supervisor {
         };
         Ok(Self {
             data_directory: Arc::new(data_directory),
+            poller: Poller::new(&socket).map_err(NodeError::for_system("create an epoll instance"))?,
             socket,
-            timer: Timer::new().map_err(NodeError::for_system("create a timer"))?,
+            dispatcher: Dispatcher::default(),
+            query_handler: None,
+            has_own_thread: false,
             seeds,
             peer_options,
             secrets,
@@ -96,7 +107,7 @@ impl Supervisor {
     /// Opens the stores and recovers a peer from them.
     pub(crate) async fn open_peer(&self) -> Result<PeerInstance, NodeError> {
         let (data_directory, inbox) = (self.data_directory.clone(), self.inbox.clone());
-        let (peer_options, disk_quota, now) = (self.peer_options.clone(), self.disk_quota, self.timer.get_time());
+        let (peer_options, disk_quota, now) = (self.peer_options.clone(), self.disk_quota, self.poller.get_time());
         let recover = move || recover_peer(&data_directory, &inbox, peer_options, disk_quota, now);
         let mut instance = run_blocking(recover).await?;
         self.secrets.apply_to_peer(&mut instance.peer);
@@ -122,9 +133,37 @@ impl Supervisor {
         if let Err(error) = &result {
             tracing::error!(%error, "the node has stopped");
         }
+        let deadline = self.poller.get_time() + CLOSE_TIMEOUT;
+        while !self.write_last_output() && self.poller.get_time() < deadline {
+            tokio::time::sleep(CLOSE_TIMEOUT / 50).await;
+        }
         let lifecycle = self.lifecycle.clone();
         drop((inbox_guard, self));
         lifecycle.send_replace(Lifecycle::Stopped(result));
+    }
+
+    /// Returns whether every connection has taken its last results and its close frame.
+    fn write_last_output(&mut self) -> bool {
+        self.poll_sockets(false);
+        self.dispatcher.shut_down(self.poller.get_time())
+    }
+
+    /// Marks the ready sockets, after waiting for any event if `may_block`. Returns the number of ready connections,
+    /// and whether more sockets are ready.
+    pub(crate) fn poll_sockets(&mut self, may_block: bool) -> (usize, bool) {
+        let mut connection_count = 0;
+        let has_more = self.poller.poll_events(may_block, |readiness| match readiness {
+            Readiness::Socket => self.socket.is_readable = true,
+            Readiness::Connection { id, has_input, has_ended } => {
+                self.dispatcher
+                    .get_stream(id)
+                    .into_iter()
+                    .for_each(|stream| stream.handle_readiness(has_input, has_ended));
+                self.dispatcher.handle_ready(id);
+                connection_count += 1;
+            }
+        });
+        (connection_count, has_more)
     }
 
     async fn run_instances(&mut self, mut instance: PeerInstance) -> Result<(), NodeError> {
@@ -137,7 +176,7 @@ impl Supervisor {
                 Ok(())
             })
             .await?;
-            match exit {
+            match exit? {
                 Exit::Fatal(error) => return Err(error.into()),
                 Exit::Stopped => return Ok(()),
                 _ if self.inbox.is_stop_requested() => return Ok(()),

@@ -23,5 +23,5 @@ pub use listcast_forward::{Trace, TraceHop};
 pub use listcast_shard::{MulticastSource, ShardActivity};
 pub use listcast_transport::{ClusterSecret, Transmit};
 pub use options::PeerOptions;
-pub use peer::{Peer, create_cluster};
+pub use peer::{Notice, Peer, create_cluster};
 pub use status::{PeerRoles, PeerStatus};

@@ -48,6 +48,12 @@ impl TryFrom<tokio::net::UnixStream> for UnixStream {
     }
 }
 
+impl From<UnixStream> for OwnedFd {
+    fn from(stream: UnixStream) -> Self {
+        stream.socket.into_inner().into()
+    }
+}
+
 impl AsyncRead for UnixStream {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         loop {

@@ -20,6 +20,7 @@ pub(super) async fn authenticate_request(state: SharedState, mut request: Reques
     match state.authenticator.authenticate(now, authorization.unwrap_or_default()) {
         Ok(Grant { role, proof }) => {
             request.extensions_mut().insert(role);
+            request.extensions().get().map(crate::listener::PendingAuthentication::mark_authenticated);
             (proof.map(|proof| [(PROOF_HEADER, proof)]), next.run(request).await).into_response()
         }
         Err(error) => {

@@ -68,7 +68,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let listener = TcpListener::bind(api_address).await.with_context(|| format!("cannot bind --api {api_address}"))?;
     let data_directory = arguments.data_directory.clone();
     let expected_settings = arguments.expected_settings.clone();
-    let node = Node::start(arguments.into_node_options()).await?;
+    let node = Node::start_on_thread(arguments.into_node_options()).await?;
     #[cfg(target_os = "linux")]
     tokio::spawn(crate::scheduling::select_scheduling_policy(node.clone()));
     let api = listener.local_addr()?;

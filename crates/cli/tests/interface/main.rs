@@ -2,6 +2,7 @@
 
 mod client;
 mod commands;
+mod connections;
 mod http;
 mod startup;
 mod support;

@@ -18,25 +18,29 @@ pub const DEFAULT_PAGE_MEMBERS: u32 = 1000;
 /// The size limit of an `id`, which the node keeps while its request is in flight.
 const MAX_ID_BYTES: usize = 256;
 
-#[derive(Deserialize)]
-struct IdField<'a> {
+/// What is read from a frame whose other fields are malformed.
+#[derive(Default, Deserialize)]
+struct HeaderFields<'a> {
     #[serde(borrow)]
     id: Option<&'a RawValue>,
+    #[serde(borrow)]
+    op: Option<&'a RawValue>,
 }
 
 /// Decodes one text frame.
 pub fn decode_command(text: &str) -> Result<(JsonId, Command), MalformedCommand<JsonId>> {
-    let refuse_frame = |message: String| MalformedCommand { id: None, error: refuse_invalid(message) };
+    let refuse_frame = |message: String| MalformedCommand::from(refuse_invalid(message));
     // Serde would also accept an array as a struct.
     if !text.trim_start().starts_with('{') {
         return Err(refuse_frame("a text frame must hold one JSON object".into()));
     }
-    let (id, command) = match serde_json::from_str::<Fields>(text) {
-        Ok(fields) => (fields.id, fields.into_command()),
-        Err(error) => (
-            serde_json::from_str(text).ok().and_then(|field: IdField| field.id),
-            Err(refuse_invalid(format!("malformed JSON request: {error}"))),
-        ),
+    let (id, is_cursor_page, command) = match serde_json::from_str::<Fields>(text) {
+        Ok(fields) => (fields.id, matches!(fields.op, OperationName::Cursors), fields.into_command()),
+        Err(error) => {
+            let HeaderFields { id, op } = serde_json::from_str(text).unwrap_or_default();
+            let is_cursor_page = op.is_some_and(|op| op.get() == r#""cursors""#);
+            (id, is_cursor_page, Err(refuse_invalid(format!("malformed JSON request: {error}"))))
+        }
     };
     if id.is_some_and(|id| id.get().len() > MAX_ID_BYTES) {
         return Err(refuse_frame(format!("the field \"id\" exceeds {MAX_ID_BYTES} bytes")));
@@ -44,7 +48,7 @@ pub fn decode_command(text: &str) -> Result<(JsonId, Command), MalformedCommand<
     let id = id.map(RawValue::to_owned);
     match command {
         Ok(command) => Ok((id, command)),
-        Err(error) => Err(MalformedCommand { id, error }),
+        Err(error) => Err(MalformedCommand { id, is_cursor_page, error }),
     }
 }
 

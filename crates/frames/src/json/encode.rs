@@ -1,20 +1,17 @@
 //! Encodes server items as text frames.
 
 use super::{EmptyBody, ErrorBody, JsonId, ResponseBody, payload::append_payload};
-use crate::{Reply, ServerItem};
+use crate::{MessageItem, Reply, ServerItem};
 use listcast_group::{Event, EventId, GapReason, GroupName, Sequence};
 use listcast_wire::PeerId;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-/// Room for the fields of a message other than its group name and payload.
-const MESSAGE_OVERHEAD_BYTES: usize = 136;
-
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 enum EventFrame<'a> {
     Message {
-        group: &'a GroupName,
+        group: &'a str,
         sequence: Sequence,
         sender: PeerId,
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -87,11 +84,12 @@ pub fn encode_server_item(item: ServerItem<JsonId>) -> String {
 pub fn encode_event(event: &Event) -> String {
     encode_frame(&match *event {
         Event::Message { ref group, sequence, sender, ref key, ref payload } => {
-            return encode_message(
-                &EventFrame::Message { group, sequence, sender, key: key.as_deref() },
-                group,
-                payload,
+            let mut text = Vec::new();
+            write_message(
+                &MessageItem { group: group.as_str(), sequence, sender, key: key.as_deref(), payload },
+                &mut text,
             );
+            return String::from_utf8(text).expect("JSON is UTF-8");
         }
         Event::Gap { ref group, first_sequence, last_sequence, reason } => {
             EventFrame::Gap { group, first_sequence, last_sequence, reason }
@@ -102,16 +100,15 @@ pub fn encode_event(event: &Event) -> String {
     })
 }
 
-/// Appends `payload` as the last field of `frame`. The serializer would copy it and scan it for characters to escape.
-fn encode_message(frame: &EventFrame, group: &GroupName, payload: &[u8]) -> String {
-    let mut bytes = Vec::with_capacity(MESSAGE_OVERHEAD_BYTES + group.as_str().len() + payload.len().div_ceil(3) * 4);
-    serde_json::to_writer(&mut bytes, frame).expect("every frame is an object with string keys");
-    let mut text = String::from_utf8(bytes).expect("JSON is UTF-8");
+/// Appends the text frame of `message`. The payload bypasses the serializer, which would scan it for characters to escape.
+pub fn write_message(message: &MessageItem, text: &mut Vec<u8>) {
+    let MessageItem { group, sequence, sender, key, payload } = *message;
+    serde_json::to_writer(&mut *text, &EventFrame::Message { group, sequence, sender, key })
+        .expect("every frame is an object with string keys");
     text.pop();
-    text.push_str(r#","payload":""#);
-    append_payload(payload, &mut text);
-    text.push_str(r#""}"#);
-    text
+    text.extend_from_slice(br#","payload":""#);
+    append_payload(payload, text);
+    text.extend_from_slice(br#""}"#);
 }
 
 fn encode_answer(r#type: &'static str, id: JsonId, body: impl Serialize) -> String {

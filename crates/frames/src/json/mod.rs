@@ -14,7 +14,7 @@ pub use body::{
     MemberPageBody, ResponseBody, SequenceBody,
 };
 pub use decode::{DEFAULT_PAGE_MEMBERS, decode_command, parse_peer, parse_timeout};
-pub use encode::{encode_event, encode_server_item};
+pub use encode::{encode_event, encode_server_item, write_message};
 pub use operator::{PeerBody, PeerPageBody, SecretBody};
 pub use pages::{GroupPageBody, GroupSummaryBody, MessageBody, MessagePageBody, ReceiptsBody, StatePageBody};
 pub use trace::{TraceBody, TraceHopBody};

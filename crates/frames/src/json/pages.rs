@@ -1,6 +1,6 @@
 //! The JSON objects of pages of messages, receipts and groups.
 
-use super::payload::append_payload;
+use super::payload::encode_payload;
 use listcast_group::{GroupPage, GroupSummary, MessageInfo, MessagePage, Receipts, StatePage};
 use listcast_wire::PeerId;
 use serde::Serialize;
@@ -93,10 +93,11 @@ pub struct GroupPageBody {
 }
 
 fn convert_messages(messages: Vec<MessageInfo>) -> Vec<MessageBody> {
-    let convert_message = |MessageInfo { sequence, sender, key, payload }| {
-        let mut text = String::new();
-        append_payload(&payload, &mut text);
-        MessageBody { key, sequence, sender, payload: text }
+    let convert_message = |MessageInfo { sequence, sender, key, payload }| MessageBody {
+        key,
+        sequence,
+        sender,
+        payload: encode_payload(&payload),
     };
     messages.into_iter().map(convert_message).collect()
 }

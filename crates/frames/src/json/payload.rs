@@ -10,8 +10,14 @@ static ENGINE: LazyLock<base64::engine::GeneralPurpose> =
     LazyLock::new(|| base64::engine::GeneralPurpose::new(&base64::alphabet::STANDARD, PAD_INDIFFERENT));
 
 /// Appends `payload` as standard base64 with padding, which needs no escaping in a JSON string.
-pub(super) fn append_payload(payload: &[u8], text: &mut String) {
-    ENGINE.encode_string(payload, text);
+pub(super) fn append_payload(payload: &[u8], text: &mut Vec<u8>) {
+    let start = text.len();
+    text.resize(start + payload.len().div_ceil(3) * 4, 0);
+    ENGINE.encode_slice(payload, &mut text[start..]).expect("the text has room for the encoding");
+}
+
+pub(super) fn encode_payload(payload: &[u8]) -> String {
+    ENGINE.encode(payload)
 }
 
 /// Decodes standard base64, with or without padding.

@@ -11,9 +11,10 @@ use listcast_wire::Time;
 
 impl Peer {
     /// Starts an operation. [`Self::poll_completion`] returns its result with `token`, within its timeout. Before
-    /// admission and during a drain it fails at once as `unavailable`.
+    /// admission and during a drain it fails at once as `unavailable`, except that a drain takes acks.
     pub fn submit_request(&mut self, now: Time, token: u64, request: Request) {
-        match get_serving_context(&self.cluster, self.drain_phase, now) {
+        let is_ack = matches!(request.operation, listcast_group::Operation::Ack { .. });
+        match get_serving_context(&self.cluster, if is_ack { DrainPhase::Serving } else { self.drain_phase }, now) {
             Ok(context) => self.member.submit_request(&context, token, request),
             Err(mut error) => {
                 if request.session.is_some_and(|session| session.is_retry) {
@@ -24,9 +25,20 @@ impl Peer {
         }
     }
 
+    /// Returns whether [`Self::submit_request`] takes any operation.
+    pub fn is_serving(&self) -> bool {
+        get_serving_context(&self.cluster, self.drain_phase, Time::default()).is_ok()
+    }
+
     /// Returns the next finished operation.
     pub fn poll_completion(&mut self) -> Option<(u64, Result<Response, OperationError>)> {
-        self.member.poll_completion().or_else(|| self.rejections.pop_front().map(|(token, error)| (token, Err(error))))
+        while let Some((token, result)) = self.member.poll_completion() {
+            if token != super::sink::FLUSH_TOKEN {
+                return Some((token, result));
+            }
+            self.adapter.handle_completion(result);
+        }
+        self.rejections.pop_front().map(|(token, error)| (token, Err(error)))
     }
 
     /// Advances this peer's cursor in `group`, and replicates it later. It has no effect before admission.

@@ -5,6 +5,9 @@ mod drain;
 mod inspection;
 mod receive;
 mod route;
+mod sink;
+
+pub use sink::Notice;
 
 use crate::PeerOptions;
 use crate::message::FORWARD_CHANNEL_TAG;
@@ -61,6 +64,7 @@ pub struct Peer {
     /// Requests that never reached the member.
     rejections: VecDeque<(u64, OperationError)>,
     traces: Traces,
+    adapter: sink::SinkAdapter,
     malformed_frame_count: u64,
 }
 
@@ -122,6 +126,7 @@ impl Peer {
             drain_phase: DrainPhase::Serving,
             rejections: VecDeque::new(),
             traces: Traces::default(),
+            adapter: sink::SinkAdapter::default(),
             malformed_frame_count: 0,
         })
     }

@@ -1,0 +1,206 @@
+//! Checks a connection's commands and applies them to the peer.
+
+use crate::requests::{Caller, ConnectionCall};
+use crate::subscription::Subscriber;
+use crate::window::{Decision, MIN_REQUEST_BYTES, estimate_bytes};
+use crate::writer::CommandId;
+use crate::{ConnectionId, Dispatcher, Stream, reject_request};
+use listcast_auth::Role;
+use listcast_frames::{Command, MAX_CURSOR_COUNT, OperationKind, Reply, refuse_invalid, validate_timeout};
+use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence};
+use listcast_peer::Peer;
+use listcast_wire::Time;
+use std::{mem, time::Duration};
+
+/// The time for which the answer to a close frame waits for the connection's acks to be saved.
+const CLOSE_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// The share of the window that a status or a trace takes.
+const DOCUMENT_BYTES: usize = 16 << 10;
+
+enum Progress {
+    Answer(Reply),
+    /// The command has no answer, or gets it later.
+    Applied,
+    /// The command is in `waiting_command`.
+    Waiting,
+}
+
+impl<S: Stream> Dispatcher<S> {
+    /// Returns false if the command has to wait for room in the connection's window.
+    pub(crate) fn dispatch_command(
+        &mut self,
+        peer: &mut Peer,
+        now: Time,
+        id: ConnectionId,
+        command_id: CommandId,
+        command: Command,
+    ) -> bool {
+        let result = match self.apply_command(peer, now, id, &command_id, command) {
+            Ok(Progress::Waiting) => return false,
+            Ok(Progress::Applied) => return true,
+            Ok(Progress::Answer(reply)) => Ok(reply),
+            Err(error) => Err(error),
+        };
+        if let Some(connection) = self.modify_connection(id) {
+            connection.writer.push_answer(command_id, result);
+        }
+        true
+    }
+
+    pub(crate) fn handle_close_frame(&mut self, peer: &mut Peer, now: Time, id: ConnectionId) {
+        self.unsubscribe(peer, id);
+        let token = self.requests.add_caller(Caller::Close(id));
+        if self.connections.get(&id).is_some_and(|connection| connection.has_unflushed_acks) {
+            peer.flush_acks(now, token, CLOSE_FLUSH_TIMEOUT);
+        } else {
+            self.complete_command(now, token, Ok(Reply::Done));
+        }
+    }
+
+    fn apply_command(
+        &mut self,
+        peer: &mut Peer,
+        now: Time,
+        id: ConnectionId,
+        command_id: &CommandId,
+        command: Command,
+    ) -> Result<Progress, OperationError> {
+        let connection = self.connections.get_mut(&id).expect("the command was read from this connection");
+        connection.role.require(get_required_role(&command))?;
+        match command {
+            Command::Ack { group, sequence, event_id } => {
+                connection.has_unflushed_acks = true;
+                peer.record_ack(now, id, &group, sequence, event_id);
+                return Ok(Progress::Applied);
+            }
+            Command::Credit { byte_count } => {
+                self.subscribers.add_credit(id, byte_count);
+                return Ok(Progress::Applied);
+            }
+            Command::Cursors(page) => {
+                let cursors = mem::replace(&mut connection.cursors, Ok(Vec::new()));
+                connection.cursors = cursors.and_then(|cursors| append_cursors(cursors, page));
+                return Ok(Progress::Applied);
+            }
+            Command::Subscribe { mut options, subscriber_id, credit, cluster_id } => {
+                options.cursors =
+                    append_cursors(mem::replace(&mut connection.cursors, Ok(Vec::new()))?, options.cursors)?;
+                // A connection that is closing must not displace the one that its client has opened since.
+                if connection.writer.is_closed() {
+                    return Ok(Progress::Applied);
+                }
+                check_cluster_id(peer, cluster_id)?;
+                let subscriber = Subscriber::for_connection(id, command_id.clone(), subscriber_id, credit);
+                self.subscribe(peer, now, subscriber, options)?;
+            }
+            Command::Unsubscribe => self.unsubscribe(peer, id),
+            Command::Heartbeat { timeout } => {
+                if mem::replace(&mut connection.heartbeat_timeout, timeout) != timeout {
+                    self.check_time = Some(now);
+                }
+            }
+            Command::Session => {
+                let cluster_id = hex::encode(peer.get_cluster_id().unwrap_or_default());
+                return Ok(Progress::Answer(Reply::Session { id: peer.create_session(now)?, cluster_id }));
+            }
+            command => return self.start_command(peer, now, id, command_id.clone(), command),
+        }
+        Ok(Progress::Answer(Reply::Done))
+    }
+
+    /// Starts a command that is answered later, if the window has room for it.
+    fn start_command(
+        &mut self,
+        peer: &mut Peer,
+        now: Time,
+        connection_id: ConnectionId,
+        command_id: CommandId,
+        command: Command,
+    ) -> Result<Progress, OperationError> {
+        let connection = self.connections.get_mut(&connection_id).expect("the command was read from this connection");
+        let (request, byte_count) = match &command {
+            Command::Request(request) => {
+                validate_timeout(request.timeout).and(Ok((Some(request), estimate_bytes(&request.operation))))?
+            }
+            Command::FlushAcks { timeout } => validate_timeout(*timeout).and(Ok((None, MIN_REQUEST_BYTES)))?,
+            _ => (None, DOCUMENT_BYTES),
+        };
+        let kind = request.map(|request| OperationKind::from(&request.operation));
+        let has_session = request.is_some_and(|request| request.session.is_some());
+        if kind.is_some_and(|kind| kind != OperationKind::Ack) {
+            if has_session && !connection.is_interrupted && !peer.is_serving() {
+                (connection.is_interrupted, self.check_time) = (true, Some(now));
+            }
+            if connection.is_interrupted {
+                return Ok(Progress::Applied);
+            }
+        }
+        let target = request
+            .zip(peer.get_directory())
+            .map(|(request, directory)| directory.find_shard(request.group.get_hash()));
+        match connection.window.decide_request(now, target, self.requests.busy_connection_count) {
+            Decision::Submit => {}
+            Decision::Wait => {
+                connection.waiting_command = Some(Box::new((command_id, command)));
+                return Ok(Progress::Waiting);
+            }
+            Decision::Refuse => {
+                let message = "this connection has too many requests that wait for a shard which does not answer";
+                let error = OperationError::refused(ErrorCode::Overloaded, message);
+                return Err(if let Some(request) = request { reject_request(request, error) } else { error });
+            }
+        }
+        let call = ConnectionCall { connection_id, command_id, start_time: now, target, byte_count, kind, has_session };
+        let is_operator = connection.role == Role::Operator;
+        let token = self.start_call(call);
+        match command {
+            Command::Request(request) => peer.submit_request(now, token, Request { is_operator, ..request }),
+            Command::FlushAcks { timeout } => peer.flush_acks(now, token, timeout),
+            query => self.requests.queries.push_back((token, query)),
+        }
+        Ok(Progress::Applied)
+    }
+}
+
+fn get_required_role(command: &Command) -> Role {
+    match command {
+        Command::Session | Command::Heartbeat { .. } | Command::Status | Command::Cluster | Command::Trace(_) => {
+            Role::Monitor
+        }
+        Command::Request(request)
+            if matches!(
+                request.operation,
+                Operation::Describe
+                    | Operation::ListMembers { .. }
+                    | Operation::GetReceipts { .. }
+                    | Operation::ListGroups(_)
+            ) =>
+        {
+            Role::Monitor
+        }
+        _ => Role::Application,
+    }
+}
+
+fn append_cursors(
+    mut cursors: Vec<(GroupName, Sequence)>,
+    mut page: Vec<(GroupName, Sequence)>,
+) -> Result<Vec<(GroupName, Sequence)>, OperationError> {
+    if cursors.len() + page.len() > MAX_CURSOR_COUNT {
+        return Err(refuse_invalid(format!("a subscription has at most {MAX_CURSOR_COUNT} cursors")));
+    }
+    if cursors.is_empty() {
+        return Ok(page);
+    }
+    cursors.append(&mut page);
+    Ok(cursors)
+}
+
+fn check_cluster_id(peer: &Peer, expected_id: Option<String>) -> Result<(), OperationError> {
+    match expected_id.zip(peer.get_cluster_id().map(hex::encode)) {
+        Some((expected_id, cluster_id)) if !expected_id.eq_ignore_ascii_case(&cluster_id) => {
+            Err(refuse_invalid(format!("this node is in cluster {cluster_id}, but \"cluster_id\" is {expected_id:?}")))
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,74 @@
+//! Everything between a peer and its applications: WebSocket framing, requests in flight, and the subscription.
+//!
+//! A [`Dispatcher`] makes no system call and reads no clock. The node gives it sockets as [`Stream`]s, and a test gives
+//! it buffers. An embedded application's commands take the same path as those of a connection.
+//!
+//! Invariants:
+//! - A connection's commands reach the peer in the order sent, and each request gets at most one answer.
+//! - Each connection has one output buffer, which the member writes events into, so nothing overtakes.
+//! - Writing an event confirms nothing. Only the application's ack does.
+//! - A client that stops reading holds a bounded amount of memory, and loses nothing.
+//! - A connection that takes no more requests still takes acks, until its input ends.
+
+mod commands;
+mod connection;
+mod dispatcher;
+mod reader;
+mod requests;
+mod subscription;
+mod window;
+mod writer;
+
+pub use dispatcher::Dispatcher;
+pub use requests::{create_interrupted_error, reject_request};
+pub use subscription::EventQueue;
+
+use documented::DocumentedFields;
+use listcast_frames::{OperationKind, Reply, binary, binary_v1};
+use listcast_group::{OperationError, Response};
+use std::{io, time::Duration};
+
+/// Names a connection, or an embedded application's subscription.
+pub type ConnectionId = listcast_group::SubscriberId;
+/// The outcome of a command.
+pub type CommandResult = Result<Reply, OperationError>;
+/// Receives the outcome of an embedded application's command.
+pub type Callback = Box<dyn FnOnce(CommandResult) + Send + Sync>;
+/// Receives the kind, the duration and the outcome of each request of a connection.
+pub type RequestObserver = Box<dyn Fn(OperationKind, Duration, &Result<Response, OperationError>) + Send + Sync>;
+
+/// A byte stream that returns `WouldBlock` instead of waiting. Its owner then calls [`Dispatcher::handle_ready`].
+pub trait Stream {
+    /// Appends at most the spare capacity of `buffer`, and returns the number of bytes, or 0 at the end of the stream.
+    fn read_into(&mut self, buffer: &mut Vec<u8>) -> io::Result<usize>;
+    /// Writes a prefix of `bytes`, and returns its length.
+    fn write_from(&mut self, bytes: &[u8]) -> io::Result<usize>;
+    /// Returns whether the other end's machine has stopped answering. It is called every few seconds.
+    fn is_dead(&mut self) -> bool;
+}
+
+/// The encoding of a connection's messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    /// One JSON object per text message.
+    Json,
+    /// `listcast.binary.v1`.
+    BinaryV1,
+    /// The current binary subprotocol.
+    Binary,
+}
+
+impl Protocol {
+    /// The values of `Sec-WebSocket-Protocol`, in order of preference.
+    pub const SUBPROTOCOLS: [(&str, Self); 2] =
+        [(binary::SUBPROTOCOL, Self::Binary), (binary_v1::SUBPROTOCOL, Self::BinaryV1)];
+}
+
+/// The counters of a [`Dispatcher`].
+#[derive(Clone, Copy, Debug, serde::Serialize, DocumentedFields)]
+pub struct StreamStatistics {
+    /// Events written to subscribers.
+    pub events_total: u64,
+    /// Open WebSocket connections.
+    pub connections: u64,
+}

@@ -1,0 +1,192 @@
+//! The subscribers, and the sink through which the member writes their events.
+
+use crate::writer::CommandId;
+use crate::{ConnectionId, Dispatcher, Stream};
+use listcast_frames::{MessageItem, ServerItem, compute_event_cost, get_event_cost};
+use listcast_group::{ErrorCode, Event, EventRef, EventSink, OperationError, SubscribeOptions};
+use listcast_peer::Peer;
+use listcast_wire::Time;
+use smallvec::SmallVec;
+
+/// While this much of a connection's output is unwritten, it takes no event. It is small, because groups take turns
+/// only in front of it.
+const MAX_EVENT_BYTES: usize = 128 << 10;
+
+/// The buffer of an embedded application's subscription.
+pub trait EventQueue: Send + Sync {
+    /// Returns whether the queue takes an event. After `false`, the queue wakes the driver when it has room again.
+    fn has_room(&self) -> bool;
+    /// Appends an event, after [`Self::has_room`].
+    fn push_event(&mut self, event: Event);
+    /// Ends the subscription.
+    fn end_with(self: Box<Self>, error: OperationError);
+}
+
+pub(crate) struct Subscriber {
+    id: ConnectionId,
+    /// The remaining credit, which the last event may have made negative.
+    credit: i64,
+    /// Whether the member has an event that did not fit.
+    is_blocked: bool,
+    /// `None` for a connection.
+    queue: Option<Box<dyn EventQueue>>,
+    command_id: CommandId,
+    /// The `subscriber_id` with which a client replaces its own dead connection.
+    client_id: Option<u64>,
+}
+
+impl Subscriber {
+    pub fn for_connection(
+        id: ConnectionId,
+        command_id: CommandId,
+        client_id: Option<u64>,
+        credit: Option<u64>,
+    ) -> Self {
+        let credit = credit.and_then(|credit| credit.try_into().ok()).unwrap_or(i64::MAX);
+        Self { id, credit, is_blocked: false, queue: None, command_id, client_id }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Subscribers {
+    list: SmallVec<[Subscriber; 1]>,
+    pub event_count: u64,
+}
+
+impl Subscribers {
+    pub fn add_credit(&mut self, id: ConnectionId, byte_count: u64) {
+        if let Some(index) = self.find_index(id) {
+            self.list[index].credit = self.list[index].credit.saturating_add_unsigned(byte_count);
+        }
+    }
+
+    pub fn find_local_id(&self) -> Option<ConnectionId> {
+        self.list.iter().find(|subscriber| subscriber.queue.is_some()).map(|subscriber| subscriber.id)
+    }
+
+    fn find_index(&self, id: ConnectionId) -> Option<usize> {
+        self.list.iter().position(|subscriber| subscriber.id == id)
+    }
+}
+
+impl<S: Stream> Dispatcher<S> {
+    /// Starts an embedded application's subscription.
+    pub fn subscribe_locally(
+        &mut self,
+        peer: &mut Peer,
+        now: Time,
+        id: ConnectionId,
+        queue: Box<dyn EventQueue>,
+        options: SubscribeOptions,
+    ) -> Result<(), OperationError> {
+        let subscriber =
+            Subscriber { queue: Some(queue), ..Subscriber::for_connection(id, CommandId::default(), None, None) };
+        self.subscribe(peer, now, subscriber, options)
+    }
+
+    /// Ends the subscription of `id`, if it has one. Events that were not acknowledged come again in the next one.
+    pub fn unsubscribe(&mut self, peer: &mut Peer, id: ConnectionId) {
+        if let Some(index) = self.subscribers.find_index(id) {
+            self.subscribers.list.remove(index);
+            peer.remove_subscriber(id);
+        }
+    }
+
+    pub(crate) fn subscribe(
+        &mut self,
+        peer: &mut Peer,
+        now: Time,
+        subscriber: Subscriber,
+        mut options: SubscribeOptions,
+    ) -> Result<(), OperationError> {
+        let is_same_client = |other: &Subscriber| other.client_id.is_some() && other.client_id == subscriber.client_id;
+        options.takeover |= self.subscribers.list.iter().any(is_same_client);
+        peer.add_subscriber(now, subscriber.id, options)?;
+        // A connection that replaces its own subscription gets no error for the previous one.
+        self.subscribers.list.retain(|previous| previous.id != subscriber.id);
+        while let Some(previous) = self.subscribers.list.first() {
+            self.end_subscription(
+                previous.id,
+                OperationError::refused(ErrorCode::TakenOver, "another subscriber took over"),
+            );
+        }
+        self.subscribers.list.push(subscriber);
+        Ok(())
+    }
+
+    /// Tells a subscriber that the member has ended its subscription.
+    pub(crate) fn end_subscription(&mut self, id: ConnectionId, error: OperationError) {
+        let Some(index) = self.subscribers.find_index(id) else { return };
+        let subscriber = self.subscribers.list.remove(index);
+        if let Some(queue) = subscriber.queue {
+            queue.end_with(error);
+        } else if let Some(connection) = self.modify_connection(id) {
+            connection.writer.push_answer(subscriber.command_id, Err(error));
+        }
+    }
+
+    pub(crate) fn end_all_subscriptions(&mut self) {
+        while let Some(subscriber) = self.subscribers.list.first() {
+            let error = OperationError::refused(ErrorCode::Unavailable, "the node stopped or restarted");
+            self.end_subscription(subscriber.id, error);
+        }
+    }
+
+    pub(crate) fn can_resume_subscriber(&self) -> bool {
+        self.subscribers.list.iter().any(|subscriber| subscriber.is_blocked && self.has_room(subscriber))
+    }
+
+    pub(crate) fn resume_subscribers(&mut self, peer: &mut Peer) {
+        for index in 0..self.subscribers.list.len() {
+            let subscriber = &self.subscribers.list[index];
+            if subscriber.is_blocked && self.has_room(subscriber) {
+                peer.resume_subscriber(subscriber.id);
+                self.subscribers.list[index].is_blocked = false;
+            }
+        }
+    }
+
+    fn has_room(&self, subscriber: &Subscriber) -> bool {
+        if let Some(queue) = &subscriber.queue {
+            return queue.has_room();
+        }
+        let writer = self.connections.get(&subscriber.id).map(|connection| &connection.writer);
+        subscriber.credit > 0
+            && writer.is_some_and(|writer| writer.get_pending_bytes() < MAX_EVENT_BYTES && !writer.is_closed())
+    }
+
+    /// Returns the credit that the event consumes, or `None` if the connection's protocol omits it.
+    fn write_event(&mut self, id: ConnectionId, event: EventRef<'_>) -> Option<u64> {
+        let writer = &mut self.modify_connection(id)?.writer;
+        let (cost, item) = match event {
+            EventRef::Message { group, sequence, sender, key, payload } => {
+                writer.push_message(&MessageItem { group, sequence, sender, key, payload });
+                return Some(compute_event_cost(group, payload));
+            }
+            EventRef::LeftConfirmed { group, event_id } => {
+                (compute_event_cost(group, &[]), ServerItem::LeftConfirmed { group: group.parse().ok()?, event_id })
+            }
+            event => event.to_event().map(|event| (get_event_cost(&event), ServerItem::Event(event)))?,
+        };
+        let previous_bytes = writer.get_pending_bytes();
+        writer.push_item(item);
+        (writer.get_pending_bytes() > previous_bytes).then_some(cost)
+    }
+}
+
+impl<S: Stream> EventSink for Dispatcher<S> {
+    fn push_event(&mut self, id: ConnectionId, event: EventRef<'_>) -> bool {
+        let Some(index) = self.subscribers.find_index(id) else { return false };
+        if !self.has_room(&self.subscribers.list[index]) {
+            self.subscribers.list[index].is_blocked = true;
+            return false;
+        }
+        self.subscribers.event_count += 1;
+        if let Some(queue) = &mut self.subscribers.list[index].queue {
+            event.to_event().into_iter().for_each(|event| queue.push_event(event));
+        } else if let Some(cost) = self.write_event(id, event) {
+            self.subscribers.list[index].credit -= cost as i64;
+        }
+        true
+    }
+}

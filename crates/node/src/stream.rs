@@ -1,0 +1,129 @@
+//! The sockets of WebSocket connections, which an HTTP server hands to the event loop after the handshake.
+
+use crate::Node;
+use crate::inbox::Command;
+use crate::poller::Registration;
+use bytes::Bytes;
+use listcast_auth::Role;
+use listcast_connection::{CommandResult, Protocol, RequestObserver, Stream};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::pin::Pin;
+
+/// A TCP connection is dead if two checks find it waiting for an acknowledgment, with none for this long.
+const ACKNOWLEDGMENT_TIMEOUT_MILLISECONDS: u32 = 15_000;
+
+/// A connection whose WebSocket handshake is complete.
+pub struct UpgradedConnection {
+    /// A non-blocking TCP or Unix socket.
+    pub socket: OwnedFd,
+    /// The bytes that were read past the handshake.
+    pub input: Bytes,
+    /// The negotiated encoding.
+    pub protocol: Protocol,
+    /// The rights of the client's token.
+    pub role: Role,
+}
+
+/// The answer to a command that asks for a document, such as a status.
+pub type QueryFuture = Pin<Box<dyn Future<Output = CommandResult> + Send>>;
+
+/// What an HTTP server still does for the connections that it has handed over.
+pub struct ConnectionHooks {
+    /// Records the metrics of a request.
+    pub observe_request: RequestObserver,
+    /// Its future runs on the runtime that started the node.
+    pub answer_query: QueryHandler,
+}
+
+pub(crate) type QueryHandler = Box<dyn Fn(listcast_frames::Command) -> QueryFuture + Send + Sync>;
+
+impl Node {
+    /// Sets the hooks of all connections. Call it before [`Self::serve_connection`].
+    pub fn set_connection_hooks(&self, hooks: ConnectionHooks) {
+        self.push_command(Command::SetHooks(hooks));
+    }
+
+    /// Makes the node's event loop serve `connection` until either side closes it.
+    pub fn serve_connection(&self, connection: UpgradedConnection) {
+        self.push_command(Command::AddConnection(connection));
+    }
+}
+
+/// Makes no system call that is known to return `EAGAIN`.
+pub(crate) struct SocketStream {
+    registration: Registration,
+    has_input: bool,
+    has_ended: bool,
+    is_full: bool,
+    has_write_interest: bool,
+    was_unacknowledged: bool,
+}
+
+impl SocketStream {
+    pub(crate) fn new(registration: Registration) -> Self {
+        let (has_ended, is_full, has_write_interest, was_unacknowledged) = Default::default();
+        Self { registration, has_input: true, has_ended, is_full, has_write_interest, was_unacknowledged }
+    }
+
+    pub(crate) fn handle_readiness(&mut self, has_input: bool, has_ended: bool) {
+        self.has_input |= has_input;
+        self.has_ended |= has_ended;
+        self.is_full = false;
+    }
+}
+
+impl Stream for SocketStream {
+    fn read_into(&mut self, buffer: &mut Vec<u8>) -> io::Result<usize> {
+        if !std::mem::take(&mut self.has_input) && !self.has_ended {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let spare_capacity = rustix::buffer::spare_capacity(buffer);
+        let (byte_count, _) = rustix::net::recv(&self.registration.socket, spare_capacity, RecvFlags::empty())?;
+        self.has_input = buffer.len() == buffer.capacity();
+        Ok(byte_count)
+    }
+
+    fn write_from(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.is_full {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let result = rustix::net::send(&self.registration.socket, bytes, SendFlags::NOSIGNAL);
+        self.is_full = result == Err(Errno::AGAIN) || result.is_ok_and(|byte_count| byte_count < bytes.len());
+        if std::mem::replace(&mut self.has_write_interest, self.is_full) != self.is_full {
+            self.registration.set_write_interest(self.is_full)?;
+        }
+        Ok(result?)
+    }
+
+    /// Keepalives cover only an idle connection, and `TCP_USER_TIMEOUT` would also end that of a slow reader, whose
+    /// machine answers each window probe.
+    fn is_dead(&mut self) -> bool {
+        let is_unacknowledged = read_tcp_info(&self.registration.socket).is_some_and(|info| {
+            let has_unanswered_data = info.tcpi_unacked > 0 && info.tcpi_last_data_sent < info.tcpi_last_ack_recv;
+            (has_unanswered_data || info.tcpi_probes > 1)
+                && info.tcpi_last_ack_recv >= ACKNOWLEDGMENT_TIMEOUT_MILLISECONDS
+        });
+        std::mem::replace(&mut self.was_unacknowledged, is_unacknowledged) && is_unacknowledged
+    }
+}
+
+/// Returns `None` for a Unix socket.
+#[allow(unsafe_code, reason = "neither the standard library nor rustix reads TCP_INFO")]
+fn read_tcp_info(socket: &OwnedFd) -> Option<libc::tcp_info> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` has only integer fields, and the kernel writes at most `length` bytes to it.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let status = libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &mut length,
+        );
+        (status == 0).then_some(info)
+    }
+}
