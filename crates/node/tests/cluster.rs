@@ -103,7 +103,7 @@ async fn node_with_only_its_identity_or_a_damaged_log_catches_up() {
     cluster.nodes[2].abort().await.unwrap();
     fs::write(cluster.get_data_directory(2).join("shards/log-1"), "damaged").unwrap();
     cluster.restart_node(2).await;
-    assert!(cluster.get_data_directory(2).join("shards.damaged").exists());
+    wait_for_counter(&cluster.nodes[2], "storage_lost_block_count", 1).await;
 
     send_messages(&cluster.nodes[1], &group, 21..=30).await;
     for (index, sequences) in [(1, 11..=30), (2, 1..=30)] {
@@ -114,7 +114,7 @@ async fn node_with_only_its_identity_or_a_damaged_log_catches_up() {
 }
 
 #[tokio::test]
-async fn primary_whose_rows_are_damaged_while_it_runs_restarts_and_serves_nothing_wrong() {
+async fn primary_whose_rows_are_damaged_while_it_runs_is_repaired_and_serves_nothing_wrong() {
     const MESSAGE_COUNT: u64 = 2000;
     let cluster = TestCluster::start(3).await;
     let group = cluster.create_group("room").await;
@@ -131,11 +131,15 @@ async fn primary_whose_rows_are_damaged_while_it_runs_restarts_and_serves_nothin
     let index = cluster.nodes.iter().position(|node| node.peer_id() == primary_id).unwrap();
     wait_for_counter(&cluster.nodes[index], "storage_row_bytes", 2 << 20).await;
 
-    let path = cluster.get_data_directory(index).join("shards/rows.redb");
-    let file = fs::File::options().write(true).open(&path).unwrap();
-    for (block_index, block) in fs::read(&path).unwrap().chunks(256).enumerate() {
-        if block == [0xa5; 256] {
-            file.write_all_at(&[0], block_index as u64 * 256).unwrap();
+    let entries = fs::read_dir(cluster.get_data_directory(index).join("shards")).unwrap().map(Result::unwrap);
+    for path in
+        entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("segment")).map(|entry| entry.path())
+    {
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        for (block_index, block) in fs::read(&path).unwrap().chunks(256).enumerate() {
+            if block == [0xa5; 256] {
+                file.write_all_at(&[0], block_index as u64 * 256).unwrap();
+            }
         }
     }
     let mut subscription = cluster.nodes[(index + 1) % 3].subscribe(SubscribeOptions::default()).await.unwrap();
@@ -152,7 +156,7 @@ async fn primary_whose_rows_are_damaged_while_it_runs_restarts_and_serves_nothin
             next_sequence += 1;
         }
     }
-    wait_for_counter(&cluster.nodes[index], "node_restart_count", 1).await;
+    wait_for_counter(&cluster.nodes[index], "storage_lost_block_count", 1).await;
     cluster.wait_until_replicated().await;
     cluster.abort_nodes().await;
 }

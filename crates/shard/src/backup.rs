@@ -8,10 +8,8 @@ use crate::state::entry::Entry;
 use crate::transfer::IncomingTransfer;
 use bytes::Bytes;
 use listcast_directory::{Context, Epoch, LogPosition, ShardId};
+use listcast_storage::Partition;
 use listcast_wire::{Endpoint, Lane, decode};
-
-/// Parts are not acknowledged while more than this waits for a checkpoint, which bounds a transfer's memory.
-const MAX_STAGED_BYTES: u64 = 2 << 20;
 
 /// A replica's relation to the primary of one epoch.
 pub(crate) struct Backup {
@@ -49,18 +47,16 @@ impl Backup {
     }
 
     /// Starts `round` if it is new. Returns false if it is over.
-    pub fn enter_round(&mut self, disk: &mut Disk, round: u64) -> bool {
+    pub fn enter_round(&mut self, round: u64) -> bool {
         if round > self.round {
-            self.abort_transfer(disk);
+            self.abort_transfer();
             *self = Self { round, ..Self::new(self.primary, self.shard, self.epoch) };
         }
         round == self.round
     }
 
-    pub fn abort_transfer(&mut self, disk: &mut Disk) {
-        if let Some(transfer) = self.incoming.take() {
-            transfer.delete_rows(disk);
-        }
+    pub fn abort_transfer(&mut self) {
+        self.incoming = None;
         self.is_matched = false;
     }
 
@@ -80,14 +76,17 @@ impl Backup {
             ToBackup::Transfer { number, part } => self.receive_part(context, disk, number, part),
         };
         if accepted.is_none() {
-            self.abort_transfer(disk);
+            self.abort_transfer();
             let position = ToPrimary::Position(get_intact_position(copy.as_ref()));
             self.send_to_primary(environment, Lane::Control, position);
         } else if let Some(mut whole) = self.incoming.as_mut().and_then(IncomingTransfer::take_whole_copy) {
             whole.persist_by_checkpoint(disk);
-            if let Some(replaced) = copy.replace(whole) {
-                replaced.delete(disk);
+            whole.delete(disk);
+            whole.mark_all_dirty();
+            for row in whole.incoming_rows.take().into_iter().flatten() {
+                disk.storage.put_row(&row.key, row.index, &row.value);
             }
+            *copy = Some(whole);
             self.is_matched = true;
             self.incoming = None;
             environment.statistics.installed_copy_count += 1;
@@ -113,7 +112,11 @@ impl Backup {
         let new_entries = entries.into_iter().skip((last.index - previous.index) as usize);
         for bytes in new_entries {
             let entry: Entry = decode(&bytes).ok()?;
-            if is_incoming { copy.apply_entry(disk, entry, bytes) } else { copy.append_entry(disk, entry, bytes) }
+            if is_incoming {
+                copy.apply_entry(&mut *disk.storage, entry, bytes)
+            } else {
+                copy.append_entry(disk, entry, bytes)
+            }
         }
         copy.log.trim_through(trim_index);
         disk.needs_sync |= !is_incoming;
@@ -134,15 +137,13 @@ impl Backup {
     pub fn flush(&mut self, environment: &mut Environment, copy: &mut Option<ShardCopy>) -> bool {
         let (durable_index, received_index, is_waiting) = match (&mut self.incoming, copy) {
             (Some(transfer), _) => {
-                let is_waiting = environment.disk.storage.get_staged_bytes() > MAX_STAGED_BYTES;
-                environment.disk.needs_staging |= is_waiting;
                 let received_index = transfer.copy.as_ref().map_or(0, |copy| copy.log.get_last_index());
-                if !is_waiting && transfer.acked_count < transfer.part_count {
+                if transfer.acked_count < transfer.part_count {
                     transfer.acked_count = transfer.part_count;
                     let message = ToPrimary::TransferAck { part_count: transfer.part_count };
                     self.send_to_primary(environment, Lane::Data, message);
                 }
-                (0, received_index, is_waiting)
+                (0, received_index, false)
             }
             (None, Some(copy)) if self.is_matched => {
                 let durable_index = copy.poll_durable_index(&environment.disk);

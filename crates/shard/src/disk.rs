@@ -1,10 +1,13 @@
 //! The host's storage, with the bookkeeping of syncs and checkpoints that all its replicas share.
 
-use crate::state::rows::CopyId;
 use listcast_directory::ShardId;
-use listcast_storage::Storage;
+use listcast_storage::{Read, ReadId, ReadResult, Scheduler, Storage};
 use listcast_wire::{Incarnation, encode_into};
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// Distinguishes the log records of a copy from those of the one that it replaced. The halves of a split share it.
+pub(crate) type CopyId = u64;
 
 /// A record of the write-ahead log: one encoded entry of one copy.
 #[derive(Serialize, Deserialize)]
@@ -23,12 +26,8 @@ pub(crate) struct Disk {
     pub storage: Box<dyn Storage>,
     /// Whether an appended record is waited for.
     pub needs_sync: bool,
-    pub needs_checkpoint: bool,
-    /// Requests a checkpoint that is staged in steps, while other work goes on.
-    pub needs_staging: bool,
-    /// The size of the messages in memory that the next checkpoint would have to store.
-    pub unstored_bytes: usize,
-    started_checkpoint_count: u64,
+    pub scheduler: Scheduler,
+    finished_reads: VecDeque<(ReadId, ReadResult)>,
     created_copy_count: u64,
     record_buffer: Vec<u8>,
 }
@@ -38,10 +37,8 @@ impl Disk {
         Self {
             storage,
             needs_sync: false,
-            needs_checkpoint: false,
-            needs_staging: false,
-            unstored_bytes: 0,
-            started_checkpoint_count: 0,
+            scheduler: Scheduler::default(),
+            finished_reads: VecDeque::new(),
             created_copy_count: 0,
             record_buffer: Vec::new(),
         }
@@ -55,22 +52,25 @@ impl Disk {
         self.storage.append_record(&self.record_buffer)
     }
 
-    /// Returns the completed checkpoint count at which the present state is durable.
-    pub fn request_checkpoint(&mut self) -> u64 {
-        self.needs_checkpoint = true;
-        self.started_checkpoint_count + 1
+    /// Waits for the storage thread. The results of other reads are kept for [`Disk::poll_read`].
+    pub fn read_blocking(&mut self, read: Read, max_bytes: usize) -> ReadResult {
+        let id = self.storage.start_read(read, max_bytes);
+        loop {
+            match self.storage.poll_read() {
+                Some((finished_id, result)) if finished_id == id => return result,
+                Some(finished) => self.finished_reads.push_back(finished),
+                None => std::thread::yield_now(),
+            }
+        }
     }
 
-    /// With `is_receiving_copy`, the checkpoint is urgent even if nothing waits yet: the copy will before it ends.
-    pub fn start_checkpoint(&mut self, is_receiving_copy: bool) {
-        self.storage.set_checkpoint_urgency(self.needs_checkpoint || is_receiving_copy);
-        self.storage.start_checkpoint();
-        self.started_checkpoint_count += 1;
-        (self.needs_checkpoint, self.needs_staging) = (false, false);
+    #[allow(dead_code)]
+    pub fn poll_read(&mut self) -> Option<(ReadId, ReadResult)> {
+        self.finished_reads.pop_front().or_else(|| self.storage.poll_read())
     }
 
     pub fn get_completed_checkpoint_count(&self) -> u64 {
-        self.started_checkpoint_count - u64::from(self.storage.is_checkpoint_running())
+        self.scheduler.get_completed_count(&*self.storage)
     }
 
     /// Returns an ID that no row or record of this or an earlier run has.

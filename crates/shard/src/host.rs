@@ -7,15 +7,13 @@ use crate::outbox::{Environment, MulticastSource, ShardOutput};
 use crate::pacing::OutputPacer;
 use crate::replica::{Replica, Role, get_routing_group, redirect_message};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_replica_key};
-use crate::staging::{CheckpointLimits, Staging};
-use crate::state::copy::ShardCopy;
 use crate::state::persistence::load_copies;
 use crate::state::rows::decode_row;
 use bytes::Bytes;
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate, ShardDirective, ShardId};
 use listcast_group::protocol::{Broadcast, CursorReport, ToShard};
-use listcast_storage::{Storage, StorageError, StorageHealth};
+use listcast_storage::{LogItem, Storage, StorageError, StorageHealth};
 use listcast_wire::{Endpoint, PeerId, Time, Timers, decode};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
@@ -24,8 +22,6 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 const ACTIVITY_DURATION: Duration = Duration::from_millis(50);
-/// On a full disk, deletions free space only at a checkpoint, so those come this often.
-const FULL_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The entries of each shard that a restart keeps for followers.
 const REPLAYED_TAIL_COUNT: u64 = 4096;
 
@@ -85,12 +81,6 @@ pub struct ShardHost {
     disk_progress: (u64, u64),
     /// By the bytes of the key. As integers, keys differ only in their high bits, and all collide in the hash table.
     timers: Timers<[u8; 8]>,
-    last_checkpoint_time: Time,
-    /// When a full disk is due for a checkpoint.
-    checkpoint_deadline: Option<Time>,
-    /// `None` from the start of a checkpoint's staging to its completion.
-    checkpoint_limits: Option<CheckpointLimits>,
-    staging: Option<Staging>,
     pacer: OutputPacer,
     is_drained: bool,
     /// Until when this host counts as an active primary, and as an active replica of any kind.
@@ -101,20 +91,19 @@ pub struct ShardHost {
 impl ShardHost {
     /// Loads the copies of the last checkpoint and replays the log. No copy has a role until a primary contacts it.
     pub fn open(mut storage: Box<dyn Storage>) -> Result<Self, StorageError> {
-        let (mut log_bytes, mut record_ends) = (Vec::new(), Vec::new());
-        storage.replay_log(&mut |_, record| {
-            log_bytes.extend_from_slice(record);
-            record_ends.push(log_bytes.len());
-        })?;
         let mut table = ReplicaTable::default();
         for copy in load_copies(&mut *storage)? {
             table.insert_replica(Replica::new(copy.shard, Some(copy)));
         }
+        let mut result = Ok(());
+        storage.replay_log(&mut |storage, item| match item {
+            LogItem::Record(record) => {
+                result = result.clone().and_then(|()| replay_record(&mut table, storage, record))
+            }
+            LogItem::Lost => table.iter_copies_mut().for_each(|copy| copy.is_damaged = true),
+        })?;
+        result?;
         let mut disk = Disk::new(storage);
-        let mut start = 0;
-        for end in record_ends {
-            replay_record(&mut table, &mut disk, &log_bytes[std::mem::replace(&mut start, end)..end])?;
-        }
         for copy in table.iter_copies_mut() {
             copy.finish_replay(&mut disk);
         }
@@ -133,10 +122,6 @@ impl ShardHost {
             waiting: Vec::new(),
             disk_progress: (0, 0),
             timers: Timers::default(),
-            last_checkpoint_time: Time::default(),
-            checkpoint_deadline: None,
-            checkpoint_limits: None,
-            staging: None,
             pacer: OutputPacer::default(),
             is_drained: false,
             primary_active_until: Time::default(),
@@ -240,11 +225,8 @@ impl ShardHost {
     fn split_ancestor(&mut self, context: &Context, shard: ShardId) {
         if let Some(ancestor) = self.table.find_ancestor(shard) {
             let hash_range = ancestor.shard.get_hash_range();
-            let has_copy = ancestor.copy.is_some();
             ancestor.end_role(context, &mut self.environment);
             self.table.split_down_to(shard);
-            // The groups of each upper half need new records, which an urgent checkpoint would stage in one step.
-            self.environment.disk.needs_staging |= has_copy;
             self.touched.extend(self.table.replicas.range(hash_range).map(|(key, _)| *key));
         }
     }
@@ -294,40 +276,9 @@ impl ShardHost {
         if std::mem::take(&mut disk.needs_sync) {
             disk.storage.start_sync();
         }
-        disk.storage.set_unstaged_bytes(disk.unstored_bytes as u64);
-        let pending_bytes = disk.storage.get_staged_bytes() + disk.unstored_bytes as u64;
-        let is_full = disk.storage.get_health() == StorageHealth::Full;
-        // A changed group may have acknowledged messages that only a checkpoint trims.
-        let can_shrink = |copy: &ShardCopy| !copy.dirty_groups.is_empty() || copy.get_reclaimable_bytes().is_some();
-        let can_free_space = is_full
-            && !disk.storage.is_checkpoint_running()
-            && (pending_bytes > 0 || self.table.iter_copies().any(can_shrink));
-        self.checkpoint_deadline = can_free_space.then(|| self.last_checkpoint_time + FULL_CHECKPOINT_INTERVAL);
-        if disk.storage.is_checkpoint_running() {
-            return;
-        }
-        let must_free_space = self.checkpoint_deadline.take_if(|deadline| *deadline <= now).is_some();
-        // One copy per checkpoint bounds the pause, and the space that the row store needs before it frees any.
-        if must_free_space
-            && let Some(copy) = self.table.iter_copies_mut().max_by_key(|copy| copy.get_reclaimable_bytes())
-            && copy.get_reclaimable_bytes().is_some()
-        {
-            copy.rewrite_group_log(disk);
-        }
-        let is_urgent = disk.needs_checkpoint || must_free_space;
-        if self.staging.is_none() {
-            let create_limits =
-                || CheckpointLimits::new(&self.table, FxBuildHasher.hash_one((context.local_id, now.0)));
-            let limits = self.checkpoint_limits.get_or_insert_with(create_limits);
-            if is_urgent || disk.needs_staging || limits.poll_due(now, disk) {
-                self.staging = Some(Staging::start(now, &mut self.table, disk, limits));
-                self.checkpoint_limits = None;
-            }
-        }
-        if is_urgent || self.staging.as_mut().is_some_and(|staging| staging.run_step(now, &mut self.table, disk)) {
-            self.table.replicas.values_mut().for_each(|replica| replica.stage_checkpoint(disk));
-            disk.start_checkpoint(self.table.replicas.values().any(|replica| replica.is_receiving_copy()));
-            (self.last_checkpoint_time, self.checkpoint_deadline, self.staging) = (now, None, None);
+        let unstored_bytes = self.table.iter_copies().map(|copy| copy.unstored_bytes as u64).sum();
+        let seed = FxBuildHasher.hash_one((context.local_id, now.0));
+        if disk.scheduler.run(now, seed, &mut *disk.storage, unstored_bytes, self.table.iter_copies_mut()) {
             self.environment.statistics.checkpoint_count += 1;
             self.touched.append(&mut self.waiting);
         }
@@ -340,9 +291,7 @@ impl ShardHost {
 
     /// Returns when [`ShardHost::flush`] must run next.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let step_time = self.staging.as_ref().map(|staging| staging.next_step_time);
-        let deferral_end = self.checkpoint_limits.as_ref().and_then(|limits| limits.deadline);
-        [self.timers.get_earliest(), self.checkpoint_deadline, deferral_end, step_time, self.pacer.poll_timeout()]
+        [self.timers.get_earliest(), self.environment.disk.scheduler.poll_timeout(), self.pacer.poll_timeout()]
             .into_iter()
             .flatten()
             .min()
@@ -350,8 +299,7 @@ impl ShardHost {
 
     /// Returns whether progress of the storage can give [`ShardHost::flush`] work.
     pub fn is_waiting_for_disk(&self) -> bool {
-        let disk = &self.environment.disk;
-        !self.waiting.is_empty() || disk.needs_checkpoint || disk.needs_staging || disk.storage.is_checkpoint_running()
+        !self.table.replicas.is_empty()
     }
 
     /// Returns the role in which this host has recently received messages.
@@ -399,13 +347,13 @@ impl ShardHost {
     }
 }
 
-fn replay_record(table: &mut ReplicaTable, disk: &mut Disk, bytes: &[u8]) -> Result<(), StorageError> {
+fn replay_record(table: &mut ReplicaTable, storage: &mut dyn Storage, bytes: &[u8]) -> Result<(), StorageError> {
     let record: LogRecord = decode(bytes).map_err(|error| StorageError(error.to_string()))?;
     table.split_down_to(record.shard);
     let copy = table.find_by_hash(get_replica_key(record.shard)).and_then(|replica| replica.copy.as_mut());
     // A record of another copy belongs to one that was installed, but whose checkpoint did not complete.
     if let Some(copy) = copy.filter(|copy| copy.id == record.copy_id && copy.shard == record.shard) {
-        copy.apply_entry(disk, decode_row(record.entry)?, Bytes::copy_from_slice(record.entry));
+        copy.apply_entry(storage, decode_row(record.entry)?, Bytes::copy_from_slice(record.entry));
         copy.log.trim_through(copy.log.get_last_index().saturating_sub(REPLAYED_TAIL_COUNT));
     }
     Ok(())

@@ -21,7 +21,6 @@ mod primary;
 mod replica;
 mod replica_table;
 mod service;
-mod staging;
 mod state;
 mod transfer;
 

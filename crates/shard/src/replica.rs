@@ -1,7 +1,6 @@
 //! One shard on one host: its copy, the epoch that it has promised, and its role in that epoch.
 
 use crate::backup::Backup;
-use crate::disk::Disk;
 use crate::message::{Body, ToBackup, ToPrimary};
 use crate::outbox::Environment;
 use crate::primary::{LogHandle, Primary};
@@ -76,9 +75,7 @@ impl Replica {
     }
 
     pub fn end_role(&mut self, context: &Context, environment: &mut Environment) {
-        if let Role::Backup(mut backup) = std::mem::replace(&mut self.role, Role::Idle) {
-            backup.abort_transfer(&mut environment.disk);
-        }
+        self.role = Role::Idle;
         if let Some(service) = self.service.take() {
             service.handle_deposition(context, environment, self.appointee);
         }
@@ -139,7 +136,7 @@ impl Replica {
                 }
                 if let Role::Backup(backup) = &mut self.role
                     && backup.primary == from
-                    && backup.enter_round(&mut environment.disk, round)
+                    && backup.enter_round(round)
                 {
                     self.inquiry_deadline = None;
                     match message {
@@ -267,19 +264,10 @@ impl Replica {
         [primary.poll_timeout(), service_timeout, self.inquiry_deadline].into_iter().flatten().min()
     }
 
-    pub fn is_receiving_copy(&self) -> bool {
-        matches!(&self.role, Role::Backup(backup) if backup.incoming.is_some())
-    }
-
     /// Returns the copy, and the one that is being received.
     pub fn iter_copies(&mut self) -> impl Iterator<Item = &mut ShardCopy> {
         let incoming = if let Role::Backup(backup) = &mut self.role { backup.incoming.as_mut() } else { None };
         self.copy.iter_mut().chain(incoming.and_then(|transfer| transfer.copy.as_mut()))
-    }
-
-    pub fn stage_checkpoint(&mut self, disk: &mut Disk) {
-        self.iter_copies().for_each(|copy| _ = copy.stage_groups(disk, usize::MAX));
-        self.copy.iter_mut().for_each(|copy| copy.stage_header(disk));
     }
 }
 

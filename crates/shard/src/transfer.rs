@@ -4,17 +4,11 @@
 
 use crate::disk::Disk;
 use crate::message::TransferPart;
-use crate::state::blocks::{put_messages, read_messages};
 use crate::state::copy::ShardCopy;
-use crate::state::group::StoredMessage;
-use crate::state::rows::{self, Table};
-use crate::state::snapshot::{MessageRange, Snapshot, apply_batch};
+use crate::state::snapshot::{Snapshot, apply_batch};
 use bytes::Bytes;
 use listcast_directory::{Context, ShardId};
-use listcast_group::Sequence;
-use listcast_storage::{Row, StorageError};
-use listcast_wire::{decode, encode};
-use std::collections::{BTreeMap, VecDeque};
+use listcast_storage::{Partition, Read, Region, Row, StorageError};
 
 pub(crate) const PART_BYTES: usize = 64 << 10;
 /// A batch of the state ends with the group that reaches this size, so most batches are one part.
@@ -30,23 +24,21 @@ pub(crate) struct OutgoingTransfer {
     /// The part of the current batch that is still to send.
     batch: Bytes,
     state_part_count: u64,
-    /// The message ranges that are still to send.
-    ranges: Vec<MessageRange>,
-    /// The key ranges that are still to send.
-    key_ranges: Vec<(Vec<u8>, Vec<u8>)>,
+    /// The rows that are still to send.
+    regions: Vec<Region>,
     is_end_sent: bool,
     sent_count: u64,
     acked_count: u64,
 }
 
 impl OutgoingTransfer {
-    pub fn new(copy: &mut ShardCopy) -> Self {
+    pub fn new(copy: &mut ShardCopy, disk: &mut Disk) -> Self {
+        while copy.stage_change(&mut *disk.storage) {}
         Self {
             snapshot: Some(Snapshot::new(copy, BATCH_BYTES)),
             batch: Bytes::new(),
             state_part_count: 0,
-            ranges: Vec::new(),
-            key_ranges: Table::DISK_ONLY.map(|table| table.get_key_range(copy.id, copy.shard)).into(),
+            regions: vec![Region { keys: copy.get_keys(), indexes: 0..=copy.log.get_last_index() }],
             is_end_sent: false,
             sent_count: 0,
             acked_count: 0,
@@ -83,7 +75,7 @@ impl OutgoingTransfer {
             return Ok(None);
         }
         let part = if self.is_state_sent() {
-            let rows = self.read_rows(copy, disk)?;
+            let rows = self.read_rows(disk)?;
             self.is_end_sent = rows.is_empty();
             if self.is_end_sent {
                 TransferPart::End { index: copy.log.get_last_index() }
@@ -99,54 +91,27 @@ impl OutgoingTransfer {
 
     fn take_state_part(&mut self, copy: &ShardCopy) -> TransferPart {
         if let Some(snapshot) = self.snapshot.as_mut().filter(|_| self.batch.is_empty()) {
-            let (batch, ranges) = snapshot.take_batch(copy);
-            self.batch = batch;
-            if let Some(ranges) = ranges {
-                (self.snapshot, self.ranges) = (None, ranges);
-            }
+            let is_last;
+            (self.batch, is_last) = snapshot.take_batch(copy);
+            self.snapshot.take_if(|_| is_last);
         }
         self.state_part_count += 1;
         let bytes = self.batch.split_to(self.batch.len().min(PART_BYTES));
         TransferPart::State { bytes, is_last: self.batch.is_empty() }
     }
 
-    fn read_rows(&mut self, copy: &mut ShardCopy, disk: &mut Disk) -> Result<Vec<Row>, StorageError> {
-        let (mut rows, mut total_bytes) = (Vec::new(), 0);
-        while total_bytes < PART_BYTES && !(self.ranges.is_empty() && self.key_ranges.is_empty()) {
-            let max_bytes = PART_BYTES - total_bytes;
-            let batch = match self.ranges.pop() {
-                Some(range) => self.read_message_rows(copy, disk, range, max_bytes)?,
-                None => self.read_other_rows(disk, max_bytes)?,
-            };
-            total_bytes += batch.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
-            rows.extend(batch);
+    fn read_rows(&mut self, disk: &mut Disk) -> Result<Vec<Row>, StorageError> {
+        while let Some(region) = self.regions.pop() {
+            let result = disk.read_blocking(Read::Scan(region.clone()), PART_BYTES);
+            if !result.is_complete {
+                return Err(StorageError("some rows are in a damaged block".into()));
+            }
+            self.regions.extend(region.subtract(&result.covered).into_iter().rev());
+            if !result.rows.is_empty() {
+                return Ok(result.rows);
+            }
         }
-        Ok(rows)
-    }
-
-    /// Reads the start of what is still owed in a range, and queues the rest of the range.
-    fn read_message_rows(
-        &mut self,
-        copy: &mut ShardCopy,
-        disk: &mut Disk,
-        (name, first, last): MessageRange,
-        max_bytes: usize,
-    ) -> Result<Vec<Row>, StorageError> {
-        copy.trim_group(disk, &name);
-        let Some(group) = copy.groups.get(&name) else { return Ok(Vec::new()) };
-        let mut overlaps = group.retained.iter().map(|range| (range.0.max(first), range.1.min(last)));
-        let Some(range) = overlaps.find(|(first, last)| first <= last) else { return Ok(Vec::new()) };
-        let messages = read_messages(&*disk.storage, copy.id, (&name, group), range, max_bytes)?;
-        self.ranges.push((name.clone(), range.0 + messages.len() as u64, last));
-        let get_key = |sequence: Sequence| rows::get_message_key(copy.id, &name, sequence).into();
-        Ok(messages.iter().map(|stored| (get_key(stored.message.sequence), encode(stored))).collect())
-    }
-
-    fn read_other_rows(&mut self, disk: &Disk, max_bytes: usize) -> Result<Vec<Row>, StorageError> {
-        let Some((first_key, last_key)) = self.key_ranges.pop() else { return Ok(Vec::new()) };
-        let rows = disk.storage.scan_rows(&first_key, &last_key, max_bytes)?;
-        self.key_ranges.extend(rows.last().map(|(key, _)| (rows::get_next_key(key), last_key)));
-        Ok(rows)
+        Ok(Vec::new())
     }
 }
 
@@ -172,45 +137,24 @@ impl IncomingTransfer {
         shard: ShardId,
         part: TransferPart,
     ) -> Option<()> {
-        match (part, &self.copy) {
+        match (part, &mut self.copy) {
             (TransferPart::State { bytes, is_last }, None) => {
                 self.batch.extend_from_slice(&bytes);
                 if is_last {
                     let copy_id = self.partial_copy.as_ref().map(|copy| copy.id);
                     let copy_id = copy_id.unwrap_or_else(|| disk.create_copy_id(context.local.incarnation));
-                    if apply_batch(&mut self.partial_copy, disk, (shard, copy_id), &std::mem::take(&mut self.batch))? {
-                        self.copy = self.partial_copy.take();
+                    if apply_batch(&mut self.partial_copy, (shard, copy_id), &std::mem::take(&mut self.batch))? {
+                        self.copy =
+                            self.partial_copy.take().map(|copy| ShardCopy { incoming_rows: Some(Vec::new()), ..copy });
                     }
                 }
             }
-            (TransferPart::Rows(rows), Some(copy)) => {
-                // Messages arrive one per row. As blocks they cost a checkpoint much less.
-                let mut messages = BTreeMap::<_, VecDeque<StoredMessage>>::new();
-                for (key, value) in rows {
-                    let (table, name, suffix) = rows::parse_key(&key)?;
-                    if table != Table::MESSAGES {
-                        disk.storage.put_row(&table.get_key(copy.id, &name, suffix), value);
-                        continue;
-                    }
-                    let stored: StoredMessage = decode(&value).ok()?;
-                    if copy.groups.get(&name).is_some_and(|group| group.is_retained(stored.message.sequence)) {
-                        messages.entry(name).or_default().push_back(stored);
-                    }
-                }
-                for (name, messages) in messages {
-                    put_messages(&mut *disk.storage, copy.id, &name, messages);
-                }
-            }
+            (TransferPart::Rows(rows), Some(copy)) => copy.incoming_rows.as_mut()?.extend(rows),
             (TransferPart::End { index }, Some(_)) => self.end_index = Some(index),
             _ => return None,
         }
         self.part_count += 1;
         Some(())
-    }
-
-    /// Stages the deletion of the rows that have arrived.
-    pub fn delete_rows(self, disk: &mut Disk) {
-        self.copy.or(self.partial_copy).into_iter().for_each(|copy| copy.delete(disk));
     }
 
     /// Returns the copy once it is whole.

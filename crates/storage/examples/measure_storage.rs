@@ -36,7 +36,7 @@ fn measure_workload(
         for row_index in sync_index * rows_per_sync..(sync_index + 1) * rows_per_sync {
             // Appends to 1,000 key ranges in turn, as messages of many groups do.
             let key = [(row_index % 1000).to_be_bytes(), row_index.to_be_bytes()].concat();
-            storage.put_row(&key, RECORD.to_vec().into());
+            storage.put_row(&key, row_index as u64, &RECORD);
         }
         if (storage.get_log_bytes() >= 8 << 20 || storage.get_staged_bytes() >= 1 << 20)
             && !storage.is_checkpoint_running()

@@ -1,21 +1,37 @@
-//! Durable storage: a write-ahead log, and an ordered key-value store that changes only at checkpoints.
+//! Durable storage: a write-ahead log, and immutable segments of state and rows that change only at checkpoints.
 //!
-//! The state machines use the [`Storage`] trait. `FileStorage` (feature `file`) implements it on real files, and
-//! [`MemoryStorage`] in memory, with faults.
+//! The state machines use the [`Storage`] trait. `FileStorage` (feature `file`) and [`MemoryStorage`] run the same
+//! engine, on real files and in memory. `docs/disk-format.md` describes the files.
 //!
 //! Invariants:
-//! - Nothing is reported as durable before a sync of it has succeeded.
-//! - A reopened storage holds one checkpoint and a prefix of the log after it, or nothing at all. It never holds rows
-//!   and records that did not exist together.
-//! - No method waits for a write, and no byte on the disk causes a panic.
+//! - Nothing is reported as durable before a sync of it has succeeded, in a file that the directory still names.
+//! - Every answer rests on verified bytes, and so does every absence. What cannot be verified is reported as lost.
+//! - Damage costs the damaged block, not the storage.
+//! - After the start no method waits for the disk, and no byte on the disk causes a panic.
 
+mod directory;
+mod engine;
 #[cfg(feature = "file")]
 mod file;
+mod image;
+mod import;
+mod integrity;
 mod interface;
 mod memory;
-pub mod next;
+mod region;
+mod scheduler;
+mod segment;
+mod store;
 
+pub use engine::EngineStatistics;
 #[cfg(feature = "file")]
-pub use file::{FileStorage, FileStorageOptions, OpenError, StorageMonitor};
-pub use interface::{Row, Storage, StorageError, StorageHealth};
-pub use memory::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage};
+pub use file::{FileStorage, FileStorageOptions, OpenError, StorageMonitor, import_version_1};
+pub use image::{DiskImage, FileFault};
+pub use import::{Conversion, ImportTarget, RowVisitor, Version1Storage, copy_unchanged};
+pub use interface::{
+    Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Row, Space, StateItem, Storage, StorageError,
+    StorageHealth,
+};
+pub use memory::{CrashOutcome, MemoryDisk, MemoryStorage};
+pub use region::{KeyRange, Region};
+pub use scheduler::{Partition, Scheduler};

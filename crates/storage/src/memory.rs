@@ -1,42 +1,14 @@
-//! An in-memory [`Storage`] with fault injection, for tests and the simulator.
-//!
-//! It takes every liberty that the contract allows: deleted rows stay visible until their checkpoint completes, and
-//! a crash keeps as few or as many unsynced records as the driver chooses.
+//! A [`crate::Storage`] in memory with fault injection, for tests and the simulator. It runs the real engine.
 
-use std::collections::BTreeMap;
-use std::ops::Bound;
+use crate::directory::Directory;
+use crate::engine::{Command, Engine, EngineStatistics, Event};
+use crate::image::{DiskImage, FileFault, MemoryDirectory};
+use crate::store::{Backend, Progress, Store, StoredRecord};
+use crate::{StateItem, StorageError};
+use bytes::Bytes;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use bytes::Bytes;
-
-use crate::{Row, Storage, StorageError, StorageHealth};
-
-type Rows = BTreeMap<Bytes, Bytes>;
-
-/// The contents of a disk: what a restarted process finds. The default is an empty disk.
-#[derive(Clone, Debug, Default)]
-pub struct DiskImage {
-    rows: Rows,
-    records: Vec<Bytes>,
-}
-
-impl DiskImage {
-    /// Returns the number of log records.
-    pub fn record_count(&self) -> usize {
-        self.records.len()
-    }
-
-    /// Returns the total size of the keys, values and log records.
-    pub fn byte_count(&self) -> usize {
-        let row_bytes: usize = self.rows.iter().map(|(key, value)| key.len() + value.len()).sum();
-        row_bytes + self.records.iter().map(Bytes::len).sum::<usize>()
-    }
-
-    /// Keeps only the first `record_count` log records, durable or not.
-    pub fn truncate_log(&mut self, record_count: usize) {
-        self.records.truncate(record_count);
-    }
-}
+const INFALLIBLE: &str = "files in memory do not fail";
 
 /// Which incomplete writes reach the disk in a crash. The default is none of them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,59 +24,23 @@ impl CrashOutcome {
     pub const KEEP_ALL: Self = Self { kept_unsynced_count: usize::MAX, is_checkpoint_applied: true };
 }
 
-#[derive(Debug)]
-enum RowChange {
-    Put(Bytes, Bytes),
-    Delete(Bytes, Bytes),
-}
-
-impl RowChange {
-    fn apply_to(&self, rows: &mut Rows) {
-        match self {
-            Self::Put(key, value) => {
-                rows.insert(key.clone(), value.clone());
-            }
-            Self::Delete(first_key, last_key) => {
-                let keys: Vec<Bytes> = iter_range(rows, first_key, last_key).map(|(key, _)| key.clone()).collect();
-                for key in keys {
-                    rows.remove(&key);
-                }
-            }
-        }
-    }
-}
-
-fn iter_range<'a>(rows: &'a Rows, first_key: &[u8], last_key: &[u8]) -> impl Iterator<Item = (&'a Bytes, &'a Bytes)> {
-    let bounds = (Bound::Included(first_key), Bound::Included(last_key));
-    (first_key <= last_key).then(|| rows.range::<[u8], _>(bounds)).into_iter().flatten()
-}
-
-#[derive(Debug)]
-struct Checkpoint {
-    changes: Vec<RowChange>,
-    /// The length of the log prefix that the checkpoint discards.
-    discarded_count: usize,
-    /// The value of `DiskState::appended_count` when the checkpoint started.
-    appended_count: u64,
-}
-
-#[derive(Debug, Default)]
+#[derive(Clone, Default)]
 struct DiskState {
-    /// The rows of the last completed checkpoint and all later records, durable or not.
-    image: DiskImage,
-    /// `image.rows` plus the puts of the running checkpoint and the staged ones.
-    visible_rows: Rows,
-    staged_changes: Vec<RowChange>,
-    staged_bytes: u64,
-    checkpoint: Option<Checkpoint>,
-    log_bytes: u64,
+    engine: Engine<MemoryDirectory>,
+    /// All records after the last completed checkpoint, durable or not.
+    records: Vec<StoredRecord>,
+    run_count: u64,
+    is_replayed: bool,
+    /// The length of the log prefix that the running checkpoint discards, and `appended_count` at its start.
+    checkpoint: Option<(usize, u64)>,
     appended_count: u64,
     sync_target: u64,
     durable_count: u64,
+    quota_bytes: Option<u64>,
     is_automatic: bool,
     is_full: bool,
     has_read_errors: bool,
-    size_shift: u32,
+    are_reads_deferred: bool,
 }
 
 impl DiskState {
@@ -112,28 +48,41 @@ impl DiskState {
         if self.has_read_errors { Err(StorageError("injected read error".to_owned())) } else { Ok(()) }
     }
 
+    fn run_engine(&mut self) {
+        self.engine.run_commands().expect(INFALLIBLE);
+        while self.engine.step_compaction().expect(INFALLIBLE) {}
+    }
+
     fn complete_checkpoint(&mut self) {
-        let Some(checkpoint) = self.checkpoint.take() else { return };
-        for change in &checkpoint.changes {
-            change.apply_to(&mut self.image.rows);
-            change.apply_to(&mut self.visible_rows);
-        }
-        for change in self.staged_changes.iter().filter(|change| matches!(change, RowChange::Put(..))) {
-            change.apply_to(&mut self.visible_rows);
-        }
-        self.image.records.drain(..checkpoint.discarded_count);
-        self.durable_count = self.durable_count.max(checkpoint.appended_count);
+        let Some((discarded_count, appended_count)) = self.checkpoint.take() else { return };
+        self.engine.commands.push_back(Command::SetFirstFrame(0));
+        self.run_engine();
+        while self.engine.step_checkpoint().expect(INFALLIBLE) {}
+        self.records.drain(..discarded_count);
+        self.durable_count = self.durable_count.max(appended_count);
     }
 
     fn complete_writes(&mut self) {
         self.durable_count = self.sync_target;
         self.complete_checkpoint();
     }
+
+    fn capture_image(&self, kept_unsynced_count: usize) -> DiskImage {
+        let lost_count = ((self.appended_count - self.durable_count) as usize).saturating_sub(kept_unsynced_count);
+        let records = self.records[..self.records.len().saturating_sub(lost_count)].to_vec();
+        DiskImage { directory: self.engine.directory.clone(), records, run_count: self.run_count + 1 }
+    }
 }
 
 /// The driver's handle to a [`MemoryStorage`]: it completes writes and injects faults.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct MemoryDisk(Arc<Mutex<DiskState>>);
+
+impl std::fmt::Debug for MemoryDisk {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("MemoryDisk").finish_non_exhaustive()
+    }
+}
 
 impl MemoryDisk {
     fn lock_state(&self) -> MutexGuard<'_, DiskState> {
@@ -170,47 +119,134 @@ impl MemoryDisk {
         had_pending_writes
     }
 
+    /// Sets whether reads and the steps of compactions wait for [`MemoryDisk::complete_reads`]. At first they do not.
+    pub fn set_reads_deferred(&self, are_reads_deferred: bool) {
+        self.lock_state().are_reads_deferred = are_reads_deferred;
+    }
+
+    /// Returns whether [`MemoryDisk::complete_reads`] has work.
+    pub fn has_pending_reads(&self) -> bool {
+        !self.lock_state().engine.commands.is_empty()
+    }
+
+    /// Completes the started reads, and runs a compaction until it needs an answer.
+    pub fn complete_reads(&self) {
+        self.lock_state().run_engine();
+    }
+
     /// Returns the number of appended records that are not durable.
     pub fn get_unsynced_count(&self) -> usize {
         let state = self.lock_state();
         (state.appended_count - state.durable_count) as usize
     }
 
+    /// Returns the engine's counters.
+    pub fn get_statistics(&self) -> EngineStatistics {
+        self.lock_state().engine.statistics
+    }
+
     /// Returns what a crash at this instant would leave on the disk. The storage itself is not affected.
     pub fn capture_image(&self, outcome: CrashOutcome) -> DiskImage {
         let state = self.lock_state();
-        let mut image = state.image.clone();
-        if let Some(checkpoint) = state.checkpoint.as_ref().filter(|_| outcome.is_checkpoint_applied) {
-            checkpoint.changes.iter().for_each(|change| change.apply_to(&mut image.rows));
-            image.records.drain(..checkpoint.discarded_count);
+        if state.checkpoint.is_none() || !outcome.is_checkpoint_applied {
+            return state.capture_image(outcome.kept_unsynced_count);
         }
-        let unsynced_count = (state.appended_count - state.durable_count) as usize;
-        let lost_count = unsynced_count.saturating_sub(outcome.kept_unsynced_count);
-        image.truncate_log(image.record_count().saturating_sub(lost_count));
-        image
+        let mut state = state.clone();
+        state.complete_checkpoint();
+        state.capture_image(outcome.kept_unsynced_count)
     }
 
-    /// Sets whether [`Storage::get_health`] reports [`StorageHealth::Full`]. The driver decides if writes complete.
+    /// Damages a segment or a manifest under the running storage. `random_number` selects the bytes.
+    pub fn inject_fault(&self, fault: FileFault, random_number: u64) {
+        self.lock_state().engine.directory.inject_fault(fault, random_number);
+    }
+
+    /// Runs one pass of the scrub.
+    pub fn scrub_files(&self) {
+        let mut state = self.lock_state();
+        if !state.engine.directory.is_empty() {
+            while state.engine.scrub_block().expect(INFALLIBLE).is_some() {}
+            state.run_engine();
+        }
+    }
+
+    /// Sets whether the storage reports that it is full. The driver decides if writes complete.
     pub fn set_full(&self, is_full: bool) {
         self.lock_state().is_full = is_full;
     }
 
-    /// Multiplies the reported log and staged sizes by `2^size_shift`, so that small tests reach size thresholds.
-    pub fn set_size_shift(&self, size_shift: u32) {
-        self.lock_state().size_shift = size_shift;
+    /// Sets the storage's capacity, which is unlimited at first.
+    pub fn set_quota(&self, quota_bytes: Option<u64>) {
+        self.lock_state().quota_bytes = quota_bytes;
     }
 
-    /// Sets whether [`Storage::scan_rows`] and [`Storage::replay_log`] fail.
+    /// Scales the size thresholds down by `2^size_shift`, so that small tests reach them.
+    pub fn set_size_shift(&self, size_shift: u32) {
+        self.lock_state().engine.size_shift = size_shift;
+    }
+
+    /// Sets whether loading the state and replaying the log fail.
     pub fn set_read_errors(&self, has_read_errors: bool) {
         self.lock_state().has_read_errors = has_read_errors;
     }
 }
 
-/// One run of a process on an in-memory disk. To restart, pass [`MemoryDisk::capture_image`] to a new one.
-#[derive(Debug)]
-pub struct MemoryStorage {
-    disk: MemoryDisk,
+impl Backend for MemoryDisk {
+    fn load_state(&mut self, visit: &mut dyn FnMut(StateItem)) -> Result<(), StorageError> {
+        let mut state = self.lock_state();
+        state.check_readable().map(|()| state.engine.load_state(visit).expect(INFALLIBLE))
+    }
+
+    fn read_log(&mut self) -> Result<Vec<StoredRecord>, StorageError> {
+        let mut state = self.lock_state();
+        state.check_readable()?;
+        Ok(if std::mem::replace(&mut state.is_replayed, true) { Vec::new() } else { state.records.clone() })
+    }
+
+    fn append_record(&mut self, record: &[u8]) -> u64 {
+        let mut state = self.lock_state();
+        state.records.push(Some(Bytes::copy_from_slice(record)));
+        state.appended_count += 1;
+        state.appended_count
+    }
+
+    fn start_sync(&mut self, is_checkpoint: bool) {
+        let mut state = self.lock_state();
+        state.sync_target = state.appended_count;
+        if is_checkpoint {
+            state.checkpoint = Some((state.records.len(), state.appended_count));
+        }
+        if state.is_automatic {
+            state.complete_writes();
+        }
+    }
+
+    fn send_command(&mut self, command: Command) {
+        let mut state = self.lock_state();
+        state.engine.commands.push_back(command);
+        if !state.are_reads_deferred {
+            state.run_engine();
+        }
+    }
+
+    fn poll_event(&mut self) -> Option<Event> {
+        self.lock_state().engine.events.pop_front()
+    }
+
+    fn get_progress(&self) -> Progress {
+        let DiskState { engine, durable_count, .. } = &*self.lock_state();
+        let EngineStatistics { checkpoint_count, segment_bytes, .. } = engine.statistics;
+        Progress { durable_count: *durable_count, checkpoint_count, segment_bytes, size_shift: engine.size_shift }
+    }
+
+    fn get_capacity_bytes(&self) -> u64 {
+        let state = self.lock_state();
+        if state.is_full { state.engine.statistics.segment_bytes } else { state.quota_bytes.unwrap_or(1 << 50) }
+    }
 }
+
+/// One run of a process on an in-memory disk. To restart, pass [`MemoryDisk::capture_image`] to a new one.
+pub type MemoryStorage = Store<MemoryDisk>;
 
 impl Default for MemoryStorage {
     fn default() -> Self {
@@ -224,120 +260,28 @@ impl MemoryStorage {
         Self::open_automatic(DiskImage::default())
     }
 
-    /// Opens `image`. Writes complete only through [`MemoryStorage::get_disk`].
-    pub fn open(image: DiskImage) -> Self {
-        let log_bytes = image.records.iter().map(|record| record.len() as u64).sum();
-        let state = DiskState { visible_rows: image.rows.clone(), image, log_bytes, ..DiskState::default() };
-        Self { disk: MemoryDisk(Arc::new(Mutex::new(state))) }
+    /// Opens `image`. Writes complete only through [`MemoryStorage::get_disk`]. An image that has lost both manifests
+    /// opens empty.
+    pub fn open(DiskImage { directory, mut records, run_count }: DiskImage) -> Self {
+        let mut engine = Engine::new(directory, run_count << 32);
+        if !engine.directory.is_empty() && engine.load_manifest().is_err() {
+            engine.directory.list_names().expect(INFALLIBLE).iter().for_each(|name| engine.directory.remove_file(name));
+            records.clear();
+        }
+        let holes = engine.get_header().holes.clone();
+        let state = DiskState { engine, records, run_count, ..DiskState::default() };
+        Self::from_backend(MemoryDisk(Arc::new(Mutex::new(state))), holes)
     }
 
     /// Opens `image`. Writes complete as soon as they start.
     pub fn open_automatic(image: DiskImage) -> Self {
         let storage = Self::open(image);
-        storage.disk.lock_state().is_automatic = true;
+        storage.backend.lock_state().is_automatic = true;
         storage
     }
 
     /// Returns the driver's handle, which outlives the storage.
     pub fn get_disk(&self) -> MemoryDisk {
-        self.disk.clone()
-    }
-}
-
-impl Storage for MemoryStorage {
-    fn replay_log(&mut self, visit: &mut dyn FnMut(&dyn Storage, &[u8])) -> Result<(), StorageError> {
-        let records = {
-            let state = self.disk.lock_state();
-            state.check_readable()?;
-            state.image.records.clone()
-        };
-        records.iter().for_each(|record| visit(self, record));
-        Ok(())
-    }
-
-    fn append_record(&mut self, record: &[u8]) -> u64 {
-        let mut state = self.disk.lock_state();
-        state.image.records.push(Bytes::copy_from_slice(record));
-        state.log_bytes += record.len() as u64;
-        state.appended_count += 1;
-        state.appended_count
-    }
-
-    fn start_sync(&mut self) {
-        let mut state = self.disk.lock_state();
-        state.sync_target = state.appended_count;
-        if state.is_automatic {
-            state.complete_writes();
-        }
-    }
-
-    fn get_durable_count(&self) -> u64 {
-        self.disk.lock_state().durable_count
-    }
-
-    fn get_log_bytes(&self) -> u64 {
-        let state = self.disk.lock_state();
-        state.log_bytes << state.size_shift
-    }
-
-    fn put_row(&mut self, key: &[u8], value: Bytes) {
-        let mut state = self.disk.lock_state();
-        state.staged_bytes += (key.len() + value.len()) as u64;
-        let change = RowChange::Put(Bytes::copy_from_slice(key), value);
-        change.apply_to(&mut state.visible_rows);
-        state.staged_changes.push(change);
-    }
-
-    fn delete_rows(&mut self, first_key: &[u8], last_key: &[u8]) {
-        let mut state = self.disk.lock_state();
-        state.staged_bytes += (first_key.len() + last_key.len()) as u64;
-        let change = RowChange::Delete(Bytes::copy_from_slice(first_key), Bytes::copy_from_slice(last_key));
-        state.staged_changes.push(change);
-    }
-
-    fn get_staged_bytes(&self) -> u64 {
-        let state = self.disk.lock_state();
-        state.staged_bytes << state.size_shift
-    }
-
-    fn scan_rows(&self, first_key: &[u8], last_key: &[u8], max_bytes: usize) -> Result<Vec<Row>, StorageError> {
-        let state = self.disk.lock_state();
-        state.check_readable()?;
-        let mut rows = Vec::new();
-        let mut total_bytes = 0;
-        for (key, value) in iter_range(&state.visible_rows, first_key, last_key) {
-            rows.push((key.clone(), value.clone()));
-            total_bytes += key.len() + value.len();
-            if total_bytes >= max_bytes {
-                break;
-            }
-        }
-        Ok(rows)
-    }
-
-    /// # Panics
-    ///
-    /// If a checkpoint is running, which the contract forbids.
-    fn start_checkpoint(&mut self) {
-        {
-            let mut state = self.disk.lock_state();
-            assert!(state.checkpoint.is_none(), "start_checkpoint was called while a checkpoint is running");
-            state.checkpoint = Some(Checkpoint {
-                changes: std::mem::take(&mut state.staged_changes),
-                discarded_count: state.image.records.len(),
-                appended_count: state.appended_count,
-            });
-            state.staged_bytes = 0;
-            state.log_bytes = 0;
-        }
-        self.start_sync();
-    }
-
-    fn is_checkpoint_running(&self) -> bool {
-        self.disk.is_checkpoint_running()
-    }
-
-    fn get_health(&self) -> StorageHealth {
-        if self.disk.lock_state().is_full { StorageHealth::Full } else { StorageHealth::Healthy }
+        self.backend.clone()
     }
 }

@@ -5,7 +5,7 @@ use super::message::LogEntry;
 use crate::state::{FOUNDER_ID, RaftId, State, StateError};
 use bytes::Bytes;
 use listcast_directory::ClusterSettings;
-use listcast_storage::{Storage, StorageError};
+use listcast_storage::{KeyRange, LogItem, StateItem, Storage, StorageError};
 use listcast_wire::{PeerId, decode, encode};
 use raft::eraftpb::{Entry, HardState};
 use serde::{Deserialize, Serialize};
@@ -158,6 +158,7 @@ impl Disk {
     pub fn compact_log(&mut self, raft_id: RaftId, store: &LogStore) {
         let had_sole_voter_prefix = std::mem::replace(&mut self.has_sole_voter_prefix, store.is_sole_voter(raft_id));
         self.needs_checkpoint |= had_sole_voter_prefix && !self.has_sole_voter_prefix;
+        self.needs_checkpoint |= self.storage.poll_maintenance().is_some();
         let is_log_long = self.storage.get_log_bytes() > self.image_bytes.max(MIN_CHECKPOINT_LOG_BYTES);
         // An image does not record `catch_up_term`: only the log's preceding empty image shows it.
         let is_deferred = store.state.is_some() && store.is_incomplete();
@@ -212,19 +213,27 @@ fn decode_image(bytes: &[u8]) -> Result<StoredReplica, StateError> {
 }
 
 fn write_checkpoint(storage: &mut dyn Storage, chunks: Vec<Bytes>) {
-    storage.delete_rows(&[0; 4], &[u8::MAX; 4]);
+    storage.delete_state(KeyRange::all());
     for (chunk_index, chunk) in (0u32..).zip(chunks) {
-        storage.put_row(&chunk_index.to_be_bytes(), chunk);
+        storage.put_state(&chunk_index.to_be_bytes(), &chunk);
     }
     storage.start_checkpoint();
 }
 
 /// Returns the stored replica, and whether it is the sole voter in the checkpoint or at some point of the log.
 fn load_replica(storage: &mut dyn Storage) -> Result<(StoredReplica, bool), StateError> {
-    let mut records = Vec::new();
-    storage.replay_log(&mut |_, record| records.push(decode_versioned::<Record>(record)))?;
-    let rows = storage.scan_rows(&[0; 4], &[u8::MAX; 4], usize::MAX)?;
-    let mut image = rows.into_iter().map(|(_, value)| value).collect::<Vec<_>>().concat();
+    let (mut image, mut records, mut is_damaged) = (Vec::new(), Vec::new(), false);
+    storage.load_state(&mut |item| match item {
+        StateItem::Record(_, chunk) => image.extend_from_slice(chunk),
+        StateItem::Lost(_) => is_damaged = true,
+    })?;
+    storage.replay_log(&mut |_, item| match item {
+        LogItem::Record(record) => records.push(decode_versioned::<Record>(record)),
+        LogItem::Lost => is_damaged = true,
+    })?;
+    if is_damaged {
+        return Err(StorageError("a part of the image or the log is lost".into()).into());
+    }
     let mut stored = if image.is_empty() { StoredReplica::default() } else { decode_image(&image)? };
     let mut was_sole_voter = stored.is_sole_voter();
     for record in records {

@@ -213,7 +213,7 @@ impl Follower {
                     return;
                 }
                 environment.statistics.sent_copy_count += 1;
-                let transfer = Box::new(OutgoingTransfer::new(copy));
+                let transfer = Box::new(OutgoingTransfer::new(copy, &mut environment.disk));
                 (Mode::Transferring(transfer, now), copy.log.get_last_index())
             }
         };

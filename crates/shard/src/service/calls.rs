@@ -50,8 +50,8 @@ impl Server<'_> {
         self.answer_call(from, caller, call, (verdict, is_effective))
     }
 
-    fn decide_call(&self, caller: PeerId, call: &Call) -> Result<Decision, StorageError> {
-        let disk = &self.environment.disk;
+    fn decide_call(&mut self, caller: PeerId, call: &Call) -> Result<Decision, StorageError> {
+        let disk = &mut self.environment.disk;
         let group = self.state.groups.get(&call.group);
         if let Operation::Send { idempotency_key: Some(key), .. } = &call.operation
             && let Some(sequence) = self.state.read_idempotency_key(disk, &call.group, caller, key)?
@@ -202,7 +202,7 @@ impl Server<'_> {
             Operation::Send { .. } => Response::Sent { sequence },
             Operation::Ack { .. } => Response::Acked { sequence },
             Operation::Describe => {
-                self.state.trim_group(&mut self.environment.disk, name);
+                self.state.trim_group(name);
                 Response::Group(Box::new(describe_group(self.find_existing_group(name)?)))
             }
             Operation::ListMembers { after, limit } => {

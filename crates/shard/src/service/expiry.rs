@@ -1,9 +1,9 @@
 //! Advances the shard's clock while anything can expire, and expires the messages of stalled members.
 
 use super::Server;
-use crate::state::blocks::read_messages;
 use crate::state::entry::{ClockMillis, Entry, get_tick_interval};
 use crate::state::group::Group;
+use crate::state::rows::read_messages;
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::StorageError;
 use listcast_wire::Time;
@@ -60,13 +60,14 @@ impl Server<'_> {
     fn expire_messages(&mut self, stalled_before: ClockMillis) -> Result<(), StorageError> {
         let retaining = self.state.groups.iter().filter(|(_, group)| !group.retained.is_empty());
         for name in retaining.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
-            self.state.trim_group(&mut self.environment.disk, &name);
+            self.state.trim_group(&name);
             let group = &self.state.groups[&name];
             let stalled = group.recipients.iter().filter(|recipient| recipient.progress_clock < stalled_before);
             let first_ranges =
                 stalled.filter_map(|recipient| recipient.iter_owed_ranges(0, group.last_sequence).next());
             if let Some((first, _)) = first_ranges.min()
-                && let Some(through) = self.find_last_message_before((&name, group), first, stalled_before)?
+                && let Some(through) =
+                    Self::find_last_message_before(&mut self.environment.disk, (&name, group), first, stalled_before)?
             {
                 self.append_entry(Entry::Expire { group: name, through, stalled_before });
             }
@@ -76,14 +77,13 @@ impl Server<'_> {
 
     /// Returns the last retained message, from `first_sequence` on, that was saved before `clock`.
     fn find_last_message_before(
-        &self,
+        disk: &mut crate::disk::Disk,
         (name, group): (&GroupName, &Group),
         first_sequence: Sequence,
         clock: ClockMillis,
     ) -> Result<Option<Sequence>, StorageError> {
-        let is_old = |sequence: Sequence| {
-            let storage = &*self.environment.disk.storage;
-            let messages = read_messages(storage, self.state.id, (name, group), (sequence, sequence), 1)?;
+        let mut is_old = |sequence: Sequence| {
+            let messages = read_messages(disk, (name, group), (sequence, sequence), 1)?;
             Ok::<_, StorageError>(messages.iter().all(|stored| stored.clock < clock))
         };
         let mut found = None;

@@ -3,9 +3,9 @@
 use super::Server;
 use super::outputs::MAX_HELD_MESSAGE_BYTES;
 use crate::outbox::ShardOutput;
-use crate::state::blocks::read_messages;
 use crate::state::entry::{Entry, get_tick_interval};
 use crate::state::group::{Group, Recipient};
+use crate::state::rows::read_messages;
 use listcast_group::protocol::{CursorReport, GroupStatus, Message, MissingRange, ToMember};
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::StorageError;
@@ -54,14 +54,20 @@ impl Server<'_> {
             // The member will take its cursor from this answer, so a deposed primary must not give it.
             self.append_barrier();
         }
-        let last_sequence = self.state.read_last_sequence(&self.environment.disk, &name)?.unwrap_or(0);
+        let last_sequence = self.state.read_last_sequence(&mut self.environment.disk, &name)?.unwrap_or(0);
         let group = self.state.groups.get(&name);
         let recipient = group.and_then(|group| group.find_recipient(peer));
         let status = create_status(&name, self.log.get_last_index(), last_sequence, recipient);
         let messages = match group.zip(recipient) {
             Some((group, recipient)) => {
                 let max_bytes = (max_bytes as usize).clamp(1, MAX_ANSWER_BYTES);
-                self.read_owed_messages((&name, group), recipient, after.unwrap_or(0), max_bytes)?
+                Self::read_owed_messages(
+                    &mut self.environment.disk,
+                    (&name, group),
+                    recipient,
+                    after.unwrap_or(0),
+                    max_bytes,
+                )?
             }
             None => Vec::new(),
         };
@@ -73,7 +79,7 @@ impl Server<'_> {
     }
 
     fn read_owed_messages(
-        &self,
+        disk: &mut crate::disk::Disk,
         (name, group): (&GroupName, &Group),
         recipient: &Recipient,
         after: Sequence,
@@ -82,9 +88,7 @@ impl Server<'_> {
         let (mut messages, mut total_bytes) = (Vec::new(), 0);
         for (mut first, last) in recipient.iter_owed_ranges(after, group.last_sequence) {
             while first <= last && total_bytes < max_bytes {
-                let storage = &*self.environment.disk.storage;
-                let batch =
-                    read_messages(storage, self.state.id, (name, group), (first, last), max_bytes - total_bytes)?;
+                let batch = read_messages(disk, (name, group), (first, last), max_bytes - total_bytes)?;
                 first += batch.len() as u64;
                 total_bytes += batch.iter().map(|stored| stored.message.get_size()).sum::<usize>();
                 messages.extend(batch.into_iter().map(|stored| stored.message));

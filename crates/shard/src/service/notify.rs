@@ -6,8 +6,8 @@ use super::Server;
 use super::fan_out::{share_relays, try_charge_shared_send};
 use super::fetch::create_status;
 use crate::outbox::ShardOutput;
-use crate::state::blocks::read_messages;
 use crate::state::group::{Group, Recipient};
+use crate::state::rows::read_messages;
 use listcast_directory::DirectoryUpdate;
 use listcast_group::protocol::{Broadcast, GroupStatus, SizeClass, ToMember, get_report_period};
 use listcast_group::{GroupName, Sequence};
@@ -106,8 +106,7 @@ impl Server<'_> {
             return Ok(());
         };
         let size_class = SizeClass::from_member_count(group.member_count);
-        let storage = &*self.environment.disk.storage;
-        if let Some(stored) = read_messages(storage, self.state.id, (name, group), (sequence, sequence), 1)?.pop() {
+        if let Some(stored) = read_messages(&mut self.environment.disk, (name, group), (sequence, sequence), 1)?.pop() {
             let message = Broadcast::Message { group: name.clone(), size_class, message: stored.message };
             let destinations = share_relays(destinations, name, self.context.now);
             self.environment.statistics.repair_multicast_count += 1;

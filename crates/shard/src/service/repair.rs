@@ -6,8 +6,8 @@ use super::Server;
 use super::fan_out::share_relays;
 use super::host_repair::{MIN_HOST_REPAIR_MEMBER_COUNT, select_host_recipients};
 use crate::outbox::ShardOutput;
-use crate::state::blocks::read_messages;
 use crate::state::group::{Group, Recipient};
+use crate::state::rows::read_messages;
 use listcast_directory::{Context, Directory, HostId};
 use listcast_group::protocol::{Broadcast, MissingRange, SizeClass};
 use listcast_group::{GroupName, Sequence};
@@ -247,8 +247,7 @@ impl Server<'_> {
         repair.extend_holes_to_hosts(self.context, group, &mut self.service.host_budgets.repairs);
         let requests = repair.list_requests(group, self.context.directory);
         let Some(range) = repair.choose_range(&requests, group.last_sequence) else { return Ok(0) };
-        let batch =
-            read_messages(&*self.environment.disk.storage, self.state.id, (name, group), range, MAX_BATCH_BYTES)?;
+        let batch = read_messages(&mut self.environment.disk, (name, group), range, MAX_BATCH_BYTES)?;
         let endpoints = repair.take_destinations(requests, (range.0, range.0 + batch.len() as u64 - 1));
         let destination_count = endpoints.len() as u32;
         let destinations = share_relays(endpoints.into_iter().collect(), name, self.context.now);

@@ -1,19 +1,17 @@
 //! One replica's copy of a shard, and the application of log entries to it.
 
-use super::blocks::delete_messages;
 use super::call_history::CallHistory;
 use super::entry::{CallEntry, ClockMillis, Entry, MAX_COUNTER};
 use super::group::{Group, StoredMessage};
-use super::group_log::GroupLog;
 use super::log::LogTail;
-use super::rows::{self, CopyId, Table};
+use super::rows::{self, Kind};
 use super::snapshot::OpenSnapshots;
-use crate::disk::{Disk, LogRecord};
+use crate::disk::{CopyId, Disk, LogRecord};
 use bytes::Bytes;
 use listcast_directory::ShardId;
 use listcast_group::protocol::{CursorReport, Message};
 use listcast_group::{GroupName, Operation, Sequence};
-use listcast_storage::StorageError;
+use listcast_storage::{Read, Row, Storage, StorageError};
 use listcast_wire::{PeerId, encode};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -36,15 +34,16 @@ pub(crate) struct ShardCopy {
     pub log: LogTail,
     pub shared: SharedState,
     pub groups: FxHashMap<GroupName, Group>,
-    pub(super) group_log: GroupLog,
-    /// The groups with [`Group::is_dirty`], and those whose removal is not in `group_log`.
+    /// The size of the messages that the next checkpoint would have to store.
+    pub unstored_bytes: usize,
+    /// The rows of a copy that is being received.
+    pub incoming_rows: Option<Vec<Row>>,
+    /// The groups with [`Group::is_dirty`], and those whose removal is not staged.
     pub dirty_groups: VecDeque<GroupName>,
     /// Whether the header row is out of date.
     pub is_dirty: bool,
     /// Whether a read has failed. A damaged copy counts as absent until a whole copy replaces it.
     pub is_damaged: bool,
-    /// Whether groups were missing or unreadable at start. Such a copy must be damaged at every later start too.
-    pub is_partial: bool,
     pub durability: Durability,
     pub snapshots: OpenSnapshots,
 }
@@ -67,11 +66,11 @@ impl ShardCopy {
             log,
             shared,
             groups: FxHashMap::default(),
-            group_log: GroupLog::new(id, shard),
+            unstored_bytes: 0,
+            incoming_rows: None,
             dirty_groups: VecDeque::new(),
             is_dirty: false,
             is_damaged: false,
-            is_partial: false,
             durability: Durability::default(),
             snapshots: OpenSnapshots::default(),
         }
@@ -81,7 +80,7 @@ impl ShardCopy {
     /// write-ahead log of this run.
     pub fn persist_by_checkpoint(&mut self, disk: &mut Disk) {
         self.is_dirty = true;
-        let (durable_index, checkpoint_count) = (self.log.get_last_index(), disk.request_checkpoint());
+        let (durable_index, checkpoint_count) = (self.log.get_last_index(), disk.scheduler.request_checkpoint());
         self.durability = Durability { durable_index, unsynced: VecDeque::new(), checkpoint_count };
     }
 
@@ -89,7 +88,8 @@ impl ShardCopy {
     /// nothing waits.
     pub fn finish_replay(&mut self, disk: &mut Disk) {
         self.durability.durable_index = self.log.get_last_index();
-        (self.is_dirty, disk.needs_staging) = (true, true);
+        self.is_dirty = true;
+        disk.scheduler.request_checkpoint();
     }
 
     pub fn poll_durable_index(&mut self, disk: &Disk) -> u64 {
@@ -107,33 +107,33 @@ impl ShardCopy {
     /// Applies `entry`, whose encoding is `bytes`, and adds it to the write-ahead log.
     pub fn append_entry(&mut self, disk: &mut Disk, entry: Entry, bytes: Bytes) {
         let record_count = disk.append_record(&LogRecord { copy_id: self.id, shard: self.shard, entry: &bytes });
-        self.apply_entry(disk, entry, bytes);
+        self.apply_entry(&mut *disk.storage, entry, bytes);
         self.durability.unsynced.push_back((record_count, self.log.get_last_index()));
     }
 
     /// Applies `entry`. An entry from before a split may name groups of the other half, which are skipped.
-    pub fn apply_entry(&mut self, disk: &mut Disk, entry: Entry, bytes: Bytes) {
+    pub fn apply_entry(&mut self, storage: &mut dyn Storage, entry: Entry, bytes: Bytes) {
         let epoch = if let Entry::StartEpoch(epoch) = entry { epoch } else { self.log.get_last_position().epoch };
         self.log.push_entry(epoch, bytes);
         self.is_dirty = true;
         match entry {
             Entry::StartEpoch(_) | Entry::Barrier => {}
-            Entry::Call(call) => self.apply_call(disk, call),
-            Entry::Cursors { peer, reports } => reports.iter().for_each(|report| self.apply_report(disk, peer, report)),
+            Entry::Call(call) => self.apply_call(storage, call),
+            Entry::Cursors { peer, reports } => reports.iter().for_each(|report| self.apply_report(peer, report)),
             Entry::Tick { clock, retention_millis, forgotten_callers } => {
                 forgotten_callers.iter().for_each(|peer| self.shared.history.forget_caller(peer));
-                self.apply_tick(disk, clock.min(MAX_COUNTER - 1), retention_millis.min(MAX_COUNTER));
+                self.apply_tick(storage, clock.min(MAX_COUNTER - 1), retention_millis.min(MAX_COUNTER));
             }
             Entry::Expire { group: name, through, stalled_before } => {
                 if let Some(group) = self.modify_group(&name) {
                     group.expire_messages(through, stalled_before);
-                    self.trim_group(disk, &name);
+                    self.trim_group(&name);
                 }
             }
         }
     }
 
-    fn apply_call(&mut self, disk: &mut Disk, call: CallEntry) {
+    fn apply_call(&mut self, storage: &mut dyn Storage, call: CallEntry) {
         let (hash, clock, log_index) = (call.group.get_hash(), self.shared.clock, self.log.get_last_index());
         self.shared.history.record_call(&call, hash, clock);
         let CallEntry { caller, group: name, verdict: Ok(sequence), effect: Some(operation), .. } = call else {
@@ -145,15 +145,17 @@ impl ShardCopy {
         match &operation {
             Operation::Create { .. } => _ = self.groups.entry(name.clone()).or_default(),
             Operation::Send { idempotency_key: Some(key), .. } => {
-                let table = Table::from_generation(self.shared.key_generation);
-                let key = table.get_key(self.id, &name, &rows::get_idempotency_suffix(caller, key));
-                disk.storage.put_row(&key, encode(&sequence));
+                self.put_row(
+                    storage,
+                    rows::get_idempotency_key(&name, self.shared.key_generation, caller, key),
+                    sequence,
+                );
                 self.shared.key_expiry_generation = self.shared.key_generation + 2;
             }
             Operation::Ack { .. } => {
                 let report =
                     CursorReport { group: name, cursor: sequence, confirmed_leave_index: 0, is_progressing: false };
-                return self.apply_report(disk, caller, &report);
+                return self.apply_report(caller, &report);
             }
             _ => {}
         }
@@ -178,7 +180,7 @@ impl ShardCopy {
             }
             Operation::Send { payload, .. } => {
                 let message = Message { sequence, sender: caller, payload };
-                disk.unstored_bytes += group.add_message(StoredMessage { clock, message });
+                self.unstored_bytes += group.add_message(StoredMessage { log_index, clock, message });
             }
             _ => {}
         }
@@ -197,45 +199,38 @@ impl ShardCopy {
             && self.groups.values().all(Group::is_valid)
     }
 
-    fn apply_report(&mut self, disk: &mut Disk, peer: PeerId, report: &CursorReport) {
-        let (copy_id, clock) = (self.id, self.shared.clock);
+    fn apply_report(&mut self, peer: PeerId, report: &CursorReport) {
+        let clock = self.shared.clock;
         if let Some(group) = self.modify_group(&report.group)
             && group.apply_report(peer, report, clock)
         {
-            trim_group(disk, copy_id, &report.group, group);
+            self.unstored_bytes -= group.trim_messages().0;
         }
     }
 
-    fn apply_tick(&mut self, disk: &mut Disk, clock: ClockMillis, retention_millis: u64) {
+    fn apply_tick(&mut self, storage: &mut dyn Storage, clock: ClockMillis, retention_millis: u64) {
         self.shared.clock = clock;
         // A generation outlasts the retention period by the two ticks by which the clock of a key can be early.
         if clock / (retention_millis + retention_millis / 4).max(1) > self.shared.key_generation {
             self.shared.key_generation += 1;
-            if self.shared.key_generation <= self.shared.key_expiry_generation {
-                let oldest_table = Table::from_generation(self.shared.key_generation + 1);
-                let (first_key, last_key) = oldest_table.get_key_range(self.id, self.shard);
-                disk.storage.delete_rows(&first_key, &last_key);
-            }
         }
         let names: Vec<GroupName> =
             self.groups.iter().filter(|(_, group)| group.has_tombstone()).map(|(name, _)| name.clone()).collect();
         for name in names {
-            self.remove_tombstones(disk, &name, clock.saturating_sub(retention_millis));
+            self.remove_tombstones(storage, &name, clock.saturating_sub(retention_millis));
         }
     }
 
     /// Forgets the peers that settled before `settled_before`, and moves a deleted group without any to its own table.
-    fn remove_tombstones(&mut self, disk: &mut Disk, name: &GroupName, settled_before: ClockMillis) {
-        let copy_id = self.id;
+    fn remove_tombstones(&mut self, storage: &mut dyn Storage, name: &GroupName, settled_before: ClockMillis) {
         self.snapshots.preserve_group(name, &self.groups);
         let Some(group) = self.groups.get_mut(name) else { return };
         let (recipient_count, exists) = (group.recipients.len(), group.exists);
         group.recipients.retain(|next| !next.intervals.is_empty() || (exists && next.progress_clock >= settled_before));
         if !exists && group.recipients.is_empty() {
-            trim_group(disk, copy_id, name, group);
-            let key = Table::TOMBSTONES.get_key(copy_id, name, &group.last_sequence.to_be_bytes());
-            disk.storage.put_row(&key, encode(&group.last_sequence));
-            self.group_log.release_record(group);
+            self.unstored_bytes -= group.trim_messages().0;
+            let last_sequence = group.last_sequence;
+            self.put_row(storage, Kind::TOMBSTONE.get_key(name, &[]), last_sequence);
             self.modify_group(name);
             self.groups.remove(name);
         } else if group.recipients.len() < recipient_count {
@@ -254,34 +249,31 @@ impl ShardCopy {
     }
 
     /// Makes the group's retained messages exactly those that are owed.
-    pub fn trim_group(&mut self, disk: &mut Disk, name: &GroupName) {
+    pub fn trim_group(&mut self, name: &GroupName) {
         // A group that is not dirty was trimmed by the last checkpoint.
         if let Some(group) = self.groups.get_mut(name).filter(|group| group.is_dirty) {
-            trim_group(disk, self.id, name, group);
+            self.unstored_bytes -= group.trim_messages().0;
         }
     }
 
     /// Returns the last sequence that the name has had, or `None` if it has never been used.
-    pub fn read_last_sequence(&self, disk: &Disk, name: &GroupName) -> Result<Option<Sequence>, StorageError> {
+    pub fn read_last_sequence(&self, disk: &mut Disk, name: &GroupName) -> Result<Option<Sequence>, StorageError> {
         if let Some(group) = self.groups.get(name) {
             return Ok(Some(group.last_sequence));
         }
-        let get_key = |suffix: &[u8]| Table::TOMBSTONES.get_key(self.id, name, suffix);
-        rows::read_sequence(&*disk.storage, &get_key(&[]), &get_key(&[0xff; 8]))
+        read_sequence(disk, Kind::TOMBSTONE.get_key(name, &[]))
     }
 
     /// Returns the sequence of the send that used `key`.
     pub fn read_idempotency_key(
         &self,
-        disk: &Disk,
+        disk: &mut Disk,
         name: &GroupName,
         sender: PeerId,
         key: &str,
     ) -> Result<Option<Sequence>, StorageError> {
-        let suffix = rows::get_idempotency_suffix(sender, key);
-        for generation in [self.shared.key_generation, self.shared.key_generation + 2] {
-            let key = Table::from_generation(generation).get_key(self.id, name, &suffix);
-            if let Some(sequence) = rows::read_sequence(&*disk.storage, &key, &key)? {
+        for generation in self.shared.key_generation.saturating_sub(1)..=self.shared.key_generation {
+            if let Some(sequence) = read_sequence(disk, rows::get_idempotency_key(name, generation, sender, key))? {
                 return Ok(Some(sequence));
             }
         }
@@ -295,13 +287,21 @@ impl ShardCopy {
         other.groups.reserve(self.groups.len() / 2);
         other.groups.extend(self.groups.extract_if(|name, _| is_high(name)));
         (other.dirty_groups, self.dirty_groups) = self.dirty_groups.drain(..).partition(is_high);
-        other.groups.values_mut().for_each(|group| self.group_log.release_record(group));
-        other.rewrite_groups_before(u64::MAX);
+        let unstored = other.groups.values().flat_map(|group| &group.unstored);
+        other.unstored_bytes = unstored.map(|stored| stored.message.get_size()).sum();
+        self.unstored_bytes -= other.unstored_bytes;
         (other.is_dirty, other.is_damaged, other.durability) = (true, self.is_damaged, self.durability.clone());
-        other.is_partial = self.is_partial;
         (self.shard, self.is_dirty) = (low, true);
         self.groups.shrink_to_fit();
         other
+    }
+
+    fn put_row(&mut self, storage: &mut dyn Storage, key: Vec<u8>, sequence: Sequence) {
+        let (index, value) = (self.log.get_last_index(), encode(&sequence));
+        match &mut self.incoming_rows {
+            Some(rows) => rows.push(Row { key: key.into(), index, value }),
+            None => storage.put_row(&key, index, &value),
+        }
     }
 
     pub fn mark_damaged(&mut self, error: &StorageError) {
@@ -310,10 +310,10 @@ impl ShardCopy {
     }
 }
 
-pub(super) fn trim_group(disk: &mut Disk, copy_id: CopyId, name: &GroupName, group: &mut Group) {
-    let (freed_bytes, obsolete) = group.trim_messages();
-    disk.unstored_bytes -= freed_bytes;
-    for range in obsolete {
-        delete_messages(&mut *disk.storage, copy_id, (name, &group.retained), range);
+fn read_sequence(disk: &mut Disk, key: Vec<u8>) -> Result<Option<Sequence>, StorageError> {
+    let result = disk.read_blocking(Read::from_key(key), usize::MAX);
+    if !result.is_complete {
+        return Err(StorageError("a row is in a damaged block".into()));
     }
+    result.rows.first().map(|row| rows::decode_row(&row.value)).transpose()
 }

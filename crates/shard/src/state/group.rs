@@ -1,7 +1,6 @@
 //! One group: its membership, what each peer is owed, and the messages that are not yet in rows.
 
 use super::entry::{ClockMillis, MAX_COUNTER};
-use super::group_log::RecordLocation;
 use super::recipients::Recipients;
 use listcast_group::protocol::{CursorReport, Interval, Intervals, Message};
 use listcast_group::{MAX_UNCONFIRMED_MEMBERSHIPS, Sequence};
@@ -74,6 +73,9 @@ impl Recipient {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct StoredMessage {
+    /// The index of the entry that saved it. A row has it outside its value.
+    #[serde(skip)]
+    pub log_index: u64,
     pub clock: ClockMillis,
     pub message: Message,
 }
@@ -97,9 +99,7 @@ pub(crate) struct Group {
     /// The tag of a member that the last trim found to be owed every message. No other peer's report can free one.
     #[serde(skip)]
     slowest_peer_tag: Option<u16>,
-    #[serde(skip)]
-    pub record: RecordLocation,
-    /// Whether that record is out of date.
+    /// Whether its stored record is out of date.
     #[serde(skip)]
     pub is_dirty: bool,
 }
@@ -314,7 +314,7 @@ mod tests {
 
     fn add_next_message(group: &mut Group) {
         let message = Message { sequence: group.last_sequence + 1, sender: PeerId::default(), payload: "x".into() };
-        group.add_message(StoredMessage { clock: 0, message });
+        group.add_message(StoredMessage { log_index: 0, clock: 0, message });
     }
 
     #[test]

@@ -1,11 +1,9 @@
 //! The replicated state of a shard, the entries that change it, and its layout on disk.
 
-pub(crate) mod blocks;
 pub(crate) mod call_history;
 pub(crate) mod copy;
 pub(crate) mod entry;
 pub(crate) mod group;
-mod group_log;
 pub(crate) mod log;
 pub(crate) mod persistence;
 pub(crate) mod recipients;

@@ -1,121 +1,91 @@
-//! The keys of a copy's rows, and the reads of them.
+//! The keys of a shard's records and rows, and the rows of messages.
 //!
-//! A key is the table's byte, the copy ID, the group's hash, its name with a length byte, and a suffix. The rows of a
-//! shard are therefore one key range per table, and a split moves no message.
+//! A key is the group's hash, a kind byte, the name with a length byte, and a suffix. A shard is therefore one key
+//! range, and a split moves nothing.
 
-use listcast_directory::ShardId;
+use super::group::{Group, StoredMessage};
+use crate::disk::Disk;
 use listcast_group::{GroupName, Sequence};
-use listcast_storage::{Storage, StorageError};
+use listcast_storage::{Read, ReadResult, StorageError};
 use listcast_wire::{PeerId, decode};
 use serde::de::DeserializeOwned;
 
-/// Distinguishes a copy that is being received from the one that it will replace. The halves of a split share it.
-pub(crate) type CopyId = u64;
-
-/// The length of the table byte and the copy ID.
-const HASH_OFFSET: usize = 9;
-const SCAN_BYTES: usize = 256 << 10;
-
-/// The first byte of a key.
+/// The ninth byte of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Table(u8);
+pub(crate) struct Kind(pub u8);
 
-impl Table {
-    /// One row per copy, at the first hash of its shard.
-    pub const HEADERS: Self = Self(b'h');
-    /// Chunks of groups, at the first hash of the shard. The suffix is the offset of the chunk's end.
-    pub const GROUP_LOG: Self = Self(b'l');
-    /// One row per group, in format version 1 only.
-    pub const GROUPS: Self = Self(b'g');
-    /// Blocks of consecutive messages. The suffix is the last sequence.
-    pub const MESSAGES: Self = Self(b'm');
-    /// Deleted groups that are no longer in memory. The suffix is the last sequence, which is also the value.
-    pub const TOMBSTONES: Self = Self(b't');
-    /// Idempotency keys, by retention period in rotation. The suffix is the sender and the key.
-    pub const KEYS: [Self; 3] = [Self(b'0'), Self(b'1'), Self(b'2')];
-    /// The tables, other than the messages, that have no counterpart in memory.
-    pub const DISK_ONLY: [Self; 4] = [Self::TOMBSTONES, Self::KEYS[0], Self::KEYS[1], Self::KEYS[2]];
+impl Kind {
+    /// A record at the first hash of the shard, with no name.
+    pub const HEADER: Self = Self(0);
+    /// A record with no suffix.
+    pub const GROUP: Self = Self(b'g');
+    /// A row whose suffix is the sequence.
+    pub const MESSAGE: Self = Self(b'm');
+    /// A row with the last sequence of a deleted group that is no longer in memory.
+    pub const TOMBSTONE: Self = Self(b't');
+    /// A row whose suffix is the generation, the sender and the key.
+    pub const IDEMPOTENCY_KEY: Self = Self(b'k');
 
-    pub fn iter_all() -> impl Iterator<Item = Self> {
-        [Self::HEADERS, Self::GROUP_LOG, Self::MESSAGES].into_iter().chain(Self::DISK_ONLY)
-    }
-
-    /// Returns the table of the idempotency keys of retention period number `generation`.
-    pub fn from_generation(generation: u64) -> Self {
-        Self::KEYS[(generation % 3) as usize]
-    }
-
-    /// Returns a key that is at most every key of `hash`.
-    pub fn get_first_key(self, copy_id: CopyId, hash: u64) -> Vec<u8> {
-        let mut key = Vec::with_capacity(64);
-        key.push(self.0);
-        key.extend(copy_id.to_be_bytes());
-        key.extend(hash.to_be_bytes());
-        key
-    }
-
-    /// Returns a key that is greater than every key of `hash`. No name contains the byte 0xff.
-    pub fn get_last_key(self, copy_id: CopyId, hash: u64) -> Vec<u8> {
-        [self.get_first_key(copy_id, hash).as_slice(), &[0xff; 2]].concat()
-    }
-
-    pub fn get_key_range(self, copy_id: CopyId, shard: ShardId) -> (Vec<u8>, Vec<u8>) {
-        let (first_hash, last_hash) = shard.get_hash_range().into_inner();
-        (self.get_first_key(copy_id, first_hash), self.get_last_key(copy_id, last_hash))
-    }
-
-    pub fn get_key(self, copy_id: CopyId, group: &GroupName, suffix: &[u8]) -> Vec<u8> {
-        let mut key = self.get_first_key(copy_id, group.get_hash());
-        key.push(group.as_str().len() as u8);
-        key.extend(group.as_str().as_bytes());
-        key.extend(suffix);
-        key
+    pub fn get_key(self, group: &GroupName, suffix: &[u8]) -> Vec<u8> {
+        let name = group.as_str().as_bytes();
+        [&group.get_hash().to_be_bytes()[..], &[self.0, name.len() as u8], name, suffix].concat()
     }
 }
 
-/// Returns the table, the group and the suffix of `key`.
-pub(crate) fn parse_key(key: &[u8]) -> Option<(Table, GroupName, &[u8])> {
-    let (&name_length, rest) = key.get(HASH_OFFSET + 8..)?.split_first()?;
+/// Returns the kind, the group and the suffix of `key`.
+pub(crate) fn parse_key(key: &[u8]) -> Option<(Kind, GroupName, &[u8])> {
+    let (&[kind, name_length], rest) = key.get(8..)?.split_first_chunk()?;
     let (name, suffix) = rest.split_at_checked(name_length.into())?;
-    Some((Table(key[0]), str::from_utf8(name).ok()?.parse().ok()?, suffix))
+    Some((Kind(kind), str::from_utf8(name).ok()?.parse().ok()?, suffix))
 }
 
-pub(crate) fn get_message_key(copy_id: CopyId, group: &GroupName, sequence: Sequence) -> Vec<u8> {
-    Table::MESSAGES.get_key(copy_id, group, &sequence.to_be_bytes())
+pub(crate) fn get_message_key(group: &GroupName, sequence: Sequence) -> Vec<u8> {
+    Kind::MESSAGE.get_key(group, &sequence.to_be_bytes())
 }
 
-pub(crate) fn get_idempotency_suffix(sender: PeerId, key: &str) -> Vec<u8> {
-    [&sender.0, key.as_bytes()].concat()
-}
-
-/// Returns the smallest key that is greater than `key`.
-pub(crate) fn get_next_key(key: &[u8]) -> Vec<u8> {
-    [key, &[0]].concat()
+pub(crate) fn get_idempotency_key(group: &GroupName, generation: u64, sender: PeerId, key: &str) -> Vec<u8> {
+    Kind::IDEMPOTENCY_KEY.get_key(group, &[&generation.to_be_bytes()[..], &sender.0, key.as_bytes()].concat())
 }
 
 pub(crate) fn decode_row<T: DeserializeOwned>(value: &[u8]) -> Result<T, StorageError> {
     decode(value).map_err(|error| StorageError(error.to_string()))
 }
 
-/// Returns the value of the last row in `first_key..=last_key`.
-pub(crate) fn read_sequence(
-    storage: &dyn Storage,
-    first_key: &[u8],
-    last_key: &[u8],
-) -> Result<Option<Sequence>, StorageError> {
-    storage.scan_rows(first_key, last_key, usize::MAX)?.last().map(|(_, value)| decode_row(value)).transpose()
+/// Returns the read of the messages from `first` to `last`, or to the end of their aligned span of 256 sequences.
+pub(crate) fn get_message_read(group: &GroupName, first: Sequence, last: Sequence) -> Read {
+    Read::Lookup { first_key: get_message_key(group, first).into(), last_byte: last.min(first | 0xff) as u8 }
 }
 
-/// Passes the key and value of each row in `first_key..=last_key` to `visit`, in key order.
-pub(crate) fn visit_rows(
-    storage: &dyn Storage,
-    (mut first_key, last_key): (Vec<u8>, Vec<u8>),
-    mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), StorageError>,
-) -> Result<(), StorageError> {
-    loop {
-        let rows = storage.scan_rows(&first_key, &last_key, SCAN_BYTES)?;
-        let Some((key, _)) = rows.last() else { return Ok(()) };
-        first_key = get_next_key(key);
-        rows.iter().try_for_each(|(key, value)| visit(key, value))?;
+/// Returns the consecutive messages from `first` on that `result` has.
+pub(crate) fn decode_messages(first: Sequence, result: &ReadResult) -> Vec<StoredMessage> {
+    let messages = result.rows.iter().map_while(|row| decode::<StoredMessage>(&row.value).ok());
+    messages
+        .zip(first..)
+        .map_while(|(stored, expected)| (stored.message.sequence == expected).then_some(stored))
+        .collect()
+}
+
+/// Returns a non-empty prefix of the retained messages `first..=last`, of about `max_bytes`. It waits for the disk.
+pub(crate) fn read_messages(
+    disk: &mut Disk,
+    (name, group): (&GroupName, &Group),
+    (first, last): (Sequence, Sequence),
+    max_bytes: usize,
+) -> Result<Vec<StoredMessage>, StorageError> {
+    let mut total_bytes = 0;
+    let mut has_room = |StoredMessage { message, .. }: &StoredMessage| {
+        total_bytes += message.get_size();
+        total_bytes - message.get_size() < max_bytes && message.sequence <= last
+    };
+    let messages: Vec<_> = if group.unstored.front().is_none_or(|stored| first < stored.message.sequence) {
+        let result = disk.read_blocking(get_message_read(name, first, last), max_bytes);
+        decode_messages(first, &result).into_iter().take_while(has_room).collect()
+    } else {
+        group.unstored.range(group.search_unstored(first)..).take_while(|stored| has_room(stored)).cloned().collect()
+    };
+    if messages.is_empty() || messages.iter().zip(first..).any(|(stored, expected)| stored.message.sequence != expected)
+    {
+        return Err(StorageError(format!("a message in {first}..={last} of group {name:?} is missing")));
     }
+    Ok(messages)
 }

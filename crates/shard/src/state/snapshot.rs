@@ -5,11 +5,10 @@
 use super::copy::{ShardCopy, SharedState};
 use super::group::Group;
 use super::log::LogTail;
-use super::rows::CopyId;
-use crate::disk::Disk;
+use crate::disk::CopyId;
 use bytes::Bytes;
 use listcast_directory::{LogPosition, ShardId};
-use listcast_group::{GroupName, Sequence};
+use listcast_group::GroupName;
 use listcast_wire::{encode_into, take_decoded};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -25,9 +24,6 @@ enum Record<'a> {
     End,
 }
 
-/// A group, and the first and last sequence of messages that it retains.
-pub(crate) type MessageRange = (GroupName, Sequence, Sequence);
-
 struct Encoder {
     /// The groups of the snapshot by hash, which is the order of their rows. An encoded group has no name.
     groups: Vec<(u64, Option<GroupName>)>,
@@ -36,7 +32,6 @@ struct Encoder {
     batch_bytes: usize,
     closed_batches: VecDeque<Vec<u8>>,
     open_batch: Vec<u8>,
-    ranges: Vec<MessageRange>,
 }
 
 impl Encoder {
@@ -50,7 +45,6 @@ impl Encoder {
     /// Encodes the group at `index`, unless that has been done.
     fn encode_group(&mut self, index: usize, groups: &FxHashMap<GroupName, Group>) {
         if let Some((name, group)) = self.groups[index].1.take().and_then(|name| groups.get_key_value(&name)) {
-            self.ranges.extend(group.retained.iter().map(|&(first, last)| (name.clone(), first, last)));
             self.encode_record(&Record::Group(Cow::Borrowed(name), Cow::Borrowed(group)));
         }
     }
@@ -92,8 +86,8 @@ impl Snapshot {
     pub fn new(copy: &mut ShardCopy, batch_bytes: usize) -> Self {
         let mut groups: Vec<_> = copy.groups.keys().map(|name| (name.get_hash(), Some(name.clone()))).collect();
         groups.sort_unstable();
-        let (closed_batches, open_batch, ranges) = Default::default();
-        let mut encoder = Encoder { groups, next_index: 0, batch_bytes, closed_batches, open_batch, ranges };
+        let (closed_batches, open_batch) = Default::default();
+        let mut encoder = Encoder { groups, next_index: 0, batch_bytes, closed_batches, open_batch };
         let position = copy.log.get_last_position();
         encoder.encode_record(&Record::Start { position, shared: Cow::Borrowed(&copy.shared) });
         let encoder = Arc::new(Mutex::new(encoder));
@@ -102,18 +96,18 @@ impl Snapshot {
         Self(encoder)
     }
 
-    /// Returns the next batch. The last one comes with ranges that cover the messages owed at the snapshot's position.
-    pub fn take_batch(&mut self, copy: &ShardCopy) -> (Bytes, Option<Vec<MessageRange>>) {
+    /// Returns the next batch, and whether it is the last one.
+    pub fn take_batch(&mut self, copy: &ShardCopy) -> (Bytes, bool) {
         let encoder = &mut *lock_encoder(&self.0);
         while encoder.closed_batches.is_empty() && encoder.next_index < encoder.groups.len() {
             encoder.encode_group(encoder.next_index, &copy.groups);
             encoder.next_index += 1;
         }
         if let Some(batch) = encoder.closed_batches.pop_front() {
-            return (batch.into(), None);
+            return (batch.into(), false);
         }
         encode_into(&Record::End, &mut encoder.open_batch);
-        (std::mem::take(&mut encoder.open_batch).into(), Some(std::mem::take(&mut encoder.ranges)))
+        (std::mem::take(&mut encoder.open_batch).into(), true)
     }
 }
 
@@ -121,7 +115,6 @@ impl Snapshot {
 /// retained messages have yet to be stored. Returns whether the state is complete, or `None` if `batch` is malformed.
 pub(crate) fn apply_batch(
     copy: &mut Option<ShardCopy>,
-    disk: &mut Disk,
     (shard, copy_id): (ShardId, CopyId),
     mut batch: &[u8],
 ) -> Option<bool> {
@@ -140,16 +133,16 @@ pub(crate) fn apply_batch(
             _ => return None,
         }
     }
-    copy.as_mut()?.stage_groups(disk, usize::MAX);
     Some(is_complete)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::Disk;
     use crate::state::entry::{CallEntry, Entry};
-    use listcast_group::Operation;
-    use listcast_storage::MemoryStorage;
+    use listcast_group::{Operation, Sequence};
+    use listcast_storage::{MemoryStorage, Partition};
     use listcast_wire::{PeerId, encode};
     use proptest::prelude::*;
     use std::collections::BTreeMap;
@@ -174,7 +167,11 @@ mod tests {
                 1 => Operation::Create { members: vec![PeerId::default()], is_open: true },
                 _ => Operation::Send { payload: Bytes::new(), idempotency_key: None },
             };
-            copy.apply_entry(disk, create_call(counter, "g".parse().unwrap(), sequence, operation), Bytes::new());
+            copy.apply_entry(
+                &mut *disk.storage,
+                create_call(counter, "g".parse().unwrap(), sequence, operation),
+                Bytes::new(),
+            );
         }
     }
 
@@ -198,7 +195,7 @@ mod tests {
     }
 
     fn encode_groups(copy: &mut ShardCopy, disk: &mut Disk) -> BTreeMap<GroupName, Bytes> {
-        copy.stage_groups(disk, usize::MAX);
+        while copy.stage_change(&mut *disk.storage) {}
         copy.groups.iter().map(|(name, group)| (name.clone(), encode(group))).collect()
     }
 
@@ -215,32 +212,24 @@ mod tests {
             let [mut original_disk, mut expected_disk, mut received_disk] = [(); 3].map(|()| create_disk());
             for step in earlier_steps {
                 let entry = create_entry(&original, step);
-                original.apply_entry(&mut original_disk, entry.clone(), Bytes::new());
-                expected.apply_entry(&mut expected_disk, entry, Bytes::new());
+                original.apply_entry(&mut *original_disk.storage, entry.clone(), Bytes::new());
+                expected.apply_entry(&mut *expected_disk.storage, entry, Bytes::new());
             }
             let (mut snapshot, mut later_steps) = (Snapshot::new(&mut original, batch_bytes), later_steps.into_iter());
-            let ranges = loop {
+            loop {
                 for step in later_steps.by_ref().take(8) {
-                    original.apply_entry(&mut original_disk, create_entry(&original, step), Bytes::new());
+                    original.apply_entry(&mut *original_disk.storage, create_entry(&original, step), Bytes::new());
                 }
-                let (batch, ranges) = snapshot.take_batch(&original);
-                let is_complete = apply_batch(&mut received, &mut received_disk, (ShardId::ROOT, 2), &batch);
-                prop_assert_eq!(is_complete, Some(ranges.is_some()));
-                if let Some(ranges) = ranges {
-                    break ranges;
-                }
-            };
+                let (batch, is_last) = snapshot.take_batch(&original);
+                let is_complete = apply_batch(&mut received, (ShardId::ROOT, 2), &batch);
+                prop_assert_eq!(is_complete, Some(is_last));
+                if is_last { break; } }
             let mut received = received.unwrap();
             prop_assert_eq!(received.log.get_last_position(), expected.log.get_last_position());
             prop_assert_eq!(
                 encode_groups(&mut received, &mut received_disk),
                 encode_groups(&mut expected, &mut expected_disk)
             );
-            for (name, group) in &expected.groups {
-                for &(first, last) in &group.retained {
-                    prop_assert!(ranges.iter().any(|range| range.0 == *name && range.1 <= first && last <= range.2));
-                }
-            }
         }
 
         #[test]
@@ -254,9 +243,9 @@ mod tests {
             let mut bytes = Snapshot::new(&mut original, usize::MAX).take_batch(&original).0.to_vec();
             let offset = offset.index(bytes.len());
             bytes.splice(offset..=offset, encode(&value));
-            if let (Some(true), Some(mut copy)) = (apply_batch(&mut received, disk, (ShardId::ROOT, 2), &bytes), received) {
+            if let (Some(true), Some(mut copy)) = (apply_batch(&mut received, (ShardId::ROOT, 2), &bytes), received) {
                 apply_calls(&mut copy, disk, &sequences);
-                copy.stage_groups(disk, usize::MAX);
+                while copy.stage_change(&mut *disk.storage) {}
                 prop_assert!(copy.is_valid());
             }
         }

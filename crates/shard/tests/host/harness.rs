@@ -7,7 +7,7 @@ use listcast_directory::{
 use listcast_group::protocol::{Audit, Broadcast, Call, MissingRange, ToMember, ToShard};
 use listcast_group::{ErrorCode, GroupName, Operation, Response, SessionTag};
 use listcast_shard::{ShardHost, ShardOutput};
-use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage, Storage};
+use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -135,10 +135,9 @@ impl Harness {
         self.call_host(|host, context| host.handle_member_message(context, from, PeerId([CALLER; 16]), message));
     }
 
-    /// Returns the size of the durable rows whose keys start with the byte `table`.
-    pub fn get_stored_bytes(&self, table: u8) -> usize {
-        let storage = MemoryStorage::open(self.disk.capture_image(CrashOutcome::KEEP_ALL));
-        storage.scan_rows(&[table], &[table + 1], usize::MAX).unwrap().iter().map(|(_, value)| value.len()).sum()
+    /// Returns the size of the segments.
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.disk.get_statistics().segment_bytes
     }
 
     pub fn take_audits(&mut self) -> Vec<Audit> {

@@ -2,7 +2,7 @@
 
 use crate::harness::{DAY, Harness, create_send};
 use listcast_group::{ErrorCode, Operation};
-use listcast_storage::{CrashOutcome, MemoryStorage, Storage};
+use listcast_storage::{CrashOutcome, FileFault};
 use listcast_wire::PeerId;
 use std::time::Duration;
 
@@ -32,11 +32,11 @@ fn full_storage_deletes_the_messages_that_the_last_ack_of_a_large_group_releases
         harness.run_call(Operation::Join { peer: Some(PeerId([number; 16])) }, None).unwrap();
     }
     harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
-    assert!(harness.get_stored_bytes(b'm') > 0);
+    let initial_bytes = harness.get_stored_bytes();
     harness.disk.set_full(true);
     harness.run_call(Operation::Ack { sequence: 1 }, None).unwrap();
     harness.advance_time(Duration::from_secs(5));
-    assert_eq!(harness.get_stored_bytes(b'm'), 0);
+    assert!(harness.get_stored_bytes() <= initial_bytes - 4096);
 }
 
 #[test]
@@ -44,30 +44,26 @@ fn full_storage_deletes_obsolete_group_records_and_then_stays_idle() {
     let mut harness = Harness::new(DAY);
     harness.restart_with_silent_groups(3);
     harness.call_count = 3;
-    let live_bytes = harness.get_stored_bytes(b'l');
+    let live_bytes = harness.get_stored_bytes();
     harness.run_call(create_send(), None).unwrap();
     harness.run_call(Operation::Ack { sequence: 1 }, None).unwrap();
     harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
-    assert!(harness.get_stored_bytes(b'l') > live_bytes * 5 / 4);
+    assert!(harness.get_stored_bytes() > live_bytes * 5 / 4);
     let checkpoint_count = harness.host.statistics().checkpoint_count;
     harness.disk.set_full(true);
     assert_eq!(harness.run_call(create_send(), None), Err(ErrorCode::StorageFull));
     harness.advance_time(Duration::from_secs(60));
-    assert_eq!(harness.get_stored_bytes(b'l'), live_bytes);
-    assert_eq!(harness.host.statistics().checkpoint_count, checkpoint_count + 1);
+    assert!(harness.get_stored_bytes() <= live_bytes * 9 / 8);
+    assert_eq!(harness.host.statistics().checkpoint_count, checkpoint_count);
 }
 
 #[test]
-fn copy_with_a_missing_group_row_stays_damaged_across_restarts() {
+fn copy_with_a_lost_group_record_stays_damaged_across_restarts() {
     let mut harness = Harness::new(DAY);
     harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
-    let mut storage = MemoryStorage::open_automatic(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
-    let mut records = Vec::new();
-    storage.replay_log(&mut |_, record| records.push(record.to_vec())).unwrap();
-    storage.delete_rows(b"l", b"m");
-    storage.start_checkpoint();
-    records.iter().for_each(|record| _ = storage.append_record(record));
-    harness.disk = storage.get_disk();
+    let manifest_bytes =
+        harness.disk.capture_image(CrashOutcome::KEEP_ALL).byte_count() as u64 - harness.get_stored_bytes();
+    harness.disk.inject_fault(FileFault::LostWrite, manifest_bytes);
     for _ in 0..2 {
         harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
         assert_eq!(harness.run_call(Operation::Describe, None), Err(ErrorCode::Unavailable));

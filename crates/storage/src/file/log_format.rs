@@ -1,124 +1,89 @@
-//! The bytes of a log file: a header block, then one frame per sync. See `docs/disk-format.md`.
+//! The bytes of a log file: a version block, then one frame per sync. See `docs/disk-format.md`.
 
+use crate::integrity::{get_sealed_bytes, seal, unseal};
 use bytes::{Buf, BufMut};
-use std::path::{Path, PathBuf};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
-/// The format version of a whole storage directory.
-pub(super) const FORMAT_VERSION: u64 = 1;
-/// The unit and alignment of writes. The first block of a file is its header.
+pub(super) const LOG_NAMES: [&str; 2] = ["log-0", "log-1"];
+/// The unit and alignment of writes. The first block of a file has its version.
 pub(super) const BLOCK_BYTES: usize = 4096;
 pub(super) const FRAME_ALIGNMENT: usize = 8;
-pub(super) const FRAME_HEADER_BYTES: usize = 32;
-pub(super) const FILE_HEADER_BYTES: usize = 64;
+pub(super) const FRAME_HEADER_BYTES: usize = get_sealed_bytes(32);
+pub(super) const VERSION_HEADER_BYTES: usize = 64;
 const MAGIC: &[u8; 8] = b"LISTCAST";
 
-/// A frame boundary in the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct LogPosition {
-    pub(super) generation: u64,
+/// Every format version starts its log files with this layout, so that every release recognizes the others' files.
+pub(super) fn encode_version_header(version: u64) -> Vec<u8> {
+    let mut bytes = [*MAGIC, version.to_le_bytes()].concat();
+    bytes.resize(VERSION_HEADER_BYTES - 8, 0);
+    bytes.put_u64_le(xxh3_64(&bytes));
+    bytes
+}
+
+/// Returns the version, followed by five fields that only version 1 uses.
+pub(super) fn decode_version_header(file: &[u8]) -> Option<[u64; 6]> {
+    let (body, checksum) = file.get(..VERSION_HEADER_BYTES)?.split_last_chunk()?;
+    let mut fields = body.strip_prefix(MAGIC).filter(|_| u64::from_le_bytes(*checksum) == xxh3_64(body))?;
+    Some(std::array::from_fn(|_| fields.get_u64_le()))
+}
+
+/// Where a frame starts.
+#[derive(Clone, Copy)]
+pub(super) struct FrameLocation {
+    pub(super) storage_id: u64,
+    pub(super) file_index: usize,
     pub(super) offset: u64,
 }
 
-impl Default for LogPosition {
-    /// The start of a new log.
-    fn default() -> Self {
-        Self { generation: 1, offset: BLOCK_BYTES as u64 }
+impl FrameLocation {
+    /// Returns the first field of a frame here, and the seed of its checksums. Users do not know the storage ID, so no
+    /// payload can pass for a frame.
+    pub(super) fn get_marker(self) -> u64 {
+        self.storage_id ^ (self.offset + self.file_index as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
-}
-
-/// Generations alternate between two files.
-pub(super) fn get_file_index(generation: u64) -> usize {
-    (generation % 2) as usize
-}
-
-pub(super) fn get_log_path(directory: &Path, file_index: usize) -> PathBuf {
-    directory.join(format!("log-{file_index}"))
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct FileHeader {
-    /// Random, and the same in both log files and the row store.
-    pub(super) storage_id: u64,
-    pub(super) generation: u64,
-    /// Random for each generation. It seeds the frames' checksums, so neither a frame of an earlier generation nor a
-    /// frame inside a user's payload is ever valid.
-    pub(super) salt: u64,
-    /// The pre-written length. A shorter file has been truncated.
-    pub(super) allocated_bytes: u64,
-    /// Where the previous generation ends.
-    pub(super) previous_end_offset: u64,
+pub(super) struct Frame {
+    pub(super) location: FrameLocation,
+    /// Consecutive frames have consecutive numbers, also across the two files.
+    pub(super) number: u64,
+    pub(super) payload_bytes: usize,
+    /// The file's length when the frame was written. A shorter file has been truncated.
+    pub(super) file_bytes: u64,
 }
 
-pub(super) enum HeaderError {
-    Damaged,
-    UnsupportedVersion(u64),
-}
-
-impl FileHeader {
-    pub(super) fn encode(&self) -> Vec<u8> {
-        let mut bytes = MAGIC.to_vec();
-        let Self { storage_id, generation, salt, allocated_bytes, previous_end_offset } = *self;
-        for field in [FORMAT_VERSION, storage_id, generation, salt, allocated_bytes, previous_end_offset] {
-            bytes.put_u64_le(field);
-        }
-        bytes.put_u64_le(xxh3_64(&bytes));
-        bytes
+impl Frame {
+    pub(super) fn get_end_offset(&self) -> u64 {
+        let frame_bytes = FRAME_HEADER_BYTES + get_sealed_bytes(self.payload_bytes);
+        self.location.offset + frame_bytes.next_multiple_of(FRAME_ALIGNMENT) as u64
     }
 
-    pub(super) fn decode(file: &[u8]) -> Result<Self, HeaderError> {
-        let (body, checksum) =
-            file.get(..FILE_HEADER_BYTES).and_then(<[u8]>::split_last_chunk).ok_or(HeaderError::Damaged)?;
-        let is_intact = u64::from_le_bytes(*checksum) == xxh3_64(body);
-        let mut fields = body.strip_prefix(MAGIC).filter(|_| is_intact).ok_or(HeaderError::Damaged)?;
-        let [version, storage_id, generation, salt, allocated_bytes, previous_end_offset] =
-            std::array::from_fn(|_| fields.get_u64_le());
-        if version != FORMAT_VERSION {
-            return Err(HeaderError::UnsupportedVersion(version));
-        }
-        Ok(Self { storage_id, generation, salt, allocated_bytes, previous_end_offset })
-    }
-}
-
-pub(super) struct FrameHeader {
-    payload_bytes: usize,
-    /// The newest checkpoint that was durable when the frame was written.
-    pub(super) checkpoint_number: u64,
-    payload_checksum: u64,
-}
-
-impl FrameHeader {
-    pub(super) fn encode(payload: &[u8], checkpoint_number: u64, salt: u64, offset: u64) -> [u8; FRAME_HEADER_BYTES] {
-        let mut bytes = [0; FRAME_HEADER_BYTES];
-        let (body, mut checksum) = bytes.split_at_mut(FRAME_HEADER_BYTES - 8);
-        let mut fields = &mut *body;
-        for field in [payload.len() as u64, checkpoint_number, xxh3_64(payload)] {
-            fields.put_u64_le(field);
-        }
-        checksum.put_u64_le(xxh3_64_with_seed(body, salt ^ offset));
-        bytes
+    /// Appends the frame to `buffer`, without its padding.
+    pub(super) fn encode_into(&self, payload: &[u8], buffer: &mut Vec<u8>) {
+        let (marker, start) = (self.location.get_marker(), buffer.len());
+        [marker, self.number, payload.len() as u64, self.file_bytes]
+            .into_iter()
+            .for_each(|field| buffer.put_u64_le(field));
+        seal(buffer, start, marker);
+        buffer.extend_from_slice(payload);
+        seal(buffer, start + FRAME_HEADER_BYTES, marker ^ !self.number);
     }
 
-    /// Returns the header at `offset` if it was written there in the generation that has `salt`.
-    pub(super) fn decode(file: &[u8], salt: u64, offset: usize) -> Option<Self> {
-        let (mut body, checksum) = file.get(offset..)?.get(..FRAME_HEADER_BYTES)?.split_last_chunk()?;
-        if u64::from_le_bytes(*checksum) != xxh3_64_with_seed(body, salt ^ offset as u64) {
-            return None;
-        }
-        let [payload_bytes, checkpoint_number, payload_checksum] = std::array::from_fn(|_| body.get_u64_le());
-        Some(Self { payload_bytes: payload_bytes.try_into().ok()?, checkpoint_number, payload_checksum })
+    /// Decodes the header at the start of `bytes`, if it was written at `location`.
+    pub(super) fn decode_header(location: FrameLocation, bytes: &mut [u8]) -> Option<Self> {
+        unseal(bytes.get_mut(..FRAME_HEADER_BYTES)?, location.get_marker())?;
+        let mut fields = &bytes[8..];
+        let [number, payload_bytes, file_bytes] = std::array::from_fn(|_| fields.get_u64_le());
+        let is_valid = payload_bytes <= bytes.len() as u64 && number < u64::MAX / 2;
+        is_valid.then_some(Self { location, number, payload_bytes: payload_bytes as usize, file_bytes })
     }
 
-    /// Returns the payload of the frame at `offset` if it is intact.
-    pub(super) fn get_payload<'a>(&self, file: &'a [u8], offset: usize) -> Option<&'a [u8]> {
-        let payload = file.get(offset + FRAME_HEADER_BYTES..)?.get(..self.payload_bytes)?;
-        (xxh3_64(payload) == self.payload_checksum).then_some(payload)
+    /// Returns the payload if it is intact. `bytes` starts with the frame's header.
+    pub(super) fn verify_payload<'a>(&self, bytes: &'a mut [u8]) -> Option<&'a [u8]> {
+        let sealed = bytes.get_mut(FRAME_HEADER_BYTES..)?.get_mut(..get_sealed_bytes(self.payload_bytes))?;
+        unseal(sealed, self.location.get_marker() ^ !self.number).map(|_| &sealed[..self.payload_bytes])
     }
-}
-
-/// Returns the size of a frame with its header and padding.
-pub(super) fn get_frame_bytes(payload: &[u8]) -> usize {
-    (FRAME_HEADER_BYTES + payload.len()).next_multiple_of(FRAME_ALIGNMENT)
 }
 
 pub(super) fn append_record(payload: &mut Vec<u8>, record: &[u8]) {

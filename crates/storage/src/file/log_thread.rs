@@ -1,77 +1,77 @@
-//! The thread that syncs the log with group commit, and the checkpoint threads that it starts.
+//! The thread that creates the directory, and syncs the log with group commit.
 
-use super::changes::Changes;
-use super::disk::sync_directory;
+use super::directory::FileDirectory;
+use super::disk::{get_parent, remove_directory_if_present, sync_directory};
 use super::log_writer::{LogEnd, LogWriter};
-use super::row_store::{Checkpoint, Metadata, ROW_STORE_FILE, RowStore, StoreError};
-use super::shared::{Batch, Shared};
-use std::fs::OpenOptions;
+use super::shared::{LogBatch, Shared};
+use crate::engine::{Command, Engine};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::sync::mpsc::Sender;
+use std::time::Instant;
 
 /// The capacity that each of the three circulating batch buffers keeps.
 const IDLE_BUFFER_BYTES: usize = 64 << 10;
-/// How often a closing log thread checks whether a checkpoint thread has ended without a commit.
-const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) struct LogThread {
-    shared: Arc<Shared>,
-    initial_end: LogEnd,
-    durable_checkpoint: Checkpoint,
-    running_checkpoint: Option<(Checkpoint, JoinHandle<()>)>,
+    pub(super) shared: Arc<Shared>,
+    pub(super) commands: Sender<Command>,
 }
 
 impl LogThread {
-    pub(super) fn new(shared: Arc<Shared>, initial_end: LogEnd, durable_checkpoint: Checkpoint) -> Self {
-        Self { shared, initial_end, durable_checkpoint, running_checkpoint: None }
-    }
-
-    pub(super) fn run(mut self) {
-        let shared = self.shared.clone();
-        if let Some(mut writer) =
-            shared.retry_write(|| LogWriter::open(&shared.directory, &shared.disk, &self.initial_end))
-        {
-            self.write_until_closed(&mut writer);
-        }
-        if let Some((_, handle)) = self.running_checkpoint.take() {
-            drop(handle.join());
-        }
-    }
-
     /// Like the methods below, it returns `None` after it has reported a failure.
-    fn write_until_closed(&mut self, writer: &mut LogWriter) -> Option<()> {
-        let mut batch = Batch::default();
+    pub(super) fn run(self, mut end: LogEnd, is_new: bool) -> Option<()> {
+        let shared = &self.shared;
+        if is_new {
+            end = shared.retry_write(|| self.create_directory(&end))?;
+        }
+        let mut writer = shared.retry_write(|| {
+            sync_directory(get_parent(&shared.directory))?;
+            LogWriter::open(&shared.directory, &shared.disk, &end)
+        })?;
+        shared.log_files.get_or_init(|| writer.get_identities().map(Clone::clone));
+        let mut batch = LogBatch::default();
         loop {
-            let is_closing = self.shared.is_closing.load(Ordering::Acquire);
-            let is_checkpoint_over = self.running_checkpoint.as_ref().is_none_or(|(_, handle)| handle.is_finished());
-            let mut queue = self.shared.queue.lock();
+            let is_closing = shared.is_closing.load(Ordering::Acquire);
+            let mut queue = shared.queue.lock();
             std::mem::swap(&mut batch, &mut queue.batch);
             let earlier_batch = queue.batch_before_checkpoint.take();
-            let is_checkpoint_committed = std::mem::take(&mut queue.is_checkpoint_committed);
             drop(queue);
 
             if let Some(mut earlier_batch) = earlier_batch {
-                self.start_checkpoint(writer, &mut earlier_batch, &mut batch)?;
-            } else if is_checkpoint_committed {
-                self.complete_checkpoint(writer, &mut batch)?;
+                self.start_checkpoint(&mut writer, &mut earlier_batch, &mut batch)?;
             } else if !batch.payload.is_empty() {
-                self.write_batch(writer, &mut batch)?;
+                self.write_batch(&mut writer, &mut batch)?;
             } else if !is_closing {
-                thread::park();
-            } else if is_checkpoint_over {
+                std::thread::park();
+            } else if writer.end.next_number > end.next_number {
                 // A frame after the last batch lets the next open tell damage to that batch from a torn write.
-                return self.write_batch(writer, &mut batch);
+                return self.write_batch(&mut writer, &mut batch);
             } else {
-                thread::park_timeout(CLOSE_POLL_INTERVAL);
+                return Some(());
             }
         }
     }
 
-    fn write_batch(&self, writer: &mut LogWriter, batch: &mut Batch) -> Option<()> {
+    /// Builds the directory under another name, so that a directory that exists has a manifest and its first frame.
+    fn create_directory(&self, end: &LogEnd) -> io::Result<LogEnd> {
+        use std::os::unix::fs::DirBuilderExt;
+        let (path, disk) = (self.shared.directory.with_added_extension("new"), self.shared.disk.clone());
+        remove_directory_if_present(&path)?;
+        // The data directory may have been created by the user, with a mode that lets others read the payloads.
+        std::fs::DirBuilder::new().mode(0o700).create(&path)?;
+        let mut writer = LogWriter::open(&path, &disk, end)?;
+        writer.write_frame(&[])?;
+        Engine::new(FileDirectory::new(&path, disk), end.location.storage_id).rewrite_manifest()?;
+        std::fs::rename(path, &self.shared.directory)?;
+        Ok(writer.end)
+    }
+
+    fn write_batch(&self, writer: &mut LogWriter, batch: &mut LogBatch) -> Option<()> {
         let (shared, start_time) = (&self.shared, Instant::now());
-        shared.retry_write(|| writer.write_frame(&batch.payload, self.durable_checkpoint.number))?;
+        shared.retry_write(|| writer.write_frame(&batch.payload))?;
+        shared.check_linked(writer.get_identities()[writer.end.location.file_index])?;
         shared.observed.sync_count.fetch_add(1, Ordering::Relaxed);
         shared.observed.sync_microseconds.fetch_add(start_time.elapsed().as_micros() as u64, Ordering::Relaxed);
         shared.observed.written_log_bytes.fetch_add(batch.payload.len() as u64, Ordering::Relaxed);
@@ -84,87 +84,14 @@ impl LogThread {
         Some(())
     }
 
-    fn start_checkpoint(&mut self, writer: &mut LogWriter, earlier: &mut Batch, later: &mut Batch) -> Option<()> {
+    fn start_checkpoint(&self, writer: &mut LogWriter, earlier: &mut LogBatch, later: &mut LogBatch) -> Option<()> {
         if !earlier.payload.is_empty() {
             self.write_batch(writer, earlier)?;
         }
-        // After a crash during a checkpoint both files hold live frames, and this checkpoint ends inside the newer one.
-        if self.durable_checkpoint.position.generation == writer.get_position().generation {
-            writer.start_generation();
-        }
-        let checkpoint = Checkpoint { number: self.durable_checkpoint.number + 1, position: writer.get_position() };
-        // The generation must be durable before the row store refers to it.
+        writer.switch_file();
+        let first_frame = writer.end.next_number;
+        // The frame must be durable before a manifest refers to it.
         self.write_batch(writer, later)?;
-
-        let (shared, log_thread) = (self.shared.clone(), thread::current());
-        let changes = shared.checkpoint_changes.lock().clone().unwrap_or_default();
-        let row_bytes = shared.observed.row_bytes.load(Ordering::Relaxed);
-        let metadata = Metadata { storage_id: self.initial_end.headers[0].storage_id, checkpoint, row_bytes };
-        let handle = self.shared.spawn_thread("listcast-rows", move || {
-            if !shared.queue.lock().is_checkpoint_urgent {
-                #[cfg(target_os = "linux")]
-                lower_thread_priority();
-            }
-            if write_checkpoint(&shared, &changes, metadata).is_some() {
-                // Freeing many rows takes milliseconds, for which no sync should wait.
-                shared.checkpoint_changes.lock().replace(changes.create_placeholder().into());
-                drop(changes);
-                shared.queue.lock().is_checkpoint_committed = true;
-                log_thread.unpark();
-            }
-        })?;
-        self.running_checkpoint = Some((checkpoint, handle));
-        Some(())
+        self.commands.send(Command::SetFirstFrame(first_frame)).ok()
     }
-
-    /// Records the checkpoint's number in the log before anyone relies on it. A row store that later falls back to an
-    /// earlier commit is then recognized as damaged.
-    fn complete_checkpoint(&mut self, writer: &mut LogWriter, batch: &mut Batch) -> Option<()> {
-        let (checkpoint, handle) = self.running_checkpoint.take()?;
-        self.durable_checkpoint = checkpoint;
-        let result = self.write_batch(writer, batch);
-        drop(handle.join());
-        result?;
-        self.shared.checkpoint_changes.lock().take();
-        self.shared.observed.checkpoint_count.fetch_add(1, Ordering::Relaxed);
-        (self.shared.on_progress)();
-        Some(())
-    }
-}
-
-/// Lets the event loops of a busy machine run before a checkpoint. On Linux, the nice value belongs to the thread.
-#[cfg(target_os = "linux")]
-fn lower_thread_priority() {
-    const NICE_INCREMENT: i32 = 10;
-    if let Err(error) = rustix::process::nice(NICE_INCREMENT) {
-        tracing::debug!(%error, "cannot lower the priority of a checkpoint");
-    }
-}
-
-/// The body of a checkpoint thread. Returns `Some` once the commit is durable, and `None` after reporting a failure.
-fn write_checkpoint(shared: &Shared, changes: &Changes, metadata: Metadata) -> Option<()> {
-    let rows = match shared.rows.get() {
-        Some(rows) => rows,
-        None => create_row_store(shared)?,
-    };
-    let apply_queue = || {
-        let result = shared.retry_write(|| rows.file.apply_queue())?;
-        result.map_err(|error| shared.report_store_error(StoreError::Io(error))).ok()
-    };
-    apply_queue()?;
-    let row_bytes = rows.commit_changes(changes, metadata).map_err(|error| shared.report_store_error(error)).ok()?;
-    apply_queue()?;
-    shared.observed.row_bytes.store(row_bytes, Ordering::Relaxed);
-    Some(())
-}
-
-fn create_row_store(shared: &Shared) -> Option<&RowStore> {
-    let file = shared.retry_write(|| {
-        let path = shared.directory.join(ROW_STORE_FILE);
-        let file = OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path)?;
-        sync_directory(&shared.directory)?;
-        Ok(file)
-    })?;
-    let rows = RowStore::open(file, shared.disk.clone()).map_err(|error| shared.report_store_error(error)).ok()?;
-    Some(shared.rows.get_or_init(|| rows))
 }

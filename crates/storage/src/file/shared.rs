@@ -1,25 +1,24 @@
-//! The state that the caller's thread, the log thread and the checkpoint thread share.
+//! The state that the caller's thread, the log thread and the engine thread share.
 
-use super::changes::Changes;
 use super::disk::Disk;
-use super::recovery::DAMAGE_MARKER_FILE;
-use super::row_store::{RowStore, StoreError};
-use crate::StorageError;
+use super::log_writer::FileIdentity;
+use crate::EngineStatistics;
 use documented::DocumentedFieldsOpt;
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Encoded records that one sync makes durable.
 #[derive(Default)]
-pub(super) struct Batch {
+pub(super) struct LogBatch {
     pub(super) payload: Vec<u8>,
     /// The durable count after that sync. Meaningless if `payload` is empty.
     pub(super) record_count: u64,
@@ -29,12 +28,8 @@ pub(super) struct Batch {
 #[derive(Default)]
 pub(super) struct Queue {
     /// Requests a checkpoint, and holds the records that precede it.
-    pub(super) batch_before_checkpoint: Option<Batch>,
-    pub(super) batch: Batch,
-    /// Set by the checkpoint thread once the row store has committed.
-    pub(super) is_checkpoint_committed: bool,
-    /// Whether a checkpoint keeps the priority of the process.
-    pub(super) is_checkpoint_urgent: bool,
+    pub(super) batch_before_checkpoint: Option<LogBatch>,
+    pub(super) batch: LogBatch,
 }
 
 #[derive(Default, DocumentedFieldsOpt, Serialize)]
@@ -49,10 +44,31 @@ pub(super) struct Observed {
     pub(super) written_log_bytes: AtomicU64,
     /// Checkpoints completed.
     pub(super) checkpoint_count: AtomicU64,
-    /// Bytes in the row store now.
+    /// Bytes in segment files now.
     pub(super) row_bytes: AtomicU64,
     /// Disk writes that failed.
     pub(super) write_error_count: AtomicU64,
+    /// Bytes that compactions wrote.
+    pub(super) compacted_bytes: AtomicU64,
+    /// Bytes that the scrub verified.
+    pub(super) scrubbed_bytes: AtomicU64,
+    /// Damaged segments that were repaired without another replica.
+    pub(super) corrected_segment_count: AtomicU64,
+    /// Damaged blocks, indexes and parts of the log that had to come from memory or from another replica.
+    pub(super) lost_block_count: AtomicU64,
+}
+
+impl Observed {
+    /// Returns whether a checkpoint has completed, or the size of the segments has changed.
+    pub(super) fn store_statistics(&self, statistics: EngineStatistics) -> bool {
+        self.compacted_bytes.store(statistics.compacted_bytes, Ordering::Relaxed);
+        self.scrubbed_bytes.store(statistics.scrubbed_bytes, Ordering::Relaxed);
+        self.corrected_segment_count.store(statistics.corrected_segment_count, Ordering::Relaxed);
+        self.lost_block_count.store(statistics.lost_block_count, Ordering::Relaxed);
+        let previous_bytes = self.row_bytes.swap(statistics.segment_bytes, Ordering::Relaxed);
+        let previous_count = self.checkpoint_count.swap(statistics.checkpoint_count, Ordering::Release);
+        (previous_bytes, previous_count) != (statistics.segment_bytes, statistics.checkpoint_count)
+    }
 }
 
 /// Observes a [`super::FileStorage`]. It does not keep the files open.
@@ -82,10 +98,8 @@ pub(super) struct Shared {
     pub(super) disk: Arc<dyn Disk>,
     pub(super) on_progress: Box<dyn Fn() + Send + Sync>,
     pub(super) queue: Mutex<Queue>,
-    /// The changes of the running checkpoint.
-    pub(super) checkpoint_changes: Mutex<Option<Arc<Changes>>>,
-    /// Empty until the first checkpoint.
-    pub(super) rows: OnceLock<RowStore>,
+    /// Present once the directory exists.
+    pub(super) log_files: OnceLock<[FileIdentity; 2]>,
     pub(super) durable_count: AtomicU64,
     /// The number of threads whose last write failed.
     pub(super) retrying_thread_count: AtomicU64,
@@ -94,24 +108,17 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub(super) fn new(
-        directory: PathBuf,
-        disk: Arc<dyn Disk>,
-        on_progress: Box<dyn Fn() + Send + Sync>,
-        rows: Option<RowStore>,
-    ) -> Self {
-        let row_bytes = rows.as_ref().map_or(0, |rows| rows.initial_metadata.row_bytes).into();
+    pub(super) fn new(directory: PathBuf, disk: Arc<dyn Disk>, on_progress: Box<dyn Fn() + Send + Sync>) -> Self {
         Self {
             directory,
             disk,
             on_progress,
             queue: Mutex::default(),
-            checkpoint_changes: Mutex::default(),
-            rows: rows.map_or_else(OnceLock::new, OnceLock::from),
+            log_files: OnceLock::new(),
             durable_count: AtomicU64::default(),
             retrying_thread_count: AtomicU64::default(),
             is_closing: AtomicBool::default(),
-            observed: Arc::new(Observed { row_bytes, ..Observed::default() }),
+            observed: Arc::default(),
         }
     }
 
@@ -119,8 +126,17 @@ impl Shared {
         StorageMonitor(self.observed.clone())
     }
 
-    pub(super) fn spawn_thread(&self, name: &str, body: impl FnOnce() + Send + 'static) -> Option<JoinHandle<()>> {
-        let handle = thread::Builder::new().name(name.into()).spawn(body);
+    pub(super) fn spawn_thread(
+        self: &Arc<Self>,
+        name: &'static str,
+        body: impl FnOnce() -> Option<()> + Send + 'static,
+    ) -> Option<JoinHandle<()>> {
+        let shared = self.clone();
+        let handle = thread::Builder::new().name(name.into()).spawn(move || {
+            if catch_unwind(AssertUnwindSafe(body)).is_err() {
+                shared.report_failure(format!("thread {name} panicked"));
+            }
+        });
         handle.map_err(|error| self.report_failure(format!("cannot start thread {name}: {error}"))).ok()
     }
 
@@ -129,41 +145,51 @@ impl Shared {
         (self.on_progress)();
     }
 
-    /// Fails the storage. Damage is also recorded on the disk, because redb may since have copied a damaged page under
-    /// a valid checksum, and the next open would then not find it.
-    pub(super) fn report_store_error(&self, error: StoreError) -> StorageError {
-        let cause = error.to_string();
-        if matches!(error, StoreError::Damaged(_))
-            && let Err(error) = std::fs::write(self.directory.join(DAMAGE_MARKER_FILE), &cause)
-        {
-            tracing::warn!(directory = ?self.directory, %error, "cannot write the damage marker");
+    /// Fails the storage, and returns `None`, if the next start would not find `file`.
+    pub(super) fn check_linked(&self, file: &FileIdentity) -> Option<()> {
+        if file.is_unlinked() {
+            self.report_failure(format!("{:?} has been deleted or replaced", file.path));
+            return None;
         }
-        self.report_failure(cause.clone());
-        StorageError(cause)
+        Some(())
     }
 
-    /// Calls `write` until it succeeds, and reports the storage as full meanwhile. Returns `None` if the storage is
-    /// closed first.
-    pub(super) fn retry_write<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> Option<T> {
-        let mut error = match write() {
-            Ok(value) => return Some(value),
-            Err(error) => error,
-        };
-        tracing::error!(directory = ?self.directory, %error, "a write failed; retrying until it succeeds");
-        self.retrying_thread_count.fetch_add(1, Ordering::Relaxed);
+    /// The storage is full from a thread's first error until it calls [`Shared::report_write_recovery`].
+    pub(super) fn report_write_error(&self, error: &io::Error, is_first: bool) {
+        self.observed.write_error_count.fetch_add(1, Ordering::Relaxed);
+        if error.kind() == io::ErrorKind::NotFound {
+            self.report_failure("a file that is being written has been deleted".into());
+        }
+        if is_first {
+            tracing::error!(directory = ?self.directory, %error, "a write failed; retrying until it succeeds");
+            self.retrying_thread_count.fetch_add(1, Ordering::Relaxed);
+            (self.on_progress)();
+        }
+    }
+
+    pub(super) fn report_write_recovery(&self) {
+        tracing::info!(directory = ?self.directory, "writes succeed again");
+        self.retrying_thread_count.fetch_sub(1, Ordering::Relaxed);
         (self.on_progress)();
-        let (start_time, mut value) = (Instant::now(), None);
-        while value.is_none() {
-            self.observed.write_error_count.fetch_add(1, Ordering::Relaxed);
-            if self.is_closing.load(Ordering::Acquire) {
-                self.report_failure(format!("cannot write: {error}"));
-                return None;
+    }
+
+    /// Calls `write` until it succeeds. Returns `None` if the storage is closed first.
+    pub(super) fn retry_write<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> Option<T> {
+        let mut is_first = true;
+        loop {
+            match write() {
+                Ok(value) if is_first => return Some(value),
+                Ok(value) => {
+                    self.report_write_recovery();
+                    return Some(value);
+                }
+                Err(error) if self.is_closing.load(Ordering::Acquire) => {
+                    self.report_failure(format!("cannot write: {error}"));
+                    return None;
+                }
+                Err(error) => self.report_write_error(&error, std::mem::take(&mut is_first)),
             }
             thread::sleep(RETRY_INTERVAL);
-            value = write().map_err(|next_error| error = next_error).ok();
         }
-        tracing::info!(directory = ?self.directory, duration = ?start_time.elapsed(), "writes succeed again");
-        self.retrying_thread_count.fetch_sub(1, Ordering::Relaxed);
-        value
     }
 }

@@ -1,7 +1,7 @@
 //! Damage is corrected or reported, costs only the damaged part, and is repaired from other storages.
 
 use super::*;
-use listcast_storage::next::FileFault;
+use listcast_storage::FileFault;
 
 const ROW_COUNT: u64 = 600;
 

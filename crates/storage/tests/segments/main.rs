@@ -1,10 +1,11 @@
 //! Tests of the engine and the scheduler, through the storage in memory.
 
 mod damage;
+mod memory;
 mod model;
 mod scheduler;
 
-use listcast_storage::next::{
+use listcast_storage::{
     CrashOutcome, KeyRange, Liveness, MaintenanceRequest, MemoryStorage, Read, ReadResult, Region, Row, StateItem,
     Storage,
 };

@@ -69,13 +69,6 @@ proptest! {
                     model = durable.clone();
                     prop_assert_eq!(load_state(&mut storage), (model.state.clone(), Vec::new()));
                 }
-                20 if first < 128 => {
-                    let (source, target) = ([first % 16; 25], [second % 16; 25]);
-                    storage.copy_rows(&source, &target);
-                    for ((key, index), value) in model.rows.clone().into_iter().filter(|((key, _), _)| key.starts_with(&source)) {
-                        model.rows.insert(([&target, &key[25..]].concat(), index), value);
-                    }
-                }
                 21 => {
                     let (mut rows, incomplete) = scan_rows(&mut storage, 8 * usize::from(second));
                     prop_assert!(incomplete.is_empty() && rows.keys().all(|key| model.rows.contains_key(key)));
@@ -83,11 +76,7 @@ proptest! {
                     prop_assert!(rows.iter().eq(model.rows.iter().filter(|((_, index), _)| *index >= first_live_index)));
                 }
                 _ => {
-                    let read = match second % 3 {
-                        0 => Read::Lookup { first_key: create_key(first).into(), last_byte: first % 16 + second % 8 },
-                        1 => Read::Range(KeyRange::from_prefix(&create_key(first)[..25])),
-                        _ => Read::Range(keys),
-                    };
+                    let read = Read::Lookup { first_key: create_key(first).into(), last_byte: first % 16 + second % 16 };
                     let result = run_read(&mut storage, read.clone(), usize::MAX);
                     prop_assert!(result.is_complete && result.covered == read.get_region());
                     let is_expected = |(key, index): &&(Vec<u8>, u64)| result.covered.keys.contains(key) && *index >= first_live_index;

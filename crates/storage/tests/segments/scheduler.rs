@@ -1,7 +1,7 @@
 //! Drives a storage with the scheduler and two small state machines.
 
 use super::*;
-use listcast_storage::next::{FileFault, Partition, Scheduler};
+use listcast_storage::{FileFault, Partition, Scheduler};
 use listcast_wire::Time;
 
 /// Each entry writes one row, and changes one of 50 records.

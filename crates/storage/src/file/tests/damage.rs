@@ -1,4 +1,4 @@
-//! Damaged files give the original contents or an empty storage, and nothing in between.
+//! Damaged files give the original contents, but for the parts that are reported as lost.
 
 use super::*;
 use crate::file::OpenError;
@@ -30,7 +30,7 @@ impl Fixture {
         let mut files_after_checkpoints = Vec::new();
         for round in 0..checkpoint_count {
             append_durably(&mut storage, &[round; 50]);
-            (0..40).for_each(|index| storage.put_row(&[round, index], vec![0xa0 + round; 200].into()));
+            (0..40).for_each(|index| storage.put_row(&[round, index], 1, &[0xa0 + round; 200]));
             run_checkpoint(&mut storage);
             files_after_checkpoints.push(read_files(&directory));
         }
@@ -51,77 +51,105 @@ impl Fixture {
         files
     }
 
-    /// Opens the damaged files, checks the outcome, and returns whether they were moved aside.
-    fn is_detected(&self, damage: impl FnOnce(&mut Files)) -> bool {
-        let files = self.write_files(damage);
-        let contents = read_contents(&mut open_storage(&self.directory));
-        if self.directory.exists() {
-            assert!(contents == self.contents, "undetected damage changed the contents");
-            return false;
-        }
-        assert_eq!(contents, Contents::default());
-        assert!(read_files(&self.directory.with_extension("damaged")) == files, "the damaged files were changed");
-        true
-    }
-
-    fn is_bit_flip_detected(&self, name: &str, offset: usize, bit: usize) -> bool {
-        self.is_detected(|files| files.get_mut(name).unwrap()[offset] ^= 1 << bit)
+    /// Opens the damaged files, checks that whatever is missing is reported, and returns whether anything is.
+    fn is_loss_reported(&self, damage: impl FnOnce(&mut Files)) -> bool {
+        self.write_files(damage);
+        let mut storage = open_storage(&self.directory);
+        let Contents { rows, records } = read_contents(&mut storage);
+        let is_in_hole = |row: &Row| storage.get_holes().iter().any(|hole| hole.contains(&row.key, row.index));
+        assert!(rows.iter().all(|row| self.contents.rows.contains(row)));
+        assert!(self.contents.rows.iter().all(|row| rows.contains(row) || is_in_hole(row)));
+        // Record `n` consists of the byte `n`, so any two neighbors show whether something is missing between them.
+        let numbers: Vec<_> =
+            [Some(0)].into_iter().chain(records.iter().map(|next| next.first().copied())).chain([Some(6)]).collect();
+        assert!(numbers.windows(2).all(|pair| pair[0].zip(pair[1]).is_none_or(|(first, second)| second == first + 1)));
+        assert!(records.iter().all(|record| record.is_empty() || self.contents.records.contains(record)));
+        !storage.get_holes().is_empty() || numbers.contains(&None)
     }
 }
 
 #[test]
-fn bit_flips_in_the_log_are_detected_or_harmless() {
+fn a_flipped_bit_in_every_file_loses_nothing() {
     let fixture = Fixture::create(2);
-    for offset in (0..64).step_by(3) {
-        assert!(fixture.is_bit_flip_detected("log-0", offset, offset % 8));
+    for offset in (0..64).step_by(9).chain((4096..9000).step_by(29)) {
+        let flip_bit = |bytes: &mut Vec<u8>| {
+            let index = offset % bytes.len();
+            bytes[index] ^= 1 << (offset % 8);
+        };
+        assert!(!fixture.is_loss_reported(|files| files.values_mut().for_each(flip_bit)), "offset {offset}");
     }
-    let offsets = (0..64).step_by(5).chain((4096..4800).step_by(3));
-    assert!(offsets.filter(|offset| fixture.is_bit_flip_detected("log-1", *offset, offset % 8)).count() > 150);
 }
 
 #[test]
-fn bit_flips_in_the_row_store_are_detected_or_harmless() {
+fn a_zeroed_sector_in_the_log_loses_only_its_frames() {
     let fixture = Fixture::create(2);
-    // The byte at offset 9 selects redb's current commit.
-    (0..8).for_each(|bit| _ = fixture.is_bit_flip_detected("rows.redb", 9, bit));
-    let file_bytes = fixture.files["rows.redb"].len();
-    let offsets = (0..320).step_by(3).chain((320..file_bytes).step_by(file_bytes / 200));
-    assert!(offsets.filter(|offset| fixture.is_bit_flip_detected("rows.redb", *offset, offset % 8)).count() > 20);
+    assert!(fixture.is_loss_reported(|files| files.get_mut("log-0").unwrap()[4096..4608].fill(0)));
+    let contents = read_contents(&mut open_storage(&fixture.directory));
+    assert!(contents.rows == fixture.contents.rows && contents.records.ends_with(&fixture.contents.records[3..]));
 }
 
 #[test]
-fn missing_and_truncated_files_are_detected() {
+fn missing_and_truncated_files_are_reported() {
     for checkpoint_count in 0..3 {
         let fixture = Fixture::create(checkpoint_count);
         for (name, bytes) in &fixture.files {
-            assert!(fixture.is_detected(|files| drop(files.remove(name))), "{name}");
-            for length in [0, 1, 63, 64, 4095, 4096, 4200, 8192, bytes.len() / 2, bytes.len() - 4096, bytes.len() - 1] {
-                let is_detected = fixture.is_detected(|files| files.get_mut(name).unwrap().truncate(length));
-                assert!(is_detected || length >= bytes.len() || name == "rows.redb", "{name} at {length}");
+            assert_eq!(
+                fixture.is_loss_reported(|files| drop(files.remove(name))),
+                !name.starts_with("manifest"),
+                "{name}"
+            );
+            let is_needed = name.starts_with("segment") || *name == format!("log-{}", checkpoint_count % 2);
+            for length in [0, 1, 63, 64, 4095, 4096, 4200, 8192, bytes.len() / 2, bytes.len() - 1] {
+                let is_reported = fixture.is_loss_reported(|files| files.get_mut(name).unwrap().truncate(length));
+                assert!(is_reported || length >= bytes.len() || !is_needed, "{name} at {length}");
             }
         }
     }
 }
 
 #[test]
-fn files_that_do_not_belong_together_are_detected() {
+fn a_loss_at_the_end_of_the_log_is_reported_until_a_checkpoint() {
+    let fixture = Fixture::create(0);
+    fixture.write_files(|files| files.get_mut("log-0").unwrap().truncate(4500));
+    append_durably(&mut open_storage(&fixture.directory), b"next");
+    assert_eq!(read_contents(&mut open_storage(&fixture.directory)).records, [&[1; 60][..], &[], b"next"]);
+    run_checkpoint(&mut open_storage(&fixture.directory));
+    assert_eq!(read_contents(&mut open_storage(&fixture.directory)), Contents::default());
+}
+
+#[test]
+fn files_of_another_storage_or_an_earlier_time_are_not_read() {
     let (fixture, other) = (Fixture::create(3), Fixture::create(3));
-    let is_replacement_detected =
-        |name: &str, source: &Files| fixture.is_detected(|files| drop(files.insert(name.into(), source[name].clone())));
-    for name in fixture.files.keys() {
-        assert!(is_replacement_detected(name, &other.files), "{name}");
-        assert!(is_replacement_detected(name, &fixture.files_after_checkpoints[0]), "{name}");
+    let is_replacement_reported =
+        |name: &str, bytes: &Vec<u8>| fixture.is_loss_reported(|files| drop(files.insert(name.into(), bytes.clone())));
+    let segments: Vec<_> = fixture.files.iter().filter(|(name, _)| name.starts_with("segment")).collect();
+    assert!(is_replacement_reported(segments[0].0, segments[1].1));
+    for source in [&other.files, &fixture.files_after_checkpoints[0]] {
+        assert!(is_replacement_reported("log-1", &source["log-1"]));
     }
-    assert!(is_replacement_detected("rows.redb", &fixture.files_after_checkpoints[1]));
+    for name in ["manifest-0", "manifest-1"] {
+        assert!(!is_replacement_reported(name, &fixture.files_after_checkpoints[1][name]));
+        fixture.write_files(|files| drop(files.insert(name.into(), other.files[name].clone())));
+        assert!(FileStorage::open(&fixture.directory, FileStorageOptions::default()).is_err());
+    }
+}
+
+#[test]
+fn a_storage_without_a_manifest_is_set_aside_unchanged() {
+    let fixture = Fixture::create(1);
+    let files = fixture.write_files(|files| files.retain(|name, _| !name.starts_with("manifest")));
+    assert_eq!(read_contents(&mut open_storage(&fixture.directory)), Contents::default());
+    assert!(read_files(&fixture.directory.with_extension("damaged")) == files);
 }
 
 #[test]
 fn torn_tail_is_cut_and_the_log_continues() {
     let fixture = Fixture::create(0);
-    let (frame_bytes, header_bytes) = (96, 4096);
-    for length in (0..5 * frame_bytes).step_by(7) {
-        fixture.write_files(|files| files.get_mut("log-1").unwrap()[header_bytes + length..].fill(0));
-        let mut expected = fixture.contents.records[..length / frame_bytes].to_vec();
+    let (frame_bytes, header_bytes) = (176, 4096 + 112);
+    for length in (0..5 * frame_bytes).step_by(8) {
+        fixture.write_files(|files| files.get_mut("log-0").unwrap()[header_bytes + length..].fill(0));
+        // A frame that lacks only parity is intact.
+        let mut expected = fixture.contents.records[..(length + 32) / frame_bytes].to_vec();
         let mut storage = open_storage(&fixture.directory);
         assert_eq!(read_contents(&mut storage).records, expected);
         append_durably(&mut storage, b"next");
@@ -137,28 +165,53 @@ fn newer_format_version_is_an_error_that_changes_nothing() {
     let files = fixture.write_files(|files| {
         files.remove("log-1");
         let header = files.get_mut("log-0").unwrap();
-        header[8] = 2;
+        header[8] = 3;
         let checksum = xxhash_rust::xxh3::xxh3_64(&header[..56]);
         header[56..64].copy_from_slice(&checksum.to_le_bytes());
     });
     let result = FileStorage::open(&fixture.directory, FileStorageOptions::default());
-    assert!(matches!(result, Err(OpenError::UnsupportedVersion { version: 2, .. })));
+    assert!(matches!(result, Err(OpenError::UnsupportedVersion { version: 3, .. })));
     assert!(read_files(&fixture.directory) == files);
 }
 
 #[test]
-fn damage_after_the_open_fails_the_read_and_empties_the_next_open() {
-    let parent = tempfile::tempdir().unwrap();
-    let directory = parent.path().join("storage");
-    let mut storage = open_storage(&directory);
-    // More than the cache holds.
-    (0..2000u32).for_each(|index| storage.put_row(&index.to_be_bytes(), vec![0xa5; 1000].into()));
-    run_checkpoint(&mut storage);
-    let path = directory.join("rows.redb");
-    let original = fs::read(&path).unwrap();
-    fs::write(&path, original.iter().map(|&byte| if byte == 0xa5 { 0xa4 } else { byte }).collect::<Vec<_>>()).unwrap();
-    assert!(storage.scan_rows(&[], &[0xff], usize::MAX).is_err());
-    assert!(storage.create_monitor().get_failure().is_some());
+fn the_scrub_finds_a_lost_block_that_nobody_reads() {
+    let fixture = Fixture::create(2);
+    let name = fixture.files.keys().find(|name| name.starts_with("segment")).unwrap();
+    fixture.write_files(|files| files.get_mut(name).unwrap()[..512].fill(0));
+    let mut storage = open_storage(&fixture.directory);
+    storage.replay_log(&mut |_, _| {}).unwrap();
+    assert_eq!(storage.get_holes(), []);
+    compact_until(&mut storage, Liveness::Live, |_| !fixture.directory.join(name).exists());
     drop(storage);
-    assert_eq!(read_contents(&mut open_storage(&directory)), Contents::default());
+    assert_eq!(open_storage(&fixture.directory).get_holes().len(), 1);
+}
+
+#[test]
+fn nothing_becomes_durable_in_a_deleted_or_moved_directory() {
+    let removals: [fn(&Path); 2] =
+        [|path| fs::remove_dir_all(path).unwrap(), |path| fs::rename(path, path.with_extension("moved")).unwrap()];
+    for remove_directory in removals {
+        let fixture = Fixture::create(1);
+        let mut storage = open_storage(&fixture.directory);
+        append_durably(&mut storage, b"first");
+        remove_directory(&fixture.directory);
+        storage.append_record(b"second");
+        storage.start_sync();
+        wait_until(|| storage.create_monitor().get_failure().is_some() || storage.get_durable_count() == 2);
+        assert_eq!(storage.get_durable_count(), 1);
+    }
+}
+
+#[test]
+fn an_idle_storage_notices_a_deleted_file() {
+    let cases = ["log-0", "segment"].map(|prefix| {
+        let fixture = Fixture::create(1);
+        let mut storage = open_storage(&fixture.directory);
+        append_durably(&mut storage, b"record");
+        fs::remove_file(fixture.directory.join(fixture.files.keys().find(|name| name.starts_with(prefix)).unwrap()))
+            .unwrap();
+        (storage, fixture)
+    });
+    wait_until(|| cases.iter().all(|(storage, _)| storage.create_monitor().get_failure().is_some()));
 }

@@ -20,6 +20,8 @@ struct Faults {
     /// The number of writes after which the next is torn and all later ones fail.
     writes_until_crash: Option<usize>,
     has_crashed: bool,
+    /// The size beyond which the files of a directory cannot grow.
+    size_limit: Option<(u64, std::path::PathBuf)>,
 }
 
 #[derive(Debug, Default)]
@@ -29,10 +31,17 @@ fn is_current_thread(name: Option<&str>) -> bool {
     name.is_some() && std::thread::current().name() == name
 }
 
+fn get_directory_bytes(directory: &Path) -> u64 {
+    directory.read_dir().unwrap().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum()
+}
+
 impl Disk for FaultyDisk {
     fn write_at(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
         let mut faults = self.0.lock();
-        if faults.is_full || faults.has_crashed || is_current_thread(faults.full_thread) {
+        let growth_bytes = (offset + bytes.len() as u64).saturating_sub(file.metadata()?.len());
+        let is_over_limit = (faults.size_limit.as_ref())
+            .is_some_and(|(max_bytes, directory)| get_directory_bytes(directory) + growth_bytes > *max_bytes);
+        if is_over_limit || faults.is_full || faults.has_crashed || is_current_thread(faults.full_thread) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         if faults.writes_until_crash == Some(0) {
@@ -46,7 +55,7 @@ impl Disk for FaultyDisk {
 
     fn sync_file(&self, _: &File) -> io::Result<()> {
         wait_until(|| !is_current_thread(self.0.lock().blocked_sync_thread));
-        if is_current_thread(self.0.lock().failing_sync_thread) { Err(io::Error::other("injected")) } else { Ok(()) }
+        if is_current_thread(self.0.lock().failing_sync_thread) { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
     }
 
     fn get_space(&self, _: &Path) -> io::Result<DiskSpace> {
@@ -79,9 +88,9 @@ impl Fixture {
 }
 
 fn wait_for_retry(storage: &FileStorage) {
-    let get_error_count = || storage.shared.observed.write_error_count.load(Ordering::Relaxed);
+    let get_error_count = || storage.backend.shared.observed.write_error_count.load(Ordering::Relaxed);
     let initial_count = get_error_count();
-    wait_until(|| get_error_count() > initial_count);
+    wait_until(|| get_error_count() > initial_count + 1);
     assert_eq!(storage.get_health(), StorageHealth::Full);
 }
 
@@ -113,12 +122,12 @@ fn checkpoint_waits_for_space_while_reads_and_syncs_continue() {
     let mut storage = fixture.open_storage();
     for round in 1..=2u8 {
         fixture.set_faults(Faults { full_thread: Some("listcast-rows"), ..Faults::default() });
-        (0..200).for_each(|index| storage.put_row(&[round, index], vec![index; 5000].into()));
-        let expected = scan_all_rows(&storage);
+        (0..200).for_each(|index| storage.put_row(&[round, index], 1, &[index; 5000]));
+        let expected = scan_all_rows(&mut storage);
         storage.start_checkpoint();
         wait_for_retry(&storage);
         append_durably(&mut storage, b"record");
-        assert!(storage.is_checkpoint_running() && scan_all_rows(&storage) == expected);
+        assert!(storage.is_checkpoint_running() && scan_all_rows(&mut storage) == expected);
         fixture.set_faults(Faults::default());
         wait_until(|| !storage.is_checkpoint_running());
         drop(storage);
@@ -131,7 +140,7 @@ fn checkpoint_waits_for_space_while_reads_and_syncs_continue() {
 fn restart_on_a_full_disk_keeps_the_data_and_resumes() {
     let fixture = Fixture::create();
     let mut storage = fixture.open_storage();
-    storage.put_row(b"key", "value".into());
+    storage.put_row(b"key", 1, b"value");
     run_checkpoint(&mut storage);
     append_durably(&mut storage, b"record");
     fixture.set_faults(Faults { is_full: true, ..Faults::default() });
@@ -139,7 +148,7 @@ fn restart_on_a_full_disk_keeps_the_data_and_resumes() {
     assert!(storage.close().is_err());
 
     let mut storage = fixture.open_storage();
-    let rows = vec![("key".into(), "value".into())];
+    let rows = vec![Row { key: "key".into(), index: 1, value: "value".into() }];
     assert_eq!(read_contents(&mut storage), Contents { rows: rows.clone(), records: vec![b"record".into()] });
     assert_eq!(storage.get_health(), StorageHealth::Full);
     fixture.set_faults(Faults::default());
@@ -150,21 +159,23 @@ fn restart_on_a_full_disk_keeps_the_data_and_resumes() {
 }
 
 #[test]
-fn blocked_checkpoint_delays_no_sync_and_a_failed_one_never_completes() {
+fn blocked_checkpoint_delays_no_sync_and_a_failed_one_is_repeated() {
     let fixture = Fixture::create();
     let mut storage = fixture.open_storage();
-    storage.put_row(b"first", "value".into());
+    storage.put_row(b"first", 1, b"value");
     run_checkpoint(&mut storage);
     fixture.set_faults(Faults { blocked_sync_thread: Some("listcast-rows"), ..Faults::default() });
-    storage.put_row(b"second", "value".into());
+    storage.put_row(b"second", 1, b"value");
     storage.start_checkpoint();
     for _ in 0..50 {
         append_durably(&mut storage, b"record");
-        assert_eq!(scan_all_rows(&storage).len(), 2);
+        assert_eq!(scan_all_rows(&mut storage).len(), 2);
     }
     fixture.set_faults(Faults { failing_sync_thread: Some("listcast-rows"), ..Faults::default() });
-    wait_until(|| storage.create_monitor().get_failure().is_some());
+    wait_for_retry(&storage);
     assert!(storage.is_checkpoint_running());
+    fixture.set_faults(Faults::default());
+    wait_until(|| !storage.is_checkpoint_running());
     drop(storage);
     assert_eq!(read_contents(&mut fixture.open_storage()).records.len(), 50);
 }
@@ -174,13 +185,40 @@ fn quota_counts_staged_and_stored_rows_until_they_are_deleted() {
     let fixture = Fixture::create();
     let mut storage = fixture.open_with_quota(Some(1000));
     assert_eq!(storage.get_health(), StorageHealth::Healthy);
-    storage.put_row(b"key", vec![0; 1000].into());
+    storage.put_row(b"key", 1, &[0; 1000]);
     assert_eq!(storage.get_health(), StorageHealth::Full);
     run_checkpoint(&mut storage);
     assert_eq!(storage.get_health(), StorageHealth::Full);
-    storage.delete_rows(b"key", b"key");
+    compact_until(&mut storage, Liveness::Dead, |storage| storage.get_health() == StorageHealth::Healthy);
+}
+
+#[test]
+fn dead_segments_are_freed_on_a_disk_without_a_free_byte() {
+    let fixture = Fixture::create();
+    let mut storage = fixture.open_storage();
+    (0..200).for_each(|index| storage.put_row(&[0, index], 1, &[index; 5000]));
     run_checkpoint(&mut storage);
-    assert_eq!(storage.get_health(), StorageHealth::Healthy);
+    let directory = fixture.parent.path().join("storage");
+    fixture.set_faults(Faults { size_limit: Some((get_directory_bytes(&directory), directory)), ..Faults::default() });
+    (0..100).for_each(|index| storage.put_row(&[1, index], 2, &[index; 5000]));
+    storage.start_checkpoint();
+    wait_for_retry(&storage);
+    compact_until(&mut storage, Liveness::Dead, |storage| storage.get_health() == StorageHealth::Healthy);
+    assert!(!storage.is_checkpoint_running());
+    drop(storage);
+    assert_eq!(read_contents(&mut fixture.open_storage()).rows.len(), 100);
+}
+
+#[test]
+fn failed_sync_at_the_open_is_an_error_that_sets_nothing_aside() {
+    let fixture = Fixture::create();
+    append_durably(&mut fixture.open_storage(), b"record");
+    fixture.set_faults(Faults { failing_sync_thread: Some("opener"), ..Faults::default() });
+    let (directory, disk) = (fixture.parent.path().join("storage"), fixture.disk.clone());
+    let open = move || FileStorage::open_on_disk(directory, FileStorageOptions::default(), disk).err();
+    let error = std::thread::Builder::new().name("opener".into()).spawn(open).unwrap().join().unwrap();
+    assert!(error.unwrap().to_string().contains("Input/output error"));
+    assert_eq!(read_contents(&mut fixture.open_storage()).records, [b"record"]);
 }
 
 /// Appends numbered records from `first_number`, and checkpoints them as one row each, until the disk crashes or
@@ -190,7 +228,7 @@ fn write_until_crash(fixture: &Fixture, storage: &mut FileStorage, first_number:
     for number in first_number..first_number + record_count {
         let appended_count = storage.append_record(&[number; 9000]);
         if number % 3 == 0 {
-            (0..=number).for_each(|key| storage.put_row(&[key], vec![key; 500].into()));
+            (0..=number).for_each(|key| storage.put_row(&[key], 1, &[key; 500]));
             storage.start_checkpoint();
         }
         storage.start_sync();
@@ -216,7 +254,7 @@ fn check_two_crashes(writes_until_crash: usize) {
         storage = fixture.open_storage();
         let Contents { rows, records } = read_contents(&mut storage);
         let numbers: Vec<u8> =
-            rows.iter().map(|(key, _)| key[0]).chain(records.iter().map(|record| record[0])).collect();
+            rows.iter().map(|row| row.key[0]).chain(records.iter().map(|record| record[0])).collect();
         next_number = numbers.len() as u8;
         assert_eq!(numbers, Vec::from_iter(0..next_number));
         assert!(next_number >= durable_number, "a durable record was lost");

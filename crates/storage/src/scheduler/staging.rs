@@ -2,8 +2,8 @@
 //!
 //! It passes over the changed records repeatedly. Each pass has at most half the records of the previous one.
 
-use super::super::Storage;
 use super::Partition;
+use crate::Storage;
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -39,12 +39,12 @@ impl Staging {
         }
         self.next_step_time = now + STEP_INTERVAL;
         let (max_bytes, mut record_count) = (storage.get_staged_bytes() + STEP_BYTES, 0);
-        for partition in partitions {
+        for partition in partitions.iter_mut() {
             while partition.stage_change(storage) {
                 record_count += 1;
                 if !is_final && (record_count == STEP_RECORD_COUNT || storage.get_staged_bytes() >= max_bytes) {
                     self.remaining_count = self.remaining_count.saturating_sub(record_count);
-                    return false;
+                    return count_dirty_records(partitions) == 0;
                 }
             }
         }

@@ -7,10 +7,10 @@ mod writer;
 pub(crate) use cursor::{Cursor, Finding};
 pub(crate) use writer::SegmentWriter;
 
-use super::directory::Directory;
-use super::integrity::unseal;
-use super::interface::get_key_prefix;
-use super::{KeyRange, Read, Region, Row};
+use crate::directory::Directory;
+use crate::integrity::unseal;
+use crate::interface::get_key_prefix;
+use crate::{KeyRange, Region, Row};
 use bytes::Bytes;
 use filter::Filter;
 use serde::{Deserialize, Serialize};
@@ -54,7 +54,7 @@ pub(crate) struct Sample {
 struct Index {
     blocks: Vec<BlockEntry>,
     last_keys: Bytes,
-    /// Has the hash of each key's prefix and head.
+    /// Has the hash of each key's prefix.
     filter: Filter,
     samples: Vec<Sample>,
 }
@@ -78,20 +78,6 @@ pub(crate) fn get_file_name(id: SegmentId) -> String {
 
 pub(crate) fn hash_key_prefix(key: &[u8]) -> u64 {
     xxh3_64(get_key_prefix(key))
-}
-
-/// Returns what the keys of a narrow [`Read::Range`] have in common.
-fn get_key_head(key: &[u8]) -> Option<&[u8]> {
-    key.get(..24)
-}
-
-/// Returns a hash that the filter of each segment with a row of `read` has.
-pub(crate) fn get_filter_hash(read: &Read) -> Option<u64> {
-    match read {
-        Read::Lookup { first_key, .. } => Some(hash_key_prefix(first_key)),
-        Read::Range(keys) => get_key_head(&keys.start).filter(|head| keys.end.starts_with(head)).map(xxh3_64),
-        Read::Scan(_) => None,
-    }
 }
 
 fn get_seed(id: SegmentId, offset: u64) -> u64 {
@@ -155,7 +141,7 @@ impl Segment {
         &self.index.samples
     }
 
-    /// `hash` comes from [`hash_key_prefix`] or [`get_filter_hash`].
+    /// `hash` comes from [`hash_key_prefix`].
     pub fn may_contain_prefix(&self, hash: u64) -> bool {
         self.index.filter.may_contain(hash)
     }

@@ -1,8 +1,8 @@
 //! Chooses the segments that a compaction rewrites.
 
-use super::super::Space;
-use super::super::segment::{Sample, hash_key_prefix};
 use super::manifest::TableSegment;
+use crate::Space;
+use crate::segment::{Sample, hash_key_prefix};
 
 /// Small segments are merged once there are this many.
 const MERGE_COUNT: usize = 8;

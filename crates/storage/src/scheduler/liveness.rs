@@ -2,8 +2,8 @@
 //!
 //! A partition applies entries before they commit. An entry that kills a row may still be lost, and the row needed again.
 
-use super::super::{KeyRange, Liveness};
 use super::Partition;
+use crate::{KeyRange, Liveness};
 use bytes::Bytes;
 use listcast_wire::Time;
 use std::time::Duration;

@@ -1,9 +1,9 @@
 //! The manifest: which segments, holes and log frames make up the storage. It is stored twice.
 
-use super::super::Region;
-use super::super::directory::Directory;
-use super::super::integrity::{seal, unseal};
-use super::super::segment::{Condition, Finding, Segment, SegmentId, Summary};
+use crate::Region;
+use crate::directory::Directory;
+use crate::integrity::{seal, unseal};
+use crate::segment::{Condition, Finding, Segment, SegmentId, Summary};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::Arc;
@@ -92,6 +92,8 @@ pub(crate) struct ManifestFiles {
     pub needs_rewrite: bool,
     /// The number of the last attempted write.
     last_number: u64,
+    /// The bytes of a write that would block, and how many of its three operations have completed.
+    blocked_write: Option<(Vec<u8>, usize)>,
 }
 
 impl ManifestFiles {
@@ -103,18 +105,29 @@ impl ManifestFiles {
         let is_identical = files[0] == files[1];
         let [first, second] = files.map(decode_manifest);
         let mut copies = [first?, second?];
-        let numbers = copies.each_ref().map(|copy| copy.as_ref().map(|(header, _)| header.number));
+        if let [Some((first, _)), Some((second, _))] = &copies
+            && first.storage_id != second.storage_id
+        {
+            return Err(io::Error::other("the two manifests belong to different storages").into());
+        }
+        let numbers =
+            copies.each_ref().map(|copy| copy.as_ref().map(|(header, _)| (header.number, header.first_frame)));
         self.first_index = usize::from(numbers[1] < numbers[0]);
         let newest = copies[1 - self.first_index].take().ok_or(ManifestError::Lost)?;
         self.needs_rewrite = !is_identical || newest.0.number < self.last_number;
+        if self.needs_rewrite {
+            tracing::warn!("a manifest is damaged or out of date, and is written again");
+        }
         self.last_number = self.last_number.max(newest.0.number);
         Ok(newest)
     }
 
     /// Sets `needs_rewrite` if a file is damaged.
     pub fn verify_files(&mut self, directory: &dyn Directory) {
-        MANIFEST_NAMES.iter().for_each(|name| directory.evict_from_cache(name, 0, 0));
-        drop(self.read_newest(directory));
+        if !self.needs_rewrite {
+            MANIFEST_NAMES.iter().for_each(|name| directory.evict_from_cache(name, 0, 0));
+            drop(self.read_newest(directory));
+        }
     }
 
     /// Reads the manifest and the index of each segment. Also returns the indexes that were not intact.
@@ -135,20 +148,35 @@ impl ManifestFiles {
 
     /// Overwrites both files in place, which needs no free space unless the manifest has grown.
     pub fn write_manifest(&mut self, directory: &mut dyn Directory, manifest: &Manifest) -> io::Result<()> {
-        self.last_number = self.last_number.saturating_add(1);
-        let get_stored_segment = |next: &TableSegment| (next.segment.summary.clone(), next.masks.clone());
-        let tables = manifest.tables.each_ref().map(|table| table.iter().map(get_stored_segment).collect());
-        let stored: StoredManifest = (Header { number: self.last_number, ..manifest.header.clone() }, tables);
-        let mut bytes = postcard::to_stdvec(&(FORMAT_VERSION, stored)).map_err(io::Error::other)?;
-        seal(&mut bytes, 0, 0);
-        directory.sync_names()?;
-        for _ in MANIFEST_NAMES {
-            directory.write_file(MANIFEST_NAMES[self.first_index], 0, &bytes)?;
-            self.first_index = 1 - self.first_index;
+        let blocked_write =
+            self.blocked_write.take().filter(|(bytes, _)| *bytes == encode_manifest(manifest, self.last_number));
+        let (bytes, completed_count) = blocked_write.unwrap_or_else(|| {
+            self.last_number = self.last_number.saturating_add(1);
+            (encode_manifest(manifest, self.last_number), 0)
+        });
+        for operation_index in completed_count..=MANIFEST_NAMES.len() {
+            let result = match operation_index {
+                0 => directory.sync_names(),
+                _ => directory.write_file(MANIFEST_NAMES[self.first_index], 0, &bytes).map(|()| self.first_index ^= 1),
+            };
+            if let Err(error) = result {
+                self.blocked_write = (error.kind() == io::ErrorKind::WouldBlock).then_some((bytes, operation_index));
+                return Err(error);
+            }
         }
         self.needs_rewrite = false;
         Ok(())
     }
+}
+
+fn encode_manifest(manifest: &Manifest, number: u64) -> Vec<u8> {
+    let get_stored_segment = |next: &TableSegment| (next.segment.summary.clone(), next.masks.clone());
+    let tables = manifest.tables.each_ref().map(|table| table.iter().map(get_stored_segment).collect());
+    let stored: StoredManifest = (Header { number, ..manifest.header.clone() }, tables);
+    let mut bytes = Vec::new();
+    listcast_wire::encode_into(&(FORMAT_VERSION, stored), &mut bytes);
+    seal(&mut bytes, 0, 0);
+    bytes
 }
 
 /// Returns `None` for a damaged file.

@@ -1,8 +1,8 @@
 //! Merges segments and rows in memory into one sequence, by ascending key and descending index.
 
-use super::super::directory::Directory;
-use super::super::{Region, Row};
 use super::{Condition, Segment, SegmentId};
+use crate::directory::Directory;
+use crate::{Region, Row};
 use bytes::Bytes;
 use std::cmp::Reverse;
 use std::collections::VecDeque;

@@ -1,9 +1,9 @@
 //! Reads through the layers in memory and the segments.
 
-use super::super::directory::Directory;
-use super::super::segment::{Condition, Cursor, get_filter_hash};
-use super::super::{KeyRange, Read, Region, Row, StateItem};
 use super::{Engine, Event, Layer, Table};
+use crate::directory::Directory;
+use crate::segment::{Cursor, hash_key_prefix};
+use crate::{KeyRange, Read, Region, Row, StateItem};
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::io;
@@ -46,7 +46,7 @@ impl Layer {
     }
 }
 
-impl<D: Directory + Default> Engine<D> {
+impl<D: Directory> Engine<D> {
     /// Returns a cursor that is valid for the first `max_bytes` of the rows of `region`.
     fn create_cursor(&self, region: &Region, prefix_hash: Option<u64>, max_bytes: usize) -> Cursor {
         let (mut cursor, mut masks) = (Cursor::new(region.clone()), Vec::new());
@@ -63,24 +63,12 @@ impl<D: Directory + Default> Engine<D> {
         cursor
     }
 
-    pub(super) fn copy_rows(&mut self, source: &KeyRange, target: &KeyRange) -> io::Result<()> {
-        let mut cursor = self.create_cursor(&source.clone().into(), None, usize::MAX);
-        while let Some(Row { key, index, value }) = cursor.read_row(&self.directory)? {
-            let key = [&target.start[..], &key[source.start.len()..]].concat().into();
-            self.staged[Table::Rows as usize].rows.insert((key, Reverse(index)), value);
-        }
-        self.report_findings(&cursor.findings);
-        for finding in cursor.findings.iter().filter(|finding| finding.condition == Condition::Lost) {
-            let found = self.iter_segments().find(|next| next.get_id() == finding.segment_id);
-            let indexes = found.map(|found| found.segment.get_block_indexes(finding.block));
-            self.events.extend(indexes.map(|indexes| Event::Hole(Region { keys: target.clone(), indexes })));
-        }
-        Ok(())
-    }
-
     pub(super) fn execute_read(&mut self, read: &Read, max_bytes: usize) -> io::Result<()> {
-        let mut region = if let Read::Scan(region) = read { self.narrow_scan(region) } else { read.get_region() };
-        let mut cursor = self.create_cursor(&region, get_filter_hash(read), max_bytes);
+        let (mut region, prefix_hash) = match read {
+            Read::Lookup { first_key, .. } => (read.get_region(), Some(hash_key_prefix(first_key))),
+            Read::Scan(region) => (self.narrow_scan(region), None),
+        };
+        let mut cursor = self.create_cursor(&region, prefix_hash, max_bytes);
         let mut page = Page::new(max_bytes);
         while cursor.read_row(&self.directory)?.is_some_and(|row| page.add_row(row)) {}
         if let Some(last) = page.rows.back().filter(|_| page.remaining_bytes == 0) {
@@ -89,8 +77,6 @@ impl<D: Directory + Default> Engine<D> {
         let mut rows = Vec::from(page.rows);
         if let Read::Lookup { first_key, .. } = read {
             rows.retain(|row| row.key.len() == first_key.len());
-        }
-        if !matches!(read, Read::Scan(_)) {
             rows.dedup_by(|later, earlier| later.key == earlier.key);
         }
         self.report_findings(&cursor.findings);

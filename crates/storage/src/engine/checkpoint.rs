@@ -1,10 +1,10 @@
 //! A checkpoint: writes the staged rows to new segments, and then a manifest that names them.
 
-use super::super::Region;
-use super::super::directory::Directory;
-use super::super::segment::SegmentWriter;
 use super::manifest::TableSegment;
 use super::{Engine, Layer, STEP_BYTES};
+use crate::Region;
+use crate::directory::Directory;
+use crate::segment::SegmentWriter;
 use bytes::Bytes;
 use std::cmp::Reverse;
 use std::io;
@@ -32,7 +32,7 @@ impl Checkpoint {
     }
 }
 
-impl<D: Directory + Default> Engine<D> {
+impl<D: Directory> Engine<D> {
     /// Returns whether there was a step to run.
     pub fn step_checkpoint(&mut self) -> io::Result<bool> {
         let Some(checkpoint) = &mut self.checkpoint else { return Ok(false) };

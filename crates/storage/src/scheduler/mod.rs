@@ -3,7 +3,7 @@
 mod liveness;
 mod staging;
 
-use super::{KeyRange, MaintenanceRequest, Storage, StorageHealth};
+use crate::{KeyRange, MaintenanceRequest, Storage, StorageHealth};
 use listcast_wire::Time;
 use liveness::Classifier;
 use staging::Staging;
@@ -84,13 +84,16 @@ impl Scheduler {
         partitions: impl Iterator<Item = &'a mut P>,
     ) -> bool {
         storage.set_unstaged_bytes(unstaged_bytes);
-        self.schedule_compaction(now, storage);
+        let needs_space = self.schedule_compaction(now, storage);
         let request = storage.poll_maintenance();
         let is_staging_due = self.poll_staging_due(now, seed, storage, unstaged_bytes);
-        if request.is_none() && self.classifier.deadline.is_none() && !is_staging_due {
+        if request.is_none() && self.classifier.deadline.is_none() && !is_staging_due && !needs_space {
             return false;
         }
         let partitions = &mut partitions.map(|next| next as &mut dyn Partition).collect::<Vec<_>>()[..];
+        // Only a checkpoint frees deleted records, and dead rows that are in memory.
+        self.is_checkpoint_requested |= needs_space
+            && (storage.get_staged_bytes() > 0 || partitions.iter().any(|partition| partition.get_dirty_count() > 0));
         self.handle_requests(now, storage, request, partitions);
         if !self.poll_staging_due(now, seed, storage, unstaged_bytes)
             || !self.staging.get_or_insert_with(|| Staging::new(now, partitions)).run_step(now, storage, partitions)
@@ -106,17 +109,17 @@ impl Scheduler {
         true
     }
 
-    fn schedule_compaction(&mut self, now: Time, storage: &mut dyn Storage) {
-        if self.compaction_time.take_if(|time| *time <= now).is_some() {
+    /// Returns whether a compaction has started on a full storage.
+    fn schedule_compaction(&mut self, now: Time, storage: &mut dyn Storage) -> bool {
+        let is_due = self.compaction_time.take_if(|time| *time <= now).is_some();
+        if is_due {
             storage.start_compaction();
-            // Only a checkpoint frees deleted records, and dead rows that are in memory.
-            let has_changes = storage.get_log_bytes() + storage.get_staged_bytes() > 0;
-            self.is_checkpoint_requested |= has_changes && storage.get_health() == StorageHealth::Full;
         }
         let progress = (storage.get_durable_count(), self.get_completed_count(storage));
         if self.observed_progress.replace(progress) != Some(progress) {
             self.request_compaction(now, storage);
         }
+        is_due && storage.get_health() == StorageHealth::Full
     }
 
     fn request_compaction(&mut self, now: Time, storage: &dyn Storage) {

@@ -11,10 +11,12 @@ mod read;
 mod scrub;
 
 pub(crate) use manifest::ManifestError;
+#[cfg(feature = "file")]
+pub(crate) use manifest::{FORMAT_VERSION, MANIFEST_NAMES};
 
-use super::directory::Directory;
-use super::segment::{Condition, FILE_PREFIX, Finding, SegmentId, SegmentWriter, get_file_name};
-use super::{KeyRange, Liveness, MaintenanceRequest, Read, Region, Row, Space};
+use crate::directory::Directory;
+use crate::segment::{Condition, FILE_PREFIX, Finding, SegmentId, SegmentWriter, get_file_name};
+use crate::{Liveness, MaintenanceRequest, Read, Region, Row, Space};
 use bytes::{Buf, BufMut, Bytes};
 use checkpoint::Checkpoint;
 use compaction::Compaction;
@@ -57,14 +59,11 @@ impl Batch {
 
 #[derive(Clone)]
 pub enum Command {
+    /// Only wakes the driver.
+    Wake,
     Put(Batch),
     Discard(Table, Region),
     Read(Read, usize),
-    /// Each range is that of the prefix which is its start.
-    CopyRows {
-        source: KeyRange,
-        target: KeyRange,
-    },
     StartCheckpoint {
         holes: Vec<Region>,
         space: Space,
@@ -129,10 +128,23 @@ pub(crate) struct Engine<D> {
     scrub_position: (SegmentId, usize),
 }
 
-impl<D: Directory + Default> Engine<D> {
+impl<D: Directory> Engine<D> {
     /// Returns an empty engine that has written nothing. `random_number` must differ between the runs of a storage.
     pub fn new(directory: D, random_number: u64) -> Self {
-        let mut engine = Self { directory, next_segment_id: random_number, ..Self::default() };
+        let mut engine = Self {
+            directory,
+            commands: VecDeque::new(),
+            events: VecDeque::new(),
+            statistics: EngineStatistics::default(),
+            size_shift: 0,
+            manifest: Manifest::default(),
+            manifest_files: ManifestFiles::default(),
+            next_segment_id: random_number,
+            staged: Default::default(),
+            checkpoint: None,
+            compaction: Compaction::default(),
+            scrub_position: (0, 0),
+        };
         engine.manifest.header.storage_id = random_number;
         engine
     }
@@ -156,7 +168,13 @@ impl<D: Directory + Default> Engine<D> {
         &self.manifest.header
     }
 
-    pub fn get_segment_names(&self) -> BTreeSet<String> {
+    /// Returns the file names of the segments in which no damage has been found.
+    #[cfg(feature = "file")]
+    pub fn iter_intact_names(&self) -> impl Iterator<Item = String> {
+        self.iter_segments().filter(|next| !next.is_damaged).map(|next| get_file_name(next.get_id()))
+    }
+
+    fn get_segment_names(&self) -> BTreeSet<String> {
         self.iter_segments().map(|next| get_file_name(next.get_id())).collect()
     }
 
@@ -168,6 +186,7 @@ impl<D: Directory + Default> Engine<D> {
     pub fn run_commands(&mut self) -> io::Result<()> {
         while let Some(command) = self.commands.pop_front() {
             match command {
+                Command::Wake => {}
                 Command::Put(batch) => self.stage_batch(batch),
                 Command::Discard(table, region) => {
                     let layer = &mut self.staged[table as usize];
@@ -177,12 +196,6 @@ impl<D: Directory + Default> Engine<D> {
                 Command::Read(read, max_bytes) => {
                     if let Err(error) = self.execute_read(&read, max_bytes) {
                         self.commands.push_front(Command::Read(read, max_bytes));
-                        return Err(error);
-                    }
-                }
-                Command::CopyRows { source, target } => {
-                    if let Err(error) = self.copy_rows(&source, &target) {
-                        self.commands.push_front(Command::CopyRows { source, target });
                         return Err(error);
                     }
                 }

@@ -1,8 +1,8 @@
 //! The side of a storage that runs on the data thread. It only fills buffers, and keeps the holes.
 
-use super::engine::{Batch, Command, Event, Table};
-use super::region::{add_region, remove_region};
-use super::{
+use crate::engine::{Batch, Command, Event, Table};
+use crate::region::{add_region, remove_region};
+use crate::{
     KeyRange, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Region, Space, StateItem, Storage,
     StorageError,
 };
@@ -113,9 +113,10 @@ impl<B: Backend> Store<B> {
             match event {
                 Event::Rows(rows, covered) => {
                     let holes = self.running_reads.pop_front().expect("the engine answers each read once");
-                    let is_complete = !holes.iter().any(|hole| hole.overlaps(&covered));
+                    let holes: Vec<_> = holes.iter().filter_map(|hole| hole.intersect(&covered)).collect();
                     let id = self.started_read_count - self.running_reads.len() as u64;
-                    self.finished_reads.push_back((id, ReadResult { rows, covered, is_complete }));
+                    self.finished_reads
+                        .push_back((id, ReadResult { rows, covered, is_complete: holes.is_empty(), holes }));
                 }
                 Event::Hole(region) => self.add_hole(region),
                 Event::Maintenance(request) if self.requests.contains(&request) => {}
@@ -194,14 +195,6 @@ impl<B: Backend> Storage for Store<B> {
 
     fn put_row(&mut self, key: &[u8], index: u64, value: &[u8]) {
         self.staged.row_bytes += self.stage_row(Table::Rows, key, index, value);
-    }
-
-    fn copy_rows(&mut self, source_prefix: &[u8], target_prefix: &[u8]) {
-        let [source, target] = [source_prefix, target_prefix].map(KeyRange::from_prefix);
-        for hole in self.holes.clone().into_iter().filter(|hole| hole.keys.overlaps(&source)) {
-            self.add_hole(Region { keys: target.clone(), indexes: hole.indexes });
-        }
-        self.send_in_order(Command::CopyRows { source, target });
     }
 
     fn discard_rows(&mut self, region: Region) {

@@ -3,13 +3,13 @@
 //! It uses only the masks of completed checkpoints, so it installs its result without waiting for a checkpoint. That
 //! lets it free space on a disk on which a checkpoint cannot finish.
 
-use super::super::directory::Directory;
-use super::super::region::add_region;
-use super::super::segment::{Cursor, SegmentId, SegmentWriter};
-use super::super::{KeyRange, Liveness, MaintenanceRequest, Region, Row, Space};
 use super::manifest::TableSegment;
 use super::policy::{estimate_live_bytes, select_row_inputs, select_state_inputs};
 use super::{Engine, Event, STEP_BYTES, Table};
+use crate::directory::Directory;
+use crate::region::add_region;
+use crate::segment::{Cursor, SegmentId, SegmentWriter};
+use crate::{KeyRange, Liveness, MaintenanceRequest, Region, Row, Space};
 use std::io;
 
 /// These bound a classification, which runs on the data thread, to about 0.2 ms.
@@ -60,7 +60,7 @@ impl Compaction {
     }
 }
 
-impl<D: Directory + Default> Engine<D> {
+impl<D: Directory> Engine<D> {
     pub(super) fn start_compaction(&mut self, space: Space) {
         let compaction = &mut self.compaction;
         (compaction.is_requested, compaction.is_state_rewritten, compaction.space) = (true, false, Some(space));
@@ -80,6 +80,9 @@ impl<D: Directory + Default> Engine<D> {
             Phase::Installing => self.install_rewrite()?,
             Phase::Reading | Phase::Closing => {
                 if let Err(error) = self.advance_rewrite() {
+                    if error.kind() == io::ErrorKind::WouldBlock {
+                        return Err(error);
+                    }
                     tracing::warn!(%error, "cannot rewrite a segment");
                     self.abandon_rewrite();
                 }
@@ -222,7 +225,9 @@ impl<D: Directory + Default> Engine<D> {
             self.checkpoint.iter_mut().for_each(|checkpoint| add_region(&mut checkpoint.holes, hole.clone()));
             add_region(&mut manifest.header.holes, hole);
         }
+        let written_bytes: u64 = rewrite.writer.get_closed_segments().iter().map(|next| next.get_file_bytes()).sum();
         self.install_manifest(manifest)?;
+        self.statistics.compacted_bytes += written_bytes;
         self.compaction.rewrite = None;
         Ok(())
     }

@@ -2,7 +2,8 @@
 
 use std::io;
 
-/// The files of one directory, by name.
+/// The files of one directory, by name. A write or sync may return [`io::ErrorKind::WouldBlock`] and go on in the
+/// background. The next one returns its result if it is the same call.
 pub(crate) trait Directory {
     /// Writes `bytes` at `offset` of the file `name`, which is created if it is absent, ends it there, and syncs it.
     fn write_file(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;

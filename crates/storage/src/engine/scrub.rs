@@ -1,11 +1,11 @@
 //! The scrub: reads every block from the device, so that damage is repaired before a reader needs the block.
 
-use super::super::directory::Directory;
-use super::super::segment::{Condition, Finding, get_file_name};
 use super::Engine;
+use crate::directory::Directory;
+use crate::segment::{Condition, Finding, get_file_name};
 use std::io;
 
-impl<D: Directory + Default> Engine<D> {
+impl<D: Directory> Engine<D> {
     /// Verifies the next block, and returns its size. At the end of a pass, verifies the manifest and returns `None`.
     pub fn scrub_block(&mut self) -> io::Result<Option<u64>> {
         let (next_id, next_block) = self.scrub_position;
@@ -16,7 +16,6 @@ impl<D: Directory + Default> Engine<D> {
         let Some((segment, block)) = remaining.min_by_key(|(segment, _)| segment.summary.id) else {
             self.manifest_files.verify_files(&self.directory);
             if self.manifest_files.needs_rewrite {
-                tracing::warn!("a manifest is damaged or out of date, and is written again");
                 self.rewrite_manifest()?;
             }
             self.scrub_position = (0, 0);

@@ -1,7 +1,7 @@
 //! The contents of an in-memory disk, and damage to them.
 
-use super::directory::Directory;
-use super::store::StoredRecord;
+use crate::directory::Directory;
+use crate::store::StoredRecord;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;

@@ -1,19 +1,16 @@
 //! Writes sorted rows to one or more new segments.
 
-use super::super::directory::Directory;
-use super::super::integrity::seal;
-use super::super::interface::get_key_prefix;
-use super::super::{KeyRange, Region};
 use super::filter::Filter;
-use super::{
-    BlockEntry, Index, Sample, Segment, SegmentId, Summary, get_file_name, get_key_head, get_seed, hash_key_prefix,
-};
+use super::{BlockEntry, Index, Sample, Segment, SegmentId, Summary, get_file_name, get_seed, hash_key_prefix};
+use crate::directory::Directory;
+use crate::integrity::seal;
+use crate::interface::get_key_prefix;
+use crate::{KeyRange, Region};
 use bytes::Bytes;
 use listcast_wire::encode_into;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A segment with enough rows has between half this many samples and this many.
 const MAX_SAMPLE_COUNT: usize = 128;
@@ -118,9 +115,6 @@ impl OpenSegment {
     fn add_row(&mut self, key: &[u8], index: u64, value: &[u8]) {
         if self.prefix_hashes.is_empty() || get_key_prefix(key) != get_key_prefix(&self.last_key) {
             self.prefix_hashes.push(hash_key_prefix(key));
-        }
-        if let Some(head) = get_key_head(key).filter(|head| !self.last_key.starts_with(head)) {
-            self.prefix_hashes.push(xxh3_64(head));
         }
         let previous_key = if self.block_indexes.is_some() { &self.last_key[..] } else { &[] };
         let shared_bytes = key.iter().zip(previous_key).take_while(|(first, second)| first == second).count();
