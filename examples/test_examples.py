@@ -82,9 +82,7 @@ def test_consumer_applies_each_deposit_once_through_sigkill(cluster, tmp_path):
     script = REPOSITORY / "examples/sqlite-consumer/consumer.py"
     deposits = []
 
-    def run_command(*arguments, **options):
-        command = [cluster.executable, *arguments, "--data-dir", cluster.nodes[0].data_directory]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, text=True, **options)
+    run_command = cluster.nodes[0].run_command
 
     def send_deposits(count):
         batch = [{"account": generator.choice("abc"), "amount": generator.randint(1, 1000)} for _ in range(count)]
@@ -118,3 +116,29 @@ def test_consumer_applies_each_deposit_once_through_sigkill(cluster, tmp_path):
         assert read_lines(consumer, len(deposits) - cursor)[-1] == f"applied {len(deposits)}"
         wait_until(lambda: node.get_json("/v1/groups/deposits")["retained_message_count"] == 0, "the last ack")
     assert check_database() == len(deposits)
+
+
+def test_overlapping_consumers_apply_each_deposit_once(cluster, tmp_path):
+    node, database_path, deposit_count = cluster.nodes[0], tmp_path / "ledger.db", 1000
+    script = REPOSITORY / "examples/sqlite-consumer/consumer.py"
+    command = sys.executable, script, node.data_directory, "deposits", database_path
+
+    def send_deposits(count):
+        node.run_command("send", "deposits", "--lines", input='{"account": "a", "amount": 1}\n' * count)
+
+    node.run_command("group", "create", "deposits", "--member", "self")
+    send_deposits(1)
+    with start_process(*command) as first_consumer, closing(sqlite3.connect(database_path)) as database:
+        assert read_lines(first_consumer, 1) == ["applied 1"]
+        # While the test holds the write lock, both consumers receive deposit 2 and wait to apply it.
+        database.execute("BEGIN IMMEDIATE")
+        send_deposits(deposit_count - 1)
+        wait_until(lambda: node.get_metric("stream_events_total") > deposit_count, "the first consumer's deliveries")
+        event_count = node.get_metric("stream_events_total")
+        with start_process(*command):
+            wait_until(lambda: node.get_metric("stream_events_total") > event_count, "the takeover")
+            database.rollback()
+            wait_until(lambda: node.get_json("/v1/groups/deposits")["retained_message_count"] == 0, "the last ack")
+            exit_code = first_consumer.wait()
+        assert list(database.execute("SELECT * FROM balances")) == [("a", deposit_count)]
+        assert exit_code == 0

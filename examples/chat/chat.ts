@@ -33,11 +33,10 @@ await printing;
 async function printEvents(subscription: Subscription): Promise<void> {
   for await (const event of subscription) {
     // A subscription covers all groups of the peer. The events of the others stay unacknowledged.
-    if (event.group !== room) continue;
+    if (event.group !== undefined && event.group !== room) continue;
     // Control characters of other users must not reach the terminal.
     console.log(formatEvent(event).replace(/\p{Cc}/gu, "\uFFFD"));
-    if (event.type === "message") client.ack(room, event.sequence);
-    if (event.type === "gap") client.ack(room, event.lastSequence);
+    client.ackMessage(event);
   }
 }
 
@@ -51,5 +50,7 @@ function formatEvent(event: GroupEvent): string {
       return `* joined ${event.group}`;
     case "left":
       return `* left ${event.group}`;
+    case "long_absence":
+      return "* away for so long that earlier memberships may be missing";
   }
 }

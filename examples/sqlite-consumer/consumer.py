@@ -1,7 +1,7 @@
-"""Applies deposits to account balances exactly once, even if this process gets SIGKILL at any point.
+"""Applies deposits to account balances exactly once, even if this process gets SIGKILL or overlaps with another.
 
-Each message is JSON: {"account": "alice", "amount": 5}. One transaction stores a deposit and the group's cursor, so a
-restart resumes behind the last committed deposit. The ack follows the commit, and only releases the messages.
+Each message is JSON: {"account": "alice", "amount": 5}. One transaction advances the group's cursor and stores the
+deposit, and does nothing if the cursor has passed the message. The ack follows the commit, and only releases it.
 """
 
 import argparse
@@ -17,6 +17,11 @@ PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS balances (account TEXT PRIMARY KEY, amount INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS cursors (group_name TEXT PRIMARY KEY, sequence INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS cluster (row_id INTEGER PRIMARY KEY, cluster_id TEXT NOT NULL);
+"""
+ADVANCE_CURSOR = """
+INSERT INTO cursors VALUES (?, ?)
+ON CONFLICT (group_name) DO UPDATE SET sequence = excluded.sequence WHERE sequence < excluded.sequence
 """
 ADD_DEPOSIT = "INSERT INTO balances VALUES (?, ?) ON CONFLICT (account) DO UPDATE SET amount = amount + excluded.amount"
 
@@ -32,31 +37,49 @@ def parse_deposit(payload: bytes) -> tuple[str, int] | None:
     return None
 
 
-def apply_message(database: sqlite3.Connection, message: listcast.Message) -> None:
+def apply_message(database: sqlite3.Connection, message: listcast.Message) -> bool:
+    """Returns False if another process has applied `message`, as one may until it learns of the takeover."""
     with database:
+        if database.execute(ADVANCE_CURSOR, (message.group, message.sequence)).rowcount == 0:
+            return False
         if deposit := parse_deposit(message.payload):
             database.execute(ADD_DEPOSIT, deposit)
         else:
             print(f"skipped message {message.sequence}, which is not a deposit", file=sys.stderr)
-        database.execute("INSERT OR REPLACE INTO cursors VALUES (?, ?)", (message.group, message.sequence))
+    return True
+
+
+def read_cursors(database: sqlite3.Connection) -> dict[str, int]:
+    return dict(database.execute("SELECT group_name, sequence FROM cursors"))
+
+
+def load_cluster_id(database: sqlite3.Connection, client: listcast.Client) -> str:
+    """Returns the cluster that the stored cursors belong to."""
+    while (row := database.execute("SELECT cluster_id FROM cluster").fetchone()) is None:
+        with database:
+            database.execute("INSERT OR IGNORE INTO cluster VALUES (1, ?)", (client.cluster_id,))
+    return str(row[0])
 
 
 async def consume_deposits(data_directory: str, group: str, database: sqlite3.Connection) -> None:
-    cursors: dict[str, int] = dict(database.execute("SELECT group_name, sequence FROM cursors"))
     async with await listcast.connect(data_directory=data_directory) as client:
         await client.join(group)
-        # The previous process may have ended between a commit and its ack.
-        client.ack(group, cursors.get(group, 0))
+        cursors, cluster_id = read_cursors(database), load_cluster_id(database, client)
         # The node may not have noticed yet that the previous process has ended.
-        async for event in await client.subscribe(cursors=cursors, takeover=True):
+        subscription = await client.subscribe(cursors=cursors, cluster_id=cluster_id, takeover=True)
+        # That process may have ended between a commit and its ack.
+        client.ack(group, cursors.get(group, 0))
+        async for event in subscription:
+            if isinstance(event, listcast.LongAbsence):
+                print("deposits of memberships that have ended may be lost", file=sys.stderr)
             if event.group != group:
                 continue
-            if isinstance(event, listcast.Gap):
+            # A gap below the cursor only has deposits that the previous process applied and acknowledged.
+            if isinstance(event, listcast.Gap) and event.last_sequence > read_cursors(database).get(group, 0):
                 sys.exit(f"deposits {event.first_sequence} to {event.last_sequence} are lost: {event.reason}")
-            if isinstance(event, listcast.Message):
-                apply_message(database, event)
+            if isinstance(event, listcast.Message) and apply_message(database, event):
                 print(f"applied {event.sequence}", flush=True)
-                client.ack(group, event.sequence)
+            client.ack_message(event)
 
 
 def main() -> None:
@@ -65,9 +88,13 @@ def main() -> None:
     parser.add_argument("group", help="an open group, or one that has the node's peer as a member")
     parser.add_argument("database", help="the SQLite file, which is created if absent")
     options = parser.parse_args()
-    database = sqlite3.connect(options.database)
+    database = sqlite3.connect(options.database, timeout=60)
     database.executescript(SCHEMA)
-    asyncio.run(consume_deposits(options.data_directory, options.group, database))
+    try:
+        asyncio.run(consume_deposits(options.data_directory, options.group, database))
+    except listcast.RefusedError as error:
+        if error.code != "taken_over":
+            raise
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -55,11 +56,21 @@ class Node:
             self.process.wait(TIMEOUT)
             self.process = None
 
-    def get_json(self, path):
+    def call_route(self, method, path, body=None):
         headers = {"Authorization": f"Bearer {self.token}"}
-        request = urllib.request.Request(f"http://{self.addresses['api']}{path}", headers=headers)
+        request = urllib.request.Request(f"http://{self.addresses['api']}{path}", body, headers, method=method)
         with HTTP_CLIENT.open(request, timeout=TIMEOUT) as response:
-            return json.load(response)
+            return response.read().decode()
+
+    def get_json(self, path):
+        return json.loads(self.call_route("GET", path))
+
+    def get_metric(self, name):
+        return float(re.search(f"^listcast_{name} (.*)$", self.call_route("GET", "/metrics"), re.MULTILINE)[1])
+
+    def run_command(self, *arguments, **options):
+        command = [self.cluster.executable, *arguments, "--data-dir", self.data_directory]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, text=True, **options)
 
     def _check_ready(self):
         assert self.process.poll() is None, self.data_directory.with_suffix(".log").read_text()

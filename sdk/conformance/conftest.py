@@ -45,6 +45,9 @@ class Environment:
         """Asks the node directly, not through the client under test."""
         return self.node.get_json(f"/v1/groups/{self.group}")["last_sequence"]
 
+    def get_cursor(self):
+        return self.node.get_json(f"/v1/groups/{self.group}/members")["members"][0]["cursor"]
+
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
@@ -61,3 +64,8 @@ def create_environment(cluster):
 @pytest.fixture(params=DRIVER_COMMANDS)
 def environment(request, create_environment):
     return create_environment(DRIVER_COMMANDS[request.param])
+
+
+@pytest.fixture
+def environments(create_environment):
+    return [create_environment(command) for command in DRIVER_COMMANDS.values()]

@@ -3,7 +3,9 @@
 A driver reads one JSON command per line, `{"id", "op", ...}`, and calls the client's method for it at once, without
 waiting for earlier commands. It prints `{"id", "result"}` or `{"id", "error": {"code", "outcome", "message"}}` when the
 call ends. Fields have the names of the JSON WebSocket, and a result with one field is that field's value. The first
-command is `connect`. `receive` takes exactly `count` events from the subscription.
+command is `connect`. `receive` takes exactly `count` events from the subscription. `ack_message` marks the received
+event at `index`, counted over all of them. `echo` handles `count` messages in the language's usual loop: it blocks for
+`work_ms`, and sends once without awaiting the result. `exit` ends the program normally, without closing the client.
 """
 
 import base64
@@ -63,6 +65,10 @@ class Driver:
     def start_connect(self, **fields):
         limits = {"timeout_ms": int(TIMEOUT * 1000), "max_pending_operations": 1 << 18, "window_bytes": 1 << 20}
         return self.start_call("connect", **limits | fields)
+
+    def exit(self):
+        self.start_call("exit")
+        assert self._process.wait(TIMEOUT) == 0
 
     def kill(self):
         self._process.kill()

@@ -10,11 +10,14 @@ class Proxy:
         self.node = node
         # The bytes that the node has sent.
         self.response_byte_count = 0
+        # The bytes that the client has sent.
+        self.request_bytes = bytearray()
         # While false, the node executes requests, and the client receives nothing.
         self.is_forwarding_responses = True
         self.is_accepting = True
         self.rejected_connection_count = 0
         self._sockets = []
+        self._dropping_sockets = set()
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         threading.Thread(target=self._accept_connections, daemon=True).start()
@@ -25,6 +28,10 @@ class Proxy:
         for connection in sockets:
             shut_down_socket(connection)
         self.is_forwarding_responses = True
+
+    def drop_silently(self):
+        """Discards all further traffic of the current connections, and tells neither end."""
+        self._dropping_sockets.update(self._sockets)
 
     def close(self):
         shut_down_socket(self._listener)
@@ -61,9 +68,12 @@ class Proxy:
             while data := source.recv(1 << 16):
                 if is_response:
                     self.response_byte_count += len(data)
-                if not is_response or self.is_forwarding_responses:
+                else:
+                    self.request_bytes += data
+                if source not in self._dropping_sockets and (not is_response or self.is_forwarding_responses):
                     destination.sendall(data)
-        shut_down_socket(destination)
+        if source not in self._dropping_sockets:
+            shut_down_socket(destination)
 
 
 def shut_down_socket(connection):

@@ -4,6 +4,8 @@ import shutil
 
 import pytest
 
+import test_connections as connections
+import test_consumers as consumers
 import test_scenarios as scenarios
 from cluster import REPOSITORY
 from driver import DRIVER_COMMANDS
@@ -22,8 +24,8 @@ MUTATIONS = {
         scenarios.test_reconnect_neither_repeats_nor_skips_events,
         "repeated or skipped",
         {
-            "typescript": ("inbox.js", "Object.fromEntries(this.#cursors)", "{}"),
-            "python": ("_inbox.py", '"cursors": self._cursors', '"cursors": {}'),
+            "typescript": ("inbox.js", "const cursors = Object.fromEntries(page)", "const cursors = {}"),
+            "python": ("_inbox.py", '"cursors": page} |', '"cursors": {}} |'),
         },
     ),
     "timeout_always_refused": (
@@ -32,6 +34,22 @@ MUTATIONS = {
         {
             "typescript": ("calls.js", "call.attemptCount > 0 &&", "false &&"),
             "python": ("_calls.py", "call.attempt_count > 0 and", "False and"),
+        },
+    ),
+    "ack_message_is_cumulative": (
+        consumers.test_ack_message_advances_only_over_processed_messages,
+        "unprocessed message",
+        {
+            "typescript": ("progress.js", "firstSequence > this.processedSequence + 1", "false"),
+            "python": ("_progress.py", "first_sequence > self.processed_sequence + 1", "False"),
+        },
+    ),
+    "any_cluster_after_reconnect": (
+        connections.test_cursors_and_acks_do_not_reach_another_cluster,
+        "expected an error",
+        {
+            "typescript": ("driver.js", "this.clusterId ??=", "this.clusterId ="),
+            "python": ("_driver.py", "self.cluster_id or result", "result"),
         },
     ),
     "no_credit": (

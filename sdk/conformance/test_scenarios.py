@@ -27,7 +27,9 @@ def test_group_operations_return_their_results(environment):
 
     summary = client.call("show", group=group)
     assert sorted(summary.pop("admins")) == sorted([peer_id, other_peer_id])
-    assert summary == {"member_count": 2, "last_sequence": 2, "retained_message_count": 2, "open": False}
+    assert (
+        summary.items() >= {"member_count": 2, "last_sequence": 2, "retained_message_count": 2, "open": False}.items()
+    )
     first_page = client.call("members", group=group, limit=1)
     last_page = client.call("members", group=group, limit=2, after=first_page["next_after"])
     members = [(member["peer_id"], member["first_sequence"]) for member in first_page["members"] + last_page["members"]]
@@ -67,7 +69,9 @@ def test_events_follow_the_order_of_pipelined_calls(environment):
     futures += [client.start_call("join", group=group), *(client.start_send(group, payload) for payload in payloads)]
     futures += [client.start_call("leave", group=group), client.start_send(group, "not owed")]
     assert [get_result(future) for future in futures] == [1, 1, 2, 2, 3, 4, 4, 5]
-    assert client.call("receive", count=5) == [
+    events = client.call("receive", count=5)
+    assert 0 < events[0].pop("event_id") < events[-1].pop("event_id")
+    assert events == [
         {"type": "joined", "group": group, "first_sequence": 2},
         *(
             {

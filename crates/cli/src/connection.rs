@@ -88,7 +88,7 @@ impl ConnectionArguments {
         serde_json::from_slice(&body).with_context(describe_answer)
     }
 
-    fn create_options(&self, role: Role) -> anyhow::Result<ClientOptions> {
+    pub fn create_options(&self, role: Role) -> anyhow::Result<ClientOptions> {
         let mut options = match (&self.api, &self.data_directory) {
             (Some(address), _) => ClientOptions::new(address, self.load_token(role)?),
             (None, Some(directory)) => ClientOptions::from_data_directory(directory),

@@ -16,6 +16,7 @@ mod output;
 #[cfg(target_os = "linux")]
 mod scheduling;
 mod signal;
+mod unread_output;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, builder::FalseyValueParser};
 use commands::{cluster, dashboard, demo, group, init, listen, node, peer, secret, send, shard, status, trace};

@@ -1,10 +1,13 @@
 //! Member lists as users save them.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use listcast_client::PeerId;
 use std::{fs, io, path::Path};
 
+const MAX_WORD_HEX_DIGITS: usize = 8;
+
 /// Reads one peer ID or `self` per line from `path`, or from standard input for `-`. `None` stands for `self`.
+/// Header lines, other columns, quotes and `#` comments are ignored.
 pub fn read_member_list(path: &Path) -> anyhow::Result<Vec<Option<PeerId>>> {
     let text = if path == Path::new("-") { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
     let text = text.with_context(|| format!("cannot read the member list {path:?}"))?;
@@ -12,14 +15,31 @@ pub fn read_member_list(path: &Path) -> anyhow::Result<Vec<Option<PeerId>>> {
 }
 
 fn parse_member_list(text: &str) -> anyhow::Result<Vec<Option<PeerId>>> {
-    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
-    let members: Vec<_> = lines
-        .filter(|(_, line)| !line.is_empty() && !line.starts_with('#'))
-        .map(|(number, line)| listcast_frames::json::parse_peer(line).with_context(|| format!("line {number}")))
-        .collect::<anyhow::Result<_>>()?;
+    let mut members = Vec::new();
+    for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+        let content = if line.trim_start().starts_with('#') { "" } else { line.split(" #").next().unwrap_or(line) };
+        // Any delimiter and any quoting separate the fields, because a peer ID contains neither.
+        let fields: Vec<_> =
+            content.split(|character: char| !character.is_alphanumeric()).filter(|field| !field.is_empty()).collect();
+        let peers: Vec<PeerId> = fields.iter().filter_map(|field| field.parse().ok()).collect();
+        match peers[..] {
+            [peer] => members.push(Some(peer)),
+            [] if fields.first().is_some_and(|field| field.eq_ignore_ascii_case("self")) => members.push(None),
+            [] if fields.is_empty() || (members.is_empty() && is_header(&fields)) => {}
+            [] => bail!("line {line_number}: a peer ID must be 32 hex digits, got {:?}", content.trim()),
+            _ => bail!("line {line_number} has {} peer IDs; expected one per line", peers.len()),
+        }
+    }
     // An empty file is more often a failed export than a request for an empty group.
-    ensure!(!members.is_empty(), "it lists no peer; omit --members-file to create a group without members");
+    ensure!(!members.is_empty(), "it lists no peer");
     Ok(members)
+}
+
+/// Returns whether `fields` are words, and not a damaged peer ID or one that a spreadsheet has converted to a number.
+fn is_header(fields: &[&str]) -> bool {
+    let count_hex_digits = |field: &str| field.bytes().filter(u8::is_ascii_hexdigit).count();
+    fields.iter().any(|field| count_hex_digits(field) < field.len())
+        && fields.iter().all(|field| count_hex_digits(field) <= MAX_WORD_HEX_DIGITS)
 }
 
 #[cfg(test)]
@@ -30,6 +50,31 @@ mod tests {
     fn byte_order_mark_crlf_blank_lines_and_upper_case_are_accepted() {
         let text = format!("\u{feff}{}\r\n\r\n# comment\r\n self \r\n", "AB".repeat(16));
         assert_eq!(parse_member_list(&text).unwrap(), [Some(PeerId([0xab; 16])), None]);
+    }
+
+    #[test]
+    fn exports_and_the_output_of_group_members_are_accepted() {
+        let peer = "ab".repeat(16);
+        for text in [
+            format!("peer_id,name\n\"{peer}\",\"Smith, Ada\"\n,\n"),
+            format!("Members\n\nname;peer\nself;{peer}"),
+            format!("{peer} # replaces {}", "cd".repeat(16)),
+            format!("{peer}  first sequence 1  cursor 0"),
+            format!(r#"{{"peer_id":"{peer}","first_sequence":1,"cursor":0}}"#),
+        ] {
+            assert_eq!(parse_member_list(&text).unwrap(), [Some(PeerId([0xab; 16]))], "{text}");
+        }
+    }
+
+    #[test]
+    fn damaged_or_ambiguous_first_line_is_not_taken_for_a_header() {
+        let peer = "ab".repeat(16);
+        for line in [&peer[1..], &peer.replacen('a', "x", 1), "1.23457E+31", &format!("{peer},{peer}")] {
+            assert!(
+                parse_member_list(&format!("{line}\n{peer}")).unwrap_err().to_string().starts_with("line 1"),
+                "{line}"
+            );
+        }
     }
 
     #[test]

@@ -1,52 +1,142 @@
-//! Coalesces acks, and remembers them for a node that crashed before it reported them to their shards.
+//! Coalesces acks, and remembers them until the node confirms that they are replicated.
 
 use listcast_frames::{Command, binary};
-use listcast_group::{GroupName, Sequence};
-use std::collections::HashMap;
+use listcast_group::{DEFAULT_TIMEOUT, ErrorCode, GroupName, Operation, OperationError, Request, Sequence};
+use std::collections::{BTreeMap, HashMap};
 
-/// The highest ack of each group: one entry per group that the application has acknowledged.
+const MAX_ACK_REQUESTS: usize = 1024;
+
+/// The highest ack of each group.
+///
+/// An ack of what the subscription has delivered is not answered, and is repeated after a reconnect. Any other ack may
+/// be beyond the group's last sequence, so it is a request, which is not repeated once the shard has decided it.
 #[derive(Default)]
 pub(crate) struct AckTable {
-    groups: HashMap<GroupName, GroupAck>,
+    /// The first refusal of an ack.
+    pub error: Option<OperationError>,
+    pub is_flush_due: bool,
+    acks: HashMap<GroupName, Ack>,
     unsent_groups: Vec<GroupName>,
+    unsent_requests: BTreeMap<GroupName, Sequence>,
+    requests: BTreeMap<u64, (GroupName, Sequence)>,
+    flush_id: Option<u64>,
+    flush_count: u64,
 }
 
-struct GroupAck {
+#[derive(Default)]
+struct Ack {
     sequence: Sequence,
-    is_sent: bool,
+    event_id: u64,
+    is_unsent: bool,
+    /// The number of flush commands that were written before it.
+    flush_count: u64,
 }
 
 impl AckTable {
-    pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence) {
-        let was_sent = match self.groups.get_mut(group) {
-            Some(ack) if sequence <= ack.sequence => false,
-            Some(ack) => std::mem::replace(ack, GroupAck { sequence, is_sent: false }).is_sent,
-            None => self.groups.insert(group.clone(), GroupAck { sequence, is_sent: false }).is_none(),
-        };
-        if was_sent {
-            self.unsent_groups.push(group.clone());
-        }
+    pub fn has_requests(&self) -> bool {
+        !self.unsent_requests.is_empty() || !self.requests.is_empty()
     }
 
     pub fn has_unsent(&self) -> bool {
-        !self.unsent_groups.is_empty()
+        !self.unsent_groups.is_empty() || !self.unsent_requests.is_empty()
     }
 
-    pub fn mark_all_unsent(&mut self) {
-        for (group, ack) in self.groups.iter_mut().filter(|(_, ack)| ack.is_sent) {
-            ack.is_sent = false;
+    pub fn is_empty(&self) -> bool {
+        self.acks.is_empty() && !self.has_requests()
+    }
+
+    pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64) {
+        let ack = match self.acks.get_mut(group) {
+            Some(ack) if sequence <= ack.sequence && event_id <= ack.event_id => return,
+            Some(ack) => ack,
+            None => self.acks.entry(group.clone()).or_default(),
+        };
+        (ack.sequence, ack.event_id) = (sequence.max(ack.sequence), event_id.max(ack.event_id));
+        if !std::mem::replace(&mut ack.is_unsent, true) {
             self.unsent_groups.push(group.clone());
         }
     }
 
-    /// Appends unsent acks to `frame` until it has `max_frame_bytes`.
-    pub fn write_acks(&mut self, frame: &mut Vec<u8>, max_frame_bytes: usize) {
-        while frame.len() < max_frame_bytes
-            && let Some(group) = self.unsent_groups.pop()
-            && let Some(ack) = self.groups.get_mut(&group)
-        {
-            ack.is_sent = true;
-            binary::encode_command(binary::NO_ID, &Command::Ack { group, sequence: ack.sequence, event_id: 0 }, frame);
+    pub fn record_request(&mut self, group: GroupName, sequence: Sequence) {
+        if sequence > self.unsent_requests.get(&group).copied().unwrap_or(0) {
+            self.unsent_requests.insert(group, sequence);
         }
+    }
+
+    pub fn remove_group(&mut self, group: &GroupName) {
+        self.acks.remove(group);
+    }
+
+    pub fn handle_disconnect(&mut self) {
+        self.acks.values_mut().for_each(|ack| ack.is_unsent = true);
+        self.unsent_groups = self.acks.keys().cloned().collect();
+        for (group, sequence) in std::mem::take(&mut self.requests).into_values() {
+            self.record_request(group, sequence);
+        }
+        self.is_flush_due |= self.flush_id.take().is_some();
+    }
+
+    /// Appends the due commands to `frame`. Returns false if it has stopped early, at `max_frame_bytes`.
+    pub fn write_commands(&mut self, last_id: &mut u64, frame: &mut Vec<u8>, max_frame_bytes: usize) -> bool {
+        while let Some(group) = self.unsent_groups.pop() {
+            let Some(ack) = self.acks.get_mut(&group) else { continue };
+            (ack.is_unsent, ack.flush_count) = (false, self.flush_count);
+            let command = Command::Ack { group, sequence: ack.sequence, event_id: ack.event_id };
+            binary::encode_command(binary::NO_ID, &command, frame);
+            if frame.len() >= max_frame_bytes {
+                return false;
+            }
+        }
+        while self.requests.len() < MAX_ACK_REQUESTS
+            && let Some((group, sequence)) = self.unsent_requests.pop_first()
+        {
+            *last_id += 1;
+            let request = Request::new(group.clone(), Operation::Ack { sequence });
+            binary::encode_command(*last_id, &Command::Request(request), frame);
+            self.requests.insert(*last_id, (group, sequence));
+        }
+        if self.flush_id.is_none() && std::mem::take(&mut self.is_flush_due) && !self.acks.is_empty() {
+            *last_id += 1;
+            (self.flush_id, self.flush_count) = (Some(*last_id), self.flush_count + 1);
+            binary::encode_command(*last_id, &Command::FlushAcks { timeout: DEFAULT_TIMEOUT }, frame);
+        }
+        true
+    }
+
+    pub fn has_command(&self, id: u64) -> bool {
+        self.flush_id == Some(id) || self.requests.contains_key(&id)
+    }
+
+    /// Returns false if the command has to be retried after a delay.
+    pub fn handle_answer(&mut self, id: u64, error: Option<OperationError>) -> bool {
+        let Some((group, sequence)) = self.requests.remove(&id) else {
+            self.flush_id = None;
+            self.is_flush_due |= error.is_some();
+            self.acks.retain(|_, ack| error.is_some() || ack.is_unsent || ack.flush_count == self.flush_count);
+            return error.is_none();
+        };
+        match error {
+            Some(OperationError { code: ErrorCode::Unavailable | ErrorCode::Overloaded, .. }) => {
+                self.record_request(group, sequence);
+                return false;
+            }
+            Some(error) if error.code == ErrorCode::InvalidRequest => self.record_error(&error),
+            // After any other refusal, the peer has no membership and so nothing to acknowledge.
+            _ => {}
+        }
+        true
+    }
+
+    /// Handles the refusal of an ack that had no ID.
+    pub fn handle_refusal(&mut self, group: &GroupName, sequence: Sequence, error: &OperationError) {
+        if self.acks.get(group).is_some_and(|ack| ack.sequence == sequence) {
+            self.remove_group(group);
+        }
+        self.record_error(error);
+    }
+
+    fn record_error(&mut self, error: &OperationError) {
+        tracing::error!(%error, "an ack was refused");
+        self.error.get_or_insert_with(|| OperationError::refused(error.code, format!("an ack was refused: {error}")));
     }
 }

@@ -10,8 +10,10 @@ use tokio::{sync::oneshot, time::Instant};
 
 /// The node's timeout ends this much before the client's, because the node knows more about the outcome.
 const MAX_TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
-/// An upper bound on the encoded size of a command without its payload, key and members.
-const COMMAND_OVERHEAD_BYTES: usize = 384;
+/// The size that a node counts for a request without its payload, key and members.
+const COMMAND_OVERHEAD_BYTES: usize = 1024;
+/// A node refuses requests to a stalled shard beyond 16 MiB.
+const MAX_WRITTEN_BYTES: usize = 12 << 20;
 
 pub(crate) type CallResult = Result<Reply, OperationError>;
 
@@ -22,6 +24,7 @@ pub(crate) struct CallTable {
     /// The calls below this ID have been written to the current connection.
     next_unsent_id: u64,
     byte_count: usize,
+    written_byte_count: usize,
     max_call_count: usize,
     max_byte_count: usize,
 }
@@ -36,7 +39,15 @@ struct Call {
 impl CallTable {
     pub fn new(max_call_count: usize, max_byte_count: usize) -> Self {
         let (calls, deadlines) = Default::default();
-        Self { calls, deadlines, next_unsent_id: 0, byte_count: 0, max_call_count, max_byte_count }
+        Self {
+            calls,
+            deadlines,
+            next_unsent_id: 0,
+            byte_count: 0,
+            written_byte_count: 0,
+            max_call_count,
+            max_byte_count,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -72,6 +83,12 @@ impl CallTable {
 
     pub fn mark_all_unsent(&mut self) {
         self.next_unsent_id = 0;
+        self.written_byte_count = 0;
+    }
+
+    pub fn has_writable(&self) -> bool {
+        self.written_byte_count < MAX_WRITTEN_BYTES
+            && self.calls.last_key_value().is_some_and(|(&id, _)| id >= self.next_unsent_id)
     }
 
     /// Appends unsent calls to `frame`, in call order, until it has `max_frame_bytes`. Without a session, which means
@@ -85,10 +102,14 @@ impl CallTable {
     ) {
         let Some(&floor) = self.calls.keys().next() else { return };
         for (&id, call) in self.calls.range_mut(self.next_unsent_id..) {
-            if frame.len() >= max_frame_bytes || (session.is_none() && call.command != Command::Status) {
+            if frame.len() >= max_frame_bytes
+                || self.written_byte_count >= MAX_WRITTEN_BYTES
+                || (session.is_none() && call.command != Command::Status)
+            {
                 return;
             }
             self.next_unsent_id = id + 1;
+            self.written_byte_count += COMMAND_OVERHEAD_BYTES + estimate_size(&call.command);
             if call.deadline <= now {
                 continue;
             }
@@ -118,21 +139,15 @@ impl CallTable {
         let _ = call.result_sender.send(result);
     }
 
-    /// Fails the calls whose deadline has passed. `cause` describes the state of the connection.
-    pub fn expire_calls(&mut self, now: Instant, cause: &str) {
+    /// Fails the calls whose deadline is at most `max_deadline`, or all. The outcome is unknown for those written.
+    pub fn abandon_calls(&mut self, max_deadline: Option<Instant>, refusal: &OperationError) {
         while let Some(&(deadline, id)) = self.deadlines.first()
-            && deadline <= now
+            && max_deadline.is_none_or(|max_deadline| deadline <= max_deadline)
             && let Some(call) = self.remove_call(id)
         {
             let outcome =
                 if call.attempt_count > 0 && has_effect(&call.command) { Outcome::Unknown } else { Outcome::Refused };
-            let message = format!("the operation timed out: {cause}");
-            let _ = call.result_sender.send(Err(OperationError {
-                code: ErrorCode::Unavailable,
-                outcome,
-                message,
-                last_sequence: None,
-            }));
+            let _ = call.result_sender.send(Err(OperationError { outcome, ..refusal.clone() }));
         }
     }
 
@@ -140,6 +155,9 @@ impl CallTable {
         let call = self.calls.remove(&id)?;
         self.deadlines.remove(&(call.deadline, id));
         self.byte_count -= estimate_size(&call.command);
+        if id < self.next_unsent_id {
+            self.written_byte_count -= COMMAND_OVERHEAD_BYTES + estimate_size(&call.command);
+        }
         Some(call)
     }
 }
@@ -155,13 +173,10 @@ fn has_effect(command: &Command) -> bool {
 }
 
 fn estimate_size(command: &Command) -> usize {
-    let Command::Request(request) = command else { return COMMAND_OVERHEAD_BYTES };
-    COMMAND_OVERHEAD_BYTES
-        + match &request.operation {
-            Operation::Send { payload, idempotency_key } => {
-                payload.len() + idempotency_key.as_ref().map_or(0, String::len)
-            }
-            Operation::Create { members, .. } => size_of_val(members.as_slice()),
-            _ => 0,
-        }
+    let Command::Request(request) = command else { return 0 };
+    match &request.operation {
+        Operation::Send { payload, idempotency_key } => payload.len() + idempotency_key.as_ref().map_or(0, String::len),
+        Operation::Create { members, .. } => size_of_val(members.as_slice()),
+        _ => 0,
+    }
 }

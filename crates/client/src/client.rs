@@ -1,14 +1,16 @@
 //! The application's handle.
 
 use crate::{
-    ClientOptions, ConnectError, Subscription,
+    ClientOptions, ConnectError, ConnectionState, Subscription,
     calls::CallResult,
     connect::open_first_socket,
-    driver::{Shared, run_driver},
+    driver::{Driver, Shared},
 };
 use futures_util::FutureExt;
 use listcast_frames::{Command, Reply, json::TraceBody, validate_timeout};
-use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response, Sequence, SubscribeOptions};
+use listcast_group::{
+    ErrorCode, Event, GroupName, Operation, OperationError, Request, Response, Sequence, SubscribeOptions,
+};
 use listcast_wire::PeerId;
 use std::{fmt, sync::Arc, time::Duration};
 use tokio::{
@@ -23,12 +25,11 @@ pub struct Client(Arc<Handle>);
 
 struct Handle {
     shared: Arc<Shared>,
-    driver_running: watch::Receiver<()>,
 }
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        self.shared.begin_close();
+        self.shared.lock_state().begin_close();
     }
 }
 
@@ -40,14 +41,23 @@ impl Client {
     pub async fn connect(options: ClientOptions) -> Result<Self, ConnectError> {
         let (socket, peer_id) = open_first_socket(&options).await?;
         let shared = Arc::new(Shared::new(options, peer_id));
-        let (running, driver_running) = watch::channel(());
-        tokio::spawn(run_driver(shared.clone(), socket, running));
-        Ok(Self(Arc::new(Handle { shared, driver_running })))
+        tokio::spawn(Driver::new(shared.clone(), socket).run());
+        Ok(Self(Arc::new(Handle { shared })))
     }
 
     /// Returns the node's peer ID.
     pub fn peer_id(&self) -> PeerId {
         self.shared().peer_id
+    }
+
+    /// Returns the ID of the cluster that sequences and cursors belong to, once the client has been connected.
+    pub fn cluster_id(&self) -> Option<String> {
+        self.shared().lock_state().cluster_id.clone()
+    }
+
+    /// Returns a receiver of the current state of the connection and of its changes.
+    pub fn watch_connection_state(&self) -> watch::Receiver<ConnectionState> {
+        self.shared().lock_state().connection_state.subscribe()
     }
 
     /// Submits any operation with the client's default timeout.
@@ -77,12 +87,25 @@ impl Client {
         Subscription::start(self.clone(), options).await
     }
 
-    /// Acknowledges the messages of `group` up to `sequence`. The ack is written within `ack_delay`, and again after
-    /// each reconnect.
-    pub fn ack(&self, group: &GroupName, sequence: Sequence) {
-        if self.shared().lock_state().record_ack(group, sequence) {
-            self.shared().writer_signal.notify_one();
+    /// Marks one event as processed. Its group's cursor advances only over the messages and gaps that all are.
+    pub fn ack_message(&self, event: &Event) {
+        let mut state = self.shared().lock_state();
+        match event {
+            Event::Message { group, sequence, .. } => state.record_processed(group, *sequence, *sequence),
+            Event::Gap { group, first_sequence, last_sequence, .. } => {
+                state.record_processed(group, *first_sequence, *last_sequence)
+            }
+            Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. } => {
+                state.record_ack(group, 0, *event_id)
+            }
+            Event::LongAbsence => {}
         }
+    }
+
+    /// Acknowledges all messages of `group` up to `sequence`. Concurrent handlers need [`Self::ack_message`] instead.
+    /// A `sequence` beyond the group's last one has no effect: the refusal is logged, and [`Self::close`] returns it.
+    pub fn ack(&self, group: &GroupName, sequence: Sequence) {
+        self.shared().lock_state().record_processed(group, 0, sequence);
     }
 
     /// Reads the object of `GET /v1/status`.
@@ -100,12 +123,18 @@ impl Client {
         serde_json::from_value(self.get_document(Command::Trace(group.clone())).await?).map_err(create_mismatch_error)
     }
 
-    /// Ends the subscription, refuses new operations of all clones, waits for the unresolved ones, writes the remaining
-    /// acks and disconnects. Dropping the last clone does the same in the background.
-    pub async fn close(&self) {
-        self.shared().begin_close();
-        // The driver never sends a value, so this returns when the driver ends.
-        let _ = self.0.driver_running.clone().changed().await;
+    /// Ends the subscription, refuses new operations of all clones, waits for the unresolved ones, saves the acks and
+    /// disconnects. It fails if the acks are not replicated within the timeout, or if one was refused. Dropping the last
+    /// clone does the same in the background.
+    pub async fn close(&self) -> Result<(), OperationError> {
+        let mut connection_state = self.watch_connection_state();
+        self.shared().lock_state().begin_close();
+        loop {
+            if let Some(result) = self.shared().lock_state().close_result.clone() {
+                return result;
+            }
+            connection_state.changed().await.expect("the state owns the sender");
+        }
     }
 
     pub(crate) fn shared(&self) -> &Shared {
@@ -128,17 +157,7 @@ impl Client {
     }
 
     fn start_call(&self, command: Command, timeout: Duration) -> Result<oneshot::Receiver<CallResult>, OperationError> {
-        let shared = self.shared();
-        let deadline = Instant::now() + validate_timeout(timeout)?;
-        let mut state = shared.lock_state();
-        let receiver = state.start_call(command, deadline)?;
-        let is_earliest = state.get_call_deadline() == Some(deadline);
-        drop(state);
-        shared.writer_signal.notify_one();
-        if is_earliest {
-            shared.timer_signal.notify_one();
-        }
-        Ok(receiver)
+        self.shared().lock_state().start_call(command, Instant::now() + validate_timeout(timeout)?)
     }
 }
 

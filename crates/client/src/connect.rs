@@ -1,30 +1,23 @@
 //! Opens the WebSocket.
 
-use crate::{ClientOptions, options::Credentials};
+use crate::{ClientOptions, options::Credentials, socket::Socket};
 use listcast_auth::{CHALLENGE_HEADER, ChallengeAnswer, PROOF_HEADER};
-use listcast_frames::{MAX_FRAME_BYTES, PEER_ID_HEADER, binary::SUBPROTOCOL};
+use listcast_frames::{PEER_ID_HEADER, binary::SUBPROTOCOL};
 use listcast_group::{ErrorCode, OperationError};
 use listcast_unix_socket::UnixStream;
-use listcast_wire::PeerId;
-use socket2::{SockRef, TcpKeepalive};
+use listcast_wire::{Backoff, PeerId};
 use std::{io, path::PathBuf, time::Duration};
 use tokio::{net::TcpStream, time};
 use tokio_tungstenite::{
-    WebSocketStream, client_async_with_config,
-    tungstenite::{
-        self, ClientRequestBuilder, handshake::client::Response, http::StatusCode, protocol::WebSocketConfig,
-    },
+    client_async,
+    tungstenite::{self, ClientRequestBuilder, handshake::client::Response, http::StatusCode},
 };
 use tokio_util::either::Either;
 
-const READ_BUFFER_BYTES: usize = 16 << 10;
-const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_BACKOFF: Duration = Duration::from_millis(250);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
 
-pub(crate) type Socket = WebSocketStream<Stream>;
-type Stream = Either<UnixStream, TcpStream>;
+pub(crate) type Stream = Either<UnixStream, TcpStream>;
 
 /// Why a client has no connection.
 #[derive(Debug, thiserror::Error)]
@@ -71,36 +64,54 @@ impl From<ConnectError> for OperationError {
     }
 }
 
-/// Exponential backoff with jitter.
-pub(crate) struct Backoff(Duration);
-
-impl Backoff {
-    pub fn new() -> Self {
-        Self(MIN_BACKOFF)
-    }
-
-    pub async fn wait(&mut self) {
-        time::sleep(self.0.mul_f64(rand::random_range(0.5..1.0))).await;
-        self.0 = MAX_BACKOFF.min(self.0 * 2);
-    }
+async fn wait_for_retry(backoff: &mut Backoff) {
+    time::sleep(Backoff::add_jitter(backoff.next_delay(MIN_BACKOFF, MAX_BACKOFF), rand::random())).await;
 }
 
 /// Retries [`open_socket`] for `connect_timeout`, unless the address or the token is wrong.
 pub(crate) async fn open_first_socket(options: &ClientOptions) -> Result<(Socket, PeerId), ConnectError> {
     let start = time::Instant::now();
-    let mut backoff = Backoff::new();
+    let mut backoff = Backoff::default();
     loop {
         match open_socket(options).await {
             Err(ConnectError::File { .. } | ConnectError::Unverified(_) | ConnectError::Unreachable { .. })
                 if start.elapsed() < options.connect_timeout => {}
             result => return result,
         }
-        backoff.wait().await;
+        wait_for_retry(&mut backoff).await;
+    }
+}
+
+/// Retries until it reaches the node of `expected_peer_id`. An error is permanent.
+pub(crate) async fn open_next_socket(
+    options: &ClientOptions,
+    expected_peer_id: PeerId,
+    report_failure: impl Fn(String),
+) -> Result<Socket, OperationError> {
+    let (mut backoff, mut first_rejection_time) = (Backoff::default(), None);
+    // A node reads a replaced token file only when it restarts.
+    let rejection_timeout = if options.has_data_directory() { options.connect_timeout } else { Duration::ZERO };
+    loop {
+        wait_for_retry(&mut backoff).await;
+        match open_socket(options).await {
+            Ok((socket, peer_id)) if peer_id == expected_peer_id => return Ok(socket),
+            // The session and the cursors are meaningless for another peer.
+            Ok((_, peer_id)) => {
+                let message = format!("the API address belongs to peer {peer_id}, expected {expected_peer_id}");
+                return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
+            }
+            Err(error @ ConnectError::Unauthorized(_))
+                if first_rejection_time.get_or_insert_with(time::Instant::now).elapsed() >= rejection_timeout =>
+            {
+                return Err(error.into());
+            }
+            Err(error) => report_failure(error.to_string()),
+        }
     }
 }
 
 /// Makes one connection attempt, and returns the socket and the node's peer ID. See `listcast_auth` for the protocol.
-pub(crate) async fn open_socket(options: &ClientOptions) -> Result<(Socket, PeerId), ConnectError> {
+async fn open_socket(options: &ClientOptions) -> Result<(Socket, PeerId), ConnectError> {
     let timeout = options.connect_timeout.max(Duration::from_secs(1));
     let credentials = options.load_credentials()?;
     let (_, response) = request_upgrade(&credentials, None, timeout).await?;
@@ -140,16 +151,13 @@ async fn request_upgrade(
     if let Some(answer) = answer {
         request = request.with_header("Authorization", &answer.authorization);
     }
-    let config = WebSocketConfig::default()
-        .read_buffer_size(READ_BUFFER_BYTES)
-        .max_frame_size(Some(MAX_FRAME_BYTES))
-        .max_message_size(Some(MAX_FRAME_BYTES));
     let handshake = async {
         let stream = open_stream(&address, credentials.socket_name.as_deref()).await?;
-        client_async_with_config(request, stream, Some(config)).await
+        client_async(request, stream).await
     };
     match time::timeout(timeout, handshake).await {
-        Ok(Ok((socket, response))) => Ok((Some(socket), response)),
+        // The node sends no frame before the first command, so the library has buffered none.
+        Ok(Ok((socket, response))) => Ok((Some(Socket::new(socket.into_inner())), response)),
         Ok(Err(tungstenite::Error::Http(response))) => Ok((None, *response)),
         Ok(Err(error)) => Err(ConnectError::Unreachable { address, cause: error.to_string() }),
         Err(_) => Err(ConnectError::Unreachable { address, cause: format!("no answer within {timeout:?}") }),
@@ -165,7 +173,5 @@ async fn open_stream(address: &str, socket_name: Option<&str>) -> io::Result<Str
     }
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
-    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_INTERVAL);
-    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
     Ok(Either::Right(stream))
 }

@@ -1,162 +1,166 @@
-//! The task that owns a client's socket and timers.
+//! The task that owns a client's socket and its one timer.
 
-use crate::{
-    ClientOptions,
-    connect::{Backoff, Socket, open_socket},
-    state::State,
-};
-use futures_util::{
-    SinkExt, StreamExt,
-    stream::{SplitSink, SplitStream},
-};
+use crate::{ClientOptions, connect::open_next_socket, socket::Socket, state::State};
 use listcast_wire::PeerId;
 use std::{
-    pin::pin,
+    convert::Infallible,
+    future::poll_fn,
+    io,
+    pin::{Pin, pin},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    task::{Context, Poll, Waker},
     time::Duration,
 };
-use tokio::{
-    sync::{Notify, watch},
-    time::{self, Instant},
-};
-use tokio_tungstenite::tungstenite::Message;
+use tokio::time::{self, Instant, Sleep};
 
-/// The time that a closing client allows for its last acks and the closing handshake.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// It counts intervals instead of time, so that a blocked runtime does not end the connection.
+const MAX_SILENT_INTERVALS: u32 = 4;
 
 /// What the handles and the driver share.
 pub(crate) struct Shared {
     state: Mutex<State>,
     pub options: ClientOptions,
     pub peer_id: PeerId,
-    /// Signals that there may be a frame to write, or an earlier write deadline.
-    pub writer_signal: Notify,
-    /// Signals that the earliest call deadline has changed, or that the client is closing.
-    pub timer_signal: Notify,
 }
 
 impl Shared {
     pub fn new(options: ClientOptions, peer_id: PeerId) -> Self {
-        let state = Mutex::new(State::new(Instant::now(), &options));
-        Self { state, options, peer_id, writer_signal: Notify::new(), timer_signal: Notify::new() }
+        Self { state: Mutex::new(State::new(Instant::now(), &options)), options, peer_id }
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
-
-    pub fn begin_close(&self) {
-        self.lock_state().begin_close();
-        self.writer_signal.notify_one();
-        self.timer_signal.notify_one();
-    }
 }
 
-/// Runs until the client is closed and its calls are resolved. Dropping `_running` tells `Client::close` so.
-pub(crate) async fn run_driver(shared: Arc<Shared>, socket: Socket, _running: watch::Sender<()>) {
-    let mut connections = pin!(run_connections(&shared, socket));
-    tokio::select! {
-        biased;
-        () = &mut connections => {}
-        () = expire_calls(&shared) => {
-            shared.writer_signal.notify_one();
-            let _ = time::timeout(CLOSE_TIMEOUT, connections).await;
+pub(crate) struct Driver {
+    shared: Arc<Shared>,
+    connection: Option<Connection>,
+    timer: Pin<Box<Sleep>>,
+    /// When `timer` fires. It is moved only to an earlier time, so most calls and acks do not touch it.
+    timer_deadline: Option<Instant>,
+}
+
+struct Connection {
+    socket: Socket,
+    heartbeat_deadline: Option<Instant>,
+    silent_interval_count: u32,
+}
+
+impl Driver {
+    pub fn new(shared: Arc<Shared>, socket: Socket) -> Self {
+        let timer = Box::pin(time::sleep(Duration::ZERO));
+        Self { shared, connection: Some(Connection::new(socket)), timer, timer_deadline: None }
+    }
+
+    /// Runs until the client is closed or has failed permanently.
+    pub async fn run(mut self) {
+        let shared = self.shared.clone();
+        while let Err(error) = poll_fn(|context| self.poll_client(context)).await {
+            self.connection = None;
+            let cause = format!("the connection to the node ended: {error}");
+            tracing::debug!(peer_id = %shared.peer_id, cause, "reconnecting");
+            shared.lock_state().handle_disconnect(Instant::now(), cause);
+            let report_failure = |cause| shared.lock_state().set_connecting(cause);
+            let mut next_socket = pin!(open_next_socket(&shared.options, shared.peer_id, report_failure));
+            let result = poll_fn(|context| match self.poll_client(context) {
+                Poll::Ready(_) => Poll::Ready(None),
+                Poll::Pending => next_socket.as_mut().poll(context).map(Some),
+            });
+            match result.await {
+                Some(Ok(socket)) => self.connection = Some(Connection::new(socket)),
+                Some(Err(error)) => return shared.lock_state().fail_permanently(error),
+                None => return,
+            }
         }
     }
-}
 
-async fn expire_calls(shared: &Shared) {
-    loop {
-        let deadline = {
-            let mut state = shared.lock_state();
+    /// Completes when the client is finished, and fails when the connection ends.
+    fn poll_client(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.shared.lock_state().driver_waker.clone_from(context.waker());
+        loop {
             let now = Instant::now();
-            if state.get_call_deadline().is_some_and(|deadline| deadline <= now) {
-                state.expire_calls(now);
+            if let Some(connection) = &mut self.connection {
+                let Poll::Pending = connection.poll_io(context, now, &self.shared)?;
             }
+            let mut state = self.shared.lock_state();
+            state.handle_timeout(now);
             if state.is_finished() {
-                return;
+                return Poll::Ready(Ok(()));
             }
-            state.get_call_deadline()
-        };
-        wait_for_signal(&shared.timer_signal, deadline).await;
-    }
-}
-
-async fn run_connections(shared: &Shared, mut socket: Socket) {
-    loop {
-        let (sink, stream) = socket.split();
-        let cause = tokio::select! {
-            biased;
-            cause = read_frames(shared, stream) => cause,
-            cause = write_frames(shared, sink) => cause,
-        };
-        tracing::debug!(peer_id = %shared.peer_id, cause, "the connection ended");
-        match reconnect(shared, cause).await {
-            Some(next_socket) => socket = next_socket,
-            None => return,
-        }
-    }
-}
-
-/// Returns a new socket to the same peer, or `None` once the client is finished.
-async fn reconnect(shared: &Shared, mut cause: String) -> Option<Socket> {
-    let mut backoff = Backoff::new();
-    loop {
-        shared.lock_state().handle_disconnect(Instant::now(), cause);
-        if shared.lock_state().is_finished() {
-            return None;
-        }
-        backoff.wait().await;
-        cause = match open_socket(&shared.options).await {
-            Ok((socket, peer_id)) if peer_id == shared.peer_id => return Some(socket),
-            // The session and the cursors are meaningless for another peer.
-            Ok((_, peer_id)) => format!("the API address belongs to peer {peer_id}, expected {}", shared.peer_id),
-            Err(error) => error.to_string(),
-        };
-    }
-}
-
-/// Returns why the connection ended.
-async fn read_frames(shared: &Shared, mut stream: SplitStream<Socket>) -> String {
-    loop {
-        match stream.next().await {
-            Some(Ok(Message::Binary(frame))) => match shared.lock_state().handle_frame(frame) {
-                Ok(true) => shared.writer_signal.notify_one(),
-                Ok(false) => {}
-                Err(error) => return error.message,
-            },
-            Some(Ok(Message::Close(_))) | None => return "the node closed the connection".to_owned(),
-            Some(Ok(_)) => {}
-            Some(Err(error)) => return format!("the connection to the node failed: {error}"),
-        }
-    }
-}
-
-/// Returns why the connection ended.
-async fn write_frames(shared: &Shared, mut sink: SplitSink<Socket, Message>) -> String {
-    loop {
-        let (frame, deadline, is_finished) = {
-            let mut state = shared.lock_state();
-            (state.take_frame(Instant::now()), state.get_write_deadline(), state.is_finished())
-        };
-        if let Some(frame) = frame {
-            if let Err(error) = sink.send(Message::Binary(frame.into())).await {
-                return format!("the connection to the node failed: {error}");
+            let heartbeat_deadline = self.connection.as_ref().and_then(|connection| connection.heartbeat_deadline);
+            let deadline = state.get_deadline(now).into_iter().chain(heartbeat_deadline).min();
+            drop(state);
+            self.timer_deadline.take_if(|deadline| *deadline <= now);
+            let Some(deadline) = deadline.filter(|new| self.timer_deadline.is_none_or(|current| *new < current)) else {
+                return Poll::Pending;
+            };
+            self.timer_deadline = Some(deadline);
+            self.timer.as_mut().reset(deadline);
+            // An exhausted task budget would keep the timer from registering the waker.
+            if pin!(tokio::task::coop::unconstrained(self.timer.as_mut())).poll(context).is_pending() {
+                return Poll::Pending;
             }
-        } else if is_finished {
-            // The reader ends the connection when the node has answered, and so has read the last acks.
-            let _ = sink.send(Message::Close(None)).await;
-            time::sleep(CLOSE_TIMEOUT).await;
-            return "the client is closed".to_owned();
-        } else {
-            wait_for_signal(&shared.writer_signal, deadline).await;
         }
     }
 }
 
-async fn wait_for_signal(signal: &Notify, deadline: Option<Instant>) {
-    match deadline {
-        Some(deadline) => time::timeout_at(deadline, signal.notified()).await.unwrap_or(()),
-        None => signal.notified().await,
+impl Drop for Driver {
+    /// Also runs if the runtime stops before the client is closed. It then writes the acks, but cannot await the answer.
+    fn drop(&mut self) {
+        let mut context = Context::from_waker(Waker::noop());
+        self.shared.lock_state().begin_close();
+        if let Some(connection) = &mut self.connection {
+            let _ = connection.poll_output(&mut context, Instant::now(), &self.shared);
+            connection.socket.push_close();
+            let _ = connection.socket.poll_flush(&mut context);
+        }
+        self.shared.lock_state().handle_driver_exit();
+    }
+}
+
+impl Connection {
+    fn new(socket: Socket) -> Self {
+        let heartbeat_deadline = socket.is_tcp().then(|| Instant::now() + HEARTBEAT_INTERVAL);
+        Self { socket, heartbeat_deadline, silent_interval_count: 0 }
+    }
+
+    fn poll_io(&mut self, context: &mut Context<'_>, now: Instant, shared: &Shared) -> Poll<io::Result<Infallible>> {
+        while let Poll::Ready(message) = self.socket.poll_message(context)? {
+            shared.lock_state().handle_frame(now, message).map_err(io::Error::other)?;
+        }
+        if self.heartbeat_deadline.is_some_and(|deadline| deadline <= now) {
+            self.check_liveness(now)?;
+        }
+        self.poll_output(context, now, shared)
+    }
+
+    fn poll_output(
+        &mut self,
+        context: &mut Context<'_>,
+        now: Instant,
+        shared: &Shared,
+    ) -> Poll<io::Result<Infallible>> {
+        while self.socket.poll_flush(context)?.is_ready() {
+            let Some(frame) = shared.lock_state().take_frame(now) else { break };
+            self.socket.push_message(frame);
+        }
+        Poll::Pending
+    }
+
+    fn check_liveness(&mut self, now: Instant) -> io::Result<()> {
+        self.heartbeat_deadline = Some(now + HEARTBEAT_INTERVAL);
+        if std::mem::take(&mut self.socket.has_received) {
+            self.silent_interval_count = 0;
+            return Ok(());
+        }
+        self.silent_interval_count += 1;
+        if self.silent_interval_count == MAX_SILENT_INTERVALS {
+            let silence = HEARTBEAT_INTERVAL * MAX_SILENT_INTERVALS;
+            return Err(io::Error::other(format!("the node has sent nothing for {silence:?}")));
+        }
+        self.socket.push_ping();
+        Ok(())
     }
 }

@@ -1,24 +1,36 @@
-//! The state of a subscription: buffered events, credit, and the position of the application in each group.
+//! The state of a subscription: buffered events, credit, and the progress of the application in each group.
 
+use crate::{acks::AckTable, progress::GroupProgress};
 use listcast_frames::{Command, binary, get_event_cost};
-use listcast_group::{ErrorCode, Event, GroupName, OperationError, Sequence, SubscribeOptions};
+use listcast_group::{ErrorCode, Event, GroupName, OperationError, SubscribeOptions};
 use std::{
     collections::{HashMap, VecDeque},
     task::{Poll, Waker},
 };
+
+const PAGE_CURSOR_COUNT: usize = 512;
+
+pub(crate) enum InboxItem {
+    Event(Event),
+    /// No event of `group` up to `event_id` will be repeated.
+    LeftConfirmed {
+        group: GroupName,
+        event_id: u64,
+    },
+}
 
 /// One subscription of the application, across any number of connections.
 pub(crate) struct Inbox {
     /// The ID of the subscribe command, the same on each connection.
     pub id: u64,
     phase: Phase,
-    has_started: bool,
+    pub has_started: bool,
     takeover: bool,
     /// Lets the node tell this subscription's own dead connection from another subscriber.
     subscriber_id: u64,
     /// Bounded by `window_bytes` plus one batch of the node.
-    events: VecDeque<Event>,
-    positions: HashMap<GroupName, GroupPosition>,
+    events: VecDeque<InboxItem>,
+    pub groups: HashMap<GroupName, GroupProgress>,
     window_bytes: u64,
     consumed_bytes: u64,
     waker: Option<Waker>,
@@ -31,17 +43,9 @@ enum Phase {
     Ended(OperationError),
 }
 
-/// What the application has received of one group.
-#[derive(Default)]
-struct GroupPosition {
-    cursor: Option<Sequence>,
-    /// The last membership event: the sequence that precedes it, and whether it was a join.
-    membership: Option<(Sequence, bool)>,
-}
-
 impl Inbox {
     pub fn new(id: u64, options: SubscribeOptions, window_bytes: u64) -> Self {
-        let create_position = |(group, cursor)| (group, GroupPosition { cursor: Some(cursor), membership: None });
+        let create_progress = |(group, cursor)| (group, GroupProgress::with_cursor(cursor));
         Self {
             id,
             phase: Phase::Unsent,
@@ -49,7 +53,7 @@ impl Inbox {
             takeover: options.takeover,
             subscriber_id: rand::random(),
             events: VecDeque::new(),
-            positions: options.cursors.into_iter().map(create_position).collect(),
+            groups: options.cursors.into_iter().map(create_progress).collect(),
             window_bytes: window_bytes.max(2),
             consumed_bytes: 0,
             waker: None,
@@ -66,20 +70,21 @@ impl Inbox {
         }
     }
 
-    /// Appends the subscribe command or a credit grant to `frame` if one is due.
-    pub fn write_commands(&mut self, frame: &mut Vec<u8>) {
+    pub fn has_commands(&self) -> bool {
+        matches!(self.phase, Phase::Unsent) || self.is_credit_due()
+    }
+
+    /// Appends a credit grant to `frame`, or the subscribe command and its cursors to `queued_frames`.
+    pub fn write_commands(&mut self, frame: &mut Vec<u8>, queued_frames: &mut VecDeque<Vec<u8>>) {
+        let byte_count = std::mem::take(&mut self.consumed_bytes);
         match self.phase {
-            Phase::Unsent => self.write_subscribe(frame),
-            Phase::Active if self.is_credit_due() => {
-                let byte_count = std::mem::take(&mut self.consumed_bytes);
-                binary::encode_command(binary::NO_ID, &Command::Credit { byte_count }, frame);
-            }
-            _ => {}
+            Phase::Unsent => self.write_subscribe(queued_frames),
+            _ => binary::encode_command(binary::NO_ID, &Command::Credit { byte_count }, frame),
         }
     }
 
     pub fn is_credit_due(&self) -> bool {
-        self.consumed_bytes >= self.window_bytes / 2
+        matches!(self.phase, Phase::Active) && self.consumed_bytes >= self.window_bytes / 2
     }
 
     pub fn handle_started(&mut self) {
@@ -100,10 +105,11 @@ impl Inbox {
         self.wake_application();
     }
 
-    pub fn handle_event(&mut self, event: Event) {
+    pub fn push_item(&mut self, item: InboxItem) {
         // An event before the subscribe result belongs to an earlier subscription on this connection.
         if matches!(self.phase, Phase::Active) {
-            self.events.push_back(event);
+            self.events.push_back(item);
+            self.wake_application();
         }
     }
 
@@ -117,19 +123,25 @@ impl Inbox {
         !self.events.is_empty()
     }
 
-    pub fn poll_started(&mut self, waker: &Waker) -> Poll<Result<(), OperationError>> {
-        if self.has_started { Poll::Ready(Ok(())) } else { self.poll_error(waker).map(Err) }
-    }
-
-    /// Returns the next event and advances its group's position.
-    pub fn take_event(&mut self) -> Option<Event> {
-        while let Some(event) = self.events.pop_front() {
-            self.consumed_bytes += get_event_cost(&event);
-            if self.advance_position(&event) {
-                return Some(event);
+    /// Returns the next event and records it in its group's progress.
+    pub fn take_event(&mut self, acks: &mut AckTable) -> Option<Event> {
+        loop {
+            match self.events.pop_front()? {
+                InboxItem::Event(event) => {
+                    self.consumed_bytes += get_event_cost(&event);
+                    if self.record_event(&event) {
+                        return Some(event);
+                    }
+                }
+                InboxItem::LeftConfirmed { group, event_id } => {
+                    if self.groups.get(&group).is_none_or(|progress| progress.event_id <= event_id) {
+                        self.groups.remove(&group);
+                        acks.remove_group(&group);
+                    }
+                    self.consumed_bytes += get_event_cost(&Event::Left { group, last_sequence: 0, event_id });
+                }
             }
         }
-        None
     }
 
     pub fn poll_error(&mut self, waker: &Waker) -> Poll<OperationError> {
@@ -140,46 +152,42 @@ impl Inbox {
         Poll::Pending
     }
 
-    fn write_subscribe(&mut self, frame: &mut Vec<u8>) {
-        // The node sends the buffered events again, because the cursors cover only what the application has received.
-        self.events.clear();
-        self.consumed_bytes = 0;
+    fn write_subscribe(&mut self, frames: &mut VecDeque<Vec<u8>>) {
+        // The node repeats the buffered events of groups: the cursors cover only what the application has received.
+        self.events.retain(|item| matches!(item, InboxItem::Event(Event::LongAbsence)));
         self.phase = Phase::Requested;
-        let cursors = self.positions.iter().filter_map(|(group, position)| Some((group.clone(), position.cursor?)));
+        let mut cursors = self.groups.iter().filter_map(|(group, progress)| Some((group.clone(), progress.cursor?)));
+        let last_page = loop {
+            let page: Vec<_> = cursors.by_ref().take(PAGE_CURSOR_COUNT).collect();
+            if page.len() < PAGE_CURSOR_COUNT {
+                break page;
+            }
+            binary::encode_command(binary::NO_ID, &Command::Cursors(page), frames.push_back_mut(Vec::new()));
+        };
         let command = Command::Subscribe {
-            options: SubscribeOptions { cursors: cursors.collect(), takeover: self.takeover && !self.has_started },
+            options: SubscribeOptions { cursors: last_page, takeover: self.takeover && !self.has_started },
             subscriber_id: Some(self.subscriber_id),
             credit: Some(self.window_bytes),
             cluster_id: None,
         };
-        binary::encode_command(self.id, &command, frame);
+        binary::encode_command(self.id, &command, frames.push_back_mut(Vec::new()));
     }
 
     /// Returns false for a membership event that the application has received already.
-    fn advance_position(&mut self, event: &Event) -> bool {
+    fn record_event(&mut self, event: &Event) -> bool {
         let Some(group) = event.group() else { return true };
-        let position = match self.positions.get_mut(group) {
-            Some(position) => position,
-            None => self.positions.entry(group.clone()).or_default(),
+        let progress = match self.groups.get_mut(group) {
+            Some(progress) => progress,
+            None => self.groups.entry(group.clone()).or_default(),
         };
         match *event {
-            Event::Message { sequence, .. } | Event::Gap { last_sequence: sequence, .. } => {
-                position.cursor = Some(sequence);
-                true
+            Event::Message { sequence, .. } => progress.record_delivery(sequence, sequence),
+            Event::Gap { first_sequence, last_sequence, .. } => progress.record_delivery(first_sequence, last_sequence),
+            Event::Joined { event_id, .. } | Event::Left { event_id, .. } if event_id > progress.event_id => {
+                progress.event_id = event_id;
             }
-            Event::Joined { first_sequence, .. } => position.record_membership(first_sequence.saturating_sub(1), true),
-            Event::Left { last_sequence, .. } => position.record_membership(last_sequence, false),
-            Event::LongAbsence => true,
+            _ => return false,
         }
-    }
-}
-
-impl GroupPosition {
-    fn record_membership(&mut self, sequence: Sequence, is_join: bool) -> bool {
-        let is_repeat = self.membership.is_some_and(|last| sequence < last.0 || last == (sequence, is_join));
-        if !is_repeat {
-            self.membership = Some((sequence, is_join));
-        }
-        !is_repeat
+        true
     }
 }

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Operations on one group take effect in call order, at most once, also across reconnects and node restarts.
 //! - Every operation ends within its timeout. An operation that may have taken effect is never reported as refused.
-//! - A subscription returns each message once and in order. After a reconnect it resumes behind the last event that
+//! - A subscription returns each event once and in order. After a reconnect it resumes behind the last event that
 //!   the application received.
 //! - An application that stops receiving events delays none of its operations, and buffers a bounded amount.
 //!
@@ -18,10 +18,11 @@
 //!
 //! let mut subscription = client.subscribe(SubscribeOptions::default()).await?;
 //! loop {
-//!     if let Event::Message { group, sequence, payload, .. } = subscription.recv().await? {
+//!     let event = subscription.recv().await?;
+//!     if let Event::Message { payload, .. } = &event {
 //!         println!("{payload:?}");
-//!         client.ack(&group, sequence);
 //!     }
+//!     client.ack_message(&event);
 //! }
 //! # }
 //! ```
@@ -33,6 +34,8 @@ mod connect;
 mod driver;
 mod inbox;
 mod options;
+mod progress;
+mod socket;
 mod state;
 mod subscription;
 
@@ -46,4 +49,5 @@ pub use listcast_group::{
 };
 pub use listcast_wire::PeerId;
 pub use options::{ClientOptions, Credentials};
+pub use state::ConnectionState;
 pub use subscription::Subscription;

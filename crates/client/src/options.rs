@@ -26,8 +26,12 @@ pub struct ClientOptions {
     pub max_pending_operations: usize,
     /// The size of unresolved operations beyond which a call is refused as `overloaded`. Default: 256 MiB.
     pub max_pending_bytes: usize,
-    /// The size of the events that the node may send ahead of the application. Default: 1 MiB.
+    /// The size of the events that the node may send ahead of the application. Default: 256 KiB.
     pub subscription_window_bytes: u64,
+    /// Whether reading a membership event acknowledges it. Otherwise it needs `ack_message`. Default: true.
+    pub acks_membership_events: bool,
+    /// The cluster that the application's stored cursors came from. The client fails in any other. Default: the first.
+    pub cluster_id: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -77,8 +81,14 @@ impl ClientOptions {
             ack_delay: Duration::from_millis(500),
             max_pending_operations: 1 << 18,
             max_pending_bytes: 256 << 20,
-            subscription_window_bytes: 1 << 20,
+            subscription_window_bytes: 256 << 10,
+            acks_membership_events: true,
+            cluster_id: None,
         }
+    }
+
+    pub(crate) fn has_data_directory(&self) -> bool {
+        matches!(self.target, Target::DataDirectory(_))
     }
 
     /// Returns the address and the token that a connection attempt would use now.

@@ -4,19 +4,35 @@ use crate::{
     ClientOptions,
     acks::AckTable,
     calls::{CallResult, CallTable},
-    inbox::Inbox,
+    inbox::{Inbox, InboxItem},
 };
 use bytes::Bytes;
 use listcast_frames::{Command, Reply, ServerItem, binary};
-use listcast_group::{ErrorCode, GroupName, OperationError, Sequence, SessionId, SubscribeOptions};
-use std::time::Duration;
-use tokio::{sync::oneshot, time::Instant};
+use listcast_group::{ErrorCode, Event, GroupName, OperationError, Sequence, SessionId, SubscribeOptions};
+use std::{collections::VecDeque, sync::LazyLock, task::Waker, time::Duration};
+use tokio::{
+    sync::{oneshot, watch},
+    time::Instant,
+};
 
 /// A frame is closed once it has this size.
 const TARGET_FRAME_BYTES: usize = 64 << 10;
-/// The delay between admission probes of a node that is not admitted yet.
-const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// The delay before an admission probe or an ack that the node has refused is repeated.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 const PROBE_ID: u64 = 1;
+
+/// Whether a client's operations reach an admitted node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ConnectionState {
+    /// The node is unreachable or not admitted, for the given cause. Operations wait within their timeouts.
+    Connecting(String),
+    /// The node is admitted.
+    Connected,
+    /// The node's token, identity or cluster has changed. This state is final.
+    Failed(OperationError),
+    /// The client is closed. This state is final.
+    Closed,
+}
 
 /// Each connection first waits until its node is admitted. Otherwise the node could refuse one call and accept the next.
 enum Admission {
@@ -26,37 +42,50 @@ enum Admission {
 }
 
 pub(crate) struct State {
+    pub driver_waker: Waker,
+    pub connection_state: watch::Sender<ConnectionState>,
+    pub cluster_id: Option<String>,
+    /// Set once the client is closed or has failed permanently.
+    pub close_result: Option<Result<(), OperationError>>,
+    options: ClientOptions,
     calls: CallTable,
     acks: AckTable,
+    /// The last subscription. After its end, handlers may still acknowledge its messages.
     inbox: Option<Inbox>,
+    /// Frames that precede the next commands: the pages of cursors, and their subscribe command.
+    queued_frames: VecDeque<Vec<u8>>,
     is_unsubscribe_due: bool,
     last_id: u64,
     /// The first session that the node issued. It outlives connections and restarts of the node.
     session: Option<SessionId>,
     admission: Admission,
-    /// Why calls are not answered, for the message of a timeout.
-    outage_cause: Option<String>,
-    ack_delay: Duration,
     ack_deadline: Option<Instant>,
-    window_bytes: u64,
-    is_closing: bool,
+    /// Why new operations are refused: the client is closing, or has failed permanently.
+    refusal: Option<OperationError>,
+    /// The end of the time that a closing client allows for its last acks.
+    close_deadline: Option<Instant>,
 }
 
+/// The methods that the application's handles call.
 impl State {
     pub fn new(now: Instant, options: &ClientOptions) -> Self {
         Self {
+            driver_waker: Waker::noop().clone(),
+            connection_state: watch::Sender::new(ConnectionState::Connecting("the node did not answer".into())),
+            cluster_id: options.cluster_id.clone(),
+            close_result: None,
+            options: options.clone(),
             calls: CallTable::new(options.max_pending_operations, options.max_pending_bytes),
             acks: AckTable::default(),
             inbox: None,
+            queued_frames: VecDeque::new(),
             is_unsubscribe_due: false,
             last_id: PROBE_ID,
             session: None,
             admission: Admission::ProbeAt(now),
-            outage_cause: None,
-            ack_delay: options.ack_delay,
             ack_deadline: None,
-            window_bytes: options.subscription_window_bytes,
-            is_closing: false,
+            refusal: None,
+            close_deadline: None,
         }
     }
 
@@ -69,14 +98,27 @@ impl State {
         self.calls.insert_call(id, command, deadline)
     }
 
-    /// Records an ack, and returns whether it started the ack delay.
-    pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence) -> bool {
-        self.acks.record_ack(group, sequence);
-        let starts_delay = self.ack_deadline.is_none() && self.acks.has_unsent();
-        if starts_delay {
-            self.ack_deadline = Some(Instant::now() + self.ack_delay);
+    /// Marks a range of sequences as processed. A cumulative ack has `first_sequence` 0.
+    pub fn record_processed(&mut self, group: &GroupName, first_sequence: Sequence, last_sequence: Sequence) {
+        if self.is_finished() {
+            return tracing::error!(?group, last_sequence, "an ack after the client's end is not saved");
         }
-        starts_delay
+        let progress = self.inbox.as_mut().and_then(|inbox| inbox.groups.get_mut(group));
+        if let Some(progress) = progress.filter(|progress| (1..=progress.verified_sequence).contains(&last_sequence)) {
+            if let Some(sequence) = progress.mark_processed(first_sequence, last_sequence) {
+                self.record_ack(group, sequence, 0);
+            }
+        } else if first_sequence == 0 {
+            self.acks.record_request(group.clone(), last_sequence);
+            self.schedule_acks(Instant::now());
+        }
+    }
+
+    pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64) {
+        self.acks.record_ack(group, sequence, event_id);
+        if self.ack_deadline.is_none() {
+            self.schedule_acks(compute_aligned_deadline(self.options.ack_delay));
+        }
     }
 
     pub fn start_subscription(&mut self, options: SubscribeOptions) -> Result<u64, OperationError> {
@@ -87,66 +129,129 @@ impl State {
             }
             inbox.wake_application();
         }
-        self.inbox = Some(Inbox::new(id, options, self.window_bytes));
+        self.inbox = Some(Inbox::new(id, options, self.options.subscription_window_bytes));
         Ok(id)
     }
 
-    pub fn end_subscription(&mut self, id: u64) {
-        self.is_unsubscribe_due |= self.inbox.take_if(|inbox| inbox.id == id).is_some();
+    pub fn end_subscription(&mut self, id: u64, error: OperationError) {
+        if let Some(inbox) = self.get_inbox(id).filter(|inbox| !inbox.has_ended()) {
+            inbox.handle_error(error);
+            (self.is_unsubscribe_due, self.acks.is_flush_due) = (true, true);
+            self.schedule_acks(Instant::now());
+        }
     }
 
     pub fn get_inbox(&mut self, id: u64) -> Option<&mut Inbox> {
         self.inbox.as_mut().filter(|inbox| inbox.id == id)
     }
 
+    /// Returns the next event of the subscription `id`.
+    pub fn take_event(&mut self, id: u64) -> Option<Event> {
+        let inbox = self.inbox.as_mut().filter(|inbox| inbox.id == id)?;
+        let event = inbox.take_event(&mut self.acks);
+        if inbox.is_credit_due() {
+            self.driver_waker.wake_by_ref();
+        }
+        if let Some(Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. }) = &event
+            && self.options.acks_membership_events
+        {
+            self.record_ack(group, 0, *event_id);
+        }
+        event
+    }
+
     pub fn begin_close(&mut self) {
-        self.is_closing = true;
-        if let Some(inbox) = &mut self.inbox {
-            inbox.handle_error(create_closed_error());
+        let error = self.refusal.get_or_insert_with(create_closed_error).clone();
+        self.end_subscription(self.inbox.as_ref().map_or(0, |inbox| inbox.id), error);
+        self.schedule_acks(Instant::now());
+    }
+
+    pub fn get_outage_cause(&self) -> String {
+        match &*self.connection_state.borrow() {
+            ConnectionState::Connecting(cause) | ConnectionState::Failed(OperationError { message: cause, .. }) => {
+                cause.clone()
+            }
+            ConnectionState::Connected | ConnectionState::Closed => "the node did not answer".into(),
         }
     }
 
-    /// Returns whether the client is closing and all of its calls are resolved.
+    fn allocate_id(&mut self) -> Result<u64, OperationError> {
+        self.refusal.clone().map_or(Ok(()), Err)?;
+        self.driver_waker.wake_by_ref();
+        self.last_id += 1;
+        Ok(self.last_id)
+    }
+
+    fn schedule_acks(&mut self, deadline: Instant) {
+        self.ack_deadline = Some(self.ack_deadline.map_or(deadline, |current| current.min(deadline)));
+        self.driver_waker.wake_by_ref();
+    }
+}
+
+/// The methods that the driver calls.
+impl State {
     pub fn is_finished(&self) -> bool {
-        self.is_closing && self.calls.is_empty()
+        self.close_result.is_some()
     }
 
-    pub fn get_outage_cause(&self) -> &str {
-        self.outage_cause.as_deref().unwrap_or("the node did not answer")
+    /// Returns the first time after `now` at which [`Self::handle_timeout`] or [`Self::take_frame`] has work.
+    pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        let write_deadline = if let Admission::ProbeAt(time) = self.admission { Some(time) } else { self.ack_deadline };
+        let deadlines = [self.calls.get_next_deadline(), self.close_deadline, write_deadline];
+        deadlines.into_iter().flatten().filter(|deadline| *deadline > now).min()
     }
 
-    pub fn get_call_deadline(&self) -> Option<Instant> {
-        self.calls.get_next_deadline()
-    }
-
-    pub fn expire_calls(&mut self, now: Instant) {
-        let cause = self.get_outage_cause().to_owned();
-        self.calls.expire_calls(now, &cause);
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.calls.get_next_deadline().is_some_and(|deadline| deadline <= now) {
+            let message = format!("the operation timed out: {}", self.get_outage_cause());
+            self.calls.abandon_calls(Some(now), &OperationError::refused(ErrorCode::Unavailable, message));
+        }
+        if self.refusal.is_some() && self.calls.is_empty() {
+            let deadline = *self.close_deadline.get_or_insert(now + self.options.timeout);
+            if self.acks.is_empty() || deadline <= now {
+                self.finish_close();
+            }
+        }
     }
 
     pub fn handle_disconnect(&mut self, now: Instant, cause: String) {
-        self.outage_cause = Some(cause);
+        self.set_connecting(cause);
         self.admission = Admission::ProbeAt(now);
         self.is_unsubscribe_due = false;
+        self.queued_frames.clear();
         self.calls.mark_all_unsent();
-        self.acks.mark_all_unsent();
+        self.acks.handle_disconnect();
         self.ack_deadline = Some(now);
         if let Some(inbox) = &mut self.inbox {
             inbox.handle_disconnect();
         }
     }
 
-    /// Returns the time at which [`Self::take_frame`] has output without further input.
-    pub fn get_write_deadline(&self) -> Option<Instant> {
-        match self.admission {
-            Admission::ProbeAt(time) => Some(time),
-            Admission::Probing => None,
-            Admission::Admitted => self.ack_deadline,
+    pub fn set_connecting(&mut self, cause: String) {
+        self.set_connection_state(ConnectionState::Connecting(cause));
+    }
+
+    pub fn fail_permanently(&mut self, error: OperationError) {
+        self.calls.abandon_calls(None, &error);
+        self.refusal = Some(error.clone());
+        self.begin_close();
+        self.set_connection_state(ConnectionState::Failed(error));
+        self.finish_close();
+    }
+
+    pub fn handle_driver_exit(&mut self) {
+        if self.acks.has_unsent() {
+            tracing::error!("the client has ended with acks that are not saved");
         }
+        self.calls.abandon_calls(None, &create_closed_error());
+        self.finish_close();
     }
 
     /// Returns the next frame to write.
     pub fn take_frame(&mut self, now: Instant) -> Option<Vec<u8>> {
+        if let Some(frame) = self.queued_frames.pop_front() {
+            return Some(frame);
+        }
         let mut frame = Vec::new();
         match self.admission {
             Admission::Admitted => self.write_commands(now, &mut frame),
@@ -158,60 +263,81 @@ impl State {
                 self.calls.write_calls(now, None, &mut frame, TARGET_FRAME_BYTES);
             }
         }
-        (!frame.is_empty()).then_some(frame)
+        (!frame.is_empty()).then_some(frame).or_else(|| self.queued_frames.pop_front())
     }
 
-    /// Handles a frame of the node, and returns whether the writer may have new work. An error ends the connection.
-    pub fn handle_frame(&mut self, mut frame: Bytes) -> Result<bool, OperationError> {
-        let mut has_probe_result = false;
+    /// Handles a frame of the node. An error ends the connection.
+    pub fn handle_frame(&mut self, now: Instant, mut frame: Bytes) -> Result<(), OperationError> {
         while !frame.is_empty() {
-            let (id, result) = match binary::take_server_item(&mut frame)? {
-                ServerItem::Event(event) => {
-                    if let Some(inbox) = &mut self.inbox {
-                        inbox.handle_event(event);
-                    }
-                    continue;
+            match binary::take_server_item(&mut frame)? {
+                ServerItem::Event(event) => self.push_item(InboxItem::Event(event)),
+                ServerItem::LeftConfirmed { group, event_id } => {
+                    self.push_item(InboxItem::LeftConfirmed { group, event_id })
                 }
-                ServerItem::AckError { .. } | ServerItem::LeftConfirmed { .. } => continue,
-                ServerItem::Result { id, reply } => (id, Ok(reply)),
-                ServerItem::Error { id, error } => (id, Err(error)),
-            };
-            has_probe_result |= id == PROBE_ID;
-            self.handle_result(id, result)?;
+                ServerItem::Result { id, reply } => self.handle_result(now, id, Ok(reply))?,
+                ServerItem::Error { id, error } => self.handle_result(now, id, Err(error))?,
+                ServerItem::AckError { group, sequence, error } => self.acks.handle_refusal(&group, sequence, &error),
+            }
         }
-        if let Some(inbox) = self.inbox.as_mut().filter(|inbox| inbox.has_events()) {
-            inbox.wake_application();
-        }
-        Ok(has_probe_result || self.is_closing)
+        Ok(())
     }
 
-    fn allocate_id(&mut self) -> Result<u64, OperationError> {
-        if self.is_closing {
-            return Err(create_closed_error());
+    fn push_item(&mut self, item: InboxItem) {
+        if let Some(inbox) = &mut self.inbox {
+            inbox.push_item(item);
         }
-        self.last_id += 1;
-        Ok(self.last_id)
+    }
+
+    fn set_connection_state(&mut self, new_state: ConnectionState) {
+        self.connection_state.send_if_modified(|state| {
+            let is_changed =
+                *state != new_state && !matches!(state, ConnectionState::Failed(_) | ConnectionState::Closed);
+            if is_changed {
+                *state = new_state;
+            }
+            is_changed
+        });
+    }
+
+    fn finish_close(&mut self) {
+        let message = format!("the last acks may not be saved: {}", self.get_outage_cause());
+        let unsaved_error = (!self.acks.is_empty()).then(|| OperationError::unknown(ErrorCode::Unavailable, message));
+        self.close_result.get_or_insert(unsaved_error.or(self.acks.error.take()).map_or(Ok(()), Err));
+        self.set_connection_state(ConnectionState::Closed);
     }
 
     fn write_commands(&mut self, now: Instant, frame: &mut Vec<u8>) {
+        // The acks go first: the next subscription resumes after them.
+        let inbox = self
+            .inbox
+            .as_mut()
+            .filter(|inbox| inbox.has_commands() && (inbox.has_started || !self.acks.has_requests()));
+        if inbox.is_some()
+            || self.calls.has_writable()
+            || self.is_unsubscribe_due
+            || self.ack_deadline.is_some_and(|deadline| deadline <= now)
+        {
+            self.acks.is_flush_due |= self.refusal.is_some();
+            let is_complete = self.acks.write_commands(&mut self.last_id, frame, TARGET_FRAME_BYTES);
+            self.ack_deadline = (!is_complete).then_some(now);
+            if !is_complete {
+                return;
+            }
+        }
         if std::mem::take(&mut self.is_unsubscribe_due) {
-            // The acks go first: the next subscription resumes after them.
-            self.acks.write_acks(frame, usize::MAX);
             binary::encode_command(binary::NO_ID, &Command::Unsubscribe, frame);
         }
-        if let Some(inbox) = &mut self.inbox {
-            inbox.write_commands(frame);
+        if let Some(inbox) = inbox {
+            inbox.write_commands(frame, &mut self.queued_frames);
         }
-        self.calls.write_calls(now, self.session, frame, TARGET_FRAME_BYTES);
-        if !frame.is_empty() || self.is_closing || self.ack_deadline.is_some_and(|deadline| deadline <= now) {
-            self.acks.write_acks(frame, frame.len() + TARGET_FRAME_BYTES);
-            self.ack_deadline = self.acks.has_unsent().then_some(now);
+        if self.queued_frames.is_empty() {
+            self.calls.write_calls(now, self.session, frame, TARGET_FRAME_BYTES);
         }
     }
 
-    fn handle_result(&mut self, id: u64, result: CallResult) -> Result<(), OperationError> {
+    fn handle_result(&mut self, now: Instant, id: u64, result: CallResult) -> Result<(), OperationError> {
         if id == PROBE_ID {
-            self.handle_probe_result(result);
+            self.handle_probe_result(now, result);
         } else if let Some(inbox) = self.get_inbox(id) {
             match result {
                 Ok(_) => inbox.handle_started(),
@@ -219,23 +345,40 @@ impl State {
                 Err(error) if error.code == ErrorCode::Unavailable => return Err(error),
                 Err(error) => inbox.handle_error(error),
             }
+        } else if self.acks.has_command(id) {
+            let delay = if self.acks.handle_answer(id, result.err()) { Duration::ZERO } else { RETRY_DELAY };
+            self.schedule_acks(now + delay);
         } else {
             self.calls.resolve_call(id, result);
         }
         Ok(())
     }
 
-    fn handle_probe_result(&mut self, result: CallResult) {
-        if let Ok(Reply::Session { id: session, .. }) = result {
-            self.session.get_or_insert(session);
-            self.admission = Admission::Admitted;
-        } else {
-            self.admission = Admission::ProbeAt(Instant::now() + PROBE_INTERVAL);
+    fn handle_probe_result(&mut self, now: Instant, result: CallResult) {
+        let Ok(Reply::Session { id, cluster_id }) = result else {
+            self.admission = Admission::ProbeAt(now + RETRY_DELAY);
+            return self.set_connecting(result.err().map(|error| error.message).unwrap_or_default());
+        };
+        let expected_id = self.cluster_id.get_or_insert_with(|| cluster_id.clone());
+        if *expected_id != cluster_id {
+            let message =
+                format!("the node is now in cluster {cluster_id}; the cursors belong to cluster {expected_id}");
+            return self.fail_permanently(OperationError::refused(ErrorCode::InvalidRequest, message));
         }
-        self.outage_cause = result.err().map(|error| error.message);
+        self.session.get_or_insert(id);
+        self.admission = Admission::Admitted;
+        self.set_connection_state(ConnectionState::Connected);
     }
 }
 
-fn create_closed_error() -> OperationError {
+pub(crate) fn create_closed_error() -> OperationError {
     OperationError::refused(ErrorCode::Unavailable, "the client is closed")
+}
+
+/// Returns a time in the last eighth of `delay` that other clients also select, so that they share one wake-up.
+fn compute_aligned_deadline(delay: Duration) -> Instant {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let deadline = Instant::now() + delay;
+    let excess_nanos = (deadline - *ORIGIN).as_nanos().checked_rem((delay / 8).as_nanos()).unwrap_or(0);
+    deadline - Duration::from_nanos(excess_nanos as u64)
 }

@@ -1,25 +1,33 @@
 //! The application's end of a subscription.
 
-use crate::{Client, inbox::Inbox};
+use crate::{
+    Client,
+    state::{State, create_closed_error},
+};
 use listcast_group::{ErrorCode, Event, OperationError, SubscribeOptions};
 use std::{
     future::poll_fn,
-    task::{Poll, Waker},
+    task::Poll,
+    time::{Duration, Instant},
 };
+
+/// The longest time for which a backlog keeps the client's task from running on the same thread.
+const YIELD_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The events of all of the peer's groups. It resumes after reconnects. Dropping it unsubscribes.
 pub struct Subscription {
     client: Client,
     id: u64,
+    yield_deadline: Instant,
 }
 
 impl Subscription {
     pub(crate) async fn start(client: Client, options: SubscribeOptions) -> Result<Self, OperationError> {
         let id = client.shared().lock_state().start_subscription(options)?;
-        let subscription = Self { client, id };
-        let shared = subscription.client.shared();
-        shared.writer_signal.notify_one();
-        let started = subscription.wait_for_inbox(Inbox::poll_started);
+        let mut subscription = Self { client, id, yield_deadline: Instant::now() };
+        let client = subscription.client.clone();
+        let shared = client.shared();
+        let started = subscription.wait_for_value(|state| state.get_inbox(id)?.has_started.then_some(()));
         tokio::time::timeout(shared.options.timeout, started).await.unwrap_or_else(|_| {
             let message = format!("the subscription timed out: {}", shared.lock_state().get_outage_cause());
             Err(OperationError::refused(ErrorCode::Unavailable, message))
@@ -27,54 +35,51 @@ impl Subscription {
         Ok(subscription)
     }
 
-    /// Returns the next event. It fails with `taken_over` once another subscriber has replaced this one, and with
-    /// `unavailable` once the client is closed. It is cancel safe.
+    /// Returns the next event. It fails with `taken_over` once another subscriber has replaced this one, with
+    /// `unavailable` once the client is closed, and with the cause of a permanent failure. It is cancel safe.
     pub async fn recv(&mut self) -> Result<Event, OperationError> {
-        self.wait_for_inbox(|inbox, waker| match inbox.take_event() {
-            Some(event) => Poll::Ready(Ok(event)),
-            None => inbox.poll_error(waker).map(Err),
-        })
-        .await
+        let id = self.id;
+        self.wait_for_value(|state| state.take_event(id)).await
     }
 
     /// Appends between 1 and `limit` events to `events` and returns their number. It fails as [`Self::recv`] does.
     pub async fn recv_many(&mut self, events: &mut Vec<Event>, limit: usize) -> Result<usize, OperationError> {
-        self.wait_for_inbox(|inbox, waker| {
+        let id = self.id;
+        self.wait_for_value(|state| {
             let initial_count = events.len();
-            events.extend(std::iter::from_fn(|| inbox.take_event()).take(limit.max(1)));
-            match events.len() - initial_count {
-                0 => inbox.poll_error(waker).map(Err),
-                event_count => Poll::Ready(Ok(event_count)),
-            }
+            events.extend(std::iter::from_fn(|| state.take_event(id)).take(limit.max(1)));
+            Some(events.len() - initial_count).filter(|event_count| *event_count > 0)
         })
         .await
     }
 
-    async fn wait_for_inbox<T>(
-        &self,
-        mut poll_inbox: impl FnMut(&mut Inbox, &Waker) -> Poll<Result<T, OperationError>>,
+    /// Waits until `take_value` returns a value, or the subscription ends.
+    async fn wait_for_value<T>(
+        &mut self,
+        mut take_value: impl FnMut(&mut State) -> Option<T>,
     ) -> Result<T, OperationError> {
-        let shared = self.client.shared();
-        tokio::task::coop::cooperative(poll_fn(|context| {
-            let mut state = shared.lock_state();
-            let Some(inbox) = state.get_inbox(self.id) else {
-                let message = "another subscription of this client took over";
-                return Poll::Ready(Err(OperationError::refused(ErrorCode::TakenOver, message)));
-            };
-            let result = poll_inbox(inbox, context.waker());
-            if inbox.is_credit_due() {
-                shared.writer_signal.notify_one();
+        let has_backlog = self.client.shared().lock_state().get_inbox(self.id).is_some_and(|inbox| inbox.has_events());
+        if has_backlog && Instant::now() > self.yield_deadline {
+            tokio::task::yield_now().await;
+            self.yield_deadline = Instant::now() + YIELD_INTERVAL;
+        }
+        poll_fn(|context| {
+            let mut state = self.client.shared().lock_state();
+            match (take_value(&mut state), state.get_inbox(self.id)) {
+                (Some(value), _) => Poll::Ready(Ok(value)),
+                (None, Some(inbox)) => inbox.poll_error(context.waker()).map(Err),
+                (None, None) => {
+                    let message = "another subscription of this client took over";
+                    Poll::Ready(Err(OperationError::refused(ErrorCode::TakenOver, message)))
+                }
             }
-            result
-        }))
+        })
         .await
     }
 }
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        let shared = self.client.shared();
-        shared.lock_state().end_subscription(self.id);
-        shared.writer_signal.notify_one();
+        self.client.shared().lock_state().end_subscription(self.id, create_closed_error());
     }
 }

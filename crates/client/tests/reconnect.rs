@@ -13,7 +13,14 @@ use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_tungstenite::{
     WebSocketStream, accept_hdr_async,
-    tungstenite::{Message, handshake::server},
+    tungstenite::{
+        Message,
+        handshake::server,
+        protocol::frame::{
+            Frame,
+            coding::{Data, OpCode},
+        },
+    },
 };
 
 struct MockConnection {
@@ -164,13 +171,13 @@ async fn subscription_resumes_after_the_received_events_and_repeats_acks() {
     }
     client.ack(&get_room(), 1);
     client.ack(&get_room(), 5);
-    let ack = Command::Ack { group: get_room(), sequence: 5, event_id: 0 };
+    let ack = Command::Ack { group: get_room(), sequence: 5, event_id: 1 };
     assert_eq!(connection.read_command().await.1, ack);
 
     let mut connection = connection.reconnect(&listener).await;
+    assert_eq!(connection.read_command().await.1, ack);
     let resubscription = connection.accept_subscription(vec![joined, create_message(6), create_message(7)]).await;
     assert_eq!(resubscription, (SubscribeOptions { cursors: vec![(get_room(), 5)], takeover: false }, subscriber_id));
-    assert_eq!(connection.read_command().await.1, ack);
     assert_eq!(subscription.recv().await.unwrap(), create_message(6));
     assert_eq!(subscription.recv().await.unwrap(), create_message(7));
 }
@@ -183,4 +190,25 @@ async fn subscription_ends_if_another_subscriber_started_during_a_reconnect() {
     let (id, _) = connection.read_command().await;
     connection.write_error(id, ErrorCode::SubscriberExists).await;
     assert_eq!(subscription.recv().await.unwrap_err().code, ErrorCode::TakenOver);
+}
+
+#[tokio::test]
+async fn fragments_large_frames_and_pings_of_a_proxy_are_handled() {
+    let (_listener, client, mut connection) = connect_client().await;
+    let (mut subscription, _) = subscribe(&client, &mut connection, vec![Event::LongAbsence]).await;
+    let mut message = Vec::new();
+    (1..=20_000)
+        .for_each(|sequence| binary::encode_server_item(&ServerItem::Event(create_message(sequence)), &mut message));
+    let frames = [
+        Frame::message(message[..7].to_vec(), OpCode::Data(Data::Binary), false),
+        Frame::ping("ping"),
+        Frame::message(message[7..].to_vec(), OpCode::Data(Data::Continue), true),
+    ];
+    for frame in frames {
+        connection.socket.send(Message::Frame(frame)).await.unwrap();
+    }
+    assert_eq!(connection.socket.next().await.unwrap().unwrap(), Message::Pong("ping".into()));
+    for expected in [Event::LongAbsence].into_iter().chain((1..=20_000).map(create_message)) {
+        assert_eq!(subscription.recv().await.unwrap(), expected);
+    }
 }

@@ -1,13 +1,18 @@
 """Tests against a scripted node, for what a real one does rarely or never. The others are in sdk/conformance."""
 
 import asyncio
+import decimal
+import enum
 import functools
+import hmac
 import json
+import re
 
 import listcast
 import pytest
 from websockets.asyncio.server import serve
 from websockets.exceptions import ConnectionClosedError
+from websockets.utils import accept_key
 
 
 class ScriptedNode:
@@ -16,7 +21,13 @@ class ScriptedNode:
         self.commands = asyncio.Queue()
         self.closed_connection_peer_ids = asyncio.Queue()
 
-    def add_peer_id(self, connection, _request, response):
+    def authenticate_request(self, connection, request, response):
+        if "authorization" not in request.headers:
+            response = connection.respond(401, "")
+            response.headers["listcast-challenge"] = "challenge"
+            return response
+        transcript = request.headers["authorization"].removeprefix("Listcast ").rpartition(" ")[0]
+        response.headers["listcast-proof"] = hmac.new(b"token", f"node {transcript}".encode(), "sha256").hexdigest()
         response.headers["listcast-peer-id"] = connection.peer_id = self.peer_id
 
     async def serve_connection(self, connection):
@@ -52,7 +63,7 @@ def run_with_node(run_test):
         node = ScriptedNode()
         async with (
             asyncio.timeout(60),
-            serve(node.serve_connection, "127.0.0.1", 0, process_response=node.add_peer_id) as server,
+            serve(node.serve_connection, "127.0.0.1", 0, process_response=node.authenticate_request) as server,
         ):
             address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
             async with await listcast.connect(address, "token\r\n", limits=listcast.Limits(ack_delay=60)) as client:
@@ -93,8 +104,7 @@ async def test_another_peer_at_the_same_address_receives_no_call(node, client):
     await node.read_command("session")
     node.peer_id = "b" * 32
     node.connection.transport.abort()
-    # The second attempt shows that the client has rejected the first.
-    assert [(await node.closed_connection_peer_ids.get())[0] for _ in range(3)] == ["a", "b", "b"]
+    assert [(await node.closed_connection_peer_ids.get())[0] for _ in range(2)] == ["a", "b"]
     with pytest.raises(listcast.RefusedError, match="belongs to peer b"):
         await client.send("room", b"", timeout=0.05)
 
@@ -130,9 +140,11 @@ async def test_close_ends_the_iteration_and_writes_the_last_ack(node, client):
     next_event = asyncio.ensure_future(anext(await subscribing, None))
     for sequence in (1, 3, 2):
         client.ack("room", sequence)
-    await client.close()
+    closing = asyncio.create_task(client.close())
     assert await next_event is None
-    assert (await node.read_command("ack"))["sequence"] == 3
+    assert not closing.done()
+    assert (await node.accept_command("ack"))["sequence"] == 3
+    await closing
 
 
 @run_with_node
@@ -141,3 +153,105 @@ async def test_invalid_unicode_is_refused(_node, client):
         await client.send("\ud800", b"")
     with pytest.raises(listcast.RefusedError, match="invalid_request"):
         client.ack("\ud800", 1)
+
+
+@run_with_node
+async def test_wrong_types_are_refused_at_the_call(node, client):
+    for call in [
+        lambda: client.send("room", decimal.Decimal("1234")),
+        lambda: client.send("room", enum.Enum("Color", {"BLUE": "blue"}).BLUE),
+        lambda: client.send("room", 3),
+        lambda: client.send(b"room", b""),
+        lambda: client.send("room", b"", idempotency_key=b"key"),
+        lambda: client.send("room", b"", timeout="1"),
+        lambda: client.create_group("room", members=client.peer_id),
+        lambda: client.create_group("room", is_open="no"),
+        lambda: client.delete_group(None),
+        lambda: client.ack(b"room", 1),
+        lambda: client.ack_message("room"),
+    ]:
+        with pytest.raises(TypeError, match="must be"):
+            call()
+    sequence = client.send("room", bytearray(b"hi"))
+    await node.accept_command("session", session="1-1")
+    assert (await node.accept_command("send", sequence=1))["payload"] == "aGk="
+    assert await sequence == 1
+
+
+@run_with_node
+async def test_operations_work_with_tasks_and_threads(node, client):
+    loop = asyncio.get_running_loop()
+    await node.accept_command("session", session="1-1")
+    async with asyncio.TaskGroup() as group:
+        for start_task in [
+            lambda: asyncio.create_task(client.send("room", b"")),
+            lambda: group.create_task(client.send("room", b"")),
+            lambda: loop.run_in_executor(
+                None, lambda: asyncio.run_coroutine_threadsafe(client.send("room", b""), loop).result()
+            ),
+        ]:
+            task = start_task()
+            await node.accept_command("send", sequence=7)
+            assert await task == 7
+    refused_task, cancelled_task = [asyncio.create_task(client.send("room", b"")) for _ in range(2)]
+    await node.refuse_command("send", "not_member")
+    cancelled_task.cancel()
+    await node.accept_command("send", sequence=8)
+    results = await asyncio.gather(refused_task, cancelled_task, return_exceptions=True)
+    assert list(map(type, results)) == [listcast.RefusedError, asyncio.CancelledError]
+
+
+@run_with_node
+async def test_subscription_is_released_when_its_loop_is_left(node, client):
+    retained_subscriptions = []
+
+    async def start_subscription(is_retained):
+        subscription = await client.subscribe()
+        retained_subscriptions.append(is_retained and subscription)
+        return subscription
+
+    async def consume_events(is_retained):
+        async for _ in await start_subscription(is_retained):
+            raise KeyError
+
+    await node.accept_command("session", session="1-1")
+    for index, is_retained in enumerate([False, True, False]):
+        consumer = asyncio.create_task(consume_events(is_retained))
+        if index > 0:
+            await node.read_command("unsubscribe")
+        await node.accept_command("subscribe")
+        await node.write_frame(type="message", group="room", sequence=1, sender="a", payload="")
+        with pytest.raises(KeyError):
+            await consumer
+    await node.read_command("unsubscribe")
+
+
+@run_with_node
+async def test_long_absence_reaches_the_application_through_a_reconnect(node, client):
+    subscribing = asyncio.create_task(client.subscribe())
+    await node.accept_command("session", session="1-1")
+    await node.accept_command("subscribe")
+    await node.write_frame(type="long_absence")
+    await node.connection.close()
+    await node.accept_command("session", session="1-2")
+    await node.accept_command("subscribe")
+    assert await (await subscribing).receive() == listcast.LongAbsence()
+
+
+def test_timed_out_connect_closes_its_socket():
+    async def run_test():
+        connections = asyncio.Queue()
+        async with await asyncio.start_server(lambda *streams: connections.put_nowait(streams), "127.0.0.1") as server:
+            address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            with pytest.raises(listcast.RefusedError, match="TimeoutError"):
+                await listcast.connect(address, "token", limits=listcast.Limits(connect_timeout=0.1))
+            reader, writer = await connections.get()
+            request = await reader.readuntil(b"\r\n\r\n")
+            # The paused node resumes and completes the handshake.
+            key = accept_key(re.search(rb"(?i)sec-websocket-key: (\S+)", request)[1].decode())
+            headers = f"Connection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: {key}"
+            writer.write(f"HTTP/1.1 101 Switching Protocols\r\n{headers}\r\n\r\n".encode())
+            assert await asyncio.wait_for(reader.read(), 60) == b""
+            writer.close()
+
+    asyncio.run(run_test())

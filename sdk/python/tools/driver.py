@@ -4,6 +4,7 @@ import asyncio
 import base64
 import inspect
 import sys
+import time
 
 import listcast
 from msgspec import json
@@ -19,6 +20,7 @@ class Operations:
             subscription_window_bytes=window_bytes,
         )
         self.client = await listcast.connect(**target, limits=limits)
+        self.events = []
         return self.client.peer_id
 
     def create(self, group, members, open):
@@ -59,7 +61,24 @@ class Operations:
         self.subscription = await self.client.subscribe(cursors=cursors, takeover=takeover)
 
     async def receive(self, count):
-        return [await self.subscription.receive() for _ in range(count)]
+        events = [await self.subscription.receive() for _ in range(count)]
+        self.events += events
+        return events
+
+    def ack_message(self, index):
+        self.client.ack_message(self.events[index])
+
+    async def echo(self, count, work_ms, target):
+        sends = []
+        async for event in self.subscription:
+            if isinstance(event, listcast.Message):
+                time.sleep(work_ms / 1000)
+                sends.append(self.client.send(target, event.payload))
+            if len(sends) == count:
+                return await asyncio.gather(*sends)
+
+    def connection_state(self):
+        return self.client.connection_state
 
     def unsubscribe(self):
         self.subscription.close()
@@ -80,13 +99,15 @@ async def run_command(operations, command):
 
 
 async def main():
-    reader = asyncio.StreamReader(limit=1 << 24)
+    reader = asyncio.StreamReader(limit=1 << 27)
     await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), sys.stdin)
     operations = Operations()
     # Tasks start in creation order, so the calls keep the order of the commands.
     async with asyncio.TaskGroup() as tasks:
         async for line in reader:
-            tasks.create_task(run_command(operations, json.decode(line)))
+            if (command := json.decode(line))["op"] == "exit":
+                return
+            tasks.create_task(run_command(operations, command))
         sys.exit()
 
 

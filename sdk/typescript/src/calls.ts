@@ -7,6 +7,9 @@ const MAX_TIMEOUT_MS = 3_600_000;
 /** The node's timeout ends this much before the client's, because the node knows more about the outcome. */
 const MAX_TIMEOUT_MARGIN_MS = 100;
 const MAX_REQUEST_BYTES = 16 << 20;
+/** A node refuses requests to a stalled shard beyond 16 MiB, and counts at least `MIN_CALL_BYTES` for each. */
+const MAX_WRITTEN_BYTES = 12 << 20;
+const MIN_CALL_BYTES = 1024;
 /** These refusals describe one attempt only. The others come from the shard, which checks for earlier attempts first. */
 const ATTEMPT_ERROR_CODES = new Set(["unavailable", "overloaded", "session_expired"]);
 
@@ -38,6 +41,7 @@ export class CallTable {
   /** The calls that have not been written to the current connection, in call order. */
   #unsentCalls = new Set<Call>();
   #byteCount = 0;
+  #writtenByteCount = 0;
 
   constructor(limits: Limits, handleExpiry: () => void) {
     this.#limits = limits;
@@ -46,6 +50,10 @@ export class CallTable {
 
   get isEmpty(): boolean {
     return this.#calls.size === 0;
+  }
+
+  get hasUnsentCalls(): boolean {
+    return this.#unsentCalls.size > 0;
   }
 
   insertCall<T>(
@@ -62,7 +70,8 @@ export class CallTable {
         kind,
         fields,
         deadline: performance.now() + timeoutMs,
-        timer: setTimeout(() => this.#expireCall(call), timeoutMs),
+        // After a blocked event loop, timers run before the socket is read.
+        timer: setTimeout(() => setImmediate(() => this.#expireCall(call)), timeoutMs),
         resolve: (frame) => resolve(decodeResult(frame)),
         reject,
         attemptCount: 0,
@@ -75,6 +84,7 @@ export class CallTable {
 
   markAllUnsent(): void {
     this.#unsentCalls = new Set(this.#calls.values());
+    this.#writtenByteCount = 0;
   }
 
   /** Writes unsent calls in call order. Without a `session`, it stops at the first call that needs an admitted node. */
@@ -84,7 +94,9 @@ export class CallTable {
     const floor = this.#calls.keys().next().value;
     for (const call of this.#unsentCalls) {
       if (!connection.isWritable || (session === undefined && call.kind !== "local")) return;
+      if (this.#writtenByteCount >= MAX_WRITTEN_BYTES) return;
       this.#unsentCalls.delete(call);
+      this.#writtenByteCount += MIN_CALL_BYTES + call.fields.length;
       const remainingMs = call.deadline - now;
       if (remainingMs <= 0) continue;
       const timeoutMs = Math.ceil(remainingMs - Math.min(MAX_TIMEOUT_MARGIN_MS, remainingMs / 10));
@@ -108,6 +120,10 @@ export class CallTable {
       call.reject(new (isRefused ? RefusedError : UnknownOutcomeError)(frame.code, frame.message));
     }
     this.#removeCall(call);
+  }
+
+  failAllCalls({ code, message }: RefusedError): void {
+    for (const call of this.#calls.values()) this.#abandonCall(call, code, message);
   }
 
   describeOutage(): string {
@@ -134,16 +150,21 @@ export class CallTable {
   }
 
   #expireCall(call: Call): void {
+    if (!this.#calls.has(call.id)) return;
+    this.#abandonCall(call, "unavailable", `the operation timed out: ${this.describeOutage()}`);
+    this.#handleExpiry();
+  }
+
+  #abandonCall(call: Call, code: string, message: string): void {
     this.#removeCall(call);
     const ErrorType = call.attemptCount > 0 && hasEffect(call) ? UnknownOutcomeError : RefusedError;
-    call.reject(new ErrorType("unavailable", `the operation timed out: ${this.describeOutage()}`));
-    this.#handleExpiry();
+    call.reject(new ErrorType(code, message));
   }
 
   #removeCall(call: Call): void {
     clearTimeout(call.timer);
     this.#calls.delete(call.id);
-    this.#unsentCalls.delete(call);
+    if (!this.#unsentCalls.delete(call)) this.#writtenByteCount -= MIN_CALL_BYTES + call.fields.length;
     this.#byteCount -= call.fields.length;
   }
 }

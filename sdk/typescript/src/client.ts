@@ -1,12 +1,15 @@
+import { checkPosition, checkType, convertOptions, convertPayload, type OptionTypes } from "./arguments.js";
 import type { CallKind } from "./calls.js";
 import { Driver } from "./driver.js";
-import { RefusedError } from "./errors.js";
 import * as frames from "./frames.js";
-import type { ClientOptions } from "./options.js";
+import { openFirstConnection } from "./handshake.js";
+import { type ClientOptions, resolveLimits } from "./options.js";
 import { Subscription } from "./subscription.js";
 import type {
   CallOptions,
+  ConnectionState,
   CreateOptions,
+  GroupEvent,
   GroupInfo,
   MemberPage,
   MembershipOptions,
@@ -15,9 +18,13 @@ import type {
   SubscribeOptions,
 } from "./types.js";
 
+const SEND_TYPES: OptionTypes<SendOptions> = { idempotencyKey: "a string" };
+const CREATE_TYPES: OptionTypes<CreateOptions> = { members: "an array of strings", open: "a boolean" };
+
 /**
  * A connection to one node. An operation is queued when its method is called, so call order is effect order. Its promise
- * resolves if it is acknowledged, and otherwise rejects with a `RefusedError` or an `UnknownOutcomeError`.
+ * resolves if it is acknowledged, and otherwise rejects with a `RefusedError` or an `UnknownOutcomeError`. A wrong
+ * type or an unknown option throws a `TypeError` at the call.
  */
 export class Client {
   /** The node's peer ID. */
@@ -31,97 +38,131 @@ export class Client {
 
   /** Connects to the node. It need not be admitted yet: operations wait for that within their timeouts. */
   static async connect(options: ClientOptions): Promise<Client> {
-    return new Client(await Driver.connect(options));
+    const limits = resolveLimits(options);
+    return new Client(new Driver({ ...options }, limits, await openFirstConnection(options, limits)));
+  }
+
+  /** The ID of the cluster that sequences and cursors belong to, once the client has been `connected`. */
+  get clusterId(): string | undefined {
+    return this.#driver.clusterId;
+  }
+
+  /** Whether operations reach an admitted node. */
+  get connectionState(): ConnectionState {
+    return this.#driver.state;
   }
 
   /** Sends a message and returns its sequence once it is saved. A string is sent as UTF-8. */
-  send(group: string, payload: Uint8Array | string, { idempotencyKey, timeoutMs }: SendOptions = {}): Promise<number> {
-    const bytes =
-      typeof payload === "string"
-        ? Buffer.from(payload)
-        : Buffer.from(payload.buffer, payload.byteOffset, payload.byteLength);
-    const key = idempotencyKey === undefined ? "" : `,"idempotency_key":${JSON.stringify(idempotencyKey)}`;
+  send(group: string, payload: Uint8Array | ArrayBuffer | string, options?: SendOptions): Promise<number> {
+    const bytes = convertPayload(payload);
+    const command = {
+      op: "send",
+      group: checkType("group", group, "a string"),
+      ...(options && convertOptions(options, SEND_TYPES)),
+    };
     // Base64 needs no escaping, so JSON.stringify would only scan and copy it.
-    const fields = `"op":"send","group":${JSON.stringify(group ?? null)}${key},"payload":"${bytes.toString("base64")}"`;
-    return this.#driver.startCall("write", fields, timeoutMs, frames.decodeSequence);
+    const fields = `${JSON.stringify(command).slice(1, -1)},"payload":"${bytes.toString("base64")}"`;
+    return this.#driver.startCall("write", fields, options?.timeoutMs, frames.decodeSequence);
   }
 
   /** Creates a group and returns the sequence of its first message. */
   createGroup(group: string, options: CreateOptions = {}): Promise<number> {
-    const { members, open } = options;
-    return this.#startCall("write", { op: "create", group, members, open }, options, frames.decodeFirstSequence);
+    return this.#startCall("write", { op: "create", group }, options, CREATE_TYPES, frames.decodeFirstSequence);
   }
 
   /** Deletes a group and returns the sequence of its last message. */
   deleteGroup(group: string, options: CallOptions = {}): Promise<number> {
-    return this.#startCall("write", { op: "delete", group }, options, frames.decodeLastSequence);
+    return this.#startCall("write", { op: "delete", group }, options, {}, frames.decodeLastSequence);
   }
 
   /** Adds a member and returns the first sequence that it receives. */
   join(group: string, options: MembershipOptions = {}): Promise<number> {
-    return this.#startCall("write", { op: "join", group, peer: options.peer }, options, frames.decodeFirstSequence);
+    return this.#startCall("write", { op: "join", group }, options, { peer: "a string" }, frames.decodeFirstSequence);
   }
 
   /** Removes a member and returns the last sequence that it receives. */
   leave(group: string, options: MembershipOptions = {}): Promise<number> {
-    return this.#startCall("write", { op: "leave", group, peer: options.peer }, options, frames.decodeLastSequence);
+    return this.#startCall("write", { op: "leave", group }, options, { peer: "a string" }, frames.decodeLastSequence);
   }
 
   /** Grants or revokes the admin role of `peer`. */
   setAdmin(group: string, peer: string, isAdmin: boolean, options: CallOptions = {}): Promise<void> {
-    return this.#startCall("write", { op: "set_admin", group, peer, admin: isAdmin }, options, frames.decodeNothing);
+    checkType("peer", peer, "a string");
+    const admin = checkType("isAdmin", isAdmin, "a boolean");
+    return this.#startCall("write", { op: "set_admin", group, peer, admin }, options, {}, frames.decodeNothing);
   }
 
   /** Reads a group's summary. */
   describeGroup(group: string, options: CallOptions = {}): Promise<GroupInfo> {
-    return this.#startCall("read", { op: "show", group }, options, frames.decodeGroupInfo);
+    return this.#startCall("read", { op: "show", group }, options, {}, frames.decodeGroupInfo);
   }
 
   /** Reads one page of a group's members. */
   listMembers(group: string, options: PageOptions = {}): Promise<MemberPage> {
-    const { after, limit } = options;
-    return this.#startCall("read", { op: "members", group, after, limit }, options, frames.decodeMemberPage);
+    const types = { after: "a string", limit: "an integer" } as const;
+    return this.#startCall("read", { op: "members", group }, options, types, frames.decodeMemberPage);
   }
 
   /** Starts the peer's subscription. */
-  async subscribe(options: SubscribeOptions = {}): Promise<Subscription> {
-    return new Subscription(this.#driver, await this.#driver.startSubscription(options));
+  async subscribe({ cursors = {}, ...options }: SubscribeOptions = {}): Promise<Subscription> {
+    const entries = cursors instanceof Map ? cursors : Object.entries(checkType("cursors", cursors, "an object"));
+    for (const [group, cursor] of entries) checkPosition(group, cursor);
+    const fields = convertOptions(options, { takeover: "a boolean", clusterId: "a string" });
+    return new Subscription(this.#driver, await this.#driver.startSubscription(entries, fields));
   }
 
-  /** Acknowledges `group` up to `sequence`. The ack is written within `ackDelayMs`, and again after each reconnect. */
+  /**
+   * Marks one message or gap as processed. The group's cursor advances only over those that all are. It does nothing
+   * for other events, which the client acknowledges by itself.
+   */
+  ackMessage(event: GroupEvent): void {
+    checkType("event.type", event?.type, "a string");
+    if (event.type === "message") this.#driver.recordProcessed(event.group, event.sequence, event.sequence);
+    if (event.type === "gap") this.#driver.recordProcessed(event.group, event.firstSequence, event.lastSequence);
+  }
+
+  /**
+   * Acknowledges all messages of `group` up to `sequence`. Concurrent handlers need {@link ackMessage} instead. A
+   * `sequence` beyond the group's last one has no effect: it causes a process warning, and {@link close} rejects.
+   */
   ack(group: string, sequence: number): void {
-    if (!Number.isSafeInteger(sequence) || sequence < 0) {
-      throw new RefusedError("invalid_request", `sequence must be a non-negative integer, got ${sequence}`);
-    }
-    this.#driver.recordAck(group, sequence);
+    checkPosition(group, sequence);
+    this.#driver.recordProcessed(group, 0, sequence);
   }
 
   /** Acknowledges like {@link ack}, and resolves once the cursor is replicated. */
   ackDurably(group: string, sequence: number, options: CallOptions = {}): Promise<void> {
-    return this.#startCall("idempotent", { op: "ack", group, sequence }, options, frames.decodeNothing);
+    checkType("sequence", sequence, "an integer");
+    return this.#startCall("idempotent", { op: "ack", group, sequence }, options, {}, frames.decodeNothing);
   }
 
   /** Reads the object of `GET /v1/status`. */
   getStatus(options: CallOptions = {}): Promise<Record<string, unknown>> {
-    return this.#startCall("local", { op: "status" }, options, frames.decodeDocument);
+    return this.#startCall("local", { op: "status" }, options, {}, frames.decodeDocument);
   }
 
   /** Reads the object of `GET /v1/cluster`. */
   getClusterStatus(options: CallOptions = {}): Promise<Record<string, unknown>> {
-    return this.#startCall("read", { op: "cluster" }, options, frames.decodeDocument);
+    return this.#startCall("read", { op: "cluster" }, options, {}, frames.decodeDocument);
   }
 
-  /** Ends the subscription, refuses new operations, waits for the unresolved ones, writes the acks and disconnects. */
+  /**
+   * Ends the subscription, refuses new operations, waits for the unresolved ones, saves the acks and disconnects. It
+   * rejects if the acks are not replicated within the timeout, or if one was refused.
+   */
   close(): Promise<void> {
     return this.#driver.close();
   }
 
-  #startCall<T>(
+  #startCall<T, Options extends CallOptions>(
     kind: CallKind,
     command: object,
-    { timeoutMs }: CallOptions,
+    options: Options,
+    optionTypes: OptionTypes<Options>,
     decodeResult: (frame: frames.ResultFrame) => T,
   ): Promise<T> {
-    return this.#driver.startCall(kind, JSON.stringify(command).slice(1, -1), timeoutMs, decodeResult);
+    if ("group" in command) checkType("group", command.group, "a string");
+    const fields = JSON.stringify({ ...command, ...convertOptions(options, optionTypes) }).slice(1, -1);
+    return this.#driver.startCall(kind, fields, options.timeoutMs, decodeResult);
   }
 }

@@ -1,64 +1,38 @@
+import type { IncomingMessage } from "node:http";
 import type { Socket } from "node:net";
 import WebSocket from "ws";
-import { describeError, RefusedError } from "./errors.js";
-import { loadCredentials, type Target } from "./options.js";
+import { describeError } from "./errors.js";
 
-const MAX_FRAME_BYTES = 64 << 20;
 /** Calls beyond this stay in the call table, where a timeout can still report them as refused. */
 const MAX_BUFFERED_BYTES = 256 << 10;
-const KEEPALIVE_DELAY_MS = 15_000;
+const HEARTBEAT_INTERVAL_MS = 5000;
+/** It counts intervals instead of time, so that a blocked event loop does not end the connection. */
+const MAX_SILENT_INTERVALS = 4;
 const CLOSE_TIMEOUT_MS = 1000;
 
 /** One WebSocket to a node. */
 export class Connection {
+  readonly peerId: string;
   /** Resolves with the cause once the connection has ended. */
   readonly closed: Promise<string>;
   readonly #webSocket: WebSocket;
   readonly #socket: Socket;
   #cause: string | undefined;
+  #silentIntervalCount = 0;
 
-  private constructor(
-    webSocket: WebSocket,
-    socket: Socket,
-    readonly peerId: string,
-  ) {
+  constructor(webSocket: WebSocket, response: IncomingMessage) {
+    this.peerId = String(response.headers["listcast-peer-id"]);
     this.#webSocket = webSocket;
-    this.#socket = socket;
-    socket.setKeepAlive(true, KEEPALIVE_DELAY_MS);
+    this.#socket = response.socket;
+    this.#socket.on("data", () => {
+      this.#silentIntervalCount = 0;
+    });
+    const heartbeatTimer = setInterval(() => this.#checkLiveness(), HEARTBEAT_INTERVAL_MS);
     webSocket.on("error", (error) => this.abort(`the connection to the node failed: ${error.message}`));
+    webSocket.once("close", () => clearInterval(heartbeatTimer));
     this.closed = new Promise((resolve) => {
       webSocket.once("close", () => resolve(this.#cause ?? "the node closed the connection"));
     });
-  }
-
-  /** Makes one connection attempt. It fails with a {@link RefusedError}. */
-  static async open(target: Target, timeoutMs: number, signal?: AbortSignal): Promise<Connection> {
-    const { address, token } = await loadCredentials(target);
-    signal?.throwIfAborted();
-    const webSocket = new WebSocket(`ws://${address}/v1/stream`, {
-      headers: { authorization: `Bearer ${token}` },
-      handshakeTimeout: Math.max(timeoutMs, 1000),
-      maxPayload: MAX_FRAME_BYTES,
-      perMessageDeflate: false,
-    });
-    const abortHandshake = () => webSocket.terminate();
-    signal?.addEventListener("abort", abortHandshake);
-    return new Promise<Connection>((resolve, reject) => {
-      const rejectAttempt = (cause: string, code = "unavailable") => {
-        reject(new RefusedError(code, `cannot connect to the node API at ${address}: ${cause}`));
-        webSocket.terminate();
-      };
-      webSocket.on("error", (error) => rejectAttempt(error.message));
-      webSocket.once("unexpected-response", (_request, { statusCode }) => {
-        if (statusCode === 401) rejectAttempt("the token differs from api.token in its data directory", "unauthorized");
-        else rejectAttempt(`the handshake returned HTTP status ${statusCode}`);
-      });
-      webSocket.once("upgrade", ({ headers, socket }) => {
-        const peerId = headers["listcast-peer-id"];
-        if (typeof peerId !== "string") rejectAttempt("the response has no listcast-peer-id header");
-        else webSocket.once("open", () => resolve(new Connection(webSocket, socket, peerId)));
-      });
-    }).finally(() => signal?.removeEventListener("abort", abortHandshake));
   }
 
   /** Starts to pass frames to `handleFrame`. An exception from it ends the connection. */
@@ -90,12 +64,20 @@ export class Connection {
 
   /** Starts the closing handshake. The node answers it after it has read all earlier frames. */
   close(): void {
-    this.#webSocket.close();
+    this.#webSocket.close(1000);
     setTimeout(() => this.#webSocket.terminate(), CLOSE_TIMEOUT_MS).unref();
   }
 
   abort(cause: string): void {
     this.#cause ??= cause;
     this.#webSocket.terminate();
+  }
+
+  #checkLiveness(): void {
+    if (this.#silentIntervalCount >= MAX_SILENT_INTERVALS) {
+      this.abort(`the node has sent nothing for ${MAX_SILENT_INTERVALS * HEARTBEAT_INTERVAL_MS} ms`);
+    } else if (this.#silentIntervalCount++ > 0) {
+      this.#webSocket.ping();
+    }
   }
 }

@@ -1,63 +1,59 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { AckTable } from "./acks.js";
 import { type CallKind, CallTable } from "./calls.js";
-import { Connection } from "./connection.js";
-import { describeError, RefusedError } from "./errors.js";
+import type { Connection } from "./connection.js";
+import { describeError, type OperationError, RefusedError, UnknownOutcomeError } from "./errors.js";
 import { type AnswerFrame, decodeEvent, type EventFrame, type ResultFrame } from "./frames.js";
+import { openNextConnection } from "./handshake.js";
 import { Inbox } from "./inbox.js";
-import { type ClientOptions, type Limits, resolveLimits, type Target } from "./options.js";
-import type { SubscribeOptions } from "./types.js";
+import type { ClientOptions, Limits } from "./options.js";
+import type { ConnectionState } from "./types.js";
 
 const PROBE_ID = 1;
-/** The delay between admission probes of a node that is not admitted yet. */
-const PROBE_INTERVAL_MS = 50;
-const MIN_BACKOFF_MS = 10;
-const MAX_BACKOFF_MS = 250;
+/** The delay before an admission probe or an ack that the node has refused is repeated. */
+const RETRY_DELAY_MS = 50;
+
+const openDrivers = new Set<Driver>();
+process.on("exit", () => {
+  for (const driver of openDrivers) driver.handleProcessExit();
+});
 
 /** Owns the connection: reconnects, writes what is due, and dispatches the node's frames. */
 export class Driver {
   readonly peerId: string;
-  readonly #target: Target;
+  clusterId: string | undefined;
+  state: ConnectionState = "connecting";
+  readonly #options: ClientOptions;
   readonly #limits: Limits;
   readonly #calls: CallTable;
-  readonly #acks = new AckTable();
-  /** Aborts once the client is closing and all of its calls are resolved. */
+  readonly #acks = new AckTable(() => ++this.#lastId);
+  /** Aborts once the client is closed or has failed permanently. */
   readonly #finished = new AbortController();
   readonly #stopped: Promise<void>;
   #connection: Connection | undefined;
+  /** The last subscription. After its end, handlers may still acknowledge its messages. */
   #inbox: Inbox | undefined;
   /** The first session that the node issued, as JSON. It outlives connections and restarts of the node. */
   #session: string | undefined;
-  /** Each connection first waits for admission. Otherwise the node could refuse one call and accept the next. */
-  #isAdmitted = false;
   #lastId = PROBE_ID;
   #probeTimer: NodeJS.Timeout | undefined;
   #ackTimer: NodeJS.Timeout | undefined;
+  #closeTimer: NodeJS.Timeout | undefined;
   #isFlushScheduled = false;
   #isUnsubscribeDue = false;
-  #isClosing = false;
+  /** Why new operations are refused: the client is closing, or has failed permanently. */
+  #refusal: RefusedError | undefined;
+  #closeError: OperationError | undefined;
 
-  private constructor(target: Target, limits: Limits, connection: Connection) {
+  constructor(options: ClientOptions, limits: Limits, connection: Connection) {
     this.peerId = connection.peerId;
-    this.#target = target;
+    this.#options = options;
     this.#limits = limits;
     this.#calls = new CallTable(limits, () => this.scheduleFlush());
-    this.#stopped = this.#runConnections(connection);
-  }
-
-  /** Retries for `connectTimeoutMs`, unless the address or the token is wrong. */
-  static async connect(options: ClientOptions): Promise<Driver> {
-    const limits = resolveLimits(options);
-    const deadline = performance.now() + limits.connectTimeoutMs;
-    for (let attemptIndex = 0; ; attemptIndex++) {
-      try {
-        return new Driver({ ...options }, limits, await Connection.open(options, limits.connectTimeoutMs));
-      } catch (error) {
-        const isTransient = error instanceof RefusedError && error.code === "unavailable";
-        if (!isTransient || performance.now() >= deadline) throw error;
-      }
-      await sleep(computeBackoffMs(attemptIndex));
-    }
+    this.#stopped = this.#runConnections(connection).catch((error) => {
+      this.#failPermanently(
+        error instanceof RefusedError ? error : new RefusedError("unavailable", describeError(error)),
+      );
+    });
   }
 
   startCall<T>(
@@ -66,51 +62,69 @@ export class Driver {
     timeoutMs: number | undefined,
     decodeResult: (frame: ResultFrame) => T,
   ): Promise<T> {
-    if (this.#isClosing) return Promise.reject(createClosedError());
+    if (this.#refusal) return Promise.reject(this.#refusal);
     this.scheduleFlush();
     return this.#calls.insertCall(++this.#lastId, kind, fields, timeoutMs ?? this.#limits.timeoutMs, decodeResult);
   }
 
-  recordAck(group: string, sequence: number): void {
-    this.#acks.recordAck(group, sequence);
+  /** Marks a range of sequences as processed. A cumulative ack has `firstSequence` 0. */
+  recordProcessed(group: string, firstSequence: number, lastSequence: number): void {
+    if (this.#finished.signal.aborted) throw this.#refusal;
+    const progress = this.#inbox?.groups.get(group);
+    if (progress !== undefined && lastSequence > 0 && lastSequence <= progress.verifiedSequence) {
+      if (progress.markProcessed(firstSequence, lastSequence)) this.#acks.recordAck(group, progress.processedSequence);
+    } else if (firstSequence === 0) {
+      this.#acks.recordRequest(group, lastSequence);
+      this.scheduleFlush();
+    }
+    this.startAckTimer();
+  }
+
+  startAckTimer(): void {
     this.#ackTimer ??= setTimeout(() => {
       this.#ackTimer = undefined;
       this.scheduleFlush();
     }, this.#limits.ackDelayMs).unref();
   }
 
-  async startSubscription(options: SubscribeOptions): Promise<Inbox> {
-    if (this.#isClosing) throw createClosedError();
+  async startSubscription(cursors: Iterable<[string, number]>, fields: { takeover?: boolean }): Promise<Inbox> {
+    if (this.#refusal) throw this.#refusal;
     if (this.#inbox !== undefined && this.#inbox.error === undefined) {
-      if (!options.takeover) throw new RefusedError("subscriber_exists", "this client has a subscription");
+      if (!fields.takeover) throw new RefusedError("subscriber_exists", "this client has a subscription");
       this.#inbox.handleError(new RefusedError("taken_over", "another subscription of this client took over"));
     }
-    const inbox = new Inbox(++this.#lastId, options, this.#limits.subscriptionWindowBytes);
+    const inbox = new Inbox(++this.#lastId, cursors, fields, this.#limits.subscriptionWindowBytes, this.#acks);
     this.#inbox = inbox;
     this.scheduleFlush();
-    const timer = setTimeout(() => {
-      inbox.handleError(new RefusedError("unavailable", `the subscription timed out: ${this.#calls.describeOutage()}`));
-    }, this.#limits.timeoutMs);
-    await inbox.waitForChange();
-    clearTimeout(timer);
+    await inbox.waitForChange(AbortSignal.timeout(Math.ceil(this.#limits.timeoutMs)));
     if (inbox.hasStarted) return inbox;
+    const error = inbox.error;
     this.endSubscription(inbox);
-    throw inbox.error;
+    throw error ?? new RefusedError("unavailable", `the subscription timed out: ${this.#calls.describeOutage()}`);
   }
 
   endSubscription(inbox: Inbox): void {
+    if (this.#inbox === inbox && inbox.error === undefined) {
+      this.#isUnsubscribeDue = this.#acks.isFlushDue = true;
+      this.scheduleFlush();
+    }
     inbox.close();
-    if (this.#inbox !== inbox) return;
-    this.#inbox = undefined;
-    this.#isUnsubscribeDue = true;
-    this.scheduleFlush();
   }
 
-  close(): Promise<void> {
-    this.#isClosing = true;
+  async close(): Promise<void> {
+    this.#refusal ??= new RefusedError("unavailable", "the client is closed");
     if (this.#inbox !== undefined) this.endSubscription(this.#inbox);
     this.scheduleFlush();
-    return this.#stopped;
+    await this.#stopped;
+    const error = this.#closeError;
+    this.#closeError = undefined;
+    if (error) throw error;
+  }
+
+  /** Writes the acks of a client that was not closed. An exiting process cannot wait for the answer. */
+  handleProcessExit(): void {
+    this.#flush();
+    if (this.#acks.hasUnsent) console.error(`listcast: the last acks are not saved: ${this.#calls.describeOutage()}`);
   }
 
   /** Flushes after the pending promise continuations, so that their calls share one write. */
@@ -123,69 +137,91 @@ export class Driver {
   #flush(): void {
     this.#isFlushScheduled = false;
     if (this.#finished.signal.aborted) return;
+    const awaitsOnlyAcks = this.#refusal !== undefined && this.#calls.isEmpty;
+    if (awaitsOnlyAcks) {
+      this.#acks.isFlushDue = true;
+      this.#closeTimer ??= setTimeout(() => this.#finishClose(), this.#limits.timeoutMs);
+    }
     const connection = this.#connection;
-    const isFinished = this.#isClosing && this.#calls.isEmpty;
-    if (connection !== undefined && (connection.isWritable || isFinished)) {
-      connection.writeBatch(() => this.#writeCommands(connection));
-    }
-    if (isFinished) {
-      connection?.close();
-      this.#finished.abort();
-    }
+    if (connection?.isWritable) connection.writeBatch(() => this.#writeCommands(connection));
+    if (awaitsOnlyAcks && this.#acks.isEmpty) this.#finishClose();
   }
 
   #writeCommands(connection: Connection): void {
-    if (!this.#isAdmitted) {
+    // Each connection first waits for admission. Otherwise the node could refuse one call and accept the next.
+    if (this.state !== "connected") {
       this.#calls.writeCalls(connection, undefined);
       return;
     }
+    // The acks go first: the next subscription resumes after them.
+    this.#acks.writeCommands(connection);
     if (this.#isUnsubscribeDue) {
       this.#isUnsubscribeDue = false;
-      // The acks go first: the next subscription resumes after them.
-      this.#acks.writeAcks(connection);
       connection.writeFrame('{"op":"unsubscribe"}');
     }
-    this.#inbox?.writeCommands(connection);
-    this.#acks.writeAcks(connection);
+    if (this.#inbox?.hasStarted || !this.#acks.hasRequests) this.#inbox?.writeCommands(connection);
     this.#calls.writeCalls(connection, this.#session);
   }
 
-  async #runConnections(firstConnection: Connection): Promise<void> {
-    for (let connection: Connection | undefined = firstConnection; connection; connection = await this.#reconnect()) {
+  #finishClose(): void {
+    this.#closeError = this.#acks.isEmpty
+      ? this.#acks.error
+      : new UnknownOutcomeError("unavailable", `the last acks may not be saved: ${this.#calls.describeOutage()}`);
+    clearTimeout(this.#closeTimer);
+    openDrivers.delete(this);
+    if (this.state !== "failed") this.#setState("closed");
+    this.#connection?.close();
+    this.#finished.abort();
+  }
+
+  #failPermanently(error: RefusedError): void {
+    if (this.#finished.signal.aborted) return;
+    this.#refusal = error;
+    this.#setState("failed", error.message);
+    this.#calls.failAllCalls(error);
+    this.#inbox?.handleError(error);
+    this.#finishClose();
+  }
+
+  #setState(state: ConnectionState, cause?: string): void {
+    this.#calls.outageCause = cause;
+    if (state !== this.state) queueMicrotask(() => this.#options.onStateChange?.(state, cause));
+    this.state = state;
+  }
+
+  async #runConnections(connection: Connection): Promise<void> {
+    openDrivers.add(this);
+    const { signal } = this.#finished;
+    while (!signal.aborted) {
       this.#connection = connection;
+      if (connection.peerId !== this.peerId) {
+        // The session and the cursors are meaningless for another peer.
+        const message = `the API address belongs to peer ${connection.peerId}, expected ${this.peerId}`;
+        throw new RefusedError("invalid_request", message);
+      }
       connection.start(
         (text) => this.#handleFrame(JSON.parse(text)),
         () => this.scheduleFlush(),
       );
       this.#writeProbe();
       this.scheduleFlush();
-      this.#calls.outageCause = await connection.closed;
+      const cause = await connection.closed;
       clearTimeout(this.#probeTimer);
-      this.#connection = undefined;
-      this.#isAdmitted = false;
-      this.#isUnsubscribeDue = false;
-      this.#calls.markAllUnsent();
-      this.#acks.markAllUnsent();
-      this.#inbox?.handleDisconnect();
+      if (signal.aborted) return;
+      this.#handleDisconnect(cause);
+      const reportFailure = (cause: string) => this.#setState("connecting", cause);
+      connection = await openNextConnection(this.#options, this.#limits, signal, reportFailure);
     }
+    connection.close();
   }
 
-  /** Returns a new connection to the same peer, or undefined once the client is finished. */
-  async #reconnect(): Promise<Connection | undefined> {
-    const { signal } = this.#finished;
-    for (let attemptIndex = 0; !signal.aborted; attemptIndex++) {
-      try {
-        await sleep(computeBackoffMs(attemptIndex), undefined, { signal });
-        const connection = await Connection.open(this.#target, this.#limits.connectTimeoutMs, signal);
-        if (connection.peerId === this.peerId && !signal.aborted) return connection;
-        // The session and the cursors are meaningless for another peer.
-        this.#calls.outageCause = `the API address belongs to peer ${connection.peerId}, expected ${this.peerId}`;
-        connection.close();
-      } catch (error) {
-        this.#calls.outageCause = describeError(error);
-      }
-    }
-    return undefined;
+  #handleDisconnect(cause: string): void {
+    this.#setState("connecting", cause);
+    this.#connection = undefined;
+    this.#isUnsubscribeDue = false;
+    this.#calls.markAllUnsent();
+    this.#acks.handleDisconnect();
+    this.#inbox?.handleDisconnect();
   }
 
   #writeProbe(): void {
@@ -193,33 +229,38 @@ export class Driver {
   }
 
   #handleFrame(frame: EventFrame | AnswerFrame): void {
-    switch (frame.type) {
-      case "message":
-      case "gap":
-      case "joined":
-      case "left":
-        this.#inbox?.handleEvent(decodeEvent(frame));
-        break;
-      case "result":
-      case "error":
-        if (frame.id === PROBE_ID) this.#handleProbeAnswer(frame);
-        else if (this.#inbox && frame.id === this.#inbox.id) this.#handleSubscribeAnswer(this.#inbox, frame);
-        else this.#calls.resolveCall(frame);
-        if (this.#isClosing) this.scheduleFlush();
-        break;
+    if (this.#finished.signal.aborted) return;
+    if (frame.type !== "result" && frame.type !== "error") {
+      const event = decodeEvent(frame);
+      if (event !== undefined) this.#inbox?.handleEvent(event);
+    } else if (frame.type === "error" && frame.op === "ack" && frame.group !== undefined) {
+      this.#acks.handleRefusal(frame.group, frame);
+    } else if (frame.id !== undefined && this.#acks.hasCommand(frame.id)) {
+      if (this.#acks.handleAnswer(frame)) this.scheduleFlush();
+      else setTimeout(() => this.scheduleFlush(), RETRY_DELAY_MS);
+    } else {
+      if (frame.id === PROBE_ID) this.#handleProbeAnswer(frame);
+      else if (this.#inbox && frame.id === this.#inbox.id) this.#handleSubscribeAnswer(this.#inbox, frame);
+      else this.#calls.resolveCall(frame);
+      if (this.#refusal || this.#calls.hasUnsentCalls) this.scheduleFlush();
     }
   }
 
   #handleProbeAnswer(frame: AnswerFrame): void {
-    if (frame.type === "result") {
-      this.#session ??= JSON.stringify(frame.session);
-      this.#isAdmitted = true;
-      this.#calls.outageCause = undefined;
-      this.scheduleFlush();
-    } else {
-      this.#calls.outageCause = frame.message;
-      this.#probeTimer = setTimeout(() => this.#writeProbe(), PROBE_INTERVAL_MS);
+    if (frame.type === "error") {
+      this.#setState("connecting", frame.message);
+      this.#probeTimer = setTimeout(() => this.#writeProbe(), RETRY_DELAY_MS);
+      return;
     }
+    this.clusterId ??= frame.cluster_id as string;
+    if (frame.cluster_id !== this.clusterId) {
+      const message = `the node is now in cluster ${frame.cluster_id}; the cursors belong to cluster ${this.clusterId}`;
+      this.#failPermanently(new RefusedError("invalid_request", message));
+      return;
+    }
+    this.#session ??= JSON.stringify(frame.session);
+    this.#setState("connected");
+    this.scheduleFlush();
   }
 
   #handleSubscribeAnswer(inbox: Inbox, frame: AnswerFrame): void {
@@ -228,12 +269,4 @@ export class Driver {
     else if (frame.code === "unavailable") this.#connection?.abort(frame.message);
     else inbox.handleError(new RefusedError(frame.code, frame.message));
   }
-}
-
-function computeBackoffMs(attemptIndex: number): number {
-  return Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** attemptIndex) * (0.5 + Math.random() / 2);
-}
-
-function createClosedError(): RefusedError {
-  return new RefusedError("unavailable", "the client is closed");
 }

@@ -6,44 +6,55 @@ import type { GroupEvent, GroupInfo, MemberPage } from "./types.js";
 const EVENT_OVERHEAD_BYTES = 64;
 
 export type EventFrame =
-  | { type: "message"; group: string; sequence: number; sender: string; payload: string }
+  | { type: "message"; group: string; sequence: number; sender: string; payload: string; key?: string }
   | { type: "gap"; group: string; first_sequence: number; last_sequence: number; reason: string }
-  | { type: "joined"; group: string; first_sequence: number }
-  | { type: "left"; group: string; last_sequence: number };
+  | { type: "joined"; group: string; first_sequence: number; event_id: number }
+  | { type: "left"; group: string; last_sequence: number; event_id: number }
+  | { type: "long_absence" }
+  | LeftConfirmed;
 
+/** No event of `group` up to `event_id` will be repeated. */
+export type LeftConfirmed = { type: "left_confirmed"; group: string; event_id: number };
 export type ResultFrame = { type: "result"; id: number } & Record<string, unknown>;
-export type ErrorFrame = { type: "error"; id: number; code: string; outcome: string; message: string };
+export type ErrorFrame = { type: "error"; id: number; code: string; outcome: string; message: string } & RefusedAck;
+type RefusedAck = { op?: string; group?: string; sequence?: number };
 export type AnswerFrame = ResultFrame | ErrorFrame;
 
-export function decodeEvent(frame: EventFrame): GroupEvent {
-  const { type, group } = frame;
+/** Returns undefined for a frame type of a newer node. */
+export function decodeEvent(frame: EventFrame): GroupEvent | LeftConfirmed | undefined {
+  const { type } = frame;
   switch (type) {
-    case "message":
-      return {
-        type,
-        group,
-        sequence: frame.sequence,
-        sender: frame.sender,
-        payload: Buffer.from(frame.payload, "base64"),
-      };
-    case "gap":
-      return {
-        type,
-        group,
-        firstSequence: frame.first_sequence,
-        lastSequence: frame.last_sequence,
-        reason: frame.reason,
-      };
+    case "message": {
+      const { group, sequence, sender, key } = frame;
+      const message = { type, group, sequence, sender, payload: decodePayload(frame.payload) };
+      return key === undefined ? message : { ...message, key };
+    }
+    case "gap": {
+      const { group, reason } = frame;
+      return { type, group, firstSequence: frame.first_sequence, lastSequence: frame.last_sequence, reason };
+    }
     case "joined":
-      return { type, group, firstSequence: frame.first_sequence };
+      return { type, group: frame.group, firstSequence: frame.first_sequence, eventId: frame.event_id };
     case "left":
-      return { type, group, lastSequence: frame.last_sequence };
+      return { type, group: frame.group, lastSequence: frame.last_sequence, eventId: frame.event_id };
+    case "long_absence":
+      return { type };
+    case "left_confirmed":
+      return frame;
   }
 }
 
+/** The payload has its own `ArrayBuffer`. `Buffer.from` would share one with other groups' messages and the token. */
+function decodePayload(text: string): Buffer {
+  const payload = Buffer.alloc(Buffer.byteLength(text, "base64"));
+  payload.write(text, "base64");
+  return payload;
+}
+
 /** Returns the subscription credit that `event` consumes. */
-export function getEventCost(event: GroupEvent): number {
-  return EVENT_OVERHEAD_BYTES + Buffer.byteLength(event.group) + (event.type === "message" ? event.payload.length : 0);
+export function getEventCost(event: GroupEvent | LeftConfirmed): number {
+  const byteCount = EVENT_OVERHEAD_BYTES + Buffer.byteLength(event.group ?? "");
+  return event.type === "message" ? byteCount + event.payload.length : byteCount;
 }
 
 export const decodeNothing = (): void => {};

@@ -1,39 +1,43 @@
 import { randomInt } from "node:crypto";
+import type { AckTable } from "./acks.js";
 import type { Connection } from "./connection.js";
 import { RefusedError } from "./errors.js";
-import { getEventCost } from "./frames.js";
-import type { GroupEvent, SubscribeOptions } from "./types.js";
+import { getEventCost, type LeftConfirmed } from "./frames.js";
+import { GroupProgress } from "./progress.js";
+import type { GroupEvent } from "./types.js";
 
-/** One subscription across any number of connections: its buffered events, its credit and its cursors. */
+const PAGE_CURSOR_COUNT = 512;
+
+/** One subscription across any number of connections: its buffered events, its credit and its groups' progress. */
 export class Inbox {
   hasStarted = false;
   /** Why the subscription has ended. */
   error: RefusedError | undefined;
   /** Whether the application ended it, by closing the subscription or the client. */
   isClosed = false;
+  readonly groups = new Map<string, GroupProgress>();
   #phase: "unsent" | "requested" | "active" = "unsent";
-  readonly #takeover: boolean;
-  /** Lets the node tell this subscription's own dead connection from another subscriber. */
-  readonly #subscriberId = randomInt(2 ** 48 - 1);
-  /** The highest sequence of each group that the application has received. */
-  readonly #cursors: Map<string, number>;
-  /** The last membership event of each group: the sequence that precedes it, and whether it was a join. */
-  readonly #memberships = new Map<string, { sequence: number; isJoin: boolean }>();
+  readonly #fields: Record<string, unknown>;
+  readonly #acks: AckTable;
   /** A queue of two stacks, bounded by the window plus one batch of the node. */
-  #newEvents: GroupEvent[] = [];
-  #reversedEvents: GroupEvent[] = [];
+  #newEvents: (GroupEvent | LeftConfirmed)[] = [];
+  #reversedEvents: (GroupEvent | LeftConfirmed)[] = [];
   readonly #windowBytes: number;
   #consumedBytes = 0;
   readonly #waiters = new Set<() => void>();
 
   constructor(
     readonly id: number,
-    { cursors = {}, takeover = false }: SubscribeOptions,
+    cursors: Iterable<[string, number]>,
+    fields: object,
     windowBytes: number,
+    acks: AckTable,
   ) {
-    this.#cursors = new Map(cursors instanceof Map ? cursors : Object.entries(cursors));
-    this.#takeover = takeover;
+    for (const [group, cursor] of cursors) this.groups.set(group, new GroupProgress(cursor));
     this.#windowBytes = windowBytes;
+    // `subscriber_id` lets the node tell this subscription's own dead connection from another subscriber.
+    this.#fields = { ...fields, subscriber_id: randomInt(2 ** 48 - 1), credit: this.#windowBytes };
+    this.#acks = acks;
   }
 
   get isCreditDue(): boolean {
@@ -44,18 +48,7 @@ export class Inbox {
   writeCommands(connection: Connection): void {
     if (this.error !== undefined) return;
     if (this.#phase === "unsent") {
-      // The node sends the buffered events again, because the cursors cover only what the application has received.
-      this.#clearEvents();
-      this.#phase = "requested";
-      const command = {
-        op: "subscribe",
-        id: this.id,
-        cursors: Object.fromEntries(this.#cursors),
-        takeover: this.#takeover && !this.hasStarted,
-        subscriber_id: this.#subscriberId,
-        credit: this.#windowBytes,
-      };
-      connection.writeFrame(JSON.stringify(command));
+      this.#writeSubscribe(connection);
     } else if (this.#phase === "active" && this.isCreditDue) {
       connection.writeFrame(`{"op":"credit","credit":${this.#consumedBytes}}`);
       this.#consumedBytes = 0;
@@ -68,6 +61,7 @@ export class Inbox {
 
   handleStarted(): void {
     this.#phase = "active";
+    this.#fields.takeover = false;
     this.hasStarted = true;
     this.#notifyWaiters();
   }
@@ -80,7 +74,7 @@ export class Inbox {
     this.#notifyWaiters();
   }
 
-  handleEvent(event: GroupEvent): void {
+  handleEvent(event: GroupEvent | LeftConfirmed): void {
     // An event before the subscribe result belongs to an earlier subscription on this connection.
     if (this.#phase === "active" && this.error === undefined) {
       this.#newEvents.push(event);
@@ -93,7 +87,7 @@ export class Inbox {
     this.handleError(new RefusedError("unavailable", "the subscription is closed"));
   }
 
-  /** Returns the next buffered event and advances its group's cursor. */
+  /** Returns the next buffered event and records it in its group's progress. */
   takeEvent(): GroupEvent | undefined {
     for (;;) {
       if (this.#reversedEvents.length === 0) {
@@ -102,7 +96,8 @@ export class Inbox {
       const event = this.#reversedEvents.pop();
       if (event === undefined) return undefined;
       this.#consumedBytes += getEventCost(event);
-      if (this.#advancePosition(event)) return event;
+      if (event.type === "left_confirmed") this.#removeGroup(event);
+      else if (this.#recordEvent(event)) return event;
     }
   }
 
@@ -129,17 +124,43 @@ export class Inbox {
     this.#consumedBytes = 0;
   }
 
-  /** Returns false for a membership event that the application has received already. */
-  #advancePosition(event: GroupEvent): boolean {
-    if (event.type === "message" || event.type === "gap") {
-      this.#cursors.set(event.group, event.type === "message" ? event.sequence : event.lastSequence);
-      return true;
+  #writeSubscribe(connection: Connection): void {
+    // The node repeats the buffered events of groups: the cursors cover only what the application has received.
+    const notices = [...this.#reversedEvents, ...this.#newEvents].filter(({ type }) => type === "long_absence");
+    this.#clearEvents();
+    this.#newEvents = notices;
+    this.#phase = "requested";
+    let page: [string, number][] = [];
+    for (const [group, { cursor }] of this.groups) {
+      if (cursor === undefined || page.push([group, cursor]) < PAGE_CURSOR_COUNT) continue;
+      connection.writeFrame(JSON.stringify({ op: "cursors", cursors: Object.fromEntries(page) }));
+      page = [];
     }
-    const isJoin = event.type === "joined";
-    const sequence = isJoin ? event.firstSequence - 1 : event.lastSequence;
-    const last = this.#memberships.get(event.group);
-    if (last && (sequence < last.sequence || (sequence === last.sequence && isJoin === last.isJoin))) return false;
-    this.#memberships.set(event.group, { sequence, isJoin });
+    const cursors = Object.fromEntries(page);
+    connection.writeFrame(JSON.stringify({ op: "subscribe", id: this.id, cursors, ...this.#fields }));
+  }
+
+  #removeGroup({ group, event_id }: LeftConfirmed): void {
+    if ((this.groups.get(group)?.eventId ?? 0) > event_id) return;
+    this.groups.delete(group);
+    this.#acks.removeGroup(group);
+  }
+
+  /** Returns false for a membership event that the application has received already. */
+  #recordEvent(event: GroupEvent): boolean {
+    if (event.type === "long_absence") return true;
+    let progress = this.groups.get(event.group);
+    if (progress === undefined) {
+      progress = new GroupProgress();
+      this.groups.set(event.group, progress);
+    }
+    if (event.type === "message") progress.recordDelivery(event.sequence, event.sequence);
+    else if (event.type === "gap") progress.recordDelivery(event.firstSequence, event.lastSequence);
+    else if (event.eventId <= progress.eventId) return false;
+    else {
+      progress.eventId = event.eventId;
+      this.#acks.recordAck(event.group, 0, event.eventId);
+    }
     return true;
   }
 }

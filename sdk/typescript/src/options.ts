@@ -1,6 +1,7 @@
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { describeError, RefusedError } from "./errors.js";
+import type { ConnectionState } from "./types.js";
 
 /**
  * The node to connect to. `address` is `HOST:PORT` or an `http://` or `ws://` URL. With `dataDirectory`, each
@@ -20,11 +21,15 @@ export interface Limits {
   maxPendingOperations: number;
   /** The encoded size of unresolved operations beyond which a call is refused as `overloaded`. Default: 256 MiB. */
   maxPendingBytes: number;
-  /** The size of the events that the node may send ahead of the application. Default: 1 MiB. */
+  /** The size of the events that the node may send ahead of the application. Default: 256 KiB. */
   subscriptionWindowBytes: number;
 }
 
-export type ClientOptions = Target & Partial<Limits>;
+export type ClientOptions = Target &
+  Partial<Limits> & {
+    /** Receives each new `Client.connectionState`, and the cause of `connecting` and `failed`. */
+    onStateChange?: (state: ConnectionState, cause: string | undefined) => void;
+  };
 
 export function resolveLimits(options: Partial<Limits>): Limits {
   return {
@@ -33,7 +38,7 @@ export function resolveLimits(options: Partial<Limits>): Limits {
     ackDelayMs: options.ackDelayMs ?? 500,
     maxPendingOperations: options.maxPendingOperations ?? 1 << 18,
     maxPendingBytes: options.maxPendingBytes ?? 256 << 20,
-    subscriptionWindowBytes: Math.max(2, options.subscriptionWindowBytes ?? 1 << 20),
+    subscriptionWindowBytes: Math.max(2, options.subscriptionWindowBytes ?? 256 << 10),
   };
 }
 

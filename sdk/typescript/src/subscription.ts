@@ -1,6 +1,10 @@
+import { setImmediate as yieldToEventLoop } from "node:timers/promises";
 import type { Driver } from "./driver.js";
 import type { Inbox } from "./inbox.js";
 import type { GroupEvent } from "./types.js";
+
+/** The longest time for which a backlog keeps the event loop from the socket and from timers. */
+const YIELD_INTERVAL_MS = 5;
 
 /**
  * The events of all of the peer's groups. It resumes after reconnects. A `for await` loop ends when the subscription
@@ -9,6 +13,7 @@ import type { GroupEvent } from "./types.js";
 export class Subscription implements AsyncIterableIterator<GroupEvent> {
   readonly #driver: Driver;
   readonly #inbox: Inbox;
+  #yieldDeadline = 0;
 
   /** @internal */
   constructor(driver: Driver, inbox: Inbox) {
@@ -21,6 +26,10 @@ export class Subscription implements AsyncIterableIterator<GroupEvent> {
    * `unavailable` once it is closed. A call that `signal` aborts consumes no event.
    */
   async receive({ signal }: { signal?: AbortSignal } = {}): Promise<GroupEvent> {
+    if (performance.now() > this.#yieldDeadline) {
+      await yieldToEventLoop();
+      this.#yieldDeadline = performance.now() + YIELD_INTERVAL_MS;
+    }
     for (;;) {
       signal?.throwIfAborted();
       const event = this.#takeEvent();
@@ -37,7 +46,8 @@ export class Subscription implements AsyncIterableIterator<GroupEvent> {
 
   async next(): Promise<IteratorResult<GroupEvent, undefined>> {
     try {
-      return { done: false, value: this.#takeEvent() ?? (await this.receive()) };
+      const event = performance.now() > this.#yieldDeadline ? undefined : this.#takeEvent();
+      return { done: false, value: event ?? (await this.receive()) };
     } catch (error) {
       if (this.#inbox.isClosed) return { done: true, value: undefined };
       throw error;
@@ -56,6 +66,7 @@ export class Subscription implements AsyncIterableIterator<GroupEvent> {
   #takeEvent(): GroupEvent | undefined {
     const event = this.#inbox.takeEvent();
     if (this.#inbox.isCreditDue) this.#driver.scheduleFlush();
+    if (event?.type === "joined" || event?.type === "left") this.#driver.startAckTimer();
     return event;
   }
 }

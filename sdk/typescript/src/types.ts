@@ -6,6 +6,8 @@ export interface Message {
   /** The sender's peer ID. */
   readonly sender: string;
   readonly payload: Uint8Array;
+  /** Only the messages of a compact group have a key. */
+  readonly key?: string;
 }
 
 /** Messages that this peer was owed and will not receive. Ack `lastSequence` to confirm the notice. */
@@ -15,7 +17,7 @@ export interface Gap {
   readonly firstSequence: number;
   readonly lastSequence: number;
   /** `expired`: no progress for the retention period. `acknowledged`: the cursor is below an earlier ack. */
-  readonly reason: "expired" | "acknowledged" | (string & {});
+  readonly reason: "expired" | "purged" | "acknowledged" | (string & {});
 }
 
 /** This peer became a member, and receives the messages from `firstSequence`. */
@@ -23,6 +25,7 @@ export interface Joined {
   readonly type: "joined";
   readonly group: string;
   readonly firstSequence: number;
+  readonly eventId: number;
 }
 
 /** This peer left or was removed, or the group was deleted. `lastSequence` is the last message that it receives. */
@@ -30,10 +33,20 @@ export interface Left {
   readonly type: "left";
   readonly group: string;
   readonly lastSequence: number;
+  readonly eventId: number;
 }
 
+/** Memberships that ended while this peer was away may have been dropped, with their messages and gap notices. */
+export interface LongAbsence {
+  readonly type: "long_absence";
+  readonly group?: undefined;
+}
+
+/** `connecting` lasts until the node is reachable and admitted. `failed` and `closed` are final. */
+export type ConnectionState = "connecting" | "connected" | "failed" | "closed";
+
 /** One item of a subscription. The events of one group arrive in the group's order. */
-export type GroupEvent = Message | Gap | Joined | Left;
+export type GroupEvent = Message | Gap | Joined | Left | LongAbsence;
 
 /** The summary of a group. */
 export interface GroupInfo {
@@ -95,4 +108,6 @@ export interface SubscribeOptions {
   cursors?: ReadonlyMap<string, number> | Readonly<Record<string, number>>;
   /** Whether to end an existing subscription instead of being refused. Default: false. */
   takeover?: boolean;
+  /** The cluster that `cursors` came from. The subscription is refused in any other cluster. */
+  clusterId?: string;
 }

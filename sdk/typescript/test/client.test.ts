@@ -1,20 +1,30 @@
 /** Tests against a scripted node, for what a real one does rarely or never. The others are in sdk/conformance. */
 
 import assert from "node:assert/strict";
+import { createHmac } from "node:crypto";
 import { on, once } from "node:events";
 import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
-import { Client, type Limits } from "listcast";
+import { Client, type ClientOptions } from "listcast";
 import { type WebSocket, WebSocketServer } from "ws";
 
 class ScriptedNode {
   peerId = "a".repeat(32);
-  readonly server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  readonly server = new WebSocketServer({
+    host: "127.0.0.1",
+    port: 0,
+    verifyClient: ({ req }, finish) =>
+      finish("authorization" in req.headers, 401, "", { "listcast-challenge": "challenge" }),
+  });
   #commands: AsyncIterator<[string]> = on(this.server, "command") as AsyncIterator<[string]>;
   socket!: WebSocket;
 
   constructor() {
-    this.server.on("headers", (headers) => headers.push(`listcast-peer-id: ${this.peerId}`));
+    this.server.on("headers", (headers, request) => {
+      const transcript = request.headers.authorization?.split(" ").slice(1, -1).join(" ");
+      const proof = createHmac("sha256", "token").update(`node ${transcript}`).digest("hex");
+      headers.push(`listcast-peer-id: ${this.peerId}`, `listcast-proof: ${proof}`);
+    });
     this.server.on("connection", (socket) => {
       this.socket = socket;
       socket.on("message", (data) => this.server.emit("command", data.toString()));
@@ -44,7 +54,7 @@ class ScriptedNode {
   }
 }
 
-async function connectClient(context: TestContext, limits: Partial<Limits> = {}) {
+async function connectClient(context: TestContext, limits: Partial<ClientOptions> = {}) {
   const node = new ScriptedNode();
   await once(node.server, "listening");
   const address = `127.0.0.1:${(node.server.address() as AddressInfo).port}`;
@@ -117,7 +127,50 @@ test("close ends the iteration and writes the last ack", async (context) => {
   await node.acceptCommand("subscribe");
   const nextEvent = (await subscribing).next();
   for (const sequence of [1, 3, 2]) client.ack("room", sequence);
-  await client.close();
+  const closing = client.close();
   assert.equal((await nextEvent).done, true);
-  assert.equal((await node.readCommand("ack")).sequence, 3);
+  assert.equal((await node.acceptCommand("ack")).sequence, 3);
+  await closing;
+  assert.throws(() => client.ack("room", 4), { code: "unavailable" });
+});
+
+test("a payload shares its memory with no other message", async (context) => {
+  const { node, client } = await connectClient(context);
+  const subscribing = client.subscribe();
+  await node.acceptCommand("session", { session: "1-1" });
+  await node.acceptCommand("subscribe");
+  for (const group of ["private", "public"]) {
+    node.writeFrame({ type: "message", group, sequence: 1, sender: "a", payload: btoa(group) });
+    const event = await (await subscribing).receive();
+    assert(event.type === "message");
+    assert.equal(Buffer.from(event.payload.slice().buffer).toString(), group);
+  }
+  node.writeFrame({ type: "long_absence" });
+  assert.deepEqual(await (await subscribing).receive(), { type: "long_absence" });
+});
+
+test("wrong types and unknown options are refused at the call", async (context) => {
+  const { client } = await connectClient(context);
+  for (const call of [
+    () => client.send("room", [1, 2] as never),
+    () => client.send(5 as never, ""),
+    () => client.send("room", "", { idempotency_key: "key" } as never),
+    () => client.createGroup("room", { isOpen: true } as never),
+    () => client.createGroup("room", [client.peerId] as never),
+    () => client.join("room", client.peerId as never),
+    () => client.ack(undefined as never, 1),
+    () => client.ackMessage("room" as never),
+  ]) {
+    assert.throws(call, TypeError, String(call));
+  }
+});
+
+test("each change of the connection's state is reported", async (context) => {
+  const states: string[] = [];
+  const { node, client } = await connectClient(context, { onStateChange: (state) => states.push(state) });
+  await node.acceptCommand("session", { session: "1-1" });
+  node.socket.close();
+  await node.readCommand("session");
+  await client.close();
+  assert.deepEqual(states, ["connected", "connecting", "closed"]);
 });

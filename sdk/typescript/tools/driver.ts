@@ -1,13 +1,14 @@
 /** Exposes the client to the conformance suite. The protocol is described in sdk/conformance/driver.py. */
 
 import { createInterface } from "node:readline";
-import { Client, OperationError, type Subscription } from "listcast";
+import { Client, type GroupEvent, OperationError, type Subscription } from "listcast";
 
 // biome-ignore lint/suspicious/noExplicitAny: the suite defines the fields of each command.
 type Command = Record<string, any>;
 
 let client: Client;
 let subscription: Subscription;
+const receivedEvents: GroupEvent[] = [];
 
 const operations: Record<string, (command: Command) => unknown> = {
   async connect({ data_directory, address, token, timeout_ms, max_pending_operations, window_bytes }) {
@@ -38,12 +39,25 @@ const operations: Record<string, (command: Command) => unknown> = {
     const events = [];
     while (events.length < count) {
       const event = await subscription.receive();
+      receivedEvents.push(event);
       events.push(
         event.type === "message" ? { ...event, payload: Buffer.from(event.payload).toString("base64") } : event,
       );
     }
     return events;
   },
+  ack_message: ({ index }) => client.ackMessage(receivedEvents[index] as GroupEvent),
+  async echo({ count, work_ms, target }) {
+    const sends = [];
+    for await (const event of subscription) {
+      if (event.type !== "message") continue;
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, work_ms);
+      if (sends.push(client.send(target, event.payload)) === count) break;
+    }
+    return Promise.all(sends);
+  },
+  connection_state: () => client.connectionState,
+  exit: () => process.exit(),
   unsubscribe: () => subscription.close(),
   close: () => client.close(),
 };

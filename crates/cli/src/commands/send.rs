@@ -1,20 +1,23 @@
 //! `listcast send`.
 
 use crate::{connection::ConnectionArguments, output::Output};
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use clap::builder::FalseyValueParser;
-use listcast_client::{Client, ErrorCode, GroupName, OperationError};
+use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
+use listcast_client::{Client, ErrorCode, GroupName, OperationError, Outcome, Sequence};
 use listcast_frames::json::SequenceBody;
 use std::{
     ffi::OsString,
     fs::File,
-    io::{self, BufRead, BufReader, Read},
+    io::{self, BufRead, BufReader, Read, Write},
     os::unix::ffi::OsStringExt,
     path::PathBuf,
 };
+use tokio::sync::mpsc;
 
 /// Above any cluster's payload limit. It keeps an endless input from exhausting memory.
-const MAX_INPUT_BYTES: u64 = 16 << 20;
+const MAX_INPUT_BYTES: u64 = 2 << 20;
+const MAX_PIPELINED_LINES: usize = 512;
 
 #[derive(clap::Args)]
 pub struct SendArguments {
@@ -26,7 +29,7 @@ pub struct SendArguments {
     /// Read the payload from this file
     #[arg(long, env = "LISTCAST_FILE")]
     file: Option<PathBuf>,
-    /// Send each line of the input as one message, and stop at the first failure
+    /// Send each line of the input as one message, pipelined, and stop at the first failure
     #[arg(long, env = "LISTCAST_LINES", value_parser = FalseyValueParser::new())]
     lines: bool,
     /// Sends with the same key take effect once, so that an unknown outcome can be retried
@@ -41,21 +44,85 @@ pub async fn run_send(arguments: SendArguments, output: Output) -> anyhow::Resul
     if let Some(message) = &arguments.message {
         return send_payload(&client, &arguments, message.clone().into_vec(), output).await;
     }
-    let mut input: Box<dyn BufRead> = match &arguments.file {
-        Some(path) => Box::new(BufReader::new(File::open(path).with_context(|| format!("cannot open {path:?}"))?)),
-        None => Box::new(io::stdin().lock()),
+    let input: Box<dyn Read + Send> = match &arguments.file {
+        Some(path) => Box::new(File::open(path).with_context(|| format!("cannot open {path:?}"))?),
+        None => Box::new(io::stdin()),
     };
-    if !arguments.lines {
-        let mut payload = Vec::new();
-        input.take(MAX_INPUT_BYTES).read_to_end(&mut payload).context("cannot read the payload")?;
-        return send_payload(&client, &arguments, payload, output).await;
+    if arguments.lines {
+        return send_lines(&client, &arguments.group, read_lines(input), output).await;
     }
-    // Each send is resolved before the next, so that a failure leaves exactly a prefix of the lines saved.
-    for line_number in 1u64.. {
-        let Some(line) = read_line(&mut input).context("cannot read the input")? else { break };
-        send_payload(&client, &arguments, line, output).await.with_context(|| format!("line {line_number}"))?;
+    let mut payload = Vec::new();
+    input.take(MAX_INPUT_BYTES).read_to_end(&mut payload).context("cannot read the payload")?;
+    send_payload(&client, &arguments, payload, output).await
+}
+
+/// Pipelines the sends. After a failure it sends no further line, and reports each outcome of those in flight.
+async fn send_lines(
+    client: &Client,
+    group: &GroupName,
+    mut lines: mpsc::Receiver<io::Result<Vec<u8>>>,
+    output: Output,
+) -> anyhow::Result<()> {
+    let mut stdout = io::BufWriter::new(io::stdout());
+    let mut sends = FuturesOrdered::new();
+    let (mut line_count, mut max_saved_bytes, mut max_sent_bytes) = (0u64, None, None);
+    let (mut failure, mut later_saved_lines, mut later_unknown_lines) = (None, Vec::new(), Vec::new());
+    loop {
+        if lines.is_empty() {
+            stdout.flush()?;
+        }
+        // A line that is longer than all saved ones may exceed the payload limit, so nothing is pipelined behind it.
+        let has_room = failure.is_none() && sends.len() < MAX_PIPELINED_LINES && max_sent_bytes <= max_saved_bytes;
+        tokio::select! {
+            biased;
+            Some(line) = lines.recv(), if has_room => match line.context("cannot read the input") {
+                Ok(line) => {
+                    line_count += 1;
+                    let (line_number, byte_count) = (line_count, Some(line.len()));
+                    max_sent_bytes = max_sent_bytes.max(byte_count);
+                    sends.push_back(client.send(group, line).map(move |result| (line_number, byte_count, result)));
+                }
+                Err(error) => failure = Some(error),
+            },
+            Some((line_number, byte_count, result)) = sends.next() => match result {
+                Ok(sequence) => {
+                    max_saved_bytes = max_saved_bytes.max(byte_count);
+                    later_saved_lines.extend(failure.is_some().then_some(line_number));
+                    write_sequence(&mut stdout, group, sequence, output)?;
+                }
+                Err(error) if failure.is_none() => failure = Some(anyhow!(error).context(format!("line {line_number}"))),
+                Err(error) => later_unknown_lines.extend((error.outcome == Outcome::Unknown).then_some(line_number)),
+            },
+            else => break,
+        }
     }
-    Ok(())
+    stdout.flush()?;
+    match failure {
+        None => Ok(()),
+        Some(error) if later_saved_lines.is_empty() && later_unknown_lines.is_empty() => Err(error),
+        Some(error) => Err(error.context(format!(
+            "lines {later_saved_lines:?} are saved, and lines {later_unknown_lines:?} may be, after a failure"
+        ))),
+    }
+}
+
+/// Reads on a thread of its own, so that results are printed while the input blocks.
+fn read_lines(input: impl Read + Send + 'static) -> mpsc::Receiver<io::Result<Vec<u8>>> {
+    let (sender, receiver) = mpsc::channel(MAX_PIPELINED_LINES);
+    let mut input = BufReader::new(input);
+    std::thread::spawn(move || {
+        while let Some(line) = read_line(&mut input).transpose() {
+            let is_last = !line.as_ref().is_ok_and(|line| (line.len() as u64) < MAX_INPUT_BYTES);
+            if sender.blocking_send(line).is_err() || is_last {
+                break;
+            }
+        }
+    });
+    receiver
+}
+
+fn write_sequence(writer: &mut impl Write, group: &GroupName, sequence: Sequence, output: Output) -> io::Result<()> {
+    output.write_result(writer, &SequenceBody { sequence }, format_args!("saved in {group:?} as sequence {sequence}"))
 }
 
 /// Returns the next line without its LF or CRLF.
@@ -85,5 +152,5 @@ async fn send_payload(
         Some(key) => client.send_with_key(group, payload, key).await?,
         None => client.send(group, payload).await?,
     };
-    Ok(output.print_result(&SequenceBody { sequence }, format_args!("saved in {group:?} as sequence {sequence}"))?)
+    Ok(write_sequence(&mut io::stdout(), group, sequence, output)?)
 }

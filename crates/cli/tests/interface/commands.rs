@@ -128,3 +128,37 @@ async fn demo_passes_its_check() {
     let report: Value = serde_json::from_str(&stdout).unwrap();
     assert_eq!((&report["acknowledged_count"], &report["delivery_count"]), (&json!(1200), &json!(7200)), "{report}");
 }
+
+#[tokio::test]
+async fn listen_acknowledges_only_what_has_left_the_pipe() {
+    let cluster = start_cluster(1).await;
+    let path = cluster.directory().join("lines.txt");
+    fs::write(&path, "line\n".repeat(200)).unwrap();
+    run_json(&cluster, &["group", "create", "room", "--member", "self"]).await;
+    run_json(&cluster, &["send", "room", "--lines", "--file", path.to_str().unwrap()]).await;
+
+    let mut command = create_command(&["listen", "--data-dir"]);
+    let mut process = command.arg(cluster.get_data_directory(0)).stdout(Stdio::piped()).spawn().unwrap();
+    // Without read-ahead, the reader takes exactly the join and three messages.
+    let mut lines = BufReader::with_capacity(1, process.stdout.take().unwrap()).lines();
+    for _ in 0..4 {
+        await_in_time(lines.next_line()).await.unwrap().unwrap();
+    }
+    drop(lines);
+    assert!(await_in_time(process.wait()).await.unwrap().success());
+    assert_eq!(run_json(&cluster, &["group", "members", "room"]).await[0]["cursor"], 3);
+}
+
+#[tokio::test]
+async fn send_lines_keeps_the_order_and_stops_at_an_oversized_line() {
+    let cluster = start_cluster(1).await;
+    let path = cluster.directory().join("lines.txt");
+    let numbers: String = (1..=2000).map(|number| format!("{number}\n")).collect();
+    fs::write(&path, format!("{numbers}{}\n{numbers}", "x".repeat(4097))).unwrap();
+    run_json(&cluster, &["group", "create", "room", "--member", "self"]).await;
+    let output = run_on_node(&cluster, &["send", "room", "--lines", "--file", path.to_str().unwrap()]).await;
+    assert_failure(&output, 3, "(payload_too_large): line 2001");
+    assert_eq!(run_json(&cluster, &["group", "show", "room"]).await[0]["last_sequence"], 2000);
+    let text = get_stdout(run_on_node(&cluster, &["listen", "--count", "2000"]).await);
+    assert!(text.lines().filter_map(|line| Some(line.split_once(": ")?.1)).eq(numbers.lines()));
+}

@@ -1,29 +1,124 @@
-"""Coalesces acks, and remembers them for a node that crashed before it reported them to their shards."""
+"""Coalesces acks, and remembers them until the node confirms that they are replicated."""
+
+import logging
+from collections.abc import Iterator
+from dataclasses import dataclass
 
 from ._connection import Connection
-from ._frames import encode_command
+from ._errors import RefusedError
+from ._frames import ErrorFrame, encode_command
+
+MAX_ACK_REQUESTS = 1024
+RETRYABLE_CODES = frozenset(["unavailable", "overloaded"])
+LOGGER = logging.getLogger("listcast")
+
+
+@dataclass(slots=True)
+class Ack:
+    sequence: int = 0
+    event_id: int = 0
+    # The number of `flush_acks` commands that were written before it.
+    flush_count: int = 0
 
 
 class AckTable:
-    """The highest ack of each group."""
+    """The highest ack of each group.
 
-    def __init__(self) -> None:
-        self._sequences: dict[str, int] = {}
+    An ack of what the subscription has delivered is not answered, and is repeated after a reconnect. Any other ack may
+    be beyond the group's last sequence, so it is a request, which is not repeated once the shard has decided it.
+    """
+
+    def __init__(self, ids: Iterator[int]) -> None:
+        # The first refusal of an ack.
+        self.error: RefusedError | None = None
+        self.is_flush_due = False
+        self._ids = ids
+        self._acks: dict[str, Ack] = {}
         self._unsent_groups: set[str] = set()
+        self._unsent_requests: dict[str, int] = {}
+        self._requests: dict[int, tuple[str, int]] = {}
+        self._flush_id: int | None = None
+        self._flush_count = 0
 
-    def record_ack(self, group: str, sequence: int) -> None:
-        last_sequence = self._sequences.get(group, 0)
-        if sequence > last_sequence:
-            if last_sequence == 0:
-                # A name that cannot be encoded fails in the caller, instead of in every later write.
-                encode_command({"group": group})
-            self._sequences[group] = sequence
-            self._unsent_groups.add(group)
+    @property
+    def has_requests(self) -> bool:
+        return bool(self._unsent_requests or self._requests)
 
-    def mark_all_unsent(self) -> None:
-        self._unsent_groups = set(self._sequences)
+    @property
+    def is_empty(self) -> bool:
+        return not self._acks and not self.has_requests
 
-    def write_acks(self, connection: Connection) -> None:
-        for group in self._unsent_groups:
-            connection.write_frame(encode_command({"op": "ack", "group": group, "sequence": self._sequences[group]}))
-        self._unsent_groups.clear()
+    def record_ack(self, group: str, sequence: int, event_id: int = 0) -> None:
+        if (ack := self._acks.get(group)) is None:
+            ack = self._acks[group] = Ack()
+        elif sequence <= ack.sequence and event_id <= ack.event_id:
+            return
+        ack.sequence, ack.event_id = max(sequence, ack.sequence), max(event_id, ack.event_id)
+        self._unsent_groups.add(group)
+
+    def record_request(self, group: str, sequence: int) -> None:
+        if sequence > self._unsent_requests.get(group, 0):
+            self._unsent_requests[group] = sequence
+
+    def remove_group(self, group: str) -> None:
+        self._acks.pop(group, None)
+        self._unsent_groups.discard(group)
+
+    def handle_disconnect(self) -> None:
+        self._unsent_groups = set(self._acks)
+        while self._requests:
+            self.record_request(*self._requests.popitem()[1])
+        self.is_flush_due |= self._flush_id is not None
+        self._flush_id = None
+
+    def write_commands(self, connection: Connection) -> None:
+        while self._unsent_groups:
+            ack = self._acks[group := self._unsent_groups.pop()]
+            ack.flush_count = self._flush_count
+            command = {"op": "ack", "group": group, "sequence": ack.sequence, "event_id": ack.event_id}
+            connection.write_frame(encode_command(command))
+        while self._unsent_requests and len(self._requests) < MAX_ACK_REQUESTS:
+            group, sequence = self._requests[request_id := next(self._ids)] = self._unsent_requests.popitem()
+            connection.write_frame(
+                encode_command({"op": "ack", "id": request_id, "group": group, "sequence": sequence})
+            )
+        if self.is_flush_due and self._flush_id is None:
+            self.is_flush_due = False
+            if self._acks:
+                self._flush_id = next(self._ids)
+                self._flush_count += 1
+                connection.write_frame(encode_command({"op": "flush_acks", "id": self._flush_id}))
+
+    def has_command(self, command_id: int) -> bool:
+        return command_id == self._flush_id or command_id in self._requests
+
+    def handle_answer(self, command_id: int, error: ErrorFrame | None) -> bool:
+        """Returns False if the command has to be retried after a delay."""
+        if command_id == self._flush_id:
+            self._flush_id = None
+            self.is_flush_due |= error is not None
+            if error is None:
+                self._acks = {
+                    group: ack
+                    for group, ack in self._acks.items()
+                    if ack.flush_count == self._flush_count or group in self._unsent_groups
+                }
+            return error is None
+        group, sequence = self._requests.pop(command_id)
+        if error is not None and error.code in RETRYABLE_CODES:
+            self.record_request(group, sequence)
+            return False
+        # After any other refusal, the peer has no membership and so nothing to acknowledge.
+        if error is not None and error.code == "invalid_request":
+            self._record_error(error)
+        return True
+
+    def handle_refusal(self, error: ErrorFrame) -> None:
+        """Handles the refusal of an ack that had no ID."""
+        if (ack := self._acks.get(error.group)) is not None and ack.sequence == error.sequence:
+            self.remove_group(error.group)
+        self._record_error(error)
+
+    def _record_error(self, frame: ErrorFrame) -> None:
+        LOGGER.error("an ack was refused: %s", frame.message)
+        self.error = self.error or RefusedError(frame.code, f"an ack was refused: {frame.message}")

@@ -5,7 +5,7 @@ import math
 from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal
 
 from ._connection import Connection
 from ._errors import OperationError, RefusedError, UnknownOutcomeError
@@ -17,6 +17,9 @@ MAX_TIMEOUT = 3600.0
 # The node's timeout ends this much before the client's, because the node knows more about the outcome.
 MAX_TIMEOUT_MARGIN = 0.1
 MAX_REQUEST_BYTES = 16 << 20
+# A node refuses requests to a stalled shard beyond 16 MiB, and counts at least `MIN_CALL_BYTES` for each.
+MAX_WRITTEN_BYTES = 12 << 20
+MIN_CALL_BYTES = 1024
 # These refusals describe one attempt only. The others come from the shard, which checks for earlier attempts first.
 ATTEMPT_ERROR_CODES = frozenset(["unavailable", "overloaded", "session_expired"])
 SESSION_FORMAT = b',"session":{"id":%b,"counter":%d,"floor":%d,"retry":%b}'
@@ -24,7 +27,6 @@ SESSION_FORMAT = b',"session":{"id":%b,"counter":%d,"floor":%d,"retry":%b}'
 # `write` needs a session to be repeated, `idempotent` has an effect that may be repeated, `read` has no effect, and
 # `local` is a read that a node answers before it is admitted.
 CallKind = Literal["write", "idempotent", "read", "local"]
-Result = TypeVar("Result")
 
 
 @dataclass(slots=True)
@@ -56,34 +58,45 @@ class CallTable:
         # The calls that have not been written to the current connection.
         self._unsent_calls: OrderedDict[int, Call] = OrderedDict()
         self._byte_count = 0
+        self._written_byte_count = 0
 
     @property
     def is_empty(self) -> bool:
         return not self._calls
 
+    @property
+    def has_unsent_calls(self) -> bool:
+        return bool(self._unsent_calls)
+
     def insert_call(
-        self, call_id: int, kind: CallKind, command: bytes, timeout: float, decode_result: Callable[[bytes], Result]
-    ) -> asyncio.Future[Result]:
+        self,
+        call_id: int,
+        future: asyncio.Future[Any],
+        kind: CallKind,
+        command: bytes,
+        timeout: float,
+        decode_result: Callable[[bytes], Any],
+    ) -> None:
         fields = command[1:]
         self._check_limits(len(fields), timeout)
-        future: asyncio.Future[Result] = self._loop.create_future()
         deadline = self._loop.time() + timeout
         timer = self._loop.call_at(deadline, self._expire_call, call_id)
         self._calls[call_id] = self._unsent_calls[call_id] = Call(kind, fields, decode_result, future, deadline, timer)
         self._byte_count += len(fields)
-        return future
 
     def mark_all_unsent(self) -> None:
         self._unsent_calls = self._calls.copy()
+        self._written_byte_count = 0
 
     def write_calls(self, connection: Connection, session: bytes | None) -> None:
         """Writes unsent calls in call order. Without `session`, stops at the first one that needs an admitted node."""
         now = self._loop.time()
         floor = next(iter(self._calls), 0)
-        while self._unsent_calls and connection.is_writable:
+        while self._unsent_calls and connection.is_writable and self._written_byte_count < MAX_WRITTEN_BYTES:
             if session is None and next(iter(self._unsent_calls.values())).kind != "local":
                 return
             call_id, call = self._unsent_calls.popitem(last=False)
+            self._written_byte_count += MIN_CALL_BYTES + len(call.fields)
             remaining = call.deadline - now
             if remaining <= 0:
                 continue
@@ -109,6 +122,10 @@ class CallTable:
         error_type = RefusedError if frame.outcome == "refused" and not has_earlier_effect else UnknownOutcomeError
         self._fail_call(call_id, error_type(frame.code, frame.message))
 
+    def fail_all_calls(self, error: RefusedError) -> None:
+        for call_id in list(self._calls):
+            self._abandon_call(call_id, error.code, error.message)
+
     def describe_outage(self) -> str:
         return self.outage_cause or "the node did not answer"
 
@@ -127,10 +144,13 @@ class CallTable:
             raise RefusedError("overloaded", message)
 
     def _expire_call(self, call_id: int) -> None:
+        self._abandon_call(call_id, "unavailable", f"the operation timed out: {self.describe_outage()}")
+        self._handle_expiry()
+
+    def _abandon_call(self, call_id: int, code: str, message: str) -> None:
         call = self._calls[call_id]
         error_type = UnknownOutcomeError if call.attempt_count > 0 and call.has_effect else RefusedError
-        self._fail_call(call_id, error_type("unavailable", f"the operation timed out: {self.describe_outage()}"))
-        self._handle_expiry()
+        self._fail_call(call_id, error_type(code, message))
 
     def _fail_call(self, call_id: int, error: OperationError) -> None:
         future = self._remove_call(call_id).future
@@ -140,6 +160,7 @@ class CallTable:
     def _remove_call(self, call_id: int) -> Call:
         call = self._calls.pop(call_id)
         call.timer.cancel()
-        self._unsent_calls.pop(call_id, None)
+        if self._unsent_calls.pop(call_id, None) is None:
+            self._written_byte_count -= MIN_CALL_BYTES + len(call.fields)
         self._byte_count -= len(call.fields)
         return call

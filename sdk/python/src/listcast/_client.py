@@ -1,17 +1,18 @@
 """The application's handle."""
 
-from asyncio import Future
 from collections.abc import Iterable, Mapping
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self
 
 from . import _frames
-from ._driver import Driver, start_driver
-from ._errors import RefusedError
+from ._arguments import check_cursors, check_position, check_type, convert_payload, create_command, list_peers
+from ._driver import Driver
+from ._future import OperationFuture
+from ._handshake import open_first_connection
 from ._options import Credentials, Limits, Target
 from ._subscription import Subscription
-from ._types import GroupInfo, MemberPage
+from ._types import ConnectionState, Event, Gap, GroupInfo, MemberPage, Message, StateListener
 
 
 class Client:
@@ -30,6 +31,16 @@ class Client:
         """The node's peer ID."""
         return self._driver.peer_id
 
+    @property
+    def cluster_id(self) -> str | None:
+        """The ID of the cluster that sequences and cursors belong to, once the client has been `connected`."""
+        return self._driver.cluster_id
+
+    @property
+    def connection_state(self) -> ConnectionState:
+        """Whether operations reach an admitted node."""
+        return self._driver.state
+
     def send(
         self,
         group: str,
@@ -37,82 +48,111 @@ class Client:
         *,
         idempotency_key: str | None = None,
         timeout: float | None = None,
-    ) -> Future[int]:
+    ) -> OperationFuture[int]:
         """Sends a message and returns its sequence once it is saved. A string is sent as UTF-8.
 
         With `idempotency_key`, it takes effect at most once per key, also across restarts of the application.
         """
-        data = payload.encode() if isinstance(payload, str) else payload
-        command: dict[str, object] = {"op": "send", "group": group, "payload": data}
+        check_type("group", group, str)
+        command: dict[str, object] = {"op": "send", "group": group, "payload": convert_payload(payload)}
         if idempotency_key is not None:
-            command["idempotency_key"] = idempotency_key
+            command |= create_command(idempotency_key=idempotency_key)
         return self._driver.start_call("write", command, timeout, _frames.decode_sequence)
 
     def create_group(
         self, group: str, *, members: Iterable[str] = (), is_open: bool = False, timeout: float | None = None
-    ) -> Future[int]:
+    ) -> OperationFuture[int]:
         """Creates a group and returns the sequence of its first message. This peer is a member only if it is listed."""
-        command: dict[str, object] = {"op": "create", "group": group, "members": list(members), "open": is_open}
+        command = create_command(op="create", group=group, members=list_peers("members", members), open=is_open)
         return self._driver.start_call("write", command, timeout, _frames.decode_first_sequence)
 
-    def delete_group(self, group: str, *, timeout: float | None = None) -> Future[int]:
+    def delete_group(self, group: str, *, timeout: float | None = None) -> OperationFuture[int]:
         """Deletes a group and returns the sequence of its last message."""
-        return self._driver.start_call("write", {"op": "delete", "group": group}, timeout, _frames.decode_last_sequence)
+        return self._driver.start_call(
+            "write", create_command(op="delete", group=group), timeout, _frames.decode_last_sequence
+        )
 
-    def join(self, group: str, *, peer: str | None = None, timeout: float | None = None) -> Future[int]:
+    def join(self, group: str, *, peer: str | None = None, timeout: float | None = None) -> OperationFuture[int]:
         """Adds `peer`, by default this peer, and returns the first sequence that it receives."""
-        command: dict[str, object] = {"op": "join", "group": group, "peer": peer}
+        command = create_command(op="join", group=group, peer=peer)
         return self._driver.start_call("write", command, timeout, _frames.decode_first_sequence)
 
-    def leave(self, group: str, *, peer: str | None = None, timeout: float | None = None) -> Future[int]:
+    def leave(self, group: str, *, peer: str | None = None, timeout: float | None = None) -> OperationFuture[int]:
         """Removes `peer`, by default this peer, and returns the last sequence that it receives."""
-        command: dict[str, object] = {"op": "leave", "group": group, "peer": peer}
+        command = create_command(op="leave", group=group, peer=peer)
         return self._driver.start_call("write", command, timeout, _frames.decode_last_sequence)
 
-    def set_admin(self, group: str, peer: str, is_admin: bool, *, timeout: float | None = None) -> Future[None]:
+    def set_admin(
+        self, group: str, peer: str, is_admin: bool, *, timeout: float | None = None
+    ) -> OperationFuture[None]:
         """Grants or revokes the admin role of `peer`."""
-        command: dict[str, object] = {"op": "set_admin", "group": group, "peer": peer, "admin": is_admin}
+        command = create_command(op="set_admin", group=group, peer=peer, admin=is_admin)
         return self._driver.start_call("write", command, timeout, _frames.decode_nothing)
 
-    def describe_group(self, group: str, *, timeout: float | None = None) -> Future[GroupInfo]:
+    def describe_group(self, group: str, *, timeout: float | None = None) -> OperationFuture[GroupInfo]:
         """Reads a group's summary."""
-        return self._driver.start_call("read", {"op": "show", "group": group}, timeout, _frames.decode_group_info)
+        return self._driver.start_call(
+            "read", create_command(op="show", group=group), timeout, _frames.decode_group_info
+        )
 
     def list_members(
         self, group: str, *, after: str | None = None, limit: int = 1000, timeout: float | None = None
-    ) -> Future[MemberPage]:
+    ) -> OperationFuture[MemberPage]:
         """Reads up to `limit` members whose peer IDs follow `after`."""
-        command: dict[str, object] = {"op": "members", "group": group, "after": after, "limit": limit}
+        command = create_command(op="members", group=group, after=after, limit=limit)
         return self._driver.start_call("read", command, timeout, _frames.decode_member_page)
 
-    async def subscribe(self, *, cursors: Mapping[str, int] | None = None, takeover: bool = False) -> Subscription:
+    async def subscribe(
+        self, *, cursors: Mapping[str, int] | None = None, takeover: bool = False, cluster_id: str | None = None
+    ) -> Subscription:
         """Starts the peer's subscription. A group resumes after its entry in `cursors`, else after its last ack.
 
-        With `takeover`, it ends an existing subscription instead of being refused.
+        With `takeover`, it ends an existing subscription instead of being refused. With `cluster_id`, the cluster that
+        `cursors` came from, it is refused in any other cluster.
         """
-        return Subscription(self._driver, await self._driver.start_subscription(cursors or {}, takeover))
+        check_cursors(cursors or {})
+        options = create_command(takeover=takeover, cluster_id=cluster_id)
+        return Subscription(self._driver, await self._driver.start_subscription(cursors or {}, options))
+
+    def ack_message(self, event: Event) -> None:
+        """Marks one message or gap as processed. The group's cursor advances only over those that all are.
+
+        It does nothing for other events, which the client acknowledges by itself.
+        """
+        if isinstance(event, Message):
+            self._driver.record_processed(event.group, event.sequence, event.sequence)
+        elif isinstance(event, Gap):
+            self._driver.record_processed(event.group, event.first_sequence, event.last_sequence)
+        elif not isinstance(event, Event):
+            raise TypeError(f"event must be an event of the subscription, got {type(event).__name__}")
 
     def ack(self, group: str, sequence: int) -> None:
-        """Acknowledges `group` up to `sequence`. The ack is written within `ack_delay`, and after each reconnect."""
-        if not isinstance(sequence, int) or not 0 <= sequence < 1 << 64:
-            raise RefusedError("invalid_request", f"sequence must be an unsigned 64-bit integer, got {sequence!r}")
-        self._driver.record_ack(group, sequence)
+        """Acknowledges all messages of `group` up to `sequence`. Concurrent handlers need `ack_message` instead.
 
-    def ack_durably(self, group: str, sequence: int, *, timeout: float | None = None) -> Future[None]:
+        A `sequence` beyond the group's last one has no effect: the refusal is logged, and `close` raises it.
+        """
+        check_position(group, sequence)
+        self._driver.record_processed(group, 0, sequence)
+
+    def ack_durably(self, group: str, sequence: int, *, timeout: float | None = None) -> OperationFuture[None]:
         """Acknowledges like `ack`, and completes once the cursor is replicated."""
-        command: dict[str, object] = {"op": "ack", "group": group, "sequence": sequence}
+        command = create_command(op="ack", group=group, sequence=sequence)
         return self._driver.start_call("idempotent", command, timeout, _frames.decode_nothing)
 
-    def get_status(self, *, timeout: float | None = None) -> Future[dict[str, Any]]:
+    def get_status(self, *, timeout: float | None = None) -> OperationFuture[dict[str, Any]]:
         """Reads the object of `GET /v1/status`."""
-        return self._driver.start_call("local", {"op": "status"}, timeout, _frames.decode_document)
+        return self._driver.start_call("local", create_command(op="status"), timeout, _frames.decode_document)
 
-    def get_cluster_status(self, *, timeout: float | None = None) -> Future[dict[str, Any]]:
+    def get_cluster_status(self, *, timeout: float | None = None) -> OperationFuture[dict[str, Any]]:
         """Reads the object of `GET /v1/cluster`."""
-        return self._driver.start_call("read", {"op": "cluster"}, timeout, _frames.decode_document)
+        return self._driver.start_call("read", create_command(op="cluster"), timeout, _frames.decode_document)
 
     async def close(self) -> None:
-        """Ends the subscription, refuses new operations, waits for unresolved ones, writes the acks and disconnects."""
+        """Ends the subscription, refuses new operations, waits for unresolved ones, saves the acks and disconnects.
+
+        Raises `UnknownOutcomeError` if the acks are not replicated within the timeout, and `RefusedError` if one was
+        refused.
+        """
         await self._driver.close()
 
     async def __aenter__(self) -> Self:
@@ -128,17 +168,22 @@ async def connect(
     *,
     data_directory: str | PathLike[str] | None = None,
     limits: Limits | None = None,
+    on_state_change: StateListener | None = None,
 ) -> Client:
     """Connects to a node. It need not be admitted yet: operations wait for that within their timeouts.
 
     Pass either `address` (`HOST:PORT` or an `http://` or `ws://` URL) and `token`, or the node's `data_directory`. Each
     connection attempt reads the directory, so the client follows a node that restarts on another port.
+    `on_state_change` receives each new `Client.connection_state` and its cause.
     """
     target: Target
     if address is not None and token is not None and data_directory is None:
+        check_type("address", address, str)
+        check_type("token", token, str)
         target = Credentials(address, token)
     elif address is None and token is None and data_directory is not None:
         target = Path(data_directory)
     else:
         raise TypeError("connect needs either address and token, or data_directory")
-    return Client(await start_driver(target, limits or Limits()))
+    limits = limits or Limits()
+    return Client(Driver(target, limits, await open_first_connection(target, limits), on_state_change))

@@ -6,16 +6,15 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from msgspec import DecodeError
-from picows import WSCloseCode, WSError, WSFrame, WSInvalidStatusError, WSListener, WSMsgType, WSTransport, ws_connect
-
-from ._errors import RefusedError
-from ._options import Target, load_credentials
+from picows import WSCloseCode, WSError, WSFrame, WSListener, WSMsgType, WSTransport, WSUpgradeResponse
 
 MAX_FRAME_BYTES = 64 << 20
 # Calls beyond this stay in the call table, where a timeout can still report them as refused.
 MAX_BUFFERED_BYTES = 256 << 10
 CLOSE_TIMEOUT = 1.0
-KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 15, "TCP_KEEPINTVL": 5}
+HEARTBEAT_INTERVAL = 5.0
+# It counts intervals instead of time, so that a blocked event loop does not end the connection.
+MAX_SILENT_INTERVALS = 4
 
 
 class Connection(WSListener):
@@ -23,24 +22,27 @@ class Connection(WSListener):
 
     def __init__(self) -> None:
         self.peer_id = ""
+        self.response: WSUpgradeResponse | None = None
         self.is_writable = False
+        self._silent_interval_count = 0
         self._handle_frame: Callable[[bytes], None] = lambda _text: None
         self._handle_writable: Callable[[], None] = lambda: None
         self._fragments = bytearray()
         self._batch_frame_count = 0
-        self._cause: str | None = None
+        self.cause: str | None = None
 
-    async def run(self, handle_frame: Callable[[bytes], None], handle_writable: Callable[[], None]) -> str:
-        """Passes frames to `handle_frame` until the connection ends, and returns the cause."""
+    async def run(self, handle_frame: Callable[[bytes], None], handle_writable: Callable[[], None]) -> None:
+        """Passes frames to `handle_frame` until the connection ends, and sets `cause`."""
         self._handle_frame = handle_frame
         self._handle_writable = handle_writable
+        self._start_heartbeat_timer()
         try:
             await self._transport.wait_disconnected()
         except (OSError, WSError) as error:
             self.abort(f"the connection to the node failed: {error}")
         finally:
+            self._heartbeat_timer.cancel()
             self.abort("the node closed the connection")
-        return str(self._cause)
 
     def write_frame(self, text: bytes) -> None:
         """Adds a frame to the current batch, which `flush` ends."""
@@ -62,22 +64,22 @@ class Connection(WSListener):
         asyncio.get_running_loop().call_later(CLOSE_TIMEOUT, self.abort, "the client is closed")
 
     def abort(self, cause: str) -> None:
-        self._cause = self._cause or cause
+        self.cause = self.cause or cause
         self.is_writable = False
         self._transport.disconnect(graceful=False)
 
     def on_ws_connected(self, transport: WSTransport) -> None:
         self.peer_id = transport.response.headers.get("listcast-peer-id", "")
+        self.response = transport.response
         self.is_writable = True
         self._transport = transport
         transport.underlying_transport.set_write_buffer_limits(MAX_BUFFERED_BYTES)
         self._socket = transport.underlying_transport.get_extra_info("socket")
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        for name, value in KEEPALIVE_OPTIONS.items():
-            self._set_tcp_option(name, value)
+        self._set_tcp_option("TCP_NODELAY", 1)
 
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
-        if self._cause is not None:
+        self._silent_interval_count = 0
+        if self.cause is not None:
             return
         try:
             if frame.msg_type == WSMsgType.TEXT and frame.fin:
@@ -96,8 +98,19 @@ class Connection(WSListener):
         self.is_writable = False
 
     def resume_writing(self) -> None:
-        self.is_writable = self._cause is None
+        self.is_writable = self.cause is None
         self._handle_writable()
+
+    def _start_heartbeat_timer(self) -> None:
+        self._heartbeat_timer = asyncio.get_running_loop().call_later(HEARTBEAT_INTERVAL, self._check_liveness)
+
+    def _check_liveness(self) -> None:
+        if self._silent_interval_count >= MAX_SILENT_INTERVALS:
+            self.abort(f"the node has sent nothing for {MAX_SILENT_INTERVALS * HEARTBEAT_INTERVAL} s")
+        elif self._silent_interval_count > 0:
+            self._transport.send_ping()
+        self._silent_interval_count += 1
+        self._start_heartbeat_timer()
 
     def _handle_fragment(self, frame: WSFrame) -> None:
         """A node does not fragment its messages, but a proxy may."""
@@ -113,29 +126,3 @@ class Connection(WSListener):
         if hasattr(socket, name):
             with suppress(OSError):
                 self._socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
-
-
-async def open_connection(target: Target, timeout: float) -> Connection:
-    """Makes one connection attempt. Raises `RefusedError` if it fails."""
-    credentials = load_credentials(target)
-    prefix = f"cannot connect to the node API at {credentials.address}"
-    connection = Connection()
-    try:
-        async with asyncio.timeout(max(timeout, 1.0)):
-            transport, _ = await ws_connect(
-                lambda: connection,
-                f"ws://{credentials.address}/v1/stream",
-                extra_headers={"Authorization": f"Bearer {credentials.token}"},
-                max_frame_size=MAX_FRAME_BYTES,
-                max_redirects=0,
-            )
-    except (OSError, WSError) as error:
-        if isinstance(error, WSInvalidStatusError) and error.response and error.response.status == 401:
-            message = f"{prefix}: the token differs from api.token in its data directory"
-            raise RefusedError("unauthorized", message) from error
-        raise RefusedError("unavailable", f"{prefix}: {error!r}") from error
-    if not connection.peer_id:
-        # picows also returns normally if the socket closes during the handshake.
-        transport.disconnect(graceful=False)
-        raise RefusedError("unavailable", f"{prefix}: no handshake response with a listcast-peer-id header")
-    return connection

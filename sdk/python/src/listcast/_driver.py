@@ -2,48 +2,55 @@
 
 import asyncio
 import itertools
-import random
-from collections.abc import Callable, Iterator, Mapping
+import threading
+from collections.abc import Callable, Mapping
 
 from msgspec import json
 
-from ._acks import AckTable
-from ._calls import CallKind, CallTable, Result
-from ._connection import Connection, open_connection
-from ._errors import RefusedError
+from ._acks import LOGGER, AckTable
+from ._calls import CallKind, CallTable
+from ._connection import Connection
+from ._errors import OperationError, RefusedError, UnknownOutcomeError
 from ._frames import ErrorFrame, ResultFrame, decode_frame, decode_scalar_result, encode_command
+from ._future import OperationFuture, Result
+from ._handshake import open_next_connection
 from ._inbox import Inbox
 from ._options import Limits, Target
+from ._types import ConnectionState, StateListener
 
 PROBE_ID = 1
-# The delay between admission probes of a node that is not admitted yet.
-PROBE_INTERVAL = 0.05
-MIN_BACKOFF = 0.01
-MAX_BACKOFF = 0.25
+# The delay before an admission probe or an ack that the node has refused is repeated.
+RETRY_DELAY = 0.05
 
 
 class Driver:
-    def __init__(self, target: Target, limits: Limits, connection: Connection) -> None:
+    def __init__(self, target: Target, limits: Limits, connection: Connection, listener: StateListener | None) -> None:
         self.peer_id = connection.peer_id
+        self.cluster_id: str | None = None
+        self.state: ConnectionState = "connecting"
+        self.loop = asyncio.get_running_loop()
+        self._thread_id = threading.get_ident()
         self._target = target
         self._limits = limits
-        self._loop = asyncio.get_running_loop()
+        self._listener = listener
+        self._ids = itertools.count(PROBE_ID + 1)
         self._calls = CallTable(limits, self.schedule_flush)
-        self._acks = AckTable()
+        self._acks = AckTable(self._ids)
         self._connection: Connection | None = connection
+        # The last subscription. After its end, handlers may still acknowledge its messages.
         self._inbox: Inbox | None = None
         # The first session that the node issued, as JSON. It outlives connections and restarts of the node.
         self._session: bytes | None = None
-        # Each connection first waits for admission. Otherwise the node could refuse one call and accept the next.
-        self._is_admitted = False
-        self._ids = itertools.count(PROBE_ID + 1)
         self._is_flush_scheduled = False
         self._is_ack_scheduled = False
         self._is_probe_due = True
         self._is_unsubscribe_due = False
-        self._is_closing = False
+        # Why new operations are refused: the client is closing, or has failed permanently.
+        self._refusal: RefusedError | None = None
+        self._close_timer: asyncio.TimerHandle | None = None
+        self._close_error: OperationError | None = None
         self._is_finished = False
-        self._task = self._loop.create_task(self._run_connections(connection))
+        self._task = self.loop.create_task(self._run_until_finished())
 
     def start_call(
         self,
@@ -51,31 +58,48 @@ class Driver:
         command: dict[str, object],
         timeout: float | None,
         decode_result: Callable[[bytes], Result],
-    ) -> asyncio.Future[Result]:
-        try:
-            self._check_open()
-            timeout = self._limits.timeout if timeout is None else timeout
-            future = self._calls.insert_call(next(self._ids), kind, encode_command(command), timeout, decode_result)
-        except RefusedError as error:
-            future = self._loop.create_future()
-            future.set_exception(error)
-        self.schedule_flush()
+    ) -> OperationFuture[Result]:
+        if timeout is not None and not isinstance(timeout, (int, float)):
+            raise TypeError(f"timeout must be a number of seconds, got {type(timeout).__name__}")
+        future: OperationFuture[Result] = OperationFuture(loop=self.loop)
+        arguments = future, kind, command, self._limits.timeout if timeout is None else timeout, decode_result
+        if threading.get_ident() == self._thread_id:
+            self._insert_call(*arguments)
+        else:
+            self.loop.call_soon_threadsafe(self._insert_call, *arguments)
         return future
 
-    def record_ack(self, group: str, sequence: int) -> None:
-        self._acks.record_ack(group, sequence)
+    def record_processed(self, group: str, first_sequence: int, last_sequence: int) -> None:
+        """Marks a range of sequences as processed. A cumulative ack has `first_sequence` 0."""
+        if self._is_finished:
+            self._check_open()
+        if threading.get_ident() != self._thread_id:
+            self.loop.call_soon_threadsafe(self.record_processed, group, first_sequence, last_sequence)
+            return
+        progress = self._inbox.groups.get(group) if self._inbox else None
+        if progress is not None and 0 < last_sequence <= progress.verified_sequence:
+            if progress.mark_processed(first_sequence, last_sequence):
+                self._acks.record_ack(group, progress.processed_sequence)
+        elif first_sequence == 0:
+            self._acks.record_request(group, last_sequence)
+            self.schedule_flush()
+        self.start_ack_timer()
+
+    def start_ack_timer(self) -> None:
         if not self._is_ack_scheduled:
             self._is_ack_scheduled = True
-            self._loop.call_later(self._limits.ack_delay, self._handle_ack_timer)
+            self.loop.call_later(self._limits.ack_delay, self._handle_ack_timer)
 
-    async def start_subscription(self, cursors: Mapping[str, int], takeover: bool) -> Inbox:
+    async def start_subscription(self, cursors: Mapping[str, int], options: dict[str, object]) -> Inbox:
         self._check_open()
-        inbox = Inbox(next(self._ids), cursors, takeover, self._limits.subscription_window_bytes)
         if self._inbox is not None and self._inbox.error is None:
-            if not takeover:
+            if self._inbox.is_abandoned:
+                self.end_subscription(self._inbox)
+            elif not options.get("takeover"):
                 raise RefusedError("subscriber_exists", "this client has a subscription")
             self._inbox.handle_error(RefusedError("taken_over", "another subscription of this client took over"))
-        self._inbox = inbox
+        window_bytes = self._limits.subscription_window_bytes
+        self._inbox = inbox = Inbox(next(self._ids), cursors, options, window_bytes, self._acks)
         self.schedule_flush()
         try:
             async with asyncio.timeout(self._limits.timeout):
@@ -91,30 +115,82 @@ class Driver:
         return inbox
 
     def end_subscription(self, inbox: Inbox) -> None:
-        inbox.close()
-        if self._inbox is inbox:
-            self._inbox = None
-            self._is_unsubscribe_due = True
+        if self._inbox is inbox and inbox.error is None:
+            self._is_unsubscribe_due = self._acks.is_flush_due = True
             self.schedule_flush()
+        inbox.close()
 
     async def close(self) -> None:
-        self._is_closing = True
-        if self._inbox is not None:
-            self.end_subscription(self._inbox)
-        self.schedule_flush()
+        self._begin_close()
         await asyncio.wait([self._task])
         if not self._task.cancelled():
             self._task.result()
+        error, self._close_error = self._close_error, None
+        if error is not None:
+            raise error
 
     def schedule_flush(self) -> None:
         """Flushes in the next iteration of the event loop, so that the calls of this one share a write."""
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
-            self._loop.call_soon(self._flush)
+            self.loop.call_soon(self._flush)
+
+    def _insert_call(
+        self,
+        future: OperationFuture[Result],
+        kind: CallKind,
+        command: dict[str, object],
+        timeout: float,
+        decode_result: Callable[[bytes], Result],
+    ) -> None:
+        try:
+            self._check_open()
+            self._calls.insert_call(next(self._ids), future, kind, encode_command(command), timeout, decode_result)
+        except RefusedError as error:
+            if not future.done():
+                future.set_exception(error)
+        self.schedule_flush()
 
     def _check_open(self) -> None:
-        if self._is_closing or self._task.done():
-            raise RefusedError("unavailable", "the client is closed")
+        if self._refusal is not None:
+            raise RefusedError(self._refusal.code, self._refusal.message)
+
+    def _begin_close(self) -> None:
+        self._refusal = self._refusal or RefusedError("unavailable", "the client is closed")
+        if self._inbox is not None:
+            self.end_subscription(self._inbox)
+        self.schedule_flush()
+
+    def _finish_close(self) -> None:
+        if self._is_finished:
+            return
+        self._is_finished = True
+        self._close_error = self._acks.error
+        if not self._acks.is_empty:
+            message = f"the last acks may not be saved: {self._calls.describe_outage()}"
+            self._close_error = UnknownOutcomeError("unavailable", message)
+        if self._close_timer is not None:
+            self._close_timer.cancel()
+        if self.state != "failed":
+            self._set_state("closed", None)
+        if self._connection is not None:
+            self._connection.close()
+        elif self._task is not asyncio.current_task():
+            self._task.cancel()
+
+    def _fail_permanently(self, error: RefusedError) -> None:
+        self._refusal = error
+        self._set_state("failed", error.message)
+        self._calls.fail_all_calls(error)
+        if self._inbox is not None:
+            self._inbox.handle_error(error)
+        self._finish_close()
+
+    def _set_state(self, state: ConnectionState, cause: str | None) -> None:
+        self._calls.outage_cause = cause
+        if state != self.state and self._listener is not None:
+            self.loop.call_soon(self._listener, state, cause)
+        self.state = state
 
     def _handle_ack_timer(self) -> None:
         self._is_ack_scheduled = False
@@ -128,117 +204,122 @@ class Driver:
         self._is_flush_scheduled = False
         if self._is_finished:
             return
-        connection = self._connection
-        self._is_finished = self._is_closing and self._calls.is_empty
-        if connection is None:
-            if self._is_finished:
-                self._task.cancel()
-        elif connection.is_writable or self._is_finished:
-            self._write_commands(connection)
-            connection.flush()
-            if self._is_finished:
-                connection.close()
+        awaits_only_acks = self._refusal is not None and self._calls.is_empty
+        if awaits_only_acks:
+            self._acks.is_flush_due = True
+            self._close_timer = self._close_timer or self.loop.call_later(self._limits.timeout, self._finish_close)
+        if self._connection is not None and self._connection.is_writable:
+            self._write_commands(self._connection)
+            self._connection.flush()
+        if awaits_only_acks and self._acks.is_empty:
+            self._finish_close()
 
     def _write_commands(self, connection: Connection) -> None:
         if self._is_probe_due:
             self._is_probe_due = False
             connection.write_frame(encode_command({"op": "session", "id": PROBE_ID}))
-        if not self._is_admitted:
+        # Each connection first waits for admission. Otherwise the node could refuse one call and accept the next.
+        if self.state != "connected":
             self._calls.write_calls(connection, None)
             return
+        # The acks go first: the next subscription resumes after them.
+        self._acks.write_commands(connection)
         if self._is_unsubscribe_due:
             self._is_unsubscribe_due = False
-            # The acks go first: the next subscription resumes after them.
-            self._acks.write_acks(connection)
             connection.write_frame(encode_command({"op": "unsubscribe"}))
-        if self._inbox is not None:
+        if self._inbox is not None and (self._inbox.has_started or not self._acks.has_requests):
             self._inbox.write_commands(connection)
-        self._acks.write_acks(connection)
         self._calls.write_calls(connection, self._session)
 
-    async def _run_connections(self, connection: Connection) -> None:
-        while True:
-            self._connection = connection
+    async def _run_until_finished(self) -> None:
+        try:
+            await self._run_connections()
+        except asyncio.CancelledError:
+            if not self._is_finished:
+                # `asyncio.run` cancels this task and awaits it if the application has not closed the client.
+                self._task.uncancel()
+                self._task.add_done_callback(self._log_close_error)
+                self._begin_close()
+                await self._run_connections()
+            raise
+
+    def _log_close_error(self, _task: object) -> None:
+        if self._close_error is not None:
+            LOGGER.error("%s", self._close_error)
+
+    async def _run_connections(self) -> None:
+        while not self._is_finished:
+            try:
+                self._connection = self._connection or await open_next_connection(
+                    self._target, self._limits, self.peer_id, lambda cause: self._set_state("connecting", cause)
+                )
+            except RefusedError as error:
+                self._fail_permanently(error)
+                return
             self._is_probe_due = True
             self.schedule_flush()
-            self._calls.outage_cause = await connection.run(self._handle_frame, self.schedule_flush)
-            self._connection = None
-            if self._is_finished:
-                return
-            self._is_admitted = self._is_unsubscribe_due = False
-            self._calls.mark_all_unsent()
-            self._acks.mark_all_unsent()
-            if self._inbox is not None:
-                self._inbox.handle_disconnect()
-            connection = await self._reconnect()
-
-    async def _reconnect(self) -> Connection:
-        delays = generate_backoff_delays()
-        while True:
-            await asyncio.sleep(next(delays))
             try:
-                connection = await open_connection(self._target, self._limits.connect_timeout)
-            except RefusedError as error:
-                self._calls.outage_cause = error.message
-                continue
-            if connection.peer_id == self.peer_id:
-                return connection
-            # The session and the cursors are meaningless for another peer.
-            self._calls.outage_cause = f"the API address belongs to peer {connection.peer_id}, expected {self.peer_id}"
-            connection.abort(self._calls.outage_cause)
+                await self._connection.run(self._handle_frame, self.schedule_flush)
+            finally:
+                self._handle_disconnect(self._connection.cause)
+
+    def _handle_disconnect(self, cause: str | None) -> None:
+        self._connection = None
+        if self._is_finished:
+            return
+        self._set_state("connecting", cause)
+        self._is_unsubscribe_due = False
+        self._calls.mark_all_unsent()
+        self._acks.handle_disconnect()
+        if self._inbox is not None:
+            self._inbox.handle_disconnect()
 
     def _handle_frame(self, text: bytes) -> None:
         frame = decode_frame(text)
-        if isinstance(frame, ResultFrame):
-            self._handle_result(frame, text)
-        elif isinstance(frame, ErrorFrame):
-            self._handle_error(frame)
-        elif frame is not None and self._inbox is not None:
-            self._inbox.handle_event(frame)
-        if self._is_closing:
-            self.schedule_flush()
-
-    def _handle_result(self, frame: ResultFrame, text: bytes) -> None:
-        if frame.id == PROBE_ID:
-            self._session = self._session or json.encode(decode_scalar_result(text).session)
-            self._is_admitted = True
-            self._calls.outage_cause = None
-            self.schedule_flush()
+        if self._is_finished or frame is None:
+            return
+        if not isinstance(frame, (ResultFrame, ErrorFrame)):
+            if self._inbox is not None:
+                self._inbox.handle_event(frame)
+            return
+        error = frame if isinstance(frame, ErrorFrame) else None
+        if frame.id is None:
+            if error is not None and error.group:
+                self._acks.handle_refusal(error)
+        elif frame.id == PROBE_ID:
+            self._handle_probe_answer(text, error)
         elif self._inbox is not None and frame.id == self._inbox.command_id:
-            self._inbox.handle_started()
-        elif frame.id is not None:
+            self._handle_subscribe_answer(self._inbox, error)
+        elif self._acks.has_command(frame.id):
+            self.loop.call_later(0 if self._acks.handle_answer(frame.id, error) else RETRY_DELAY, self.schedule_flush)
+            return
+        elif error is None:
             self._calls.resolve_call(frame.id, text)
+        else:
+            self._calls.reject_call(frame.id, error)
+        if self._refusal is not None or self._calls.has_unsent_calls:
+            self.schedule_flush()
 
-    def _handle_error(self, frame: ErrorFrame) -> None:
-        if frame.id == PROBE_ID:
-            self._calls.outage_cause = frame.message
-            self._loop.call_later(PROBE_INTERVAL, self._handle_probe_timer, self._connection)
-        elif self._inbox is not None and frame.id == self._inbox.command_id:
-            if frame.code == "unavailable" and self._connection is not None:
-                # The node is stopping. The subscription resumes on the next connection.
-                self._connection.abort(frame.message)
-            else:
-                self._inbox.handle_error(RefusedError(frame.code, frame.message))
-        elif frame.id is not None:
-            self._calls.reject_call(frame.id, frame)
+    def _handle_probe_answer(self, text: bytes, error: ErrorFrame | None) -> None:
+        if error is not None:
+            self._set_state("connecting", error.message)
+            self.loop.call_later(RETRY_DELAY, self._handle_probe_timer, self._connection)
+            return
+        result = decode_scalar_result(text)
+        self.cluster_id = self.cluster_id or result.cluster_id
+        if result.cluster_id != self.cluster_id:
+            message = f"the node is now in cluster {result.cluster_id}; the cursors belong to cluster {self.cluster_id}"
+            self._fail_permanently(RefusedError("invalid_request", message))
+            return
+        self._session = self._session or json.encode(result.session)
+        self._set_state("connected", None)
+        self.schedule_flush()
 
-
-async def start_driver(target: Target, limits: Limits) -> Driver:
-    """Retries for `connect_timeout`, unless the address or the token is wrong."""
-    loop = asyncio.get_running_loop()
-    deadline = loop.time() + limits.connect_timeout
-    delays = generate_backoff_delays()
-    while True:
-        try:
-            return Driver(target, limits, await open_connection(target, limits.connect_timeout))
-        except RefusedError as error:
-            if error.code != "unavailable" or loop.time() >= deadline:
-                raise
-        await asyncio.sleep(next(delays))
-
-
-def generate_backoff_delays() -> Iterator[float]:
-    delay = MIN_BACKOFF
-    while True:
-        yield delay * random.uniform(0.5, 1.0)
-        delay = min(2 * delay, MAX_BACKOFF)
+    def _handle_subscribe_answer(self, inbox: Inbox, error: ErrorFrame | None) -> None:
+        if error is None:
+            inbox.handle_started()
+        elif error.code == "unavailable" and self._connection is not None:
+            # The node is stopping. The subscription resumes on the next connection.
+            self._connection.abort(error.message)
+        else:
+            inbox.handle_error(RefusedError(error.code, error.message))

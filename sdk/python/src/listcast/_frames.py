@@ -1,5 +1,6 @@
 """The JSON codec."""
 
+from collections.abc import Mapping
 from typing import Any
 
 from msgspec import Struct, ValidationError, json
@@ -19,6 +20,16 @@ class ErrorFrame(Struct, tag="error"):
     outcome: str
     message: str
     id: int | None = None
+    # The refused ack, if it had no ID.
+    group: str = ""
+    sequence: int = 0
+
+
+class LeftConfirmed(Struct, tag="left_confirmed"):
+    """No event of `group` up to `event_id` will be repeated."""
+
+    group: str
+    event_id: int
 
 
 class FrameType(Struct):
@@ -32,17 +43,19 @@ class ScalarResult(Struct, gc=False):
     first_sequence: int = 0
     last_sequence: int = 0
     session: str = ""
+    cluster_id: str = ""
 
 
-FRAME_TYPES = frozenset(["result", "error", "message", "gap", "joined", "left"])
-FRAME_DECODER: json.Decoder[Event | ResultFrame | ErrorFrame] = json.Decoder(Event | ResultFrame | ErrorFrame)
+FRAME_TYPES = frozenset(["result", "error", "message", "gap", "joined", "left", "left_confirmed"])
+Frame = Event | LeftConfirmed | ResultFrame | ErrorFrame
+FRAME_DECODER: json.Decoder[Frame] = json.Decoder(Frame)
 
 decode_scalar_result = json.Decoder(ScalarResult).decode
 decode_group_info = json.Decoder(GroupInfo).decode
 decode_member_page = json.Decoder(MemberPage).decode
 
 
-def encode_command(command: dict[str, object]) -> bytes:
+def encode_command(command: Mapping[str, object]) -> bytes:
     """Encodes `command`, with `bytes` values as base64."""
     try:
         return json.encode(command)
@@ -50,7 +63,7 @@ def encode_command(command: dict[str, object]) -> bytes:
         raise RefusedError("invalid_request", f"a string of the request is not valid Unicode: {error}") from error
 
 
-def decode_frame(text: bytes) -> Event | ResultFrame | ErrorFrame | None:
+def decode_frame(text: bytes) -> Frame | None:
     """Returns None for a frame type of a newer node. Raises `msgspec.DecodeError` for a malformed frame."""
     try:
         return FRAME_DECODER.decode(text)

@@ -1,56 +1,56 @@
-"""The state of a subscription: buffered events, credit, and the position of the application in each group."""
+"""The state of a subscription: buffered events, credit, and the progress of the application in each group."""
 
 import asyncio
+import itertools
 import secrets
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Mapping
 from typing import Literal
 
+from ._acks import AckTable
 from ._connection import Connection
 from ._errors import RefusedError
-from ._frames import encode_command
-from ._types import Event, Gap, Joined, Left, Message
+from ._frames import LeftConfirmed, encode_command
+from ._progress import GroupProgress
+from ._types import Event, Gap, LongAbsence, Message
 
 # The credit that an event consumes in addition to its payload and group name.
 EVENT_OVERHEAD_BYTES = 64
+PAGE_CURSOR_COUNT = 512
 
 
 class Inbox:
     """One subscription of the application, across any number of connections."""
 
-    def __init__(self, command_id: int, cursors: Mapping[str, int], takeover: bool, window_bytes: int) -> None:
+    def __init__(
+        self, command_id: int, cursors: Mapping[str, int], options: dict[str, object], window_bytes: int, acks: AckTable
+    ) -> None:
         self.command_id = command_id
         self.has_started = False
         # Why the subscription has ended.
         self.error: RefusedError | None = None
         # Whether the application ended it, by closing the subscription or the client.
         self.is_closed = False
+        # Whether the application has left its `async for` loop, so that the next `subscribe` may replace it.
+        self.is_abandoned = False
         self.is_credit_due = False
+        self.groups = defaultdict(GroupProgress, {group: GroupProgress(cursor) for group, cursor in cursors.items()})
+        self._acks = acks
         self._phase: Literal["unsent", "requested", "active"] = "unsent"
-        self._takeover = takeover
-        # Lets the node tell this subscription's own dead connection from another subscriber.
-        self._subscriber_id = secrets.randbits(63)
-        # The highest sequence of each group that the application has received.
-        self._cursors = dict(cursors)
-        # The last membership event of each group: the sequence that precedes it, and whether it was a join.
-        self._memberships: dict[str, tuple[int, bool]] = {}
-        # Bounded by the window plus one batch of the node.
-        self._events: deque[Event] = deque()
         self._window_bytes = max(window_bytes, 2)
+        # `subscriber_id` lets the node tell this subscription's own dead connection from another subscriber.
+        self._options = options | {"subscriber_id": secrets.randbits(63), "credit": self._window_bytes}
+        # Bounded by the window plus one batch of the node.
+        self._events: deque[Event | LeftConfirmed] = deque()
         self._consumed_bytes = 0
         self._changed = asyncio.Event()
-        # Cursors that cannot be encoded fail in the caller, instead of in every later write.
-        self._encode_subscribe()
 
     def write_commands(self, connection: Connection) -> None:
         """Writes the subscribe command or a credit grant if one is due."""
         if self.error is not None:
             return
         if self._phase == "unsent":
-            # The node sends the buffered events again: the cursors cover only what the application has received.
-            self._events.clear()
-            self._phase = "requested"
-            connection.write_frame(self._encode_subscribe())
+            self._write_subscribe(connection)
         elif self._phase == "active" and self.is_credit_due:
             connection.write_frame(encode_command({"op": "credit", "credit": self._consumed_bytes}))
         else:
@@ -63,6 +63,7 @@ class Inbox:
 
     def handle_started(self) -> None:
         self._phase = "active"
+        self._options["takeover"] = False
         self.has_started = True
         self._changed.set()
 
@@ -74,7 +75,7 @@ class Inbox:
         self._events.clear()
         self._changed.set()
 
-    def handle_event(self, event: Event) -> None:
+    def handle_event(self, event: Event | LeftConfirmed) -> None:
         # An event before the subscribe result belongs to an earlier subscription on this connection.
         if self._phase == "active" and self.error is None:
             if not self._events:
@@ -86,20 +87,13 @@ class Inbox:
         self.handle_error(RefusedError("unavailable", "the subscription is closed"))
 
     def take_event(self) -> Event | None:
-        """Returns the next buffered event and advances its group's cursor."""
+        """Returns the next buffered event and records it in its group's progress."""
         while self._events:
-            event = self._events.popleft()
-            self._consumed_bytes += EVENT_OVERHEAD_BYTES + len(event.group.encode())
-            is_new = True
-            if isinstance(event, Message):
-                self._consumed_bytes += len(event.payload)
-                self._cursors[event.group] = event.sequence
-            elif isinstance(event, Gap):
-                self._cursors[event.group] = event.last_sequence
-            else:
-                is_new = self._record_membership(event)
+            item = self._events.popleft()
+            self._consumed_bytes += EVENT_OVERHEAD_BYTES + len((item.group or "").encode())
+            event = self._record_event(item)
             self.is_credit_due = 2 * self._consumed_bytes >= self._window_bytes
-            if is_new:
+            if event is not None:
                 return event
         return None
 
@@ -108,23 +102,35 @@ class Inbox:
         self._changed.clear()
         await self._changed.wait()
 
-    def _encode_subscribe(self) -> bytes:
-        return encode_command(
-            {
-                "op": "subscribe",
-                "id": self.command_id,
-                "cursors": self._cursors,
-                "takeover": self._takeover and not self.has_started,
-                "subscriber_id": self._subscriber_id,
-                "credit": self._window_bytes,
-            }
-        )
+    def _record_event(self, event: Event | LeftConfirmed) -> Event | None:
+        """Returns `event`, unless it is a repeat or only for the library."""
+        if isinstance(event, LongAbsence):
+            return event
+        progress = self.groups[event.group]
+        if isinstance(event, Message):
+            self._consumed_bytes += len(event.payload)
+            progress.record_delivery(event.sequence, event.sequence)
+        elif isinstance(event, Gap):
+            progress.record_delivery(event.first_sequence, event.last_sequence)
+        elif isinstance(event, LeftConfirmed):
+            if progress.event_id <= event.event_id:
+                del self.groups[event.group]
+                self._acks.remove_group(event.group)
+            return None
+        elif event.event_id <= progress.event_id:
+            return None
+        else:
+            progress.event_id = event.event_id
+            self._acks.record_ack(event.group, 0, event.event_id)
+        return event
 
-    def _record_membership(self, event: Joined | Left) -> bool:
-        """Returns False for an event that the application has received already."""
-        position = (event.first_sequence - 1, True) if isinstance(event, Joined) else (event.last_sequence, False)
-        last_position = self._memberships.get(event.group)
-        if last_position is not None and (position[0] < last_position[0] or position == last_position):
-            return False
-        self._memberships[event.group] = position
-        return True
+    def _write_subscribe(self, connection: Connection) -> None:
+        # The node repeats the buffered events of groups: the cursors cover only what the application has received.
+        self._events = deque(event for event in self._events if isinstance(event, LongAbsence))
+        self._phase = "requested"
+        cursors = ((group, progress.cursor) for group, progress in self.groups.items() if progress.cursor is not None)
+        while len(page := dict(itertools.islice(cursors, PAGE_CURSOR_COUNT))) == PAGE_CURSOR_COUNT:
+            connection.write_frame(encode_command({"op": "cursors", "cursors": page}))
+        connection.write_frame(
+            encode_command({"op": "subscribe", "id": self.command_id, "cursors": page} | self._options)
+        )

@@ -24,7 +24,7 @@ class Limits:
     """The number of unresolved operations beyond which a call is refused as `overloaded`."""
     max_pending_bytes: int = 256 << 20
     """The encoded size of unresolved operations beyond which a call is refused as `overloaded`."""
-    subscription_window_bytes: int = 1 << 20
+    subscription_window_bytes: int = 256 << 10
     """The size of the events that the node may send ahead of the application."""
 
 
@@ -46,13 +46,13 @@ def load_credentials(target: Target) -> Credentials:
     if match is None or int(match[2]) > 65535:
         message = f"address must be HOST:PORT or an http:// or ws:// URL with a port, got {credentials.address!r}"
         raise RefusedError("invalid_request", message)
-    return Credentials(match[1], credentials.token.strip())
+    return Credentials(match[1], credentials.token.removeprefix("\ufeff").strip())
 
 
 def read_data_directory(data_directory: Path) -> Credentials:
     try:
         address = json.loads((data_directory / "addresses.json").read_bytes())["api"]
-        return Credentials(str(address), (data_directory / "api.token").read_text())
+        return Credentials(str(address), (data_directory / "api.token").read_text("utf-8"))
     except (OSError, ValueError, KeyError, TypeError) as error:
         message = f"cannot read the files that a running node writes to {data_directory}: {error}"
         raise RefusedError("unavailable", message) from error

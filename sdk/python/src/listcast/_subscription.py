@@ -1,5 +1,8 @@
 """The application's end of a subscription."""
 
+import asyncio
+import time
+from collections.abc import AsyncIterator
 from typing import Self
 
 from ._driver import Driver
@@ -7,29 +10,40 @@ from ._errors import RefusedError
 from ._inbox import Inbox
 from ._types import Event
 
+# The longest time for which a backlog keeps the event loop from the socket and from other tasks.
+YIELD_INTERVAL = 0.005
+
 
 class Subscription:
     """The events of all of the peer's groups. It resumes after reconnects.
 
-    An `async for` loop ends when the subscription or the client is closed. Leaving an `async with` block closes it.
+    An `async for` loop ends when the subscription or the client is closed. The subscription is closed when its
+    `async with` block ends, when it is garbage-collected, or when the client subscribes again after leaving the loop.
     """
 
     def __init__(self, driver: Driver, inbox: Inbox) -> None:
         self._driver = driver
         self._inbox = inbox
+        self._yield_deadline = 0.0
 
     async def receive(self) -> Event:
         """Returns the next event. A cancelled call consumes none.
 
-        Raises `RefusedError` with `taken_over` once another subscriber has replaced this one, and with `unavailable`
-        once the subscription is closed.
+        Raises `RefusedError`: with `taken_over` once another subscriber has replaced this one, with `unavailable` once
+        the subscription is closed, and with the cause of a permanent failure, such as a cursor beyond the last message.
         """
         inbox = self._inbox
+        inbox.is_abandoned = False
+        if time.monotonic() > self._yield_deadline:
+            await asyncio.sleep(0)
+            self._yield_deadline = time.monotonic() + YIELD_INTERVAL
         while True:
             event = inbox.take_event()
             if inbox.is_credit_due:
                 self._driver.schedule_flush()
             if event is not None:
+                # A membership event has been acknowledged.
+                self._driver.start_ack_timer()
                 return event
             if inbox.error is not None:
                 raise inbox.error
@@ -39,8 +53,8 @@ class Subscription:
         """Unsubscribes. The next subscription resumes after the acks."""
         self._driver.end_subscription(self._inbox)
 
-    def __aiter__(self) -> Self:
-        return self
+    def __aiter__(self) -> AsyncIterator[Event]:
+        return EventIterator(self, self._inbox)
 
     async def __anext__(self) -> Event:
         try:
@@ -55,3 +69,28 @@ class Subscription:
 
     async def __aexit__(self, *_exception_info: object) -> None:
         self.close()
+
+    def __del__(self) -> None:
+        self._inbox.is_abandoned = True
+        # A finalizer may run in any thread, and in the middle of a write.
+        if not self._driver.loop.is_closed():
+            self._driver.loop.call_soon_threadsafe(self._driver.end_subscription, self._inbox)
+
+
+class EventIterator(AsyncIterator[Event]):
+    """The iterator of one `async for` loop. Python reports the end of a loop only by releasing its iterator."""
+
+    def __init__(self, subscription: Subscription, inbox: Inbox) -> None:
+        self._subscription = subscription
+        self._inbox = inbox
+
+    async def __anext__(self) -> Event:
+        try:
+            return await self._subscription.__anext__()
+        except asyncio.CancelledError:
+            # The traceback refers to this iterator, and so delays its release.
+            self._inbox.is_abandoned = True
+            raise
+
+    def __del__(self) -> None:
+        self._inbox.is_abandoned = True

@@ -1,21 +1,31 @@
 """Events and results. They are decoded directly from the node's frames."""
 
+from collections.abc import Callable
+from typing import ClassVar, Literal
+
 from msgspec import Struct
 
+# `connecting` lasts until the node is reachable and admitted. `failed` and `closed` are final.
+ConnectionState = Literal["connecting", "connected", "failed", "closed"]
+# Receives the new state, and the cause of `connecting` and `failed`.
+StateListener = Callable[[ConnectionState, str | None], object]
 
-class Message(Struct, tag="message", frozen=True, gc=False):
-    """A message of a group. `sender` is a peer ID."""
+
+class Message(Struct, tag="message", frozen=True, gc=False, omit_defaults=True):
+    """A message of a group. `sender` is a peer ID. Only the messages of a compact group have a `key`."""
 
     group: str
     sequence: int
     sender: str
     payload: bytes
+    key: str | None = None
 
 
 class Gap(Struct, tag="gap", frozen=True):
     """Messages that this peer was owed and will not receive. Ack `last_sequence` to confirm the notice.
 
-    `reason` is `expired` (no progress for the retention period) or `acknowledged` (the cursor is below an earlier ack).
+    `reason` is `expired` (no progress for the retention period), `purged`, or `acknowledged` (the cursor is below an
+    earlier ack).
     """
 
     group: str
@@ -29,6 +39,7 @@ class Joined(Struct, tag="joined", frozen=True):
 
     group: str
     first_sequence: int
+    event_id: int = 0
 
 
 class Left(Struct, tag="left", frozen=True):
@@ -36,9 +47,16 @@ class Left(Struct, tag="left", frozen=True):
 
     group: str
     last_sequence: int
+    event_id: int = 0
 
 
-Event = Message | Gap | Joined | Left
+class LongAbsence(Struct, tag="long_absence", frozen=True):
+    """Memberships that ended while this peer was away may have been dropped, with their messages and gap notices."""
+
+    group: ClassVar[None] = None
+
+
+Event = Message | Gap | Joined | Left | LongAbsence
 
 
 class GroupInfo(Struct, frozen=True, rename={"is_open": "open"}):

@@ -48,7 +48,7 @@ async fn main() -> anyhow::Result<()> {
         receive_message(client.send(&group, payload.clone()).await?).await?;
         round_trip_seconds.push(start.elapsed().as_secs_f64());
     }
-    client.close().await;
+    client.close().await?;
     let result = json!({
         "send_seconds": send_seconds,
         "delivery_seconds": delivery_seconds,

@@ -2,8 +2,13 @@
 
 use anyhow::{Context, bail};
 use base64::{Engine, engine::general_purpose::STANDARD};
-use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
-use listcast_client::{Client, ClientOptions, GroupName, OperationError, PeerId, SubscribeOptions, Subscription};
+use futures_util::{
+    FutureExt, TryFutureExt,
+    future::{BoxFuture, try_join_all},
+};
+use listcast_client::{
+    Client, ClientOptions, ConnectionState, Event, GroupName, OperationError, PeerId, SubscribeOptions, Subscription,
+};
 use listcast_frames::json::{ErrorBody, ResponseBody, encode_event};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -15,6 +20,8 @@ use tokio::{
 
 type Answer = BoxFuture<'static, Result<Value, OperationError>>;
 type SharedSubscription = Arc<Mutex<Option<Subscription>>>;
+
+static RECEIVED_EVENTS: std::sync::Mutex<Vec<Event>> = std::sync::Mutex::new(Vec::new());
 
 /// The fields of all commands.
 #[derive(Default, Deserialize)]
@@ -41,6 +48,9 @@ struct Command {
     cursors: BTreeMap<GroupName, u64>,
     takeover: bool,
     count: usize,
+    index: usize,
+    work_ms: u64,
+    target: Option<GroupName>,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -57,6 +67,7 @@ async fn main() -> anyhow::Result<()> {
                 client = result.as_ref().ok().cloned();
                 box_answer(ready(result.map(|client| client.peer_id())))
             }
+            Some(_) if command.op == "exit" => break,
             Some(client) if command.group.is_some() => start_group_command(client, command)?,
             Some(client) => start_client_command(client.clone(), subscription.clone(), command)?,
         };
@@ -129,7 +140,18 @@ fn start_client_command(client: Client, subscription: SharedSubscription, comman
             *subscription.lock().await = None;
             Ok(())
         }),
-        "close" => box_answer(async move { client.close().map(Ok).await }),
+        "close" => box_answer(async move { client.close().await }),
+        "ack_message" => {
+            client.ack_message(&RECEIVED_EVENTS.lock().expect("no holder panics")[command.index]);
+            box_answer(ready(Ok(())))
+        }
+        "echo" => box_answer(echo_messages(client, subscription, command)),
+        "connection_state" => box_answer(ready(Ok(match *client.watch_connection_state().borrow() {
+            ConnectionState::Connecting(_) => "connecting",
+            ConnectionState::Connected => "connected",
+            ConnectionState::Failed(_) => "failed",
+            ConnectionState::Closed => "closed",
+        }))),
         op => bail!("unknown op {op:?}"),
     })
 }
@@ -139,9 +161,27 @@ async fn receive_events(subscription: SharedSubscription, count: usize) -> Resul
     let subscription = guard.as_mut().expect("receive follows subscribe");
     let mut events = Vec::new();
     while events.len() < count {
-        events.push(serde_json::from_str(&encode_event(&subscription.recv().await?)).expect("an event is JSON"));
+        let event = subscription.recv().await?;
+        events.push(serde_json::from_str(&encode_event(&event)).expect("an event is JSON"));
+        RECEIVED_EVENTS.lock().expect("no holder panics").push(event);
     }
     Ok(events)
+}
+
+async fn echo_messages(
+    client: Client,
+    subscription: SharedSubscription,
+    command: Command,
+) -> Result<Vec<u64>, OperationError> {
+    let mut subscription = subscription.lock().await.take().expect("echo follows subscribe");
+    let (target, mut sends) = (command.target.expect("echo has a target"), Vec::new());
+    while sends.len() < command.count {
+        if let Event::Message { payload, .. } = subscription.recv().await? {
+            std::thread::sleep(Duration::from_millis(command.work_ms));
+            sends.push(client.send(&target, payload));
+        }
+    }
+    try_join_all(sends).await
 }
 
 fn box_answer<T: Serialize>(future: impl Future<Output = Result<T, OperationError>> + Send + 'static) -> Answer {

@@ -1,0 +1,49 @@
+//! How far the application has read and processed one group.
+
+use listcast_group::Sequence;
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+#[derive(Default)]
+pub(crate) struct GroupProgress {
+    /// The last message or gap that the application has read, or the cursor that it gave.
+    pub cursor: Option<Sequence>,
+    /// The last membership event that it has read.
+    pub event_id: u64,
+    /// The highest sequence that an event has shown to exist.
+    pub verified_sequence: Sequence,
+    /// No delivered message up to this sequence is unprocessed.
+    processed_sequence: Sequence,
+    /// The processed ranges behind an unprocessed message.
+    ranges: BinaryHeap<Reverse<(Sequence, Sequence)>>,
+}
+
+impl GroupProgress {
+    pub fn with_cursor(cursor: Sequence) -> Self {
+        Self { cursor: Some(cursor), ..Self::default() }
+    }
+
+    pub fn record_delivery(&mut self, first_sequence: Sequence, last_sequence: Sequence) {
+        if first_sequence.saturating_sub(1) > self.verified_sequence {
+            // The subscription does not deliver these sequences, so no handler marks them.
+            self.mark_processed(self.verified_sequence + 1, first_sequence - 1);
+        }
+        self.cursor = Some(last_sequence);
+        self.verified_sequence = last_sequence;
+    }
+
+    /// Returns the sequence to acknowledge, unless an earlier message is unprocessed.
+    pub fn mark_processed(&mut self, first_sequence: Sequence, last_sequence: Sequence) -> Option<Sequence> {
+        if first_sequence.saturating_sub(1) > self.processed_sequence {
+            self.ranges.push(Reverse((first_sequence, last_sequence)));
+            return None;
+        }
+        self.processed_sequence = self.processed_sequence.max(last_sequence);
+        while let Some(&Reverse((start, end))) = self.ranges.peek()
+            && start - 1 <= self.processed_sequence
+        {
+            self.processed_sequence = self.processed_sequence.max(end);
+            self.ranges.pop();
+        }
+        Some(self.processed_sequence)
+    }
+}

@@ -1,0 +1,125 @@
+"""How every client authenticates its node, detects a dead connection and reports a permanent failure."""
+
+import http.server
+import json
+import shutil
+import threading
+
+from websockets.utils import accept_key
+
+from cluster import Cluster, wait_until
+from driver import get_error, get_result
+from test_scenarios import receive_sequences, send_messages
+
+
+def wait_for_state(client, expected_state):
+    wait_until(lambda: client.call("connection_state") == expected_state, f"the state {expected_state}")
+
+
+def start_subscriber(environment):
+    client = environment.connect_member()
+    client.call("subscribe")
+    assert client.call("receive", count=1)[0]["type"] == "joined"
+    return client
+
+
+def test_token_is_never_sent(environment):
+    environment.connect_member()
+    assert environment.node.token.encode() not in environment.proxy.request_bytes
+
+
+def test_other_server_on_the_port_of_a_stopped_node_is_not_trusted(environment, tmp_path):
+    received_texts = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        """Issues a challenge and accepts any answer, but has no token."""
+
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            self.send_response_only(101 if "authorization" in self.headers else 401)
+            headers = {"listcast-challenge": "0.0", "listcast-proof": "00", "listcast-peer-id": "a" * 32}
+            headers |= {"connection": "upgrade", "upgrade": "websocket"}
+            headers["sec-websocket-accept"] = accept_key(self.headers["sec-websocket-key"])
+            headers["sec-websocket-protocol"] = self.headers["sec-websocket-protocol"]
+            for name in filter(headers.get, headers):
+                self.send_header(name, headers[name])
+            self.end_headers()
+            self.close_connection = True
+            received_texts.append(str(self.headers))
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        address = f"127.0.0.1:{server.server_port}"
+        (tmp_path / "addresses.json").write_text(json.dumps({"listen": address, "api": address}))
+        (tmp_path / "api.token").write_text(f"\ufeff{environment.node.token}\r\n", "utf-8")
+        connection = environment.start_driver().start_connect(data_directory=str(tmp_path))
+        wait_until(lambda: connection.done() or len(received_texts) > 2, "the client to reject the server")
+        shutil.copy(environment.node.data_directory / "addresses.json", tmp_path)
+        assert get_result(connection) == environment.node.peer_id
+        server.shutdown()
+    assert environment.node.token not in "".join(received_texts)
+
+
+def test_connection_state_follows_the_node(environment):
+    client = environment.connect_member()
+    assert client.call("connection_state") == "connected"
+    environment.node.stop()
+    wait_for_state(client, "connecting")
+    environment.node.start()
+    wait_for_state(client, "connected")
+    client.call("close")
+    assert client.call("connection_state") == "closed"
+
+
+def test_replaced_token_is_a_permanent_failure(environment):
+    assert_permanent_failure(environment, "api.token", "unauthorized")
+
+
+def test_replaced_identity_is_a_permanent_failure(environment):
+    assert_permanent_failure(environment, "identity.key", "invalid_request")
+
+
+def assert_permanent_failure(environment, replaced_file_name, expected_code):
+    client = start_subscriber(environment)
+    next_event = client.start_call("receive", count=1)
+    environment.node.stop()
+    (environment.node.data_directory / replaced_file_name).unlink()
+    environment.node.start()
+    assert get_error(next_event) == ("refused", expected_code)
+    assert get_error(client.start_send(environment.group, "")) == ("refused", expected_code)
+    assert client.call("connection_state") == "failed"
+
+
+def test_cursors_and_acks_do_not_reach_another_cluster(environment):
+    client, group, node = start_subscriber(environment), environment.group, environment.node
+    send_messages(client, group, 2)
+    assert receive_sequences(client, 2) == [1, 2]
+    client.call("ack", group=group, sequence=2)
+    directory = node.data_directory.with_suffix(".cluster")
+    with Cluster(directory, node_count=1) as new_cluster:
+        (directory / "member-0").mkdir()
+        for name in ("identity.key", "api.token"):
+            shutil.copy(node.data_directory / name, directory / "member-0")
+        new_node = new_cluster.add_member()
+        new_node.run_command("group", "create", group, "--member", "self")
+        new_node.run_command("send", group, "--lines", input="1\n2\n3\n")
+        environment.proxy.node = new_node
+        environment.proxy.disconnect()
+        assert get_error(client.start_call("receive", count=1)) == ("refused", "invalid_request")
+        new_client = environment.connect_client()
+        new_client.call("subscribe")
+        assert receive_sequences(new_client, 3) == [1, 2, 3]
+
+
+def test_silently_dropped_connection_is_replaced_and_an_idle_one_is_kept(environments):
+    """All clients run at once, because the detection takes 25 s."""
+    subscribers = [start_subscriber(environment) for environment in environments]
+    for environment in environments:
+        environment.proxy.drop_silently()
+        environment.node.run_command("send", environment.group, "dropped")
+        environment.connect_client()
+        environment.proxy.request_bytes.clear()
+    for environment, client in zip(environments, subscribers, strict=True):
+        assert receive_sequences(client, 1) == [1]
+        assert environment.proxy.request_bytes.lower().count(b"authorization:") == 1, "the idle client reconnected"

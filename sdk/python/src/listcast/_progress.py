@@ -1,0 +1,35 @@
+"""How far the application has read and processed one group."""
+
+import heapq
+from dataclasses import dataclass
+
+
+@dataclass(slots=True)
+class GroupProgress:
+    # The last message or gap that the application has read, or the cursor that it gave.
+    cursor: int | None = None
+    # The last membership event that it has read.
+    event_id: int = 0
+    # The highest sequence that an event has shown to exist.
+    verified_sequence: int = 0
+    # No delivered message up to this sequence is unprocessed.
+    processed_sequence: int = 0
+    # A heap of the processed ranges behind an unprocessed message.
+    _ranges: list[tuple[int, int]] | None = None
+
+    def record_delivery(self, first_sequence: int, last_sequence: int) -> None:
+        if first_sequence > self.verified_sequence + 1:
+            # The subscription does not deliver these sequences, so no handler marks them.
+            self.mark_processed(self.verified_sequence + 1, first_sequence - 1)
+        self.cursor = self.verified_sequence = last_sequence
+
+    def mark_processed(self, first_sequence: int, last_sequence: int) -> bool:
+        """Returns whether `processed_sequence` now covers the range."""
+        if first_sequence > self.processed_sequence + 1:
+            self._ranges = self._ranges or []
+            heapq.heappush(self._ranges, (first_sequence, last_sequence))
+            return False
+        self.processed_sequence = max(self.processed_sequence, last_sequence)
+        while self._ranges and self._ranges[0][0] <= self.processed_sequence + 1:
+            self.processed_sequence = max(self.processed_sequence, heapq.heappop(self._ranges)[1])
+        return True

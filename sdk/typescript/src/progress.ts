@@ -1,0 +1,39 @@
+/** How far the application has read and processed one group. */
+export class GroupProgress {
+  /** The last membership event that the application has read. */
+  eventId = 0;
+  /** The highest sequence that an event has shown to exist. */
+  verifiedSequence = 0;
+  /** No delivered message up to this sequence is unprocessed. */
+  processedSequence = 0;
+  /** The processed ranges behind an unprocessed message: the last sequence by the first. */
+  #ranges: Map<number, number> | undefined;
+
+  /** @param cursor The last message or gap that the application has read, or the cursor that it gave. */
+  constructor(public cursor?: number) {}
+
+  recordDelivery(firstSequence: number, lastSequence: number): void {
+    // The subscription does not deliver the sequences in between, so no handler marks them.
+    if (firstSequence > this.verifiedSequence + 1) this.markProcessed(this.verifiedSequence + 1, firstSequence - 1);
+    this.cursor = this.verifiedSequence = lastSequence;
+  }
+
+  /** Returns whether `processedSequence` now covers the range. A cumulative ack has `firstSequence` 0. */
+  markProcessed(firstSequence: number, lastSequence: number): boolean {
+    if (firstSequence > this.processedSequence + 1) {
+      this.#ranges ??= new Map();
+      this.#ranges.set(firstSequence, lastSequence);
+      return false;
+    }
+    this.processedSequence = Math.max(this.processedSequence, lastSequence);
+    const ranges = this.#ranges;
+    if (ranges === undefined) return true;
+    const mergeRange = (start: number) => {
+      this.processedSequence = Math.max(this.processedSequence, ranges.get(start) ?? 0);
+      ranges.delete(start);
+    };
+    if (firstSequence === 0) for (const start of ranges.keys()) if (start <= lastSequence) mergeRange(start);
+    while (ranges.has(this.processedSequence + 1)) mergeRange(this.processedSequence + 1);
+    return true;
+  }
+}
