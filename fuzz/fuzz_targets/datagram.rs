@@ -16,8 +16,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     TRANSPORT.with_borrow_mut(|transport| {
         let directory = Some(create_context(Time(0)).directory);
         transport.set_local_endpoint(get_endpoint(0));
-        transport.handle_datagram(Time(0), directory, get_address(1), &mut input.to_vec());
-        assert!(transport.poll_event().is_none() && transport.statistics().link_count == 0);
+        assert!(transport.handle_datagram(Time(0), directory, get_address(1), &mut input.to_vec()).is_none());
+        assert!(transport.poll_event().is_none() && transport.statistics().neighbor_count == 0);
         assert!(transport.poll_transmit(Time(0), directory, &mut Vec::new()).is_none());
     });
 });

@@ -16,7 +16,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         match action / 8 % 4 {
             0 => forwarder.handle_undelivered(&context, from, [frame]),
             1 => forwarder.handle_unresponsive(&context, from, [frame]),
-            _ => forwarder.handle_frame(&context, from, frame),
+            _ => _ = forwarder.handle_frame(&context, from, &frame),
         }
         context.now.0 += u64::from(action / 32) * 500_000;
         forwarder.handle_timeout(context.now);

@@ -9,6 +9,8 @@ mod congestion;
 mod crypto;
 #[path = "../../crates/transport/src/detour.rs"]
 mod detour;
+#[path = "../../crates/transport/src/fragments.rs"]
+mod fragments;
 #[path = "../../crates/transport/src/interface.rs"]
 mod interface;
 #[path = "../../crates/transport/src/packet.rs"]
@@ -27,17 +29,22 @@ use listcast_wire::{Lane, Time};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (mut receiver, mut usage) = (receiver::Receiver::new(0), receiver::ReassemblyUsage::default());
-    let (mut sender, mut queued_bytes) = (sender::Sender::new(0, congestion::RttEstimator::default()), 0);
+    let (mut sender, mut queued_bytes) = (sender::Sender::new(0), 0);
     sender.queue.push_frame(Lane::Data, vec![0; 20_000].into(), &mut queued_bytes).unwrap();
-    let mut now = Time(0);
+    let (mut now, mut fragments) = (Time(0), fragments::Fragments::new());
     for ((delay, bytes), number) in listcast_fuzz::iter_steps(input).zip(1..) {
         now.0 += 1 << (delay % 24);
-        sender.transmit_segment(now, number);
+        sender.transmit_segment(now, 1000);
         let Some((header, chunks)) = payload::PayloadHeader::decode(bytes) else { continue };
-        header.ack.and_then(|ack| sender.handle_ack(now, ack, &mut queued_bytes));
+        for chunk in payload::Chunk::decode_all(chunks) {
+            fragments.add_chunk(now, (), number ^ u64::from(delay / 64), &chunk);
+        }
+        if let Some(ack) = header.ack {
+            sender.handle_ack(now, ack, Default::default(), &mut queued_bytes);
+        }
         if let Some(segment) = header.segment {
-            receiver.handle_segment(now, segment, chunks, &mut usage, &mut drop);
-            receiver.take_ack(now, &mut Vec::new());
+            receiver.handle_segment(now, segment, chunks.into(), &mut usage);
+            receiver.take_ack(&mut Vec::new());
         }
     }
     receiver.discard_through(u64::MAX, &mut usage);

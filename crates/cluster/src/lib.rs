@@ -16,6 +16,7 @@ mod early_deltas;
 mod follower;
 mod history;
 mod leader;
+mod obstacles;
 mod outbox;
 mod prober;
 mod protocol;
@@ -29,6 +30,7 @@ mod suspicions;
 
 pub use admission::FatalError;
 pub use cluster::{Cluster, ClusterOptions};
+pub use obstacles::Obstacle;
 pub use outbox::{ClusterOutput, ClusterStatistics};
 pub use protocol::ClusterMessage;
 pub use queries::QueryError;

@@ -9,8 +9,6 @@ use std::time::Duration;
 const MAX_BATCH_CHANGES: usize = 512;
 /// A controller that does not lead keeps at most this many changes. The oldest are dropped.
 const MAX_STANDBY_CHANGES: usize = 4 * MAX_BATCH_CHANGES;
-/// What one datagram holds besides the headers of the transport and the forwarder.
-const DATAGRAM_BODY_BYTES: usize = 1270;
 
 /// Returns the usual time between two batches: 10 ms up to 16 peers, 100 ms at 1,000 and 1 s from 10,000. Every
 /// batch wakes every peer, so a large fleet, whose directory changes all the time, trades latency for idle CPU.
@@ -23,39 +21,22 @@ pub(crate) fn get_spread_interval(peer_count: usize) -> Duration {
 pub(crate) struct Spreader {
     deltas: Vec<Delta>,
     change_count: usize,
-    byte_count: usize,
-    /// The number of deltas that fit one datagram.
-    fitting_count: usize,
-    /// From this time on, a batch leaves when it is about to need a second datagram.
-    full_batch_time: Time,
     next_batch_time: Time,
 }
 
 impl Spreader {
     pub fn add_delta(&mut self, delta: Delta) {
         self.change_count += delta.changes.len().max(1);
-        self.byte_count += listcast_wire::get_encoded_length(&delta);
-        self.fitting_count += usize::from(self.byte_count <= DATAGRAM_BODY_BYTES);
         self.deltas.push(delta);
     }
 
     /// Returns the batch that is due.
     pub fn poll_batch(&mut self, now: Time, peer_count: usize) -> Option<Vec<Delta>> {
-        let batch_length = if now >= self.next_batch_time || self.change_count >= MAX_BATCH_CHANGES {
-            self.deltas.len()
-        } else if now >= self.full_batch_time && self.fitting_count + 1 == self.deltas.len() {
-            self.fitting_count
-        } else {
-            0
-        };
-        if batch_length == 0 {
+        if self.deltas.is_empty() || (now < self.next_batch_time && self.change_count < MAX_BATCH_CHANGES) {
             return None;
         }
-        let interval = get_spread_interval(peer_count);
-        let next = Self { full_batch_time: now + interval / 2, next_batch_time: now + interval, ..Self::default() };
-        let mut batch = std::mem::replace(self, next).deltas;
-        batch.drain(batch_length..).for_each(|delta| self.add_delta(delta));
-        Some(batch)
+        (self.next_batch_time, self.change_count) = (now + get_spread_interval(peer_count), 0);
+        Some(std::mem::take(&mut self.deltas))
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -120,14 +101,7 @@ mod tests {
     }
 
     #[test]
-    fn ordinary_churn_takes_one_datagram_per_batch() {
-        let batches = spread_restarts(45);
-        assert!(batches.iter().all(|batch| listcast_wire::encode(batch).len() <= DATAGRAM_BODY_BYTES + 1));
-        assert!(batches.len() <= 16, "{} batches", batches.len());
-    }
-
-    #[test]
-    fn faster_churn_keeps_the_interval() {
-        assert_eq!(spread_restarts(200).len(), 11);
+    fn churn_wakes_each_peer_once_a_second() {
+        assert_eq!([45, 200].map(|rate| spread_restarts(rate).len()), [11, 11]);
     }
 }

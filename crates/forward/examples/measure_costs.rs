@@ -80,7 +80,7 @@ fn measure_forwarder(directory: &Directory) {
         print_cost("  encode", iteration_count, |_| encode(&destinations));
         print_cost("  decode", iteration_count, |_| decode::<DestinationSet>(&encoding));
         print_cost("  send_multicast", iteration_count, |_| {
-            forwarder.send_multicast(&context, &destinations, Lane::Data, body.clone());
+            forwarder.send_multicast(&context, &destinations, Lane::Data, &body);
             std::iter::from_fn(|| forwarder.poll_output()).count()
         });
     }

@@ -12,7 +12,6 @@ use crate::retry_budget::RetryBudget;
 use crate::suspects::Suspects;
 use crate::trace::TraceCollector;
 use crate::{ForwardOptions, ForwardOutput, ForwardStatistics, TooManyTraces, TraceId};
-use bytes::Bytes;
 use fan_out::{Payload, get_local_placement, resolve_destinations};
 use listcast_directory::{Context, SiteId};
 use listcast_wire::{DestinationSet, Endpoint, Lane, Time};
@@ -58,18 +57,24 @@ impl Forwarder {
         }
     }
 
-    /// Sends `body` to the live peers in `destinations`, which may include the local peer.
-    pub fn send_multicast(&mut self, context: &Context, destinations: &DestinationSet, lane: Lane, body: Bytes) {
+    /// Sends `body` to the other live peers in `destinations`, and returns whether the local peer is a destination too.
+    pub fn send_multicast(
+        &mut self,
+        context: &Context,
+        destinations: &DestinationSet,
+        lane: Lane,
+        body: &[u8],
+    ) -> bool {
         self.statistics.originated_count += 1;
-        if is_local_listed(context, destinations) {
-            self.deliver_body(body.clone());
-        }
         self.forward_or_hold(context, None, self.create_header(lane), destinations, body);
+        let is_destination = is_local_listed(context, destinations);
+        self.statistics.delivered_count += u64::from(is_destination);
+        is_destination
     }
 
     /// Sends `body` to every other live peer. The header is an index range instead of a list, and each hop uses the
     /// directory that it has, so the body can be a directory delta. A peer that only newer versions contain may be missed.
-    pub fn send_to_all(&mut self, context: &Context, lane: Lane, body: Bytes) {
+    pub fn send_to_all(&mut self, context: &Context, lane: Lane, body: bytes::Bytes) {
         self.statistics.originated_count += 1;
         let Some(payload) = self.create_payload(self.create_header(lane), &body) else { return };
         let (local_site, _) = get_local_placement(context);
@@ -93,25 +98,33 @@ impl Forwarder {
         let trace_id = self.traces.start_trace(context.now, context.local, live_destinations.collect())?;
         let trace = Some(TraceTag { origin: context.local, trace_id });
         let header = Header { trace, ..self.create_header(Lane::Data) };
-        self.forward_or_hold(context, None, header, destinations, vec![0; body_length.into()].into());
+        self.forward_or_hold(context, None, header, destinations, &vec![0; body_length.into()]);
         self.complete_traces(context.now);
         Ok(trace_id)
     }
 
-    /// Handles a frame from the neighbor `from`. `frame` includes the channel tag.
-    pub fn handle_frame(&mut self, context: &Context, from: Endpoint, frame: Bytes) {
+    /// Handles a frame from the neighbor `from`. `frame` includes the channel tag. Returns the body of a
+    /// [`Self::send_multicast`] whose destinations include the local peer.
+    pub fn handle_frame<'a>(&mut self, context: &Context, from: Endpoint, frame: &'a [u8]) -> Option<&'a [u8]> {
         self.statistics.received_frame_count += 1;
-        match decode_frame(self.channel_tag, &frame) {
-            Some(Frame::Data(frame)) => self.handle_data_frame(context, from, frame),
+        let body = match decode_frame(self.channel_tag, frame) {
+            Some(Frame::Data(DataFrame { header: Header { trace: None, .. }, route: Route::Direct, body })) => {
+                Some(body)
+            }
+            Some(Frame::Data(frame)) => self.relay_frame(context, from, &frame).then_some(frame.body),
             Some(Frame::Report(report)) => {
                 self.traces.record_report(context.now, from, report);
                 self.complete_traces(context.now);
+                None
             }
             None => {
                 self.statistics.malformed_frame_count += 1;
                 tracing::debug!(?from, frame_length = frame.len(), "dropped a malformed multicast frame");
+                None
             }
-        }
+        };
+        self.statistics.delivered_count += u64::from(body.is_some());
+        body
     }
 
     /// Forwards the held frames that the directory is now new enough for. Call it after every directory change.
@@ -119,7 +132,7 @@ impl Forwarder {
         let version = context.directory.version();
         self.arrivals.record_version(context.now, version);
         for frame in self.held_frames.take_frames(|frame| frame.destinations.version() <= version) {
-            self.forward_or_hold(context, None, frame.header, &frame.destinations, frame.body);
+            self.forward_or_hold(context, None, frame.header, &frame.destinations, &frame.body);
         }
     }
 
@@ -136,8 +149,9 @@ impl Forwarder {
     }
 
     /// Returns the next action. Each input adds a number that the fan-out limit bounds.
+    #[inline]
     pub fn poll_output(&mut self) -> Option<ForwardOutput> {
-        const RETAINED_CAPACITY: usize = 8;
+        const RETAINED_CAPACITY: usize = 16;
         let output = self.outputs.pop_front();
         if output.is_none() {
             self.outputs.shrink_to(RETAINED_CAPACITY);
@@ -160,28 +174,29 @@ impl Forwarder {
         Header { lane, hop_count: 0, remaining_retries: self.options.max_retry_count, trace: None }
     }
 
-    fn handle_data_frame(&mut self, context: &Context, from: Endpoint, frame: DataFrame) {
-        let is_destination = match &frame.route {
+    /// Passes `frame` on, and returns whether its body is also for the caller of [`Self::handle_frame`].
+    #[inline(never)]
+    fn relay_frame(&mut self, context: &Context, from: Endpoint, frame: &DataFrame) -> bool {
+        let &DataFrame { header, ref route, body } = frame;
+        let is_destination = match route {
             Route::Direct | Route::Range(_) => true,
             Route::List(destinations) => is_local_listed(context, destinations),
         };
-        self.report_trace_hop(context, from, &frame, is_destination);
-        let DataFrame { header, route, body } = frame;
+        self.report_trace_hop(context, from, frame, is_destination);
         match route {
             Route::Direct => {}
-            Route::List(destinations) => self.forward_or_hold(context, Some(from), header, &destinations, body.clone()),
+            Route::List(destinations) => self.forward_or_hold(context, Some(from), header, destinations, body),
             Route::Range(range) => {
-                if let Some(payload) = self.create_payload(header, &body) {
-                    self.fan_out_range(context, &payload, range);
+                if let Some(payload) = self.create_payload(header, body) {
+                    self.fan_out_range(context, &payload, *range);
                 }
                 self.statistics.delivered_count += 1;
                 self.statistics.cluster_wide_count += 1;
-                return self.outputs.push_back(ForwardOutput::DeliverClusterWide { from, body });
+                self.outputs.push_back(ForwardOutput::DeliverClusterWide { from, body: body.to_vec().into() });
+                return false;
             }
         }
-        if is_destination && header.trace.is_none() {
-            self.deliver_body(body);
-        }
+        is_destination && header.trace.is_none()
     }
 
     fn forward_or_hold(
@@ -190,11 +205,11 @@ impl Forwarder {
         from: Option<Endpoint>,
         header: Header,
         destinations: &DestinationSet,
-        body: Bytes,
+        body: &[u8],
     ) {
         let version = destinations.version();
         if version <= context.directory.version() {
-            if let Some(payload) = self.create_payload(header, &body) {
+            if let Some(payload) = self.create_payload(header, body) {
                 self.fan_out_list(context, &payload, destinations);
             }
             return;
@@ -203,7 +218,7 @@ impl Forwarder {
             self.outputs.push_back(ForwardOutput::NeedDirectory { from, version });
         }
         let deadline = context.now + self.options.hold_timeout;
-        let frame = HeldFrame { header, destinations: destinations.clone(), body, deadline };
+        let frame = HeldFrame { header, destinations: destinations.clone(), body: body.to_vec().into(), deadline };
         if self.held_frames.insert_frame(frame, self.options.max_held_bytes) {
             self.statistics.held_frame_count += 1;
         } else {
@@ -218,11 +233,6 @@ impl Forwarder {
             return None;
         }
         Some(Payload::new(Header { hop_count: header.hop_count + 1, ..header }, body))
-    }
-
-    fn deliver_body(&mut self, body: Bytes) {
-        self.statistics.delivered_count += 1;
-        self.outputs.push_back(ForwardOutput::Deliver { body });
     }
 
     fn report_trace_hop(&mut self, context: &Context, parent: Endpoint, frame: &DataFrame, is_destination: bool) {

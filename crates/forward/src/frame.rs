@@ -67,10 +67,10 @@ pub(crate) enum Route {
 
 /// A frame with a body.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct DataFrame {
+pub(crate) struct DataFrame<'a> {
     pub(crate) header: Header,
     pub(crate) route: Route,
-    pub(crate) body: Bytes,
+    pub(crate) body: &'a [u8],
 }
 
 /// What each receiver of a traced frame sends to its origin. [`crate::TraceHop`] describes the fields.
@@ -84,8 +84,8 @@ pub(crate) struct TraceReport {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Frame {
-    Data(DataFrame),
+pub(crate) enum Frame<'a> {
+    Data(DataFrame<'a>),
     Report(TraceReport),
 }
 
@@ -122,9 +122,10 @@ pub(crate) fn encode_report(channel_tag: u8, report: &TraceReport) -> Bytes {
     listcast_wire::encode(&(channel_tag, FORMAT_VERSION << FORMAT_SHIFT | KIND_REPORT, report))
 }
 
-/// Returns `None` if `frame` is malformed or has another tag or format version. The body shares `frame`'s buffer.
-pub(crate) fn decode_frame(channel_tag: u8, frame: &Bytes) -> Option<Frame> {
-    let mut remainder = &frame[..];
+/// Returns `None` if `frame` is malformed or has another tag or format version.
+#[inline]
+pub(crate) fn decode_frame(channel_tag: u8, frame: &[u8]) -> Option<Frame<'_>> {
+    let mut remainder = frame;
     let (tag, flags): (u8, u8) = take_field(&mut remainder)?;
     if tag != channel_tag || flags >> FORMAT_SHIFT != FORMAT_VERSION {
         return None;
@@ -144,7 +145,7 @@ pub(crate) fn decode_frame(channel_tag: u8, frame: &Bytes) -> Option<Frame> {
         KIND_RANGE => Route::Range(take_field(&mut remainder)?),
         _ => Route::Direct,
     };
-    Some(Frame::Data(DataFrame { header, route, body: frame.slice(frame.len() - remainder.len()..) }))
+    Some(Frame::Data(DataFrame { header, route, body: remainder }))
 }
 
 fn take_field<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {

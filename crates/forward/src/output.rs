@@ -18,11 +18,6 @@ pub enum ForwardOutput {
         /// The frame, which starts with the channel tag.
         frame: Bytes,
     },
-    /// The local peer is a destination of a [`crate::Forwarder::send_multicast`].
-    Deliver {
-        /// The origin's bytes.
-        body: Bytes,
-    },
     /// Another peer called [`crate::Forwarder::send_to_all`].
     DeliverClusterWide {
         /// The previous hop.

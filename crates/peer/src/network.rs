@@ -4,8 +4,9 @@ use crate::message::Message;
 use bytes::Bytes;
 use listcast_directory::control::{Recipient, Sender};
 use listcast_directory::{Context, Directory};
+use listcast_forward::Forwarder;
 use listcast_transport::{Destination, Source, Transport};
-use listcast_wire::{Endpoint, Lane, Time};
+use listcast_wire::{DestinationSet, Endpoint, Lane, Time};
 use serde::Serialize;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -19,12 +20,20 @@ pub(crate) struct Network {
     local_address: SocketAddr,
     /// Messages to the local process. Each flush empties it.
     loopback: VecDeque<Message>,
+    /// The bodies of local multicasts that list the local process. Each flush empties it.
+    local_multicasts: VecDeque<Bytes>,
     buffer: Vec<u8>,
 }
 
 impl Network {
     pub fn new(transport: Transport, local_address: SocketAddr) -> Self {
-        Self { transport, local_address, loopback: VecDeque::new(), buffer: Vec::new() }
+        Self {
+            transport,
+            local_address,
+            loopback: VecDeque::new(),
+            local_multicasts: VecDeque::new(),
+            buffer: Vec::new(),
+        }
     }
 
     /// Encodes `value` with one allocation of the exact size.
@@ -63,6 +72,25 @@ impl Network {
         self.send_message(now, directory, destination, lane, &message);
     }
 
+    /// Sends `message` to `destinations`, which may include the local process.
+    pub fn send_multicast(
+        &mut self,
+        context: &Context,
+        forwarder: &mut Forwarder,
+        destinations: &DestinationSet,
+        lane: Lane,
+        message: &impl Serialize,
+    ) {
+        let body = self.encode_value(message);
+        if forwarder.send_multicast(context, destinations, lane, &body) {
+            self.local_multicasts.push_back(body);
+        }
+    }
+
+    pub fn poll_local_multicast(&mut self) -> Option<Bytes> {
+        self.local_multicasts.pop_front()
+    }
+
     pub fn poll_loopback(&mut self) -> Option<Message> {
         self.loopback.pop_front()
     }
@@ -71,7 +99,7 @@ impl Network {
     pub fn get_local_source(&self, local: Option<Endpoint>) -> Source {
         let (peer_id, exchange_key) = (self.transport.peer_id(), self.transport.exchange_key());
         let introduced = Source::Introduced { peer_id, exchange_key, address: self.local_address };
-        local.map_or(introduced, |endpoint| Source::Admitted { endpoint, peer_id })
+        local.map_or(introduced, |endpoint| Source::Admitted { endpoint })
     }
 
     /// Describes `source` for the cluster and controller roles. Returns `None` if its process has been replaced.
@@ -80,13 +108,16 @@ impl Network {
             Source::Introduced { peer_id, exchange_key, address } => {
                 Some(Sender { peer_id, exchange_key, address, endpoint: None })
             }
-            Source::Admitted { endpoint, peer_id } => {
+            Source::Admitted { endpoint } => {
                 let context = context?;
-                let (exchange_key, address) = if endpoint == context.local {
-                    (self.transport.exchange_key(), self.local_address)
+                let (peer_id, exchange_key, address) = if endpoint == context.local {
+                    (context.local_id, self.transport.exchange_key(), self.local_address)
                 } else {
-                    let record = context.directory.get_peer(endpoint.index)?;
-                    (record.incarnation == endpoint.incarnation).then_some((record.exchange_key, record.address))?
+                    let record = context
+                        .directory
+                        .get_peer(endpoint.index)
+                        .filter(|record| record.incarnation == endpoint.incarnation)?;
+                    (record.peer_id, record.exchange_key, record.address)
                 };
                 Some(Sender { peer_id, exchange_key, address, endpoint: Some(endpoint) })
             }
@@ -102,8 +133,8 @@ impl Network {
         lane: Lane,
         message: &Message,
     ) -> bool {
-        let frame = self.encode_value(message);
-        let result = self.transport.send_frame(now, directory, to, lane, frame);
+        let result =
+            self.transport.write_frame(now, directory, to, lane, |buffer| listcast_wire::encode_into(message, buffer));
         result.inspect_err(|error| tracing::debug!(?to, ?lane, %error, "dropped a message")).is_ok()
     }
 }

@@ -40,7 +40,7 @@ fn create_peers(peer_count: usize) -> (Directory, Vec<Transport>) {
 
 /// Returns the mean time to send, to receive, and to write and process the acknowledgment. The sender rotates over
 /// `neighbor_count` neighbors, after an untimed round that derives the keys.
-fn measure_frames(neighbor_count: usize, frame_size: usize) -> [Duration; 3] {
+fn measure_frames(lane: Lane, neighbor_count: usize, frame_size: usize) -> [Duration; 3] {
     const FRAME_COUNT: usize = 200_000;
     let (directory, mut transports) = create_peers(neighbor_count + 1);
     let (sender, receivers) = transports.split_last_mut().expect("there are at least two peers");
@@ -51,18 +51,25 @@ fn measure_frames(neighbor_count: usize, frame_size: usize) -> [Duration; 3] {
         let receiver = &mut receivers[index];
         let start = Instant::now();
         let destination = Destination::Admitted(get_endpoint(index));
-        sender.send_frame(now, directory, destination, Lane::Data, frame.clone()).expect("the queue is empty");
+        sender.send_frame(now, directory, destination, lane, frame.clone()).expect("the queue is empty");
+        buffer.clear();
         let transmit = sender.poll_transmit(now, directory, &mut buffer).expect("a frame is queued");
+        assert!(
+            sender.poll_transmit(now, directory, &mut Vec::new()).is_none() || lane == Lane::Data,
+            "only links probe"
+        );
         let sent = Instant::now();
-        for datagram in buffer.chunks_mut(transmit.segment_size.unwrap_or(usize::MAX)) {
-            receiver.handle_datagram(now, directory, ADDRESS, datagram);
-        }
-        assert!(receiver.poll_event().is_some(), "the frame did not arrive");
+        let datagrams = buffer.chunks_mut(transmit.segment_size.unwrap_or(usize::MAX));
+        let frame_count =
+            datagrams.filter_map(|datagram| receiver.handle_datagram(now, directory, ADDRESS, datagram)).count();
+        assert_eq!(frame_count, 1);
         let received = Instant::now();
         now = now + ACK_DELAY;
         receiver.handle_timeout(now, directory);
-        receiver.poll_transmit(now, directory, &mut buffer).expect("the acknowledgment is due");
-        sender.handle_datagram(now, directory, ADDRESS, &mut buffer);
+        buffer.clear();
+        if receiver.poll_transmit(now, directory, &mut buffer).is_some() {
+            sender.handle_datagram(now, directory, ADDRESS, &mut buffer);
+        }
         let times = [sent - start, received - sent, received.elapsed()];
         if number >= neighbor_count {
             totals = std::array::from_fn(|phase| totals[phase] + times[phase]);
@@ -72,9 +79,11 @@ fn measure_frames(neighbor_count: usize, frame_size: usize) -> [Duration; 3] {
 }
 
 fn main() {
-    println!("neighbors  frame bytes  send ns  receive ns  ack ns");
-    for (neighbor_count, frame_size) in [(1, 300), (1, 4096), (100, 300), (3000, 300)] {
-        let [send, receive, ack] = measure_frames(neighbor_count, frame_size).map(|time| time.as_nanos());
-        println!("{neighbor_count:9} {frame_size:12} {send:8} {receive:11} {ack:7}");
+    println!("neighbors  frame bytes  send ns  receive ns  ack ns  lane");
+    for lane in [Lane::Recoverable, Lane::Data] {
+        for (neighbor_count, frame_size) in [(1, 300), (1, 4096), (100, 300), (3000, 300)] {
+            let [send, receive, ack] = measure_frames(lane, neighbor_count, frame_size).map(|time| time.as_nanos());
+            println!("{neighbor_count:9} {frame_size:12} {send:8} {receive:11} {ack:7}  {lane:?}");
+        }
     }
 }

@@ -1,15 +1,12 @@
 //! Identities, key derivation and packet encryption.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use aws_lc_rs::{agreement, constant_time, digest, hmac};
-use listcast_wire::{Endpoint, PeerId};
-use rustc_hash::FxHashMap;
+use listcast_wire::{PairMac, PeerId};
 use std::fmt;
 
 pub(crate) const TAG_SIZE: usize = 16;
-/// The capacity of a hash table with 8,192 buckets.
-const KEYS_PER_GENERATION: usize = 7168;
 const SIGNATURE_LABEL: &[u8] = b"listcast 1 exchange key";
 
 /// A peer's permanent Ed25519 key.
@@ -124,6 +121,7 @@ pub(crate) enum Purpose {
     ExchangeKey = 6,
     RandomGenerator = 7,
     Fingerprint = 8,
+    EndToEnd = 9,
 }
 
 /// An HMAC-SHA-256 key, for both authentication and key derivation.
@@ -165,20 +163,39 @@ impl ExchangeSecret {
         let bytes = agreement::agree(&self.0, remote_key, (), |shared| {
             Ok(MacKey(copy_prefix(shared)).compute_mac(Purpose::PairKey, &[local.min(remote), local.max(remote)]))
         });
-        Some(PairKey { bytes: bytes.ok()?, is_local_lower: local < remote })
+        let bytes: [u8; 32] = bytes.ok()?;
+        let (cipher_key, mac_key) = (copy_prefix(&bytes), copy_prefix(&bytes[16..]));
+        Some(PairKey { cipher_key, mac_key, is_local_lower: local < remote })
     }
 }
 
-/// The AES key of two processes. The first byte of the nonce separates the two directions.
+/// The keys of two processes. The first byte of the nonce separates the two directions.
 #[derive(Clone, Copy)]
 pub(crate) struct PairKey {
-    bytes: [u8; 32],
+    cipher_key: [u8; 16],
+    mac_key: [u8; 16],
     is_local_lower: bool,
+}
+
+impl PairKey {
+    /// Authenticates `bytes` for the end of the pair that is called `receiver`.
+    pub fn compute_mac(&self, receiver: &[u8], bytes: &[u8]) -> PairMac {
+        self.get_mac_key().compute_mac(Purpose::EndToEnd, &[receiver, bytes])
+    }
+
+    pub fn verify_mac(&self, receiver: &[u8], bytes: &[u8], mac: &PairMac) -> bool {
+        self.get_mac_key().verify_mac(Purpose::EndToEnd, &[receiver, bytes], mac)
+    }
+
+    /// HMAC pads a key with zeros too.
+    fn get_mac_key(&self) -> MacKey {
+        MacKey(copy_prefix([self.mac_key, [0; 16]].as_flattened()))
+    }
 }
 
 /// Encrypts and decrypts packets. Only the most recent key is kept expanded, because that takes 640 bytes.
 #[derive(Default)]
-pub(crate) struct Cipher(Option<([u8; 32], LessSafeKey)>);
+pub(crate) struct Cipher(Option<(u128, LessSafeKey)>);
 
 impl Cipher {
     /// Encrypts `payload` in place and returns the tag.
@@ -201,9 +218,11 @@ impl Cipher {
     }
 
     fn expand_key(&mut self, key: &PairKey) -> &LessSafeKey {
-        self.0.take_if(|(bytes, _)| constant_time::verify_slices_are_equal(bytes, &key.bytes).is_err());
-        let expand = || UnboundKey::new(&AES_256_GCM, &key.bytes).expect("AES-256 takes 32 bytes");
-        &self.0.get_or_insert_with(|| (key.bytes, LessSafeKey::new(expand()))).1
+        // The comparison of two integers takes constant time.
+        let value = u128::from_ne_bytes(key.cipher_key);
+        self.0.take_if(|(expanded_value, _)| *expanded_value != value);
+        let expand = || UnboundKey::new(&AES_128_GCM, &key.cipher_key).expect("AES-128 takes 16 bytes");
+        &self.0.get_or_insert_with(|| (value, LessSafeKey::new(expand()))).1
     }
 }
 
@@ -212,27 +231,6 @@ fn build_nonce(is_sender_lower: bool, number: u64) -> Nonce {
     nonce[0] = u8::from(is_sender_lower);
     nonce[4..].copy_from_slice(&number.to_be_bytes());
     Nonce::assume_unique_for_key(nonce)
-}
-
-/// Recently used keys, in two generations. When the current one is full, the previous one is dropped.
-#[derive(Default)]
-pub(crate) struct KeyCache {
-    current: FxHashMap<Endpoint, PairKey>,
-    previous: FxHashMap<Endpoint, PairKey>,
-}
-
-impl KeyCache {
-    pub fn get_or_derive(&mut self, remote: Endpoint, derive: impl FnOnce() -> Option<PairKey>) -> Option<PairKey> {
-        if let Some(key) = self.current.get(&remote) {
-            return Some(*key);
-        }
-        let key = self.previous.get(&remote).copied().or_else(derive)?;
-        if self.current.len() >= KEYS_PER_GENERATION {
-            self.previous = std::mem::take(&mut self.current);
-        }
-        self.current.insert(remote, key);
-        Some(key)
-    }
 }
 
 #[cfg(test)]

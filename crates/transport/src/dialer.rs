@@ -4,7 +4,7 @@ use crate::QueueFull;
 use crate::send_queue::SendQueue;
 use crate::sender::GIVE_UP_TIMEOUT;
 use bytes::Bytes;
-use listcast_wire::{Lane, Time};
+use listcast_wire::{Backoff, Lane, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -12,16 +12,17 @@ use std::time::Duration;
 /// At the limit, frames to further addresses are refused.
 const MAX_DIALS: usize = 4096;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(400);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(800);
 
 struct Dial {
     queue: SendQueue,
     started_at: Time,
     retry_at: Time,
+    backoff: Backoff,
 }
 
 pub(crate) enum DialTimeout {
-    Retry(SocketAddr),
+    Retry { address: SocketAddr, attempt_count: u32 },
     GiveUp(SocketAddr),
 }
 
@@ -47,7 +48,12 @@ impl Dialer {
         if self.dials.len() >= MAX_DIALS {
             return Err(QueueFull);
         }
-        let mut dial = Dial { queue: SendQueue::default(), started_at: now, retry_at: now + MIN_RETRY_INTERVAL };
+        let mut dial = Dial {
+            queue: SendQueue::default(),
+            started_at: now,
+            retry_at: now + MIN_RETRY_INTERVAL,
+            backoff: Backoff::default(),
+        };
         dial.queue.push_frame(lane, frame, total_bytes)?;
         self.timers.insert((dial.retry_at, address));
         self.dials.insert(address, Box::new(dial));
@@ -62,19 +68,19 @@ impl Dialer {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.timers.first().map(|&(deadline, _)| deadline)
+        // An emptied set keeps its root node, which would be a cache miss.
+        if self.timers.is_empty() { None } else { self.timers.first().map(|&(deadline, _)| deadline) }
     }
 
     pub fn pop_timeout(&mut self, now: Time) -> Option<DialTimeout> {
         self.deadline().filter(|&deadline| deadline <= now)?;
         let (_, address) = self.timers.pop_first()?;
         let dial = self.dials.get_mut(&address)?;
-        let elapsed = now - dial.started_at;
-        if elapsed >= GIVE_UP_TIMEOUT {
+        if now - dial.started_at >= GIVE_UP_TIMEOUT {
             return Some(DialTimeout::GiveUp(address));
         }
-        dial.retry_at = now + elapsed.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
+        dial.retry_at = now + dial.backoff.next_delay(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
         self.timers.insert((dial.retry_at, address));
-        Some(DialTimeout::Retry(address))
+        Some(DialTimeout::Retry { address, attempt_count: dial.backoff.attempt_count() })
     }
 }

@@ -1,7 +1,8 @@
 //! The handshake datagram of introduced neighbors.
 //!
 //! Each hello carries a challenge and echoes the challenge of the hello that it answers. A challenge is a cookie that
-//! its issuer can verify without state, so a replayed hello creates nothing. All hellos have one size.
+//! its issuer can verify without state, so a replayed hello creates nothing. All hellos have one size, and one
+//! layout in every protocol version, so that a process can name the version of another.
 
 use crate::crypto::{ClusterSecret, Credentials, MacKey, Purpose};
 use crate::packet::{COUNTER_SIZE, KeyId, kind, read_array, read_counter};
@@ -14,6 +15,8 @@ const ADDRESS_SIZE: usize = 1 + 16 + 2;
 pub(crate) const HELLO_SIZE: usize = 2 + 128 + COUNTER_SIZE + 2 * (ADDRESS_SIZE + MAC_SIZE) + MAC_SIZE;
 /// The step of the hello that completes a handshake.
 pub(crate) const FINAL_STEP: u8 = 2;
+/// A hello of another version with this step only asks whether the receiver has that version.
+pub(crate) const VERSION_QUERY_STEP: u8 = 1;
 /// A challenge is valid in the period in which it was issued, and in the next one.
 const CHALLENGE_PERIOD_MICROS: u64 = 5_000_000;
 
@@ -70,6 +73,11 @@ fn encode_address(address: SocketAddr, buffer: &mut Vec<u8>) {
     buffer.put_u16(address.port());
 }
 
+/// Returns the protocol version of `datagram`, if it starts like a hello.
+pub(crate) fn read_hello_version(datagram: &[u8]) -> Option<u8> {
+    datagram.first().filter(|&byte| byte & 0x0f == kind::HELLO & 0x0f).map(|byte| byte >> 4)
+}
+
 pub(crate) struct Hello {
     /// 0 for the hello that opens a handshake, then 1 and [`FINAL_STEP`].
     pub step: u8,
@@ -82,9 +90,9 @@ pub(crate) struct Hello {
 }
 
 impl Hello {
-    pub fn encode(&self, secret: &ClusterSecret) -> Vec<u8> {
+    pub fn encode(&self, secret: &ClusterSecret, version: u8) -> Vec<u8> {
         let mut buffer = Vec::with_capacity(HELLO_SIZE);
-        buffer.extend_from_slice(&[kind::HELLO, self.step]);
+        buffer.extend_from_slice(&[version << 4 | kind::HELLO & 0x0f, self.step]);
         buffer.extend_from_slice(&self.credentials.identity_key);
         buffer.extend_from_slice(&self.credentials.exchange_key);
         buffer.extend_from_slice(&self.credentials.signature);

@@ -4,6 +4,8 @@ use bytes::Bytes;
 use documented::DocumentedFields;
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::borrow::Cow;
 use std::net::SocketAddr;
 
 /// Where a frame goes.
@@ -22,8 +24,6 @@ pub enum Source {
     Admitted {
         /// The sending process.
         endpoint: Endpoint,
-        /// The peer that it belongs to.
-        peer_id: PeerId,
     },
     /// A process that proved the cluster secret and its identity in a handshake.
     Introduced {
@@ -36,10 +36,22 @@ pub enum Source {
     },
 }
 
+/// Frames in the order of their delivery. Each is a part of a datagram, unless it was reassembled or reordered.
+pub type FrameList<'a> = SmallVec<[Cow<'a, [u8]>; 2]>;
+
+/// The frames that one datagram has completed.
+#[derive(Debug)]
+pub struct ReceivedFrames<'a> {
+    /// Who sent them.
+    pub source: Source,
+    /// At least one frame.
+    pub frames: FrameList<'a>,
+}
+
 /// What the transport reports to its caller.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TransportEvent {
-    /// A frame arrived.
+    /// A frame has waited for the directory, or comes from this process itself.
     Frame {
         /// Who sent it.
         source: Source,
@@ -51,8 +63,8 @@ pub enum TransportEvent {
         /// The neighbor.
         endpoint: Endpoint,
     },
-    /// A live neighbor acknowledged nothing, directly or over a detour, for 250 ms plus three round trips during which
-    /// this process was running. Repeated with backoff.
+    /// A live neighbor acknowledged nothing, directly or over a detour, for 130 ms plus two retransmission timeouts
+    /// during which this process was running. Repeated with backoff.
     Unresponsive {
         /// The neighbor.
         endpoint: Endpoint,
@@ -72,14 +84,21 @@ pub enum TransportEvent {
         /// The directory version that admitted its sender.
         version: DirectoryVersion,
     },
+    /// A holder of the cluster secret has another [`crate::PROTOCOL_VERSION`], so no frame passes between the two.
+    IncompatibleVersion {
+        /// The source address of its hello.
+        address: SocketAddr,
+        /// Its version.
+        version: u8,
+    },
 }
 
-/// Describes the datagrams that `poll_transmit` wrote to its buffer.
+/// Describes the datagrams that `poll_transmit` appended to its buffer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transmit {
     /// Where to send them.
     pub destination: SocketAddr,
-    /// If the buffer holds several datagrams, the size of each one except the last, which may be shorter.
+    /// If there are several, the size of each one except the last, which may be shorter.
     pub segment_size: Option<usize>,
 }
 
@@ -113,6 +132,10 @@ pub struct TransportStatistics {
     pub retransmissions: u64,
     /// Acknowledgments that showed a retransmission to have been needed.
     pub repaired_losses: u64,
+    /// Incoming datagrams that short gaps in packet numbers show to be lost.
+    pub datagrams_lost: u64,
+    /// Recoverable frames that were sent with an acknowledgment, because of loss, a detour or their rate.
+    pub recoverable_frames_acknowledged: u64,
     /// Datagrams that carried only an acknowledgment.
     pub bare_acks_sent: u64,
     /// Probes sent through third peers in search of a detour.
@@ -129,7 +152,9 @@ pub struct TransportStatistics {
     pub handshake_timeouts: u64,
     /// X25519 agreements.
     pub key_agreements: u64,
-    /// Neighbors that currently have link state.
+    /// Processes with which this one currently shares a key.
+    pub neighbor_count: u64,
+    /// Neighbors that currently have state for reliable frames.
     pub link_count: u64,
     /// Bytes currently queued or unacknowledged.
     pub queued_bytes: u64,

@@ -1,28 +1,26 @@
-//! Stretches every link's timeouts while acknowledgments arrive late. See `journal/congestion-collapse.md`.
+//! The estimate with which timeouts stretch while answers arrive late. See `journal/congestion-collapse.md`.
 //!
-//! A round-trip sample echoes the latest transmission, so it misses the time for which an overloaded neighbor or
-//! network held the earlier ones. And a link that carries one frame a minute learns nothing from its own history.
+//! A mean and its deviation miss the long tail of an overloaded machine, so this follows the maximum.
 
 use listcast_wire::Time;
 use std::time::Duration;
 
 const MAX_DELAY: Duration = Duration::from_secs(2);
-/// One late acknowledgment at most doubles the estimate and adds this, so one paused neighbor changes little.
+/// One delay at most doubles the estimate and adds this, so one paused neighbor changes little.
 const MAX_STEP: Duration = Duration::from_millis(100);
 const HALF_LIFE: Duration = Duration::from_secs(2);
 
-/// A decaying maximum of the times that needlessly retransmitted segments took to be acknowledged.
+/// A decaying maximum of delays.
 #[derive(Default)]
-pub(crate) struct LateAckEstimator {
+pub(crate) struct DelayEstimator {
     delay: Duration,
     recorded_at: Time,
 }
 
-impl LateAckEstimator {
-    pub fn record_late_ack(&mut self, now: Time, delay: Duration) {
+impl DelayEstimator {
+    pub fn record_delay(&mut self, now: Time, delay: Duration) {
         let estimate = self.get_delay(now);
-        // The margin keeps the next equally late acknowledgment from causing a retransmission.
-        let raised = (delay + delay / 2).min(2 * estimate + MAX_STEP).min(MAX_DELAY);
+        let raised = delay.min(2 * estimate + MAX_STEP).min(MAX_DELAY);
         if raised > estimate {
             (self.delay, self.recorded_at) = (raised, now);
         }
@@ -40,10 +38,10 @@ mod tests {
 
     #[test]
     fn estimate_needs_repeated_evidence_and_decays() {
-        let mut estimator = LateAckEstimator::default();
-        estimator.record_late_ack(Time(0), Duration::from_secs(5));
+        let mut estimator = DelayEstimator::default();
+        estimator.record_delay(Time(0), Duration::from_secs(5));
         assert_eq!(estimator.get_delay(Time(0)), MAX_STEP);
-        (0..10).for_each(|_| estimator.record_late_ack(Time(0), Duration::from_secs(5)));
+        (0..10).for_each(|_| estimator.record_delay(Time(0), Duration::from_secs(5)));
         assert_eq!(estimator.get_delay(Time(0)), MAX_DELAY);
         assert_eq!(estimator.get_delay(Time(0) + 2 * HALF_LIFE), MAX_DELAY / 4);
         assert_eq!(estimator.get_delay(Time(0) + 8 * HALF_LIFE), Duration::ZERO);

@@ -1,9 +1,11 @@
 //! Carries frames between peers in encrypted UDP datagrams, without I/O. `docs/wire-format.md` specifies the bytes.
 //!
 //! Invariants:
-//! - No datagram exceeds [`MAX_DATAGRAM_SIZE`], and a frame to an admitted neighbor needs no handshake.
-//! - A reliable lane delivers a frame at most once and in order per neighbor, also across eviction of idle state.
-//! - A nonce is never reused: a key belongs to one link at a time, and a new link numbers its packets above every
+//! - A datagram exceeds [`BASE_DATAGRAM_SIZE`] only as a probe, or on a link whose neighbor has answered one.
+//! - A frame to an admitted neighbor needs no handshake, and their key is agreed once per pair of processes.
+//! - An unacknowledged frame creates no link and no timer at either end.
+//! - A frame is delivered at most once, and on a reliable lane in order per neighbor, also across eviction of idle links.
+//! - A nonce is never reused: a key belongs to one session at a time, and a new session numbers its packets above every
 //!   packet that this process has sent.
 //! - A datagram that was made without the cluster secret causes no reply, no event and no state.
 //! - Queues, reassembly and caches are bounded, and no per-frame operation scans the neighbors or the directory.
@@ -12,24 +14,29 @@ mod congestion;
 mod crypto;
 mod detour;
 mod dialer;
+mod fragments;
 mod held;
 mod hello;
 mod interface;
 mod late_acks;
 mod link;
-mod link_table;
-mod loss_monitor;
+mod loss;
+mod neighbor;
+mod neighbor_table;
 mod packet;
 mod payload;
 mod receiver;
 mod replay;
 mod send_queue;
 mod sender;
+mod staging;
 mod transport;
 
 pub use crypto::{ClusterSecret, Identity};
-pub use interface::{Destination, QueueFull, Source, Transmit, TransportEvent, TransportStatistics};
-pub use packet::MAX_DATAGRAM_SIZE;
+pub use interface::{
+    Destination, FrameList, QueueFull, ReceivedFrames, Source, Transmit, TransportEvent, TransportStatistics,
+};
+pub use packet::{BASE_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE, PROTOCOL_VERSION};
 pub use receiver::ACK_DELAY;
 pub use send_queue::MAX_FRAME_SIZE;
 pub use transport::{MAX_BATCH_DATAGRAMS, Transport};

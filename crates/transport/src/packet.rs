@@ -4,6 +4,10 @@ use crate::crypto::{ClusterSecret, Purpose, copy_prefix};
 use bytes::{Buf, BufMut};
 use listcast_wire::{Endpoint, PeerIndex};
 
+/// The version of all protocols between peers. Processes with different versions refuse each other.
+pub const PROTOCOL_VERSION: u8 = 2;
+/// The largest UDP payload that is sent without a probe. It fits an MTU of 1,280 over IPv6.
+pub const BASE_DATAGRAM_SIZE: usize = 1232;
 /// The largest UDP payload that the transport sends or accepts.
 pub const MAX_DATAGRAM_SIZE: usize = 1400;
 /// Packet numbers, sequences and incarnations take 48 bits.
@@ -13,13 +17,15 @@ const MAC_SIZE: usize = 8;
 pub(crate) const MAX_HEADER_SIZE: usize = 1 + 2 * ENDPOINT_SIZE + MAC_SIZE + COUNTER_SIZE;
 pub(crate) const ENVELOPE_SIZE: usize = 1 + 4 + MAC_SIZE;
 
-/// The first byte of a datagram: the format version in the high four bits, the kind in the low four.
+/// The first byte of a datagram: the protocol version in the high four bits, the kind in the low four.
 pub(crate) mod kind {
-    pub const ADMITTED: u8 = 0x10;
-    pub const INTRODUCED: u8 = 0x11;
-    pub const HELLO: u8 = 0x12;
-    pub const TO_RELAY: u8 = 0x13;
-    pub const FROM_RELAY: u8 = 0x14;
+    use super::PROTOCOL_VERSION;
+
+    pub const ADMITTED: u8 = PROTOCOL_VERSION << 4;
+    pub const INTRODUCED: u8 = PROTOCOL_VERSION << 4 | 1;
+    pub const HELLO: u8 = PROTOCOL_VERSION << 4 | 2;
+    pub const TO_RELAY: u8 = PROTOCOL_VERSION << 4 | 3;
+    pub const FROM_RELAY: u8 = PROTOCOL_VERSION << 4 | 4;
 }
 
 /// Names an introduced process by the first bytes of its exchange key.
@@ -33,22 +39,17 @@ impl KeyId {
 }
 
 /// Shows that a holder of the cluster secret addressed this pair of endpoints. Checking it needs no directory. It is the
-/// same in both directions, so a link usually checks it with one comparison.
-#[derive(Clone, Copy)]
-pub(crate) struct Token([u8; MAC_SIZE]);
+/// same in both directions, so it is usually checked by comparing two integers, which takes constant time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Token(u64);
 
 impl Token {
     pub fn new(secret: &ClusterSecret, sender: Endpoint, receiver: Endpoint) -> Self {
-        Self(secret.compute_mac(Purpose::Token, &[encode_pair(sender, receiver).as_flattened()]))
+        Self(u64::from_be_bytes(secret.compute_mac(Purpose::Token, &[encode_pair(sender, receiver).as_flattened()])))
     }
 
     pub fn is_valid(&self, secret: &ClusterSecret, sender: Endpoint, receiver: Endpoint) -> bool {
-        secret.verify_mac(Purpose::Token, &[encode_pair(sender, receiver).as_flattened()], &self.0)
-    }
-
-    /// Returns whether `header` carries this token. The comparison of two integers takes constant time.
-    pub fn is_token_of(&self, header: &Header) -> bool {
-        matches!(header, Header::Admitted { token, .. } if u64::from_ne_bytes(token.0) == u64::from_ne_bytes(self.0))
+        secret.verify_mac(Purpose::Token, &[encode_pair(sender, receiver).as_flattened()], &self.0.to_be_bytes())
     }
 }
 
@@ -71,7 +72,7 @@ impl Header {
                 buffer.push(kind::ADMITTED);
                 buffer.extend_from_slice(&encode_endpoint(sender));
                 buffer.extend_from_slice(&encode_endpoint(receiver));
-                buffer.extend_from_slice(&token.0);
+                buffer.put_u64(token.0);
             }
             Self::Introduced { sender } => {
                 buffer.push(kind::INTRODUCED);
@@ -88,7 +89,7 @@ impl Header {
             kind::ADMITTED => Self::Admitted {
                 sender: read_endpoint(input)?,
                 receiver: read_endpoint(input)?,
-                token: Token(read_array(input)?),
+                token: Token(input.try_get_u64().ok()?),
             },
             kind::INTRODUCED => Self::Introduced { sender: KeyId(read_array(input)?) },
             _ => return None,

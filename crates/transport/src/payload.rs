@@ -2,7 +2,7 @@
 
 use crate::crypto::TAG_SIZE;
 use crate::detour::Path;
-use crate::packet::{COUNTER_SIZE, ENVELOPE_SIZE, MAX_DATAGRAM_SIZE, MAX_HEADER_SIZE, read_counter};
+use crate::packet::{COUNTER_SIZE, ENVELOPE_SIZE, MAX_HEADER_SIZE, read_counter};
 use bytes::{Buf, BufMut};
 use listcast_wire::{Lane, PeerIndex};
 
@@ -12,6 +12,8 @@ const IS_URGENT: u8 = 4;
 const IS_PROBE: u8 = 8;
 const HAS_PROBE_REPLY: u8 = 16;
 const HAS_DUPLICATE: u8 = 32;
+const HAS_ECHO: u8 = 64;
+const HAS_LOSS_SIGNAL: u8 = 128;
 const DIRECT_PATH: u32 = u32::MAX;
 
 const LANE_MASK: u8 = 3;
@@ -20,13 +22,17 @@ const IS_LAST: u8 = 8;
 /// The lanes in the order of their wire values, which is also their priority.
 pub(crate) const LANES: [Lane; 4] = [Lane::Control, Lane::Data, Lane::Bulk, Lane::Unreliable];
 
-const ACK_SIZE: usize = COUNTER_SIZE + 4 + 1;
-const SEGMENT_HEADER_SIZE: usize = COUNTER_SIZE + 2 + 4;
+/// The flags, the timestamp, the echo and the loss signal.
+const COMMON_HEADER_SIZE: usize = 1 + 4 + 4 + 1;
+const ACK_SIZE: usize = COUNTER_SIZE + 1;
+const SEGMENT_HEADER_SIZE: usize = COUNTER_SIZE + 2;
 pub(crate) const CHUNK_HEADER_SIZE: usize = 3;
-/// The space for chunks in a packet. It leaves room for an acknowledgment and an envelope, so that a segment can be
-/// retransmitted on any path without being split.
-pub(crate) const CHUNK_CAPACITY: usize =
-    MAX_DATAGRAM_SIZE - ENVELOPE_SIZE - MAX_HEADER_SIZE - TAG_SIZE - 1 - ACK_SIZE - SEGMENT_HEADER_SIZE;
+/// Fills a datagram after its last chunk. It reads as the start of a truncated chunk.
+pub(crate) const PADDING: u8 = 0xff;
+/// The part of a datagram that a segment's chunks may not use. It includes an acknowledgment and an envelope, so that
+/// the segment can be retransmitted on any path.
+pub(crate) const SEGMENT_OVERHEAD: usize =
+    ENVELOPE_SIZE + MAX_HEADER_SIZE + TAG_SIZE + COMMON_HEADER_SIZE + ACK_SIZE + SEGMENT_HEADER_SIZE;
 /// The most segments that may be unacknowledged on a link.
 pub(crate) const MAX_SEGMENTS_IN_FLIGHT: usize = 1024;
 
@@ -34,8 +40,6 @@ pub(crate) const MAX_SEGMENTS_IN_FLIGHT: usize = 1024;
 pub(crate) struct Ack<'a> {
     /// Every segment below this sequence has arrived.
     pub next_sequence: u64,
-    /// The timestamp of the latest segment, plus the microseconds that this acknowledgment was delayed.
-    pub echoed_timestamp: u32,
     /// Whether a segment arrived twice since the last acknowledgment, so that its retransmission was needless.
     pub has_duplicate: bool,
     /// Bit `n` is set if the segment `next_sequence + n` has arrived.
@@ -47,20 +51,31 @@ pub(crate) struct SegmentHeader {
     pub sequence: u64,
     /// The sender will never again transmit a segment below this sequence.
     pub base_sequence: u64,
-    /// The low bits of the sender's clock, in microseconds.
-    pub timestamp: u32,
     /// Requests an acknowledgment without delay.
     pub is_urgent: bool,
+}
+
+/// How a probe arrived.
+#[derive(Clone, Copy)]
+pub(crate) struct ProbeReply {
+    pub path: Path,
+    /// The size of its packet.
+    pub size: u16,
 }
 
 /// The fields that precede the chunks.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PayloadHeader<'a> {
+    /// The low bits of the sender's clock, in microseconds.
+    pub timestamp: u32,
+    /// A timestamp of the receiver, plus the microseconds since it arrived.
+    pub echoed_timestamp: Option<u32>,
+    /// The number of further hops that acknowledge their recoverable frames, because loss is measured.
+    pub loss_signal: u8,
     pub ack: Option<Ack<'a>>,
     pub segment: Option<SegmentHeader>,
     pub is_probe: bool,
-    /// The path on which a probe arrived.
-    pub probe_reply: Option<Path>,
+    pub probe_reply: Option<ProbeReply>,
 }
 
 impl<'a> PayloadHeader<'a> {
@@ -71,36 +86,48 @@ impl<'a> PayloadHeader<'a> {
                 | (u8::from(self.segment.is_some()) * HAS_SEGMENT)
                 | (u8::from(self.segment.is_some_and(|segment| segment.is_urgent)) * IS_URGENT)
                 | (u8::from(self.is_probe) * IS_PROBE)
-                | (u8::from(self.probe_reply.is_some()) * HAS_PROBE_REPLY),
+                | (u8::from(self.probe_reply.is_some()) * HAS_PROBE_REPLY)
+                | (u8::from(self.echoed_timestamp.is_some()) * HAS_ECHO)
+                | (u8::from(self.loss_signal > 0) * HAS_LOSS_SIGNAL),
         );
+        buffer.put_u32(self.timestamp);
+        if let Some(timestamp) = self.echoed_timestamp {
+            buffer.put_u32(timestamp);
+        }
+        if self.loss_signal > 0 {
+            buffer.push(self.loss_signal);
+        }
         if let Some(ack) = self.ack {
             buffer.put_uint(ack.next_sequence, COUNTER_SIZE);
-            buffer.put_u32(ack.echoed_timestamp);
             buffer.push(ack.bitmap.len() as u8);
             buffer.extend_from_slice(ack.bitmap);
         }
         if let Some(segment) = self.segment {
             buffer.put_uint(segment.sequence, COUNTER_SIZE);
             buffer.put_u16((segment.sequence - segment.base_sequence) as u16);
-            buffer.put_u32(segment.timestamp);
         }
-        match self.probe_reply {
-            Some(Path::Direct) => buffer.put_u32(DIRECT_PATH),
-            Some(Path::Detour(relay)) => buffer.put_u32(relay.0),
-            None => {}
+        if let Some(ProbeReply { path, size }) = self.probe_reply {
+            buffer.put_u32(if let Path::Detour(relay) = path { relay.0 } else { DIRECT_PATH });
+            buffer.put_u16(size);
         }
     }
 
     /// Returns the header and the encoded chunks.
     pub fn decode(mut input: &'a [u8]) -> Option<(Self, &'a [u8])> {
         let flags = input.try_get_u8().ok()?;
-        let mut header = Self { is_probe: flags & IS_PROBE != 0, ..Self::default() };
+        let mut header =
+            Self { timestamp: input.try_get_u32().ok()?, is_probe: flags & IS_PROBE != 0, ..Self::default() };
+        if flags & HAS_ECHO != 0 {
+            header.echoed_timestamp = Some(input.try_get_u32().ok()?);
+        }
+        if flags & HAS_LOSS_SIGNAL != 0 {
+            header.loss_signal = input.try_get_u8().ok()?;
+        }
         if flags & HAS_ACK != 0 {
             let next_sequence = read_counter(&mut input)?;
-            let echoed_timestamp = input.try_get_u32().ok()?;
             let bitmap_size = usize::from(input.try_get_u8().ok()?);
             let (has_duplicate, bitmap) = (flags & HAS_DUPLICATE != 0, input.split_off(..bitmap_size)?);
-            header.ack = Some(Ack { next_sequence, echoed_timestamp, has_duplicate, bitmap });
+            header.ack = Some(Ack { next_sequence, has_duplicate, bitmap });
         }
         if flags & HAS_SEGMENT != 0 {
             let sequence = read_counter(&mut input)?;
@@ -108,15 +135,15 @@ impl<'a> PayloadHeader<'a> {
             header.segment = Some(SegmentHeader {
                 sequence,
                 base_sequence: sequence.checked_sub(distance.into())?,
-                timestamp: input.try_get_u32().ok()?,
                 is_urgent: flags & IS_URGENT != 0,
             });
         }
         if flags & HAS_PROBE_REPLY != 0 {
-            header.probe_reply = Some(match input.try_get_u32().ok()? {
+            let path = match input.try_get_u32().ok()? {
                 DIRECT_PATH => Path::Direct,
                 relay => Path::Detour(PeerIndex(relay)),
-            });
+            };
+            header.probe_reply = Some(ProbeReply { path, size: input.try_get_u16().ok()? });
         }
         Some((header, input))
     }

@@ -1,15 +1,16 @@
 //! The receiving half of a link: reordering, reassembly and acknowledgments.
 
+use crate::interface::FrameList;
 use crate::payload::{Ack, Chunk, MAX_SEGMENTS_IN_FLIGHT, SegmentHeader};
 use crate::send_queue::MAX_FRAME_SIZE;
-use bytes::Bytes;
-use listcast_wire::{Lane, Time};
+use listcast_wire::Time;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The longest time that an acknowledgment waits for reverse traffic to carry it. A bare acknowledgment costs a wake-up
 /// on both sides, but every retransmission timeout includes this delay.
-pub const ACK_DELAY: Duration = Duration::from_millis(24);
+pub const ACK_DELAY: Duration = Duration::from_millis(8);
 /// Acknowledgment deadlines are rounded down to this, so that one wake-up serves several neighbors.
 const ACK_GRANULARITY_MICROS: u64 = ACK_DELAY.as_micros() as u64 / 4;
 /// At this node-wide total, reordered segments are not accepted and a frame that grows is dropped.
@@ -27,8 +28,6 @@ pub(crate) struct ReassemblyUsage {
 
 struct PendingAck {
     deadline: Time,
-    /// The neighbor's clock minus ours, as of the latest segment's arrival.
-    timestamp_offset: u32,
     has_duplicate: bool,
 }
 
@@ -79,27 +78,27 @@ impl Receiver {
         })
     }
 
-    /// Accepts a segment, and passes each frame that is now complete and in order to `deliver`.
-    pub fn handle_segment(
+    /// Accepts a segment, and returns the frames that are now complete and in order.
+    pub fn handle_segment<'a>(
         &mut self,
         now: Time,
         header: SegmentHeader,
-        chunks: &[u8],
+        chunks: Cow<'a, [u8]>,
         usage: &mut ReassemblyUsage,
-        deliver: &mut impl FnMut(Bytes),
-    ) {
+    ) -> FrameList<'a> {
+        let mut frames = FrameList::new();
         if header.base_sequence > self.next_sequence {
             self.discard_through(header.base_sequence, usage);
             self.next_sequence = header.base_sequence;
         }
         let is_urgent = header.is_urgent || header.sequence != self.next_sequence || !self.reordered.is_empty();
         let is_duplicate = header.sequence < self.next_sequence || self.reordered.contains_key(&header.sequence);
-        self.schedule_ack(now, header.timestamp, is_urgent, is_duplicate);
+        self.schedule_ack(now, is_urgent, is_duplicate);
         if header.sequence == self.next_sequence {
-            self.consume_segment(chunks, usage, deliver);
+            self.consume_segment(chunks, usage, &mut frames);
             while let Some(chunks) = self.reordered.remove(&self.next_sequence) {
                 usage.bytes -= chunks.len() + SEGMENT_OVERHEAD;
-                self.consume_segment(&chunks, usage, deliver);
+                self.consume_segment(Cow::Owned(chunks.into()), usage, &mut frames);
             }
         } else if header.sequence > self.next_sequence && usage.bytes < MAX_REASSEMBLY_BYTES {
             self.reordered.entry(header.sequence).or_insert_with(|| {
@@ -107,25 +106,35 @@ impl Receiver {
                 chunks.into()
             });
         }
+        frames
     }
 
-    fn schedule_ack(&mut self, now: Time, timestamp: u32, is_urgent: bool, is_duplicate: bool) {
+    fn schedule_ack(&mut self, now: Time, is_urgent: bool, is_duplicate: bool) {
         let latest = (now + ACK_DELAY).0;
         let delayed = self.ack_deadline().unwrap_or(Time(latest - latest % ACK_GRANULARITY_MICROS));
         self.pending_ack = Some(PendingAck {
             deadline: if is_urgent { delayed.min(now) } else { delayed },
-            timestamp_offset: timestamp.wrapping_sub(now.0 as u32),
             has_duplicate: is_duplicate || self.pending_ack.as_ref().is_some_and(|ack| ack.has_duplicate),
         });
     }
 
-    fn consume_segment(&mut self, chunks: &[u8], usage: &mut ReassemblyUsage, deliver: &mut impl FnMut(Bytes)) {
+    fn consume_segment<'a>(&mut self, chunks: Cow<'a, [u8]>, usage: &mut ReassemblyUsage, frames: &mut FrameList<'a>) {
         self.next_sequence += 1;
-        for chunk in Chunk::decode_all(chunks).filter(|chunk| chunk.lane != Lane::Unreliable) {
-            if let Some(frame) = append_chunk(&mut self.partial_frames[chunk.lane as usize], &chunk, usage) {
-                deliver(frame);
+        match chunks {
+            Cow::Borrowed(chunks) => frames.extend(self.append_chunks(chunks, usage)),
+            Cow::Owned(chunks) => {
+                frames.extend(self.append_chunks(&chunks, usage).map(|frame| frame.into_owned().into()))
             }
         }
+    }
+
+    fn append_chunks<'a>(
+        &mut self,
+        chunks: &'a [u8],
+        usage: &mut ReassemblyUsage,
+    ) -> impl Iterator<Item = Cow<'a, [u8]>> {
+        Chunk::decode_all(chunks)
+            .filter_map(|chunk| append_chunk(self.partial_frames.get_mut(chunk.lane as usize)?, &chunk, usage))
     }
 
     /// Drops the incomplete frames, and the reordered segments up to and including `sequence`.
@@ -138,25 +147,34 @@ impl Receiver {
         }
     }
 
+    /// Takes the pending acknowledgment, due or not, unless it needs a selective part.
+    pub fn take_cumulative_ack(&mut self) -> Option<Ack<'static>> {
+        let pending = self.pending_ack.take_if(|_| self.reordered.is_empty())?;
+        Some(Ack { next_sequence: self.next_sequence, has_duplicate: pending.has_duplicate, bitmap: &[] })
+    }
+
     /// Takes the pending acknowledgment, due or not. `bitmap` is an empty buffer for the selective part.
-    pub fn take_ack<'a>(&mut self, now: Time, bitmap: &'a mut Vec<u8>) -> Option<Ack<'a>> {
+    pub fn take_ack<'a>(&mut self, bitmap: &'a mut Vec<u8>) -> Option<Ack<'a>> {
         let pending = self.pending_ack.take()?;
         for bit in self.reordered.keys().map(|sequence| (sequence - self.next_sequence) as usize) {
             debug_assert!(bit < MAX_SEGMENTS_IN_FLIGHT, "a segment is within the window of its base sequence");
             bitmap.resize(bit / 8 + 1, 0);
             bitmap[bit / 8] |= 1 << (bit % 8);
         }
-        let echoed_timestamp = pending.timestamp_offset.wrapping_add(now.0 as u32);
-        Some(Ack { next_sequence: self.next_sequence, echoed_timestamp, has_duplicate: pending.has_duplicate, bitmap })
+        Some(Ack { next_sequence: self.next_sequence, has_duplicate: pending.has_duplicate, bitmap })
     }
 }
 
 /// Adds `chunk` to its lane's incomplete frame, and returns the frame if that completes it.
-fn append_chunk(partial_frame: &mut Vec<u8>, chunk: &Chunk<'_>, usage: &mut ReassemblyUsage) -> Option<Bytes> {
+fn append_chunk<'a>(
+    partial_frame: &mut Vec<u8>,
+    chunk: &Chunk<'a>,
+    usage: &mut ReassemblyUsage,
+) -> Option<Cow<'a, [u8]>> {
     let mut frame = std::mem::take(partial_frame);
     usage.bytes -= frame.len();
     match (chunk.is_first, chunk.is_last) {
-        (true, true) => return Some(Bytes::copy_from_slice(chunk.bytes)),
+        (true, true) => return Some(Cow::Borrowed(chunk.bytes)),
         (true, false) => frame = Vec::new(),
         (false, _) if frame.is_empty() => return None,
         (false, _) => {}
@@ -169,7 +187,7 @@ fn append_chunk(partial_frame: &mut Vec<u8>, chunk: &Chunk<'_>, usage: &mut Reas
     }
     frame.extend_from_slice(chunk.bytes);
     if chunk.is_last {
-        return Some(frame.into_boxed_slice().into());
+        return Some(Cow::Owned(frame));
     }
     usage.bytes += size;
     *partial_frame = frame;
@@ -179,9 +197,9 @@ fn append_chunk(partial_frame: &mut Vec<u8>, chunk: &Chunk<'_>, usage: &mut Reas
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::congestion::RttEstimator;
     use crate::payload::PayloadHeader;
     use crate::sender::Sender;
+    use listcast_wire::Lane;
     use proptest::prelude::*;
 
     /// Mostly zero bytes, so that sequences and sizes are often plausible.
@@ -197,15 +215,17 @@ mod tests {
             payloads in prop::collection::vec(generate_payload(), 0..100),
         ) {
             let (mut receiver, mut usage) = (Receiver::new(0), ReassemblyUsage::default());
-            let (mut sender, mut queued_bytes) = (Sender::new(0, RttEstimator::default()), 0);
+            let (mut sender, mut queued_bytes) = (Sender::new(0), 0);
             sender.queue.push_frame(Lane::Data, vec![0; 100_000].into(), &mut queued_bytes).unwrap();
             for (payload, number) in payloads.iter().zip(1..) {
-                sender.transmit_segment(Time(number), number);
+                sender.transmit_segment(Time(number), 1000);
                 let Some((header, chunks)) = PayloadHeader::decode(payload) else { continue };
-                header.ack.and_then(|ack| sender.handle_ack(Time(number), ack, &mut queued_bytes));
+                if let Some(ack) = header.ack {
+                    sender.handle_ack(Time(number), ack, Duration::ZERO, &mut queued_bytes);
+                }
                 if let Some(segment) = header.segment {
-                    receiver.handle_segment(Time(number), segment, chunks, &mut usage, &mut drop);
-                    receiver.take_ack(Time(number), &mut Vec::new());
+                    receiver.handle_segment(Time(number), segment, chunks.into(), &mut usage);
+                    receiver.take_ack(&mut Vec::new());
                 }
             }
             receiver.discard_through(u64::MAX, &mut usage);

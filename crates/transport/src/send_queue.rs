@@ -1,7 +1,7 @@
 //! The frames that wait for transmission to one neighbor, and the limits on their size.
 
 use crate::QueueFull;
-use crate::payload::{CHUNK_CAPACITY, CHUNK_HEADER_SIZE, Chunk, LANES};
+use crate::payload::{CHUNK_HEADER_SIZE, Chunk, LANES};
 use bytes::Bytes;
 use listcast_wire::Lane;
 use std::collections::VecDeque;
@@ -11,10 +11,10 @@ use std::ops::Range;
 pub const MAX_FRAME_SIZE: usize = 8 << 20;
 /// Charged for each frame on top of its bytes, so that the limits also bound the number of frames.
 const FRAME_OVERHEAD: usize = 64;
-/// The limit per neighbor, by lane.
-const NEIGHBOR_LIMITS: [usize; 4] = [16 << 20, 16 << 20, 16 << 20, 256 << 10];
+/// The limit per neighbor and lane.
+const NEIGHBOR_LIMIT: usize = 16 << 20;
 /// The total over all neighbors and lanes at which a lane refuses frames. Lower priorities are refused first.
-const TOTAL_LIMITS: [usize; 4] = [96 << 20, 80 << 20, 48 << 20, 80 << 20];
+const TOTAL_LIMITS: [usize; 3] = [96 << 20, 80 << 20, 48 << 20];
 
 /// A part of a frame that was assigned to a segment.
 pub(crate) struct Fragment {
@@ -48,26 +48,20 @@ struct LaneQueue {
     charged_bytes: usize,
 }
 
-/// One queue per lane. `total_bytes` parameters are the node-wide sum of all queues' charged bytes.
+/// One queue per reliable lane. `total_bytes` parameters are the node-wide sum of all queues' charged bytes.
 #[derive(Default)]
 pub(crate) struct SendQueue {
-    lanes: [LaneQueue; 4],
-}
-
-/// Returns whether `frame` needs no fragmentation.
-pub(crate) fn fits_in_packet(frame: &[u8]) -> bool {
-    CHUNK_HEADER_SIZE + frame.len() <= CHUNK_CAPACITY
+    lanes: [LaneQueue; 3],
 }
 
 impl SendQueue {
-    /// Queues `frame`. A recoverable frame, or an unreliable one that needs fragmentation, moves to the data lane.
+    /// Queues `frame`. One of an unacknowledged lane moves to the data lane.
     pub fn push_frame(&mut self, lane: Lane, frame: Bytes, total_bytes: &mut usize) -> Result<(), QueueFull> {
-        let is_oversized = lane == Lane::Unreliable && !fits_in_packet(&frame);
-        let lane = if is_oversized || lane == Lane::Recoverable { Lane::Data } else { lane } as usize;
+        let lane = if lane.is_reliable() { lane } else { Lane::Data } as usize;
         let charge = frame.len() + FRAME_OVERHEAD;
         let queue = &mut self.lanes[lane];
         if frame.len() > MAX_FRAME_SIZE
-            || queue.charged_bytes + charge > NEIGHBOR_LIMITS[lane]
+            || queue.charged_bytes + charge > NEIGHBOR_LIMIT
             || *total_bytes + charge > TOTAL_LIMITS[lane]
         {
             return Err(QueueFull);
@@ -78,18 +72,18 @@ impl SendQueue {
         Ok(())
     }
 
-    pub fn has_reliable_frames(&self) -> bool {
-        self.lanes[..Lane::Unreliable as usize].iter().any(|queue| !queue.frames.is_empty())
+    pub fn has_frames(&self) -> bool {
+        self.lanes.iter().any(|queue| !queue.frames.is_empty())
     }
 
-    pub fn has_unreliable_frames(&self) -> bool {
-        !self.lanes[Lane::Unreliable as usize].frames.is_empty()
+    pub fn has_frames_in_lane(&self, lane: Lane) -> bool {
+        !self.lanes[lane as usize].frames.is_empty()
     }
 
     /// Takes a fragment of at most `space` encoded bytes from the reliable lane with the highest priority.
     pub fn take_fragment(&mut self, space: usize) -> Option<Fragment> {
         let space = space.checked_sub(CHUNK_HEADER_SIZE).filter(|&space| space > 0)?;
-        let mut lanes = self.lanes[..Lane::Unreliable as usize].iter_mut().zip(LANES);
+        let mut lanes = self.lanes.iter_mut().zip(LANES);
         let (queue, lane) = lanes.find(|(queue, _)| !queue.frames.is_empty())?;
         let frame_size = queue.frames[0].len();
         let end = frame_size.min(queue.offset + space);
@@ -97,18 +91,6 @@ impl SendQueue {
         queue.offset = if end == frame_size { 0 } else { end };
         let frame = if end == frame_size { queue.frames.pop_front()? } else { queue.frames[0].clone() };
         Some(Fragment { lane, frame, range })
-    }
-
-    /// Encodes and removes as many unreliable frames as fit in `space` bytes.
-    pub fn write_unreliable_frames(&mut self, mut space: usize, buffer: &mut Vec<u8>, total_bytes: &mut usize) {
-        let lane = Lane::Unreliable;
-        while let Some(frame) =
-            self.lanes[lane as usize].frames.pop_front_if(|frame| CHUNK_HEADER_SIZE + frame.len() <= space)
-        {
-            Chunk { lane, is_first: true, is_last: true, bytes: &frame }.encode(buffer);
-            space -= CHUNK_HEADER_SIZE + frame.len();
-            self.release_frame(lane, &frame, total_bytes);
-        }
     }
 
     /// Stops charging for a frame that was taken completely.

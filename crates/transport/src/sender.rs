@@ -3,17 +3,19 @@
 //! All reliable lanes share one sequence of segments. A segment is the reliable content of one packet, and keeps its
 //! sequence and content when it is retransmitted in a new packet.
 
-use crate::congestion::{CongestionWindow, RttEstimator};
-use crate::payload::{Ack, CHUNK_CAPACITY, MAX_SEGMENTS_IN_FLIGHT, SegmentHeader};
+use crate::congestion::CongestionWindow;
+use crate::payload::{Ack, MAX_SEGMENTS_IN_FLIGHT, SegmentHeader};
 use crate::send_queue::{Fragment, SendQueue};
 use bytes::Bytes;
-use listcast_wire::{Lane, Time};
+use listcast_wire::{Backoff, Lane, RoundTripEstimator, Time};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A neighbor is reported after this time without progress, plus three round trips.
-const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A neighbor is reported after this time without progress, plus two retransmission timeouts.
+const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(130);
+/// Added to every retransmission timeout but the first, after which a slow neighbor is likelier than a second loss.
+const REPEAT_MARGIN: Duration = Duration::from_millis(20);
 /// The sender gives up after this time without progress, not counting pauses of this process.
 pub(crate) const GIVE_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same, counting pauses. It is shorter than the time after which a receiver discards incomplete frames.
@@ -21,7 +23,7 @@ const MAX_STALL_DURATION: Duration = Duration::from_secs(15);
 const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(500);
 /// A timer that fires later than this indicates that this process was paused or starved.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(40);
-/// A segment is lost when a packet this many numbers later is acknowledged.
+/// A segment is lost when one that was sent this many transmissions later is acknowledged.
 const REORDERING_THRESHOLD: u64 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,14 +35,20 @@ enum SegmentState {
 }
 
 pub(crate) struct Segment {
-    pub fragments: SmallVec<[Fragment; 1]>,
+    fragments: SmallVec<[Fragment; 1]>,
     /// The encoded size of `fragments`.
     pub size: usize,
     pub transmission_count: u32,
     state: SegmentState,
-    /// The packet and the time of the latest transmission.
-    packet_number: u64,
+    /// The number and the time of the latest transmission.
+    transmission_number: u64,
     sent_at: Time,
+}
+
+impl Segment {
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        self.fragments.iter().for_each(|fragment| fragment.encode(buffer));
+    }
 }
 
 /// The timers that run from the latest progress while segments are unacknowledged.
@@ -62,9 +70,7 @@ pub(crate) struct TimeoutOutcome {
 
 pub(crate) struct Sender {
     pub queue: SendQueue,
-    pub rtt: RttEstimator,
-    /// The node-wide estimate of how late an acknowledgment may be. No timeout is shorter.
-    pub late_ack_delay: Duration,
+    pub retransmission_timeout: Duration,
     /// Whether the segment that empties the queue asks for an immediate acknowledgment.
     pub is_ack_urgent: bool,
     /// The segments from `base_sequence` on.
@@ -73,32 +79,31 @@ pub(crate) struct Sender {
     pending_count: usize,
     bytes_in_flight: usize,
     window: CongestionWindow,
-    last_packet_number: u64,
-    /// Losses up to this packet have already reduced the window.
-    recovery_packet_number: u64,
+    last_transmission_number: u64,
+    /// Losses up to this transmission have already reduced the window.
+    recovery_transmission_number: u64,
     timers: Option<StallTimers>,
 }
 
 impl Sender {
-    pub fn new(first_sequence: u64, rtt: RttEstimator) -> Self {
+    pub fn new(first_sequence: u64) -> Self {
         Self {
             queue: SendQueue::default(),
-            rtt,
-            late_ack_delay: Duration::ZERO,
+            retransmission_timeout: RoundTripEstimator::INITIAL.get_timeout(),
             is_ack_urgent: false,
             segments: VecDeque::new(),
             base_sequence: first_sequence,
             pending_count: 0,
             bytes_in_flight: 0,
             window: CongestionWindow::default(),
-            last_packet_number: 0,
-            recovery_packet_number: 0,
+            last_transmission_number: 0,
+            recovery_transmission_number: 0,
             timers: None,
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.segments.is_empty() && !self.queue.has_reliable_frames() && !self.queue.has_unreliable_frames()
+        self.segments.is_empty() && !self.queue.has_frames()
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -116,46 +121,45 @@ impl Sender {
             return true;
         }
         self.bytes_in_flight < self.window.size()
-            && (self.pending_count > 0
-                || (self.segments.len() < MAX_SEGMENTS_IN_FLIGHT && self.queue.has_reliable_frames()))
+            && (self.pending_count > 0 || (self.segments.len() < MAX_SEGMENTS_IN_FLIGHT && self.queue.has_frames()))
     }
 
-    /// Selects a lost segment or creates a new one, and records its transmission in the packet `packet_number`.
-    pub fn transmit_segment(&mut self, now: Time, packet_number: u64) -> Option<(SegmentHeader, &Segment)> {
+    /// Selects a lost segment or creates one of at most `capacity` bytes, and records its transmission.
+    pub fn transmit_segment(&mut self, now: Time, capacity: usize) -> Option<(SegmentHeader, &Segment)> {
         if !self.can_send_segment() {
             return None;
         }
         let index = match self.pending_count {
-            0 => self.create_segment(),
+            0 => self.create_segment(capacity),
             _ => self.segments.iter().position(|segment| segment.state == SegmentState::Pending)?,
         };
         self.set_state(index, SegmentState::InFlight);
-        self.last_packet_number = packet_number;
+        self.last_transmission_number += 1;
         if self.timers.is_none() {
             self.restart_timers(now);
         }
         let is_window_limited = self.is_window_limited();
-        let is_ack_urgent = !self.queue.has_reliable_frames() && std::mem::take(&mut self.is_ack_urgent);
+        let is_ack_urgent = !self.queue.has_frames() && std::mem::take(&mut self.is_ack_urgent);
         let segment = &mut self.segments[index];
         segment.transmission_count += 1;
-        (segment.packet_number, segment.sent_at) = (packet_number, now);
+        (segment.transmission_number, segment.sent_at) = (self.last_transmission_number, now);
         let header = SegmentHeader {
             sequence: self.base_sequence + index as u64,
             base_sequence: self.base_sequence,
-            timestamp: now.0 as u32,
             is_urgent: is_ack_urgent || is_window_limited || segment.transmission_count > 1,
         };
         Some((header, segment))
     }
 
-    fn create_segment(&mut self) -> usize {
+    fn create_segment(&mut self, capacity: usize) -> usize {
         let (mut fragments, mut size) = (SmallVec::new(), 0);
-        while let Some(fragment) = self.queue.take_fragment(CHUNK_CAPACITY - size) {
+        while let Some(fragment) = self.queue.take_fragment(capacity - size) {
             size += fragment.encoded_size();
             fragments.push(fragment);
         }
         let state = SegmentState::Pending;
-        let segment = Segment { fragments, size, transmission_count: 0, state, packet_number: 0, sent_at: Time(0) };
+        let segment =
+            Segment { fragments, size, transmission_count: 0, state, transmission_number: 0, sent_at: Time(0) };
         self.segments.push_back(segment);
         self.pending_count += 1;
         self.segments.len() - 1
@@ -180,43 +184,35 @@ impl Sender {
     }
 
     /// Returns whether `ack` shows that the oldest segment arrived only because it was retransmitted.
-    pub fn is_repair(&self, now: Time, ack: Ack<'_>) -> bool {
-        let echo_age = (now.0 as u32).wrapping_sub(ack.echoed_timestamp) as i32;
-        let is_repaired = |oldest: &Segment| {
-            oldest.transmission_count > 1 && i128::from(echo_age) <= (now - oldest.sent_at).as_micros() as i128
-        };
+    pub fn is_repair(&self, now: Time, ack: Ack<'_>, round_trip_time: Duration) -> bool {
+        let is_repaired = |oldest: &Segment| oldest.transmission_count > 1 && round_trip_time <= now - oldest.sent_at;
         !ack.has_duplicate && ack.next_sequence > self.base_sequence && self.segments.front().is_some_and(is_repaired)
     }
 
-    /// Applies `ack`. If it acknowledges anything new, returns the round-trip time sample in microseconds.
-    pub fn handle_ack(&mut self, now: Time, ack: Ack<'_>, total_bytes: &mut usize) -> Option<u32> {
-        let acked_count = usize::try_from(ack.next_sequence.checked_sub(self.base_sequence)?).ok()?;
-        if acked_count > self.segments.len() {
-            return None;
-        }
-        // Clock drift during the acknowledgment delay can make the difference slightly negative.
-        let sample = ((now.0 as u32).wrapping_sub(ack.echoed_timestamp) as i32).max(0) as u32;
+    /// Applies `ack`, whose packet has shown `round_trip_time`. Returns whether it acknowledges anything new.
+    pub fn handle_ack(&mut self, now: Time, ack: Ack<'_>, round_trip_time: Duration, total_bytes: &mut usize) -> bool {
+        let acked_count = ack.next_sequence.checked_sub(self.base_sequence).and_then(|count| count.try_into().ok());
+        let Some(acked_count) = acked_count.filter(|&count| count <= self.segments.len()) else { return false };
         let was_window_limited = self.is_window_limited();
-        let (acked_bytes, newest_packet_number) =
-            self.mark_acked(acked_count, ack.bitmap, Time(now.0.saturating_sub(sample.into())));
+        let echoed_time = Time(now.0.saturating_sub(round_trip_time.as_micros() as u64));
+        let (acked_bytes, newest_transmission_number) = self.mark_acked(acked_count, ack.bitmap, echoed_time);
         self.remove_segments(acked_count, total_bytes);
         if acked_bytes == 0 && acked_count == 0 {
-            return None;
+            return false;
         }
-        self.rtt.add_sample(sample);
-        if was_window_limited && newest_packet_number > self.recovery_packet_number {
+        if was_window_limited && newest_transmission_number > self.recovery_transmission_number {
             self.window.handle_ack(acked_bytes);
         }
-        if !ack.bitmap.is_empty() || self.recovery_packet_number > 0 || self.timeout_count() > 0 {
-            self.detect_losses(newest_packet_number);
+        if !ack.bitmap.is_empty() || self.recovery_transmission_number > 0 || self.timeout_count() > 0 {
+            self.detect_losses(newest_transmission_number);
         }
         self.restart_timers(now);
-        Some(sample)
+        true
     }
 
-    /// Returns the newly acknowledged bytes, and the highest packet that is known to have arrived.
+    /// Returns the newly acknowledged bytes, and the highest transmission that is known to have arrived.
     fn mark_acked(&mut self, acked_count: usize, bitmap: &[u8], echoed_time: Time) -> (usize, u64) {
-        let (mut acked_bytes, mut newest_packet_number) = (0, 0);
+        let (mut acked_bytes, mut newest_transmission_number) = (0, 0);
         for index in 0..self.segments.len().min(acked_count + 8 * bitmap.len()) {
             let segment = &self.segments[index];
             let is_acked = index.checked_sub(acked_count).is_none_or(|bit| bitmap[bit / 8] >> (bit % 8) & 1 != 0);
@@ -224,12 +220,12 @@ impl Sender {
                 acked_bytes += segment.size;
                 // An echo from before the latest transmission acknowledges an earlier one.
                 if segment.transmission_count == 1 || segment.sent_at <= echoed_time {
-                    newest_packet_number = newest_packet_number.max(segment.packet_number);
+                    newest_transmission_number = newest_transmission_number.max(segment.transmission_number);
                 }
                 self.set_state(index, SegmentState::SelectivelyAcked);
             }
         }
-        (acked_bytes, newest_packet_number)
+        (acked_bytes, newest_transmission_number)
     }
 
     fn remove_segments(&mut self, count: usize, total_bytes: &mut usize) {
@@ -241,28 +237,24 @@ impl Sender {
         self.base_sequence += count as u64;
     }
 
-    fn detect_losses(&mut self, newest_packet_number: u64) {
+    fn detect_losses(&mut self, newest_transmission_number: u64) {
         // At the tail of a flight, no later acknowledgment could reach the usual threshold.
-        let is_tail = newest_packet_number == self.last_packet_number || self.timeout_count() > 0;
+        let is_tail = newest_transmission_number == self.last_transmission_number || self.timeout_count() > 0;
         let threshold = if is_tail { 1 } else { REORDERING_THRESHOLD };
         for index in 0..self.segments.len() {
-            let Segment { state, packet_number, transmission_count, .. } = self.segments[index];
-            if packet_number + threshold > newest_packet_number {
+            let Segment { state, transmission_number, transmission_count, .. } = self.segments[index];
+            if transmission_number + threshold > newest_transmission_number {
                 if transmission_count == 1 {
                     break; // All later segments were transmitted later.
                 }
             } else if state == SegmentState::InFlight {
                 self.set_state(index, SegmentState::Pending);
-                if packet_number > self.recovery_packet_number {
-                    self.recovery_packet_number = self.last_packet_number;
+                if transmission_number > self.recovery_transmission_number {
+                    self.recovery_transmission_number = self.last_transmission_number;
                     self.window.handle_loss();
                 }
             }
         }
-    }
-
-    fn get_retransmission_timeout(&self) -> Duration {
-        self.rtt.retransmission_timeout().max(self.late_ack_delay)
     }
 
     /// Returns for how long the link has waited, if it has retransmitted meanwhile.
@@ -273,8 +265,8 @@ impl Sender {
     fn restart_timers(&mut self, now: Time) {
         self.timers = (!self.segments.is_empty()).then(|| StallTimers {
             started_at: now,
-            retransmit_at: now + self.get_retransmission_timeout(),
-            report_at: now + UNRESPONSIVE_TIMEOUT + (3 * self.rtt.round_trip_time()).max(self.late_ack_delay),
+            retransmit_at: now + self.retransmission_timeout,
+            report_at: now + UNRESPONSIVE_TIMEOUT + 2 * self.retransmission_timeout,
             give_up_at: now + GIVE_UP_TIMEOUT,
             timeout_count: 0,
         });
@@ -284,12 +276,12 @@ impl Sender {
     pub fn handle_path_change(&mut self, now: Time) {
         let Some(timers) = self.timers.as_mut().filter(|timers| timers.timeout_count > 0) else { return };
         timers.report_at = timers.report_at.max(now + UNRESPONSIVE_TIMEOUT);
-        timers.retransmit_at = now + self.rtt.retransmission_timeout();
+        timers.retransmit_at = now + self.retransmission_timeout + REPEAT_MARGIN;
         self.set_state(0, SegmentState::Pending);
     }
 
     pub fn handle_timeout(&mut self, now: Time) -> TimeoutOutcome {
-        let (mut outcome, timeout) = (TimeoutOutcome::default(), self.get_retransmission_timeout());
+        let (mut outcome, timeout) = (TimeoutOutcome::default(), self.retransmission_timeout);
         let deadline = self.deadline().filter(|&deadline| deadline <= now);
         let (Some(deadline), Some(timers)) = (deadline, &mut self.timers) else { return outcome };
         let lateness = now - deadline;
@@ -305,11 +297,11 @@ impl Sender {
         if now >= timers.retransmit_at {
             outcome.is_retransmitting = true;
             timers.timeout_count += 1;
-            // Backoff starts late, so that random loss is rarely mistaken for a failure.
-            let backoff = 1 << timers.timeout_count.saturating_sub(2).min(8);
             // A neighbor that is merely slow must not spend its time on duplicates.
-            let max_interval = MAX_RETRANSMISSION_INTERVAL.max(4 * self.late_ack_delay).min(GIVE_UP_TIMEOUT / 2);
-            timers.retransmit_at = now + (timeout * backoff).min(max_interval).max(timeout);
+            let max_interval = (4 * timeout).clamp(MAX_RETRANSMISSION_INTERVAL, GIVE_UP_TIMEOUT / 2);
+            // Backoff starts late, so that random loss is rarely mistaken for a failure.
+            let doubling_count = timers.timeout_count.saturating_sub(2);
+            timers.retransmit_at = now + Backoff::compute_delay(timeout + REPEAT_MARGIN, max_interval, doubling_count);
             if timers.timeout_count == 3 {
                 self.window.collapse();
             }
@@ -321,7 +313,7 @@ impl Sender {
     /// Gives up on all unacknowledged frames and returns them. The next segment's base sequence resynchronizes the
     /// receiver.
     pub fn take_frames(&mut self, total_bytes: &mut usize) -> Vec<(Lane, Bytes)> {
-        let successor = Self::new(self.base_sequence + self.segments.len() as u64, self.rtt);
+        let successor = Self::new(self.base_sequence + self.segments.len() as u64);
         let Self { segments, mut queue, .. } = std::mem::replace(self, successor);
         let fragments = segments.into_iter().flat_map(|segment| segment.fragments).filter(Fragment::is_last);
         fragments.map(|fragment| (fragment.lane, fragment.frame)).chain(queue.take_frames(total_bytes)).collect()

@@ -85,6 +85,11 @@ pub enum Lane {
 }
 
 impl Lane {
+    /// Returns whether the transport always acknowledges and retransmits the frames of this lane.
+    pub fn is_reliable(self) -> bool {
+        !matches!(self, Self::Unreliable | Self::Recoverable)
+    }
+
     /// Returns the lane of a request that has been sent `attempt_count` times before. A repeat is acknowledged, so that
     /// the transport reports a dead neighbor or finds a detour to a live one.
     pub fn select_for_attempt(attempt_count: u32) -> Self {

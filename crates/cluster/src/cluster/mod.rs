@@ -8,6 +8,7 @@ use crate::catch_up::CatchUp;
 use crate::condition::{Condition, ConditionReporter};
 use crate::follower::Follower;
 use crate::leader::LeaderLocator;
+use crate::obstacles::{Obstacle, Obstacles};
 use crate::outbox::Outbox;
 use crate::prober::Prober;
 use crate::queries::Queries;
@@ -17,10 +18,9 @@ use crate::spreader::{Spreader, StandbyDeltas};
 use crate::suspicions::Suspicions;
 use crate::{ClusterOutput, ClusterStatistics, FatalError, QueryError};
 use listcast_directory::control::{AdmissionRequest, ClusterStatus, OperatorCommand, ToController};
-use listcast_directory::{Context, Directory, DirectoryCache, DirectoryUpdate, ShardReport};
+use listcast_directory::{Context, Directory, DirectoryCache, DirectoryUpdate, NetworkConditions, ShardReport};
 use listcast_wire::{Endpoint, PeerId, Time};
 use std::net::SocketAddr;
-use std::time::Duration;
 
 /// The number of ordinary peers that are remembered besides the controllers.
 const REMEMBERED_PEER_COUNT: usize = 8;
@@ -52,6 +52,8 @@ pub struct Cluster {
     is_searching: bool,
     deadline: Option<Time>,
     outbox: Outbox,
+    network: NetworkConditions,
+    obstacles: Obstacles,
     leader: LeaderLocator,
     admission: Admission,
     reporter: ConditionReporter,
@@ -79,6 +81,8 @@ impl Cluster {
             is_searching: false,
             deadline: Some(now),
             outbox: Outbox::new(options.random_seed),
+            network: NetworkConditions::UNMEASURED,
+            obstacles: Obstacles::default(),
             leader: LeaderLocator::new(options.admission.address, options.seeds),
             follower: Follower::new(options.admission.expected_cluster_id),
             admission: Admission::new(now, options.admission),
@@ -103,7 +107,7 @@ impl Cluster {
             local: self.local?,
             directory: self.follower.directory()?,
             local_id: self.peer_id,
-            network: &listcast_directory::NetworkConditions::UNMEASURED,
+            network: &self.network,
         })
     }
 
@@ -141,7 +145,7 @@ impl Cluster {
     pub fn get_not_ready_reason(&self) -> Option<String> {
         (!self.is_ready()).then(|| match (self.get_fatal_error(), self.admission.endpoint(), self.local) {
             (Some(error), ..) => error.to_string(),
-            (None, None, _) => self.admission.describe_progress(&self.leader),
+            (None, None, _) => self.obstacles.extend_reason(self.admission.describe_progress(&self.leader)),
             (None, Some(_), None) => "admitted, and fetching the directory".into(),
             (None, Some(_), Some(_)) => "marked down by the controllers".into(),
         })
@@ -198,10 +202,17 @@ impl Cluster {
         self.set_condition(Condition { is_storage_full, ..self.reporter.condition() });
     }
 
-    /// Sets how late acknowledgments have recently been, which tells the controllers how much a failed probe proves.
-    #[inline]
-    pub fn set_late_ack_delay(&mut self, delay: Duration) {
-        self.prober.late_ack_delay = delay;
+    /// Takes over the round trips and the queueing delay that the transport has measured.
+    pub fn set_measurements(&mut self, measured: &NetworkConditions) {
+        let is_isolated = self.network.is_isolated;
+        self.network = *measured;
+        self.network.is_isolated = is_isolated;
+        self.prober.late_ack_delay = measured.queueing_delay * 3 / 2;
+    }
+
+    /// Records why the process at `address` is of no use to this one, for the log and [`Self::get_not_ready_reason`].
+    pub fn report_obstacle(&mut self, now: Time, address: SocketAddr, obstacle: Obstacle) {
+        self.obstacles.record_obstacle(now, address, obstacle);
     }
 
     /// Asks the controllers to move every role away from this process.

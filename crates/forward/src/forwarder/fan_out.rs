@@ -166,9 +166,7 @@ impl Forwarder {
             }
             Route::List(_) => false,
         };
-        // A range's relay changes before it has seen enough acknowledgments to skip those of recoverable frames.
-        let leaf_lane = if matches!(route, Route::Range(_)) { Lane::Unreliable } else { Lane::Recoverable };
-        self.emit_frame(context, next_hop, if is_leaf { leaf_lane } else { payload.header.lane }, frame);
+        self.emit_frame(context, next_hop, if is_leaf { Lane::Recoverable } else { payload.header.lane }, frame);
     }
 
     pub(super) fn emit_frame(&mut self, context: &Context, to: Endpoint, lane: Lane, frame: Bytes) {

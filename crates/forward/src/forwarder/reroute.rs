@@ -71,7 +71,7 @@ impl Forwarder {
             return;
         }
         self.statistics.rerouted_frame_count += 1;
-        let payload = Payload::new_retry(Header { remaining_retries: header.remaining_retries - 1, ..header }, &body);
+        let payload = Payload::new_retry(Header { remaining_retries: header.remaining_retries - 1, ..header }, body);
         match route {
             Route::Direct => {}
             Route::List(destinations) => {

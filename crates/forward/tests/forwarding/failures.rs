@@ -56,7 +56,7 @@ fn retries_stay_within_a_fraction_of_regular_traffic_when_every_neighbor_is_slow
         for sequence in 0..1000u64 {
             let context =
                 listcast_directory::Context { now: context.now + Duration::from_secs(sequence * 30), ..*context };
-            forwarder.send_multicast(&context, &destinations, Lane::Data, sequence.to_le_bytes().to_vec().into());
+            forwarder.send_multicast(&context, &destinations, Lane::Data, &sequence.to_le_bytes());
             for output in std::iter::from_fn(|| forwarder.poll_output()).collect::<Vec<_>>() {
                 let ForwardOutput::Send { to, frame, .. } = output else { continue };
                 regular_count += 1;

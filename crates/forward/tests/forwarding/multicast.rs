@@ -4,7 +4,7 @@ use crate::network::{CHANNEL_TAG, Network};
 use bytes::Bytes;
 use listcast_directory::{Change, PeerState};
 use listcast_forward::TooManyTraces;
-use listcast_wire::{Lane, PeerIndex, RelaySeed, Time};
+use listcast_wire::{PeerIndex, RelaySeed, Time};
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -166,7 +166,7 @@ fn arbitrary_frames_cause_no_panic() {
             let mut frame = vec![CHANNEL_TAG, random.random_range(64..128), random.random()];
             frame.extend((0..random.random_range(0..24)).map(|_| random.random::<u8>() >> random.random_range(0..8)));
             let frame = Bytes::from(frame);
-            forwarder.handle_frame(context, from, frame.clone());
+            forwarder.handle_frame(context, from, &frame);
             forwarder.handle_undelivered(context, from, [frame]);
             while forwarder.poll_output().is_some() {}
         }
@@ -183,9 +183,7 @@ fn senders_with_one_relay_seed_use_nearly_the_same_links() {
         let mut links = BTreeSet::new();
         for &sender in members.iter().step_by(250) {
             network.deliveries.clear();
-            network.run_peer(sender, |forwarder, context| {
-                forwarder.send_multicast(context, &destinations, Lane::Data, vec![7; 4096].into());
-            });
+            network.send_from_peer(sender, &destinations, 4096);
             network.assert_delivered_once(&members);
             links.extend(network.transmissions.drain(..).map(|transmission| (transmission.from, transmission.to)));
         }

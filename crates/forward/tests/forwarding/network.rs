@@ -108,9 +108,18 @@ impl Network {
     pub fn send_multicast(&mut self, destinations: &DestinationSet, body_length: usize) {
         self.transmissions.clear();
         self.deliveries.clear();
-        self.run_peer(0, |forwarder, context| {
-            forwarder.send_multicast(context, destinations, Lane::Data, vec![7; body_length].into());
+        self.send_from_peer(0, destinations, body_length);
+    }
+
+    /// Sends from peer `index`, then runs until no frame is in flight.
+    pub fn send_from_peer(&mut self, index: u32, destinations: &DestinationSet, body_length: usize) {
+        let mut is_destination = false;
+        self.run_peer(index, |forwarder, context| {
+            is_destination = forwarder.send_multicast(context, destinations, Lane::Data, &vec![7; body_length]);
         });
+        if is_destination {
+            self.deliveries.entry(index).or_default().push(0);
+        }
     }
 
     /// Calls one forwarder, then runs until no frame is in flight.
@@ -122,7 +131,14 @@ impl Network {
                 let Transmission { from, to, hop_count, lane, frame } = transmission.clone();
                 if !(self.is_link_broken)(from, to) {
                     let from = self.get_endpoint(from);
-                    self.call_peer(to, hop_count, |forwarder, context| forwarder.handle_frame(context, from, frame));
+                    let mut body = None;
+                    self.call_peer(to, hop_count, |forwarder, context| {
+                        body = forwarder.handle_frame(context, from, &frame)
+                    });
+                    if let Some(body) = body {
+                        assert!(body.iter().all(|&byte| byte == 7));
+                        self.deliveries.entry(to).or_default().push(hop_count);
+                    }
                 } else if lane != Lane::Unreliable {
                     lost_transmissions.push(transmission);
                 }
@@ -184,7 +200,7 @@ impl Network {
                     self.transmissions.push(transmission.clone());
                     self.in_flight.push_back(transmission);
                 }
-                ForwardOutput::Deliver { body } | ForwardOutput::DeliverClusterWide { body, .. } => {
+                ForwardOutput::DeliverClusterWide { body, .. } => {
                     assert!(body.iter().all(|&byte| byte == 7));
                     self.deliveries.entry(index).or_default().push(hop_count);
                 }

@@ -212,12 +212,17 @@ impl Peer {
 
     /// Processes one datagram, which is decrypted in place.
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
-        self.network.transport.handle_datagram(now, self.cluster.get_directory(), from, datagram);
+        if let Some(received) =
+            self.network.transport.handle_datagram(now, self.cluster.get_directory(), from, datagram)
+        {
+            received.frames.iter().for_each(|frame| self.dispatch_frame(now, received.source, frame));
+        }
         self.dispatch_inputs(now);
     }
 
     /// Replaces the content of `buffer` with the next datagrams for one address.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        buffer.clear();
         self.network.transport.poll_transmit(now, self.cluster.get_directory(), buffer)
     }
 

@@ -2,8 +2,8 @@
 
 use super::Peer;
 use crate::message::{FORWARD_CHANNEL_TAG, Message};
-use bytes::Bytes;
-use listcast_transport::{Source, TransportEvent};
+use listcast_cluster::Obstacle;
+use listcast_transport::{PROTOCOL_VERSION, Source, TransportEvent};
 use listcast_wire::{DecodeError, Time};
 
 impl Peer {
@@ -12,6 +12,10 @@ impl Peer {
         let mut has_input = false;
         while let Some(message) = self.network.poll_loopback() {
             self.dispatch_message(now, self.network.get_local_source(self.cluster.local_endpoint()), message);
+            has_input = true;
+        }
+        while let Some(body) = self.network.poll_local_multicast() {
+            self.dispatch_multicast(now, &body);
             has_input = true;
         }
         while let Some(event) = self.network.transport.poll_event() {
@@ -40,7 +44,7 @@ impl Peer {
 
     fn dispatch_event(&mut self, now: Time, event: TransportEvent) {
         match event {
-            TransportEvent::Frame { source, frame } => self.dispatch_frame(now, source, frame),
+            TransportEvent::Frame { source, frame } => self.dispatch_frame(now, source, &frame),
             TransportEvent::Stalled { endpoint } => {
                 if let Some(context) = self.cluster.get_context(now) {
                     let frames = self.network.transport.iter_unacknowledged_frames(endpoint).cloned();
@@ -67,31 +71,56 @@ impl Peer {
             TransportEvent::DirectoryBehind { address, version } => {
                 self.cluster.request_version_from_address(now, address, version);
             }
+            TransportEvent::IncompatibleVersion { address, version } => {
+                self.cluster.report_obstacle(
+                    now,
+                    address,
+                    Obstacle::OtherVersion { local: PROTOCOL_VERSION, remote: version },
+                );
+            }
         }
     }
 
-    fn dispatch_frame(&mut self, now: Time, source: Source, frame: Bytes) {
+    pub(super) fn dispatch_frame(&mut self, now: Time, source: Source, frame: &[u8]) {
         if frame.first() != Some(&FORWARD_CHANNEL_TAG) {
-            match listcast_wire::decode(&frame) {
+            match listcast_wire::decode(frame) {
                 Ok(message) => self.dispatch_message(now, source, message),
                 Err(error) => self.drop_malformed_frame(&error),
             }
-        } else if let (Source::Admitted { endpoint, .. }, Some(context)) = (source, self.cluster.get_context(now)) {
-            self.forwarder.handle_frame(&context, endpoint, frame);
+        } else if let (Source::Admitted { endpoint }, Some(context)) = (source, self.cluster.get_context(now))
+            && let Some(body) = self.forwarder.handle_frame(&context, endpoint, frame)
+        {
+            self.dispatch_multicast(now, body);
+        }
+    }
+
+    fn dispatch_multicast(&mut self, now: Time, body: &[u8]) {
+        let Some(context) = self.cluster.get_context(now) else { return };
+        match listcast_wire::decode(body) {
+            Ok(broadcast) => {
+                self.unflushed.shards |= self.shards.record_broadcast(&context, &broadcast);
+                self.member.handle_broadcast(&context, broadcast);
+                self.unflushed.member = true;
+            }
+            Err(error) => self.drop_malformed_frame(&error),
         }
     }
 
     fn dispatch_message(&mut self, now: Time, source: Source, message: Message) {
         match (message, source, self.cluster.get_context(now)) {
-            (Message::ToShard(message), Source::Admitted { endpoint, peer_id }, Some(context)) => {
+            (Message::ToShard(message), Source::Admitted { endpoint }, Some(context)) => {
+                let Some(peer_id) = self.network.resolve_sender(Some(context), source).map(|sender| sender.peer_id)
+                else {
+                    return;
+                };
                 self.shards.handle_member_message(&context, endpoint, peer_id, message);
                 self.unflushed.shards = true;
             }
-            (Message::Replica(message), Source::Admitted { endpoint, .. }, Some(context)) => {
+            (Message::Replica(message), Source::Admitted { endpoint }, Some(context)) => {
                 self.shards.handle_replica_message(&context, endpoint, message);
                 self.unflushed.shards = true;
             }
-            (Message::ToMember(message), Source::Admitted { endpoint, .. }, Some(context)) => {
+            (Message::ToMember(message), Source::Admitted { endpoint }, Some(context)) => {
                 self.member.handle_shard_message(&context, endpoint, message);
                 self.unflushed.member = true;
             }

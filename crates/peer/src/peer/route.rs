@@ -23,6 +23,9 @@ impl Peer {
     /// Runs the due timers and the work that inputs and storage progress have made possible.
     pub fn flush(&mut self, now: Time) {
         self.network.transport.handle_timeout(now, self.cluster.get_directory());
+        if let Some(conditions) = self.network.transport.poll_conditions() {
+            self.cluster.set_measurements(conditions);
+        }
         self.forwarder.handle_timeout(now);
         let is_draining = self.drain_phase != DrainPhase::Serving;
         self.unflushed.member = true;
@@ -86,7 +89,7 @@ impl Peer {
                     self.network.send_to_endpoint(&context, to, lane, Message::ToShard(message));
                 }
                 MemberOutput::Multicast { destinations, lane, message } => {
-                    self.forwarder.send_multicast(&context, &destinations, lane, self.network.encode_value(&message));
+                    self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, &message);
                 }
             }
         }
@@ -116,7 +119,7 @@ impl Peer {
                     self.network.send_to_endpoint(&context, to, lane, Message::Replica(message));
                 }
                 ShardOutput::Multicast { destinations, lane, message } => {
-                    self.forwarder.send_multicast(&context, &destinations, lane, self.network.encode_value(&message));
+                    self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, &message);
                 }
                 ShardOutput::ToController(report) => reports.push(report),
             }
@@ -130,7 +133,6 @@ impl Peer {
     }
 
     fn flush_cluster(&mut self, now: Time) {
-        self.cluster.set_late_ack_delay(self.network.transport.get_late_ack_delay(now));
         self.cluster.flush(now);
         while let Some(output) = self.cluster.poll_output() {
             let directory = self.cluster.get_directory();
@@ -165,14 +167,6 @@ impl Peer {
                         self.forwarder.handle_undelivered(&context, to, [frame]);
                     }
                 }
-                ForwardOutput::Deliver { body } => match listcast_wire::decode(&body) {
-                    Ok(broadcast) => {
-                        self.unflushed.shards |= self.shards.record_broadcast(&context, &broadcast);
-                        self.member.handle_broadcast(&context, broadcast);
-                        self.unflushed.member = true;
-                    }
-                    Err(error) => self.drop_malformed_frame(&error),
-                },
                 ForwardOutput::DeliverClusterWide { body, .. } => match listcast_wire::decode(&body) {
                     Ok(deltas) => {
                         self.cluster.handle_spread_deltas(now, deltas);

@@ -160,10 +160,16 @@ impl Harness {
         peer.flush(*now);
         while let Some(transmit) = peer.poll_transmit(*now, &mut buffer) {
             let index = (0..neighbors.len()).find(|&index| get_address(index as u8 + 1) == transmit.destination);
-            let Some(Neighbor { transport, .. }) = index.map(|index| &mut neighbors[index]) else { continue };
+            let Some(Neighbor { transport, frames }) = index.map(|index| &mut neighbors[index]) else { continue };
             let segment_size = transmit.segment_size.unwrap_or(buffer.len());
             for datagram in buffer.chunks_mut(segment_size) {
-                transport.handle_datagram(*now, peer.get_directory(), PEER_ADDRESS, datagram);
+                let received = transport.handle_datagram(*now, peer.get_directory(), PEER_ADDRESS, datagram);
+                frames.extend(
+                    received
+                        .into_iter()
+                        .flat_map(|received| received.frames)
+                        .map(|frame| bytes::Bytes::from(frame.into_owned())),
+                );
             }
         }
         for (Neighbor { transport, frames }, number) in neighbors.iter_mut().zip(1..) {
@@ -178,6 +184,7 @@ impl Harness {
                 buffer
                     .chunks_mut(segment_size)
                     .for_each(|bytes| peer.handle_datagram(*now, get_address(number), bytes));
+                buffer.clear();
                 has_datagram = true;
             }
         }

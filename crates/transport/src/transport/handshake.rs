@@ -1,76 +1,101 @@
-//! Links to introduced neighbors, which authenticate without the directory.
+//! Introduced neighbors, which authenticate without the directory.
 //!
-//! A link belongs to a process, identified by its exchange key. Addresses only lead to links, so a process that is
-//! known under several addresses has one link, and a restart at the same address gives a new one.
+//! A neighbor is a process, identified by its exchange key. Addresses only lead to neighbors, so a process that is known
+//! under several addresses has one link, and a restart at the same address gives a new one.
 
 use super::Transport;
 use super::receive::Rejection;
-use crate::hello::{Challenge, FINAL_STEP, HELLO_SIZE, Hello};
-use crate::link::{Channel, Link, Neighbor};
-use crate::link_table::LinkId;
-use crate::packet::{Header, KeyId};
-use crate::replay::HighWaterMark;
-use crate::{QueueFull, Source};
+use crate::hello::{Challenge, FINAL_STEP, HELLO_SIZE, Hello, VERSION_QUERY_STEP, read_hello_version};
+use crate::neighbor::{Introduction, Name, Session};
+use crate::neighbor_table::NeighborId;
+use crate::packet::{KeyId, PROTOCOL_VERSION};
+use crate::{Source, TransportEvent};
 use bytes::Bytes;
 use listcast_wire::{Lane, Time};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-/// Unreliable frames cause no timeout that would reveal a restart, so they repeat the handshake after this silence.
-pub(super) const REVALIDATION_INTERVAL: Duration = Duration::from_secs(1);
+/// Unacknowledged frames cause no timeout that would reveal a restart, so they repeat the handshake after this silence.
+const REVALIDATION_INTERVAL: Duration = Duration::from_secs(1);
+/// Version 1 ignores the hellos of other versions, so this repetition of a hello is followed by one in its version.
+const VERSION_QUERY_ATTEMPT: u32 = 3;
 
 impl Transport {
-    pub(super) fn send_to_address(
-        &mut self,
-        now: Time,
-        address: SocketAddr,
-        lane: Lane,
-        frame: Bytes,
-    ) -> Result<(), QueueFull> {
-        let Some(id) = self.find_link_at(address) else {
-            if self.dialer.push_frame(now, address, lane, frame, &mut self.queued_bytes)? {
-                self.send_hello(now, address, None);
-            }
-            return Ok(());
-        };
-        let link = &mut self.links[id];
-        let is_silent = link.last_heard_at.is_none_or(|time| now - time >= REVALIDATION_INTERVAL);
-        if lane == Lane::Unreliable && is_silent && now >= link.next_hello_at {
-            link.next_hello_at = now + REVALIDATION_INTERVAL;
-            self.send_hello(now, address, None);
+    /// Returns the neighbor at `address` for a frame on `lane`, if a handshake has completed.
+    pub(super) fn use_introduced_neighbor(&mut self, now: Time, address: SocketAddr, lane: Lane) -> Option<NeighborId> {
+        self.neighbors.evict_idle_links(now, &mut self.reassembly);
+        let id = self.find_neighbor_at(address)?;
+        self.neighbors.open_link(now, id);
+        if !lane.is_reliable() && !self.neighbors[id].session.is_heard_within(now, REVALIDATION_INTERVAL) {
+            self.revalidate_neighbor(now, id);
         }
-        self.push_frame(now, id, lane, frame)
+        Some(id)
     }
 
-    fn find_link_at(&self, address: SocketAddr) -> Option<LinkId> {
-        self.links.find_introduced(self.links.find_occupant(address)?)
+    /// Fails, and starts a handshake, if the last one with `id` may have used a withdrawn secret.
+    #[inline]
+    pub(super) fn require_confirmation(&mut self, now: Time, id: NeighborId) -> Result<(), Rejection> {
+        if self.neighbors[id].session.introduction_mut().is_none_or(|introduction| introduction.is_confirmed) {
+            return Ok(());
+        }
+        self.revalidate_neighbor(now, id);
+        Err(Rejection::Invalid)
+    }
+
+    fn revalidate_neighbor(&mut self, now: Time, id: NeighborId) {
+        let introduction = self.neighbors[id].session.introduction_mut();
+        if let Some(introduction) = introduction.filter(|introduction| now >= introduction.next_hello_at) {
+            introduction.next_hello_at = now + REVALIDATION_INTERVAL;
+            let address = introduction.address;
+            self.send_hello(now, address, None);
+        }
+    }
+
+    fn find_neighbor_at(&self, address: SocketAddr) -> Option<NeighborId> {
+        self.neighbors.find_introduced(self.neighbors.find_occupant(address)?)
     }
 
     /// Opens a handshake with `address`, or answers `previous`.
     pub(super) fn send_hello(&mut self, now: Time, address: SocketAddr, previous: Option<&Hello>) {
-        let challenge = Challenge::new(&self.cookie_key, now, address, self.links.find_occupant(address));
+        let hello = self.create_hello(now, address, previous);
+        self.queue_datagram(address, hello.encode(&self.protector.secret, PROTOCOL_VERSION));
+    }
+
+    /// Repeats the hello to `address`, which has not answered `attempt_count` earlier ones.
+    pub(super) fn repeat_hello(&mut self, now: Time, address: SocketAddr, attempt_count: u32) {
+        self.send_hello(now, address, None);
+        if attempt_count == VERSION_QUERY_ATTEMPT {
+            let query = Hello { step: VERSION_QUERY_STEP, ..self.create_hello(now, address, None) };
+            self.queue_datagram(address, query.encode(&self.protector.secret, 1));
+        }
+    }
+
+    fn create_hello(&self, now: Time, address: SocketAddr, previous: Option<&Hello>) -> Hello {
+        let challenge = Challenge::new(&self.keys.cookie_key, now, address, self.neighbors.find_occupant(address));
         let key_id = previous.map(|hello| KeyId::from_exchange_key(&hello.credentials.exchange_key));
-        let link = key_id.and_then(|key_id| self.links.find_introduced(key_id)).map(|id| &self.links[id]);
-        let hello = Hello {
+        let neighbor = key_id.and_then(|key_id| self.neighbors.find_introduced(key_id));
+        Hello {
             step: previous.map_or(0, |hello| hello.step + 1),
-            credentials: self.credentials,
-            next_packet_number: link.map_or(self.protector.packet_counter, |link| link.channel.next_packet_number),
+            credentials: self.keys.credentials,
+            next_packet_number: neighbor
+                .map_or(self.protector.packet_counter, |id| self.neighbors[id].session.next_packet_number),
             challenge,
             echo: previous.map_or(challenge, |hello| hello.challenge),
-        };
-        self.queue_datagram(address, hello.encode(&self.protector.secret));
+        }
     }
 
     pub(super) fn handle_hello(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Result<(), Rejection> {
-        if datagram.len() != HELLO_SIZE {
-            return Err(Rejection::Invalid);
-        }
+        let version =
+            read_hello_version(datagram).filter(|_| datagram.len() == HELLO_SIZE).ok_or(Rejection::Invalid)?;
         let hello = Hello::decode(&self.protector.secret, datagram).ok_or(Rejection::WrongSecret)?;
+        if version != PROTOCOL_VERSION {
+            return self.refuse_version(now, from, version, hello.step);
+        }
         let address = hello.echo.address;
-        let is_fresh = hello.echo.is_valid(&self.cookie_key, now, self.links.find_occupant(address));
+        let is_fresh = hello.echo.is_valid(&self.keys.cookie_key, now, self.neighbors.find_occupant(address));
         if hello.credentials.exchange_key == self.exchange_key() {
             if is_fresh {
-                self.deliver_to_own_address(address);
+                self.deliver_to_own_address(now, address);
             }
             return Ok(());
         }
@@ -83,11 +108,24 @@ impl Transport {
         Ok(())
     }
 
+    /// Reports the `version` of the process at `address`, and tells it the local one if it has opened a handshake.
+    fn refuse_version(&mut self, now: Time, address: SocketAddr, version: u8, step: u8) -> Result<(), Rejection> {
+        if step == VERSION_QUERY_STEP {
+            return Ok(());
+        }
+        if step == 0 {
+            let answer = Hello { step: FINAL_STEP, ..self.create_hello(now, address, None) };
+            self.queue_datagram(address, answer.encode(&self.protector.secret, PROTOCOL_VERSION));
+        }
+        self.events.push_back(TransportEvent::IncompatibleVersion { address, version });
+        Err(Rejection::Invalid)
+    }
+
     /// Our own hello came back, so `address` is ours. That is not remembered, because a reflected hello would then
     /// cut off the real owner of the address.
-    fn deliver_to_own_address(&mut self, address: SocketAddr) {
-        let source = Source::Introduced { peer_id: self.peer_id, exchange_key: self.exchange_key(), address };
-        for (_, frame) in self.take_frames_for(address) {
+    fn deliver_to_own_address(&mut self, now: Time, address: SocketAddr) {
+        let source = Source::Introduced { peer_id: self.peer_id(), exchange_key: self.exchange_key(), address };
+        for (_, frame) in self.take_frames_for(now, address) {
             self.deliver_locally(source, frame);
         }
     }
@@ -95,46 +133,43 @@ impl Transport {
     /// Assigns `address` to the author of `hello`, along with the frames that wait for that address.
     fn complete_handshake(&mut self, now: Time, address: SocketAddr, hello: &Hello) -> Option<()> {
         let key_id = KeyId::from_exchange_key(&hello.credentials.exchange_key);
-        let id = self.links.find_introduced(key_id).or_else(|| self.open_introduced_link(now, address, hello))?;
-        let link = &mut self.links[id];
-        (link.last_used_at, link.last_heard_at) = (now, Some(now));
-        if self.links.find_occupant(address) != Some(key_id) {
-            let predecessor = self.find_link_at(address);
-            for (lane, frame) in self.take_frames_for(address) {
+        let id = self.neighbors.find_introduced(key_id).or_else(|| self.insert_introduced(now, address, hello))?;
+        self.neighbors.open_link(now, id);
+        self.neighbors[id].session.introduction_mut()?.is_confirmed = true;
+        if self.neighbors.find_occupant(address) != Some(key_id) {
+            for (lane, frame) in self.take_frames_for(now, address) {
                 if self.push_frame(now, id, lane, frame).is_err() {
                     self.statistics.frames_undelivered += 1;
                 }
             }
-            if let Some(predecessor) = predecessor {
-                self.links.reschedule_link(now, predecessor);
-            }
         }
-        self.links.assign_address(address, key_id, id);
-        self.unconfirmed_neighbors.remove(&key_id);
+        self.neighbors.assign_address(address, id);
         Some(())
     }
 
     /// Removes the frames that wait for a handshake with `address`, or for its previous occupant.
-    fn take_frames_for(&mut self, address: SocketAddr) -> Vec<(Lane, Bytes)> {
-        match self.find_link_at(address).filter(|&id| self.links[id].address == address) {
-            Some(id) => self.links[id].sender.take_frames(&mut self.queued_bytes),
-            None => self.dialer.take_frames(address, &mut self.queued_bytes),
-        }
+    fn take_frames_for(&mut self, now: Time, address: SocketAddr) -> Vec<(Lane, Bytes)> {
+        let is_current = |&id: &NeighborId| matches!(&self.neighbors[id].session.name, Name::Introduced(introduction) if introduction.address == address);
+        let Some(id) = self.find_neighbor_at(address).filter(is_current) else {
+            return self.dialer.take_frames(address, &mut self.queued_bytes);
+        };
+        let frames = self.neighbors.open_link(now, id).sender.take_frames(&mut self.queued_bytes);
+        self.neighbors.reschedule_link(now, id);
+        frames
     }
 
-    fn open_introduced_link(&mut self, now: Time, address: SocketAddr, hello: &Hello) -> Option<LinkId> {
-        if !self.links.can_insert_introduced() {
+    fn insert_introduced(&mut self, now: Time, address: SocketAddr, hello: &Hello) -> Option<NeighborId> {
+        if !self.neighbors.can_insert_introduced() {
             return None;
         }
         let peer_id = hello.credentials.verify_signature()?;
         let (local_key, exchange_key) = (self.exchange_key(), hello.credentials.exchange_key);
         self.statistics.key_agreements += 1;
-        let key = self.exchange_secret.derive_pair_key(&exchange_key, &local_key, &exchange_key)?;
-        let header = Header::Introduced { sender: KeyId::from_exchange_key(&local_key) };
-        let channel = Channel { header, key, next_packet_number: self.protector.packet_counter };
-        let mark = HighWaterMark { next_packet_number: hello.next_packet_number, next_sequence: 0 };
-        let neighbor = Neighbor::Introduced { peer_id, exchange_key };
-        let link = Link::new(now, neighbor, address, channel, mark, Default::default());
-        Some(self.links.insert_introduced(now, KeyId::from_exchange_key(&exchange_key), link))
+        let key = self.keys.exchange_secret.derive_pair_key(&exchange_key, &local_key, &exchange_key)?;
+        let (known_addresses, next_hello_at) = (Vec::new(), now + REVALIDATION_INTERVAL);
+        let introduction =
+            Introduction { peer_id, exchange_key, address, known_addresses, next_hello_at, is_confirmed: true };
+        let name = Name::Introduced(Box::new(introduction));
+        Some(self.insert_neighbor(Session::new(name, key, self.protector.packet_counter, hello.next_packet_number)))
     }
 }

@@ -1,64 +1,70 @@
-//! The transport of one process: construction, admitted links and directory changes.
+//! The transport of one process: construction, admitted neighbors and directory changes.
 
 mod handshake;
+mod paths;
 mod receive;
-mod rotation;
+mod send;
 mod timeout;
 mod transmit;
 
 pub use transmit::MAX_BATCH_DATAGRAMS;
 
-use crate::congestion::RttEstimator;
-use crate::crypto::{Cipher, Credentials, ExchangeSecret, KeyCache, MacKey, PairKey, Purpose};
+use crate::crypto::{Cipher, Credentials, ExchangeSecret, MacKey, Purpose};
 use crate::detour::RelaySelector;
 use crate::dialer::Dialer;
+use crate::fragments::Fragments;
 use crate::held::HeldPackets;
-use crate::late_acks::LateAckEstimator;
-use crate::link::{Channel, Link, Neighbor, PacketProtector};
-use crate::link_table::{LinkId, LinkTable};
-use crate::loss_monitor::LossMonitor;
-use crate::packet::{Header, KeyId, Token, encode_endpoint};
+use crate::late_acks::DelayEstimator;
+use crate::loss::LossDetector;
+use crate::neighbor::{Name, PacketProtector, Session};
+use crate::neighbor_table::{NeighborId, NeighborTable};
+use crate::packet::{KeyId, Token, encode_endpoint};
 use crate::receiver::ReassemblyUsage;
+use crate::staging::Staging;
 use crate::{ClusterSecret, Identity, Source, TransportEvent, TransportStatistics};
 use bytes::Bytes;
-use listcast_directory::{Directory, DirectoryUpdate, PeerRecord, SiteId};
-use listcast_wire::{Endpoint, Lane, PeerId, Time};
-use rustc_hash::{FxHashMap, FxHashSet};
+use listcast_directory::{Directory, DirectoryUpdate, NetworkConditions, PeerRecord};
+use listcast_wire::{Endpoint, Lane, PairMac, PeerId, Time};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 /// Sends and receives the frames of one process.
 ///
 /// After each batch of `send_frame` and `handle_*` calls, drain [`Self::poll_event`] and [`Self::poll_transmit`], then
 /// set a timer for [`Self::poll_timeout`]. Frames that are queued before one `poll_transmit` share datagrams. Pass in
-/// received datagrams before calling [`Self::handle_timeout`], so that acknowledgments precede timeouts.
+/// received datagrams before calling [`Self::handle_timeout`], so that acknowledgments precede timeouts, and pass those
+/// of one wake-up with the same time.
 pub struct Transport {
+    protector: PacketProtector,
+    neighbors: NeighborTable,
+    staging: Staging,
+    loss: LossDetector,
+    statistics: TransportStatistics,
+    /// Hellos, probes and datagrams relayed for other peers.
+    outgoing: VecDeque<(SocketAddr, Vec<u8>)>,
+    events: VecDeque<TransportEvent>,
+    fragments: Fragments<NeighborId>,
+    conditions: NetworkConditions,
+    has_new_conditions: bool,
+    /// Follows the times that needlessly retransmitted segments took to be acknowledged. No timeout is shorter.
+    late_acks: DelayEstimator,
+    /// Follows the excess of round-trip samples over the usual time.
+    queueing: DelayEstimator,
+    dialer: Dialer,
+    held: HeldPackets,
+    /// The local endpoint changed since the held packets were last examined.
+    should_retry_held: bool,
+    queued_bytes: usize,
+    reassembly: ReassemblyUsage,
+    relays: Box<RelaySelector>,
+    keys: Box<LocalKeys>,
+}
+
+struct LocalKeys {
     peer_id: PeerId,
     credentials: Credentials,
     exchange_secret: ExchangeSecret,
     cookie_key: MacKey,
-    protector: PacketProtector,
-    local: Option<Endpoint>,
-    links: LinkTable,
-    /// The introduced neighbors that have completed no handshake since a secret was withdrawn.
-    unconfirmed_neighbors: FxHashSet<KeyId>,
-    keys: KeyCache,
-    /// The initial estimate for new links.
-    site_rtts: FxHashMap<SiteId, RttEstimator>,
-    loss_monitor: LossMonitor,
-    late_acks: LateAckEstimator,
-    dialer: Dialer,
-    relays: RelaySelector,
-    held: HeldPackets,
-    /// The local endpoint changed since the held packets were last examined.
-    should_retry_held: bool,
-    /// Hellos, probes and datagrams relayed for other peers.
-    outgoing: VecDeque<(SocketAddr, Vec<u8>)>,
-    events: VecDeque<TransportEvent>,
-    queued_bytes: usize,
-    reassembly: ReassemblyUsage,
-    statistics: TransportStatistics,
 }
 
 impl Transport {
@@ -68,147 +74,189 @@ impl Transport {
         let peer_id = identity.peer_id();
         let derive_seed = |purpose| MacKey(random_seed).compute_mac::<32>(purpose, &[&peer_id.0]);
         let exchange_secret = ExchangeSecret::from_seed(derive_seed(Purpose::ExchangeKey));
+        let credentials = identity.sign_exchange_key(exchange_secret.compute_public_key());
+        let local_key_id = KeyId::from_exchange_key(&credentials.exchange_key);
         let relay_seed = MacKey(random_seed).compute_mac(Purpose::RandomGenerator, &[&peer_id.0]);
+        let cookie_key = MacKey(derive_seed(Purpose::Cookie));
         Self {
-            peer_id,
-            credentials: identity.sign_exchange_key(exchange_secret.compute_public_key()),
-            exchange_secret,
-            cookie_key: MacKey(derive_seed(Purpose::Cookie)),
-            protector: PacketProtector { secret, cipher: Cipher::default(), packet_counter: 1 },
-            local: None,
-            links: LinkTable::default(),
-            unconfirmed_neighbors: FxHashSet::default(),
-            keys: KeyCache::default(),
-            site_rtts: FxHashMap::default(),
-            loss_monitor: LossMonitor::default(),
-            late_acks: LateAckEstimator::default(),
-            dialer: Dialer::default(),
-            relays: RelaySelector::new(u64::from_le_bytes(relay_seed)),
-            held: HeldPackets::default(),
-            should_retry_held: false,
+            protector: PacketProtector {
+                cipher: Cipher::default(),
+                packet_counter: 1,
+                local: None,
+                local_key_id,
+                secret,
+            },
+            neighbors: NeighborTable::default(),
+            staging: Staging::default(),
+            loss: LossDetector::default(),
+            statistics: TransportStatistics::default(),
             outgoing: VecDeque::new(),
             events: VecDeque::new(),
+            fragments: Fragments::new(),
+            conditions: NetworkConditions::UNMEASURED,
+            has_new_conditions: false,
+            late_acks: DelayEstimator::default(),
+            queueing: DelayEstimator::default(),
+            dialer: Dialer::default(),
+            held: HeldPackets::default(),
+            should_retry_held: false,
             queued_bytes: 0,
             reassembly: ReassemblyUsage::default(),
-            statistics: TransportStatistics::default(),
+            relays: Box::new(RelaySelector::new(u64::from_le_bytes(relay_seed))),
+            keys: Box::new(LocalKeys { peer_id, credentials, exchange_secret, cookie_key }),
         }
     }
 
     /// The ID of the local peer.
     pub fn peer_id(&self) -> PeerId {
-        self.peer_id
+        self.keys.peer_id
     }
 
     /// The X25519 public key that the directory must record for this process.
     pub fn exchange_key(&self) -> [u8; 32] {
-        self.credentials.exchange_key
+        self.keys.credentials.exchange_key
     }
 
     /// Sets the endpoint under which this process was admitted. A later admission gives up on all frames to admitted
     /// neighbors. A process must not return to an earlier endpoint.
     pub fn set_local_endpoint(&mut self, endpoint: Endpoint) {
-        if self.local.replace(endpoint) == Some(endpoint) {
-            return;
+        if self.protector.local.replace(endpoint) != Some(endpoint) {
+            self.neighbors.list_admitted().into_iter().for_each(|id| self.remove_neighbor(id));
+            self.should_retry_held = true;
         }
-        for id in self.links.list_admitted() {
-            self.give_up_frames(id);
-        }
-        self.links.clear_admitted(&mut self.reassembly);
-        self.keys = KeyCache::default();
-        self.should_retry_held = true;
     }
 
-    /// Gives up on neighbors that are no longer live, and processes the packets that waited for `directory`.
-    pub fn handle_directory_update(&mut self, now: Time, directory: &Directory, update: &DirectoryUpdate) {
-        let affected = match update.is_reset {
-            true => self.links.list_admitted(),
-            false => update.departed.iter().filter_map(|&index| self.links.find_by_index(index)).collect(),
-        };
-        for id in affected {
-            let Some(endpoint) = self.links[id].endpoint().filter(|&endpoint| !directory.is_live(endpoint)) else {
-                continue;
-            };
-            self.give_up_frames(id);
-            if find_record(Some(directory), endpoint).is_none() {
-                self.links[id].receiver.discard_through(u64::MAX, &mut self.reassembly);
+    /// Replaces the cluster secret. From then on, no frame is taken from a neighbor that `secret` does not accept.
+    ///
+    /// The secret is no input of the pair keys, so neighbors keep their keys, packet numbers and frames. An admitted
+    /// packet shows the secret in its token. An introduced packet does not, so that neighbor repeats its handshake once a
+    /// secret has been withdrawn.
+    pub fn set_secret(&mut self, secret: ClusterSecret) {
+        let is_withdrawal = !secret.accepts_all_of(&self.protector.secret);
+        let local = self.protector.local.unwrap_or_default();
+        for session in self.neighbors.iter_sessions_mut() {
+            match &mut session.name {
+                Name::Admitted { index, incarnation, token, .. } => {
+                    *token = Token::new(&secret, local, Endpoint { index: *index, incarnation: *incarnation });
+                }
+                Name::Introduced(introduction) => introduction.is_confirmed &= !is_withdrawal,
             }
-            self.links.reschedule_link(now, id);
+        }
+        self.protector.secret = secret;
+    }
+
+    /// Gives up on neighbors that are no longer live, forgets those that `directory` no longer lists, and processes the
+    /// packets that waited for it. It must be called for every change of the directory.
+    pub fn handle_directory_update(&mut self, now: Time, directory: &Directory, update: &DirectoryUpdate) {
+        if update.is_reset {
+            self.neighbors.list_admitted().into_iter().for_each(|id| self.check_neighbor(now, directory, id));
+        }
+        for &index in &update.departed {
+            if let Some(id) = self.neighbors.find_by_index(index) {
+                self.check_neighbor(now, directory, id);
+            }
         }
         self.retry_held_packets(now, Some(directory));
     }
 
     /// Returns the next event. The queue holds the results of the calls since it was last drained.
+    #[inline]
     pub fn poll_event(&mut self) -> Option<TransportEvent> {
         self.events.pop_front()
     }
 
-    /// Returns the smoothed round-trip time to `endpoint`, if there was recent traffic and a sample from its site.
-    pub fn get_round_trip_time(&self, endpoint: Endpoint) -> Option<Duration> {
-        let rtt = self.links[self.links.find_admitted(endpoint)?].sender.rtt;
-        rtt.has_sample().then(|| rtt.round_trip_time())
+    /// Returns the measured round trips and queueing delay, if there has been a sample since the last call.
+    #[inline]
+    pub fn poll_conditions(&mut self) -> Option<&NetworkConditions> {
+        std::mem::take(&mut self.has_new_conditions).then_some(&self.conditions)
     }
 
-    /// Returns how late the acknowledgments of live neighbors have recently been. It is zero on a healthy cluster.
-    pub fn get_late_ack_delay(&self, now: Time) -> Duration {
-        self.late_acks.get_delay(now)
+    /// Authenticates `bytes` for the process `to`, whichever peers relay them. Returns `None` if `directory` lacks that
+    /// process or this one is not admitted.
+    pub fn compute_pair_mac(&mut self, directory: &Directory, to: Endpoint, bytes: &[u8]) -> Option<PairMac> {
+        let id = self.find_or_insert_admitted(Some(directory), to)?;
+        Some(self.neighbors[id].session.key.compute_mac(&encode_endpoint(to), bytes))
+    }
+
+    /// Returns whether `mac` is the result of [`Self::compute_pair_mac`] at `from`, for this process and `bytes`.
+    pub fn verify_pair_mac(&mut self, directory: &Directory, from: Endpoint, bytes: &[u8], mac: &PairMac) -> bool {
+        let neighbor = self.find_or_insert_admitted(Some(directory), from).zip(self.protector.local);
+        neighbor
+            .is_some_and(|(id, local)| self.neighbors[id].session.key.verify_mac(&encode_endpoint(local), bytes, mac))
     }
 
     /// Iterates over the reliable frames to `endpoint` that are in flight or queued, so that the caller can try another
     /// path after [`TransportEvent::Unresponsive`]. The transport keeps retransmitting them.
     pub fn iter_unacknowledged_frames(&self, endpoint: Endpoint) -> impl Iterator<Item = &Bytes> {
-        let frames = self.links.find_admitted(endpoint).into_iter().flat_map(|id| self.links[id].sender.iter_frames());
-        frames.filter(|(lane, _)| *lane != Lane::Unreliable).map(|(_, frame)| frame)
+        let link = self.neighbors.find_admitted(endpoint).and_then(|id| self.neighbors[id].link.as_ref());
+        link.into_iter().flat_map(|link| link.sender.iter_frames()).map(|(_, frame)| frame)
     }
 
     /// Returns the counters and the current sizes.
     pub fn statistics(&self) -> TransportStatistics {
         TransportStatistics {
             frames_dropped: self.reassembly.dropped_frames,
-            link_count: self.links.link_count() as u64,
+            datagrams_lost: self.loss.lost_packet_count,
+            neighbor_count: self.neighbors.neighbor_count() as u64,
+            link_count: self.neighbors.link_count() as u64,
             queued_bytes: self.queued_bytes as u64,
             reassembly_bytes: self.reassembly.bytes as u64,
             ..self.statistics
         }
     }
 
-    fn get_pair_key(&mut self, local: Endpoint, remote: Endpoint, record: &PeerRecord) -> Option<PairKey> {
-        self.keys.get_or_derive(remote, || {
-            self.statistics.key_agreements += 1;
-            let (local, remote) = (encode_endpoint(local), encode_endpoint(remote));
-            self.exchange_secret.derive_pair_key(&record.exchange_key, &local, &remote)
-        })
+    /// Returns the neighbor `remote`, if that is the current process of its peer, even if it is marked down.
+    #[inline]
+    fn find_or_insert_admitted(&mut self, directory: Option<&Directory>, remote: Endpoint) -> Option<NeighborId> {
+        self.neighbors.find_admitted(remote).or_else(|| self.insert_admitted(directory, remote))
     }
 
-    /// Returns the link to `remote` if that is the current process of its peer. A live one's record is not read.
-    fn find_current_link(&self, directory: Option<&Directory>, remote: Endpoint) -> Option<LinkId> {
-        let is_current = directory?.is_live(remote) || find_record(directory, remote).is_some();
-        self.links.find_admitted(remote).filter(|_| is_current)
-    }
-
-    /// Creates the link to `remote`, whose current directory entry is `record`.
-    fn open_admitted_link(&mut self, now: Time, remote: Endpoint, record: &PeerRecord) -> Option<LinkId> {
-        let local = self.local?;
-        let key = self.get_pair_key(local, remote, record)?;
-        if let Some(predecessor) = self.links.find_by_index(remote.index) {
-            self.give_up_frames(predecessor);
-            self.links[predecessor].receiver.discard_through(u64::MAX, &mut self.reassembly);
+    #[cold]
+    fn insert_admitted(&mut self, directory: Option<&Directory>, remote: Endpoint) -> Option<NeighborId> {
+        let (local, record) = (self.protector.local?, find_record(directory, remote)?);
+        self.statistics.key_agreements += 1;
+        let (local_name, remote_name) = (encode_endpoint(local), encode_endpoint(remote));
+        let key = self.keys.exchange_secret.derive_pair_key(&record.exchange_key, &local_name, &remote_name)?;
+        if let Some(predecessor) = self.neighbors.find_by_index(remote.index) {
+            self.remove_neighbor(predecessor);
         }
         let token = Token::new(&self.protector.secret, local, remote);
-        let header = Header::Admitted { sender: local, receiver: remote, token };
-        let channel = Channel { header, key, next_packet_number: self.protector.packet_counter };
-        let neighbor = Neighbor::Admitted { endpoint: remote, peer_id: record.peer_id, site: record.site };
-        let rtt = self.site_rtts.get(&record.site).copied().unwrap_or_default();
-        let link = Link::new(now, neighbor, record.address, channel, self.links.get_mark(remote), rtt);
-        Some(self.links.insert_admitted(now, remote.index, link))
+        let name = Name::Admitted { index: remote.index, site: record.site, incarnation: remote.incarnation, token };
+        Some(self.insert_neighbor(Session::new(name, key, self.protector.packet_counter, 0)))
     }
 
-    fn give_up_frames(&mut self, id: LinkId) {
-        let frames = self.links[id].sender.take_frames(&mut self.queued_bytes);
-        self.report_undelivered(self.links[id].endpoint(), frames);
+    fn insert_neighbor(&mut self, session: Session) -> NeighborId {
+        let id = self.neighbors.insert_neighbor(session);
+        self.fragments.discard_fragments(id);
+        id
+    }
+
+    fn check_neighbor(&mut self, now: Time, directory: &Directory, id: NeighborId) {
+        match self.neighbors[id].session.endpoint().and_then(|endpoint| find_record(Some(directory), endpoint)) {
+            Some(record) if record.is_live() => {}
+            Some(_) => {
+                self.give_up_frames(id);
+                self.neighbors.reschedule_link(now, id);
+            }
+            None => self.remove_neighbor(id),
+        }
+    }
+
+    fn remove_neighbor(&mut self, id: NeighborId) {
+        self.give_up_frames(id);
+        self.staging.discard_frames(id, &mut self.neighbors[id].staging);
+        self.neighbors.remove_neighbor(id, &mut self.reassembly);
+    }
+
+    fn give_up_frames(&mut self, id: NeighborId) {
+        if let Some(link) = &mut self.neighbors[id].link {
+            let frames = link.sender.take_frames(&mut self.queued_bytes);
+            self.report_undelivered(self.neighbors[id].session.endpoint(), frames);
+        }
     }
 
     fn report_undelivered(&mut self, endpoint: Option<Endpoint>, frames: Vec<(Lane, Bytes)>) {
-        let reliable = frames.into_iter().filter(|(lane, _)| *lane != Lane::Unreliable);
+        let reliable = frames.into_iter().filter(|(lane, _)| lane.is_reliable());
         let frames: Vec<Bytes> = reliable.map(|(_, frame)| frame).collect();
         self.statistics.frames_undelivered += frames.len() as u64;
         if let Some(endpoint) = endpoint.filter(|_| !frames.is_empty()) {

@@ -1,77 +1,72 @@
 //! The path from datagrams to frames.
 
 use super::{Transport, find_record};
-use crate::TransportEvent;
-use crate::crypto::PairKey;
 use crate::detour::Path;
 use crate::held::Arrival;
-use crate::link::Neighbor;
-use crate::link_table::LinkId;
+use crate::loss::MAX_GAP_AGE;
+use crate::neighbor::Name;
+use crate::neighbor_table::NeighborId;
 use crate::packet::{ENVELOPE_SIZE, Header, MAX_DATAGRAM_SIZE, Token, kind, verify_envelope};
-use crate::payload::{Chunk, PayloadHeader};
-use bytes::Bytes;
-use listcast_directory::{Directory, PeerRecord};
+use crate::payload::{Ack, Chunk, PayloadHeader, ProbeReply, SegmentHeader};
+use crate::{FrameList, ReceivedFrames, TransportEvent};
+use listcast_directory::Directory;
 use listcast_wire::{Endpoint, Lane, Time};
+use std::borrow::Cow;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-/// Why a datagram was dropped.
+/// Why a datagram yields no frames.
 pub(super) enum Rejection {
     Invalid,
     WrongSecret,
     Replayed,
-}
-
-/// What the cleartext header of an admitted packet says about its sender.
-enum Origin {
-    Linked(LinkId),
-    Unlinked(PeerRecord),
-    /// The sender or the receiver is newer than the local state.
-    Ahead,
+    /// The sender or the receiver is newer than the local state, so the packet waits.
+    Held,
 }
 
 impl Transport {
-    /// Processes one datagram, which is decrypted in place.
-    pub fn handle_datagram(&mut self, now: Time, directory: Option<&Directory>, from: SocketAddr, datagram: &mut [u8]) {
-        self.statistics.datagrams_received += 1;
-        self.statistics.bytes_received += datagram.len() as u64;
-        self.links.evict_idle_links(now, &mut self.reassembly);
-        let result = self.dispatch_datagram(now, directory, from, datagram);
-        self.count_rejection(result);
-    }
-
-    fn count_rejection(&mut self, result: Result<(), Rejection>) {
-        match result {
-            Ok(()) => {}
-            Err(Rejection::Invalid) => self.statistics.datagrams_rejected += 1,
-            Err(Rejection::WrongSecret) => self.statistics.wrong_secret_datagrams += 1,
-            Err(Rejection::Replayed) => self.statistics.datagrams_replayed += 1,
-        }
-    }
-
-    fn dispatch_datagram(
+    /// Decrypts one datagram in place, and returns the frames that it completes, if there are any.
+    pub fn handle_datagram<'a>(
         &mut self,
         now: Time,
         directory: Option<&Directory>,
         from: SocketAddr,
-        datagram: &mut [u8],
-    ) -> Result<(), Rejection> {
+        datagram: &'a mut [u8],
+    ) -> Option<ReceivedFrames<'a>> {
+        self.statistics.datagrams_received += 1;
+        self.statistics.bytes_received += datagram.len() as u64;
+        self.neighbors.evict_idle_links(now, &mut self.reassembly);
         let arrival = Arrival { received_at: now, from, path: Path::Direct };
-        match datagram.first().copied() {
+        let result = match datagram.first().copied() {
             _ if datagram.len() > MAX_DATAGRAM_SIZE => Err(Rejection::Invalid),
-            Some(kind::HELLO) => self.handle_hello(now, from, datagram),
-            Some(kind::TO_RELAY) => self.relay_datagram(directory, datagram).ok_or(Rejection::Invalid),
-            Some(kind::FROM_RELAY) => {
-                let relay = verify_envelope(&self.protector.secret, datagram).ok_or(Rejection::Invalid)?;
-                let arrival = Arrival { path: Path::Detour(relay), ..arrival };
-                self.handle_packet(now, directory, arrival, &mut datagram[ENVELOPE_SIZE..])
-            }
-            _ => self.handle_packet(now, directory, arrival, datagram),
+            Some(kind::ADMITTED | kind::INTRODUCED) => self.handle_packet(now, directory, arrival, datagram),
+            Some(kind::FROM_RELAY) => match verify_envelope(&self.protector.secret, datagram) {
+                Some(relay) => {
+                    let arrival = Arrival { path: Path::Detour(relay), ..arrival };
+                    self.handle_packet(now, directory, arrival, &mut datagram[ENVELOPE_SIZE..])
+                }
+                None => Err(Rejection::Invalid),
+            },
+            Some(kind::TO_RELAY) => Err(self.relay_datagram(directory, datagram).ok_or(Rejection::Invalid).err()?),
+            _ => Err(self.handle_hello(now, from, datagram).err()?),
+        };
+        self.count_result(result)
+    }
+
+    fn count_result<'a>(&mut self, result: Result<ReceivedFrames<'a>, Rejection>) -> Option<ReceivedFrames<'a>> {
+        match &result {
+            Ok(received) => self.statistics.frames_received += received.frames.len() as u64,
+            Err(Rejection::Invalid) => self.statistics.datagrams_rejected += 1,
+            Err(Rejection::WrongSecret) => self.statistics.wrong_secret_datagrams += 1,
+            Err(Rejection::Replayed) => self.statistics.datagrams_replayed += 1,
+            Err(Rejection::Held) => {}
         }
+        result.ok().filter(|received| !received.frames.is_empty())
     }
 
     /// Forwards another peer's packet to its receiver, without keeping state.
     fn relay_datagram(&mut self, directory: Option<&Directory>, datagram: &[u8]) -> Option<()> {
-        let local = self.local?;
+        let local = self.protector.local?;
         verify_envelope(&self.protector.secret, datagram).filter(|&relay| relay == local.index)?;
         let (Header::Admitted { receiver, .. }, ..) = Header::decode(&datagram[ENVELOPE_SIZE..])? else { return None };
         let destination = find_record(directory, receiver)?.address;
@@ -84,177 +79,157 @@ impl Transport {
         self.should_retry_held = false;
         for (arrival, mut packet) in self.held.take_packets(now) {
             let result = self.handle_packet(now, directory, arrival, &mut packet);
-            self.count_rejection(result);
+            let Some(ReceivedFrames { source, frames }) = self.count_result(result) else { continue };
+            let frames = frames.into_iter().map(|frame| frame.into_owned().into());
+            self.events.extend(frames.map(|frame| TransportEvent::Frame { source, frame }));
         }
     }
 
-    fn handle_packet(
+    fn handle_packet<'a>(
         &mut self,
         now: Time,
         directory: Option<&Directory>,
         arrival: Arrival,
-        packet: &mut [u8],
-    ) -> Result<(), Rejection> {
+        packet: &'a mut [u8],
+    ) -> Result<ReceivedFrames<'a>, Rejection> {
         let (header, number, header_size) = Header::decode(packet).ok_or(Rejection::Invalid)?;
-        let (id, payload) = match header {
-            Header::Introduced { sender } => {
-                let id = self.links.find_introduced(sender).ok_or(Rejection::Invalid)?;
-                let payload = self.open_packet(self.links[id].channel.key, number, header_size, packet)?;
-                self.require_confirmation(now, sender, id)?;
-                (id, payload)
-            }
-            Header::Admitted { sender, receiver, token } => {
-                match self.identify_origin(directory, sender, receiver, token)? {
-                    Origin::Linked(id) => {
-                        (id, self.open_packet(self.links[id].channel.key, number, header_size, packet)?)
-                    }
-                    Origin::Unlinked(record) => {
-                        let key = self.get_pair_key(receiver, sender, &record).ok_or(Rejection::Invalid)?;
-                        let payload = self.open_packet(key, number, header_size, packet)?;
-                        if number < self.links.get_mark(sender).next_packet_number {
-                            return Err(Rejection::Replayed);
-                        }
-                        (self.open_admitted_link(now, sender, &record).ok_or(Rejection::Invalid)?, payload)
-                    }
-                    Origin::Ahead => {
-                        self.hold_packet(directory, arrival, sender, packet);
-                        return Ok(());
-                    }
-                }
-            }
+        let id = match header {
+            Header::Introduced { sender } => self.neighbors.find_introduced(sender).ok_or(Rejection::Invalid)?,
+            Header::Admitted { sender, receiver, token } => match self.find_known_sender(sender, receiver, token) {
+                Some(id) => id,
+                None => self.identify_sender(directory, arrival, (sender, receiver, token), packet)?,
+            },
         };
-        if !self.links[id].replay_window.accept_number(number) {
-            return Err(Rejection::Replayed);
+        let incoming = ProbeReply { path: arrival.path, size: packet.len() as u16 };
+        let (associated_data, sealed) = packet.split_at_mut(header_size);
+        let payload =
+            self.protector.cipher.open_payload(&self.neighbors[id].session.key, number, associated_data, sealed);
+        let (header, chunks) = payload.and_then(PayloadHeader::decode).ok_or(Rejection::Invalid)?;
+        self.require_confirmation(now, id)?;
+        let sample = self.record_packet(now, id, arrival, number, &header).ok_or(Rejection::Replayed)?;
+
+        let mut frames = FrameList::new();
+        let is_introduced = self.neighbors[id].session.endpoint().is_none();
+        if header.segment.is_some() || header.is_probe || header.probe_reply.is_some() || is_introduced {
+            self.update_path(now, directory, id, incoming, &header);
         }
-        let (header, chunks) = PayloadHeader::decode(payload).ok_or(Rejection::Invalid)?;
-        self.update_path(now, directory, id, arrival.path, &header);
-        let lost_acks = header.segment.and_then(|segment| self.links[id].receiver.count_lost_acks(segment.sequence));
-        self.handle_payload(now, id, arrival, &header, chunks);
-        if let (Some(count), Some(directory)) = (lost_acks, directory) {
-            self.search_path(now, directory, id, count);
+        if let Some(ack) = header.ack {
+            self.handle_ack(now, id, arrival.path, ack, sample);
         }
-        self.links.reschedule_link(now, id);
-        Ok(())
+        match header.segment {
+            Some(segment) => frames = self.handle_segment(now, directory, id, (number, segment), chunks),
+            None => {
+                let chunks = Chunk::decode_all(chunks);
+                frames.extend(chunks.filter_map(|chunk| self.fragments.add_chunk(now, id, number, &chunk)));
+            }
+        }
+        self.neighbors.reschedule_link(now, id);
+        Ok(ReceivedFrames { source: self.neighbors[id].session.source(), frames })
     }
 
-    fn identify_origin(
-        &self,
+    /// Finds the sender of a packet without reading the directory or computing its token.
+    fn find_known_sender(&self, sender: Endpoint, receiver: Endpoint, token: Token) -> Option<NeighborId> {
+        let id = self.neighbors.find_admitted(sender)?;
+        let has_token =
+            matches!(self.neighbors[id].session.name, Name::Admitted { token: expected, .. } if expected == token);
+        (has_token && self.protector.local == Some(receiver)).then_some(id)
+    }
+
+    #[cold]
+    fn identify_sender(
+        &mut self,
         directory: Option<&Directory>,
-        sender: Endpoint,
-        receiver: Endpoint,
-        token: Token,
-    ) -> Result<Origin, Rejection> {
-        // The sender of a packet for another endpoint is not looked up.
-        let lookup_directory = directory.filter(|_| self.local == Some(receiver) && sender != receiver);
-        let link_id = self.find_current_link(lookup_directory, sender);
-        let is_own_token = link_id.is_some_and(|id| token.is_token_of(&self.links[id].channel.header));
-        if !is_own_token && !token.is_valid(&self.protector.secret, sender, receiver) {
+        arrival: Arrival,
+        (sender, receiver, token): (Endpoint, Endpoint, Token),
+        packet: &[u8],
+    ) -> Result<NeighborId, Rejection> {
+        if !token.is_valid(&self.protector.secret, sender, receiver) {
             return Err(Rejection::WrongSecret);
         }
-        if let Some(id) = link_id {
-            return Ok(Origin::Linked(id));
-        }
-        match (find_record(lookup_directory, sender), directory, self.local) {
-            (Some(record), ..) => Ok(Origin::Unlinked(record)),
-            (None, Some(directory), Some(local)) => {
-                let is_sender_ahead = receiver == local && sender.incarnation > directory.version();
-                let is_ahead = is_sender_ahead || receiver.incarnation > local.incarnation;
-                is_ahead.then_some(Origin::Ahead).ok_or(Rejection::Invalid)
-            }
-            _ => Ok(Origin::Ahead),
-        }
-    }
-
-    fn hold_packet(&mut self, directory: Option<&Directory>, arrival: Arrival, sender: Endpoint, packet: &[u8]) {
-        self.held.hold_packet(arrival, packet);
         let version = sender.incarnation;
-        if directory.is_none_or(|directory| version > directory.version())
-            && self.held.take_report(arrival.received_at, version)
-        {
+        let is_sender_ahead = directory.is_none_or(|directory| version > directory.version());
+        match self.protector.local {
+            Some(local) if local == receiver && !is_sender_ahead => {
+                return self.find_or_insert_admitted(directory, sender).ok_or(Rejection::Invalid);
+            }
+            Some(local) if local != receiver && receiver.incarnation <= local.incarnation => {
+                return Err(Rejection::Invalid);
+            }
+            _ => self.held.hold_packet(arrival, packet),
+        }
+        if is_sender_ahead && self.held.take_report(arrival.received_at, version) {
             self.events.push_back(TransportEvent::DirectoryBehind { address: arrival.from, version });
         }
+        Err(Rejection::Held)
     }
 
-    fn open_packet<'a>(
+    /// Updates the loss and time measurements. Returns the packet's round-trip sample, which is zero if it has none, or
+    /// `None` if the packet is a replay.
+    fn record_packet(
         &mut self,
-        key: PairKey,
+        now: Time,
+        id: NeighborId,
+        arrival: Arrival,
         number: u64,
-        header_size: usize,
-        packet: &'a mut [u8],
-    ) -> Result<&'a [u8], Rejection> {
-        let (header, sealed) = packet.split_at_mut(header_size);
-        self.protector.cipher.open_payload(&key, number, header, sealed).ok_or(Rejection::Invalid)
+        header: &PayloadHeader<'_>,
+    ) -> Option<Duration> {
+        let (session, is_direct) = (&mut self.neighbors[id].session, arrival.path == Path::Direct);
+        let order = session.replay_window.accept_number(number)?;
+        let is_measurable = is_direct && session.is_heard_within(now, MAX_GAP_AGE);
+        self.loss.record_packet(now, is_measurable.then_some(order), header.loss_signal);
+        session.record_timestamp(arrival.received_at, header.timestamp);
+        let Some(echoed_timestamp) = header.echoed_timestamp else { return Some(Duration::ZERO) };
+        // Clock drift while the neighbor held the timestamp can make the difference slightly negative.
+        let microseconds = ((arrival.received_at.0 as u32).wrapping_sub(echoed_timestamp) as i32).max(0);
+        let sample = Duration::from_micros(microseconds as u64);
+        if let Some(excess) = session.add_round_trip_sample(&mut self.conditions, sample, is_direct) {
+            self.queueing.record_delay(now, excess);
+        }
+        (self.conditions.queueing_delay, self.has_new_conditions) = (self.queueing.get_delay(now), true);
+        Some(sample)
     }
 
-    fn handle_payload(&mut self, now: Time, id: LinkId, arrival: Arrival, header: &PayloadHeader<'_>, chunks: &[u8]) {
-        let link = &mut self.links[id];
-        link.last_used_at = now;
-        link.last_heard_at = Some(now);
-        let is_repair = header.ack.is_some_and(|ack| link.sender.is_repair(now, ack));
-        if let Some(ack) = header.ack
-            && std::mem::replace(&mut link.is_last_ack_repair, is_repair)
-            && ack.has_duplicate
-        {
-            self.loss_monitor.retract_repair();
-        }
+    fn handle_ack(&mut self, now: Time, id: NeighborId, path: Path, ack: Ack<'_>, sample: Duration) {
+        self.update_link_timeouts(now, id);
+        let neighbor = &mut self.neighbors[id];
+        let Some(link) = &mut neighbor.link else { return };
+        let is_repair = link.sender.is_repair(now, ack, sample);
         let stall_duration = link.sender.get_stall_duration(now).filter(|_| !is_repair);
-        let sample = header.ack.and_then(|ack| link.sender.handle_ack(now, ack, &mut self.queued_bytes));
-        link.path.is_searching &= sample.is_none();
-        if sample.is_some() {
-            stall_duration.into_iter().for_each(|delay| self.late_acks.record_late_ack(now, delay));
-            self.loss_monitor.record_ack(is_repair);
-            self.statistics.repaired_losses += u64::from(is_repair);
+        if !link.sender.handle_ack(now, ack, sample, &mut self.queued_bytes) {
+            return;
         }
-        if let (Neighbor::Admitted { endpoint, site, .. }, Path::Direct) = (link.neighbor, arrival.path) {
+        link.path.is_searching = false;
+        self.statistics.repaired_losses += u64::from(is_repair);
+        if let Some(delay) = stall_duration {
+            // The margin keeps the next equally late acknowledgment from causing a retransmission.
+            self.late_acks.record_delay(now, delay + delay / 2);
+        }
+        if let Some(endpoint) = neighbor.session.endpoint().filter(|_| path == Path::Direct) {
             self.relays.recent_senders.add_peer(endpoint.index);
-            if let Some(sample) = sample.filter(|_| link.path.current == Path::Direct) {
-                self.site_rtts.entry(site).or_default().add_sample(sample);
-            }
-        }
-        let source = link.source();
-        let mut deliver = |frame| {
-            self.statistics.frames_received += 1;
-            self.events.push_back(TransportEvent::Frame { source, frame });
-        };
-        if let Some(segment) = header.segment {
-            link.receiver.handle_segment(arrival.received_at, segment, chunks, &mut self.reassembly, &mut deliver);
-        }
-        for chunk in Chunk::decode_all(chunks).filter(|chunk| chunk.lane == Lane::Unreliable) {
-            deliver(Bytes::copy_from_slice(chunk.bytes));
         }
     }
 
-    /// Adapts the outgoing path to a packet that came over `incoming`, and answers a probe.
-    fn update_path(
+    /// Handles the `segment` in the packet `number`, and returns the frames that are now complete and in order.
+    fn handle_segment<'a>(
         &mut self,
         now: Time,
         directory: Option<&Directory>,
-        id: LinkId,
-        incoming: Path,
-        header: &PayloadHeader<'_>,
-    ) {
-        let link = &mut self.links[id];
-        let is_detour = incoming != Path::Direct;
-        if is_detour && (header.is_probe || (header.segment.is_some() && !link.path.is_direct_confirmed)) {
-            link.path.select_path(now, incoming);
+        id: NeighborId,
+        (number, segment): (u64, SegmentHeader),
+        chunks: &'a [u8],
+    ) -> FrameList<'a> {
+        // A segment that is too large for its path arrives as the fragments of an unacknowledged frame.
+        let chunks = match Chunk::decode_all(chunks).next().filter(|chunk| chunk.lane == Lane::Unreliable) {
+            Some(fragment) => self.fragments.add_chunk(now, id, number, &fragment),
+            None => Some(Cow::Borrowed(chunks)),
+        };
+        let Some(chunks) = chunks else { return FrameList::new() };
+        let receiver = &mut self.neighbors.open_link(now, id).receiver;
+        let lost_ack_count = receiver.count_lost_acks(segment.sequence);
+        let frames = receiver.handle_segment(now, segment, chunks, &mut self.reassembly);
+        if let (Some(count), Some(directory)) = (lost_ack_count, directory) {
+            self.search_path(now, directory, id, count);
         }
-        if let Some(path) = header.probe_reply.filter(|&path| path == Path::Direct || link.path.is_searching) {
-            link.path.is_searching = false;
-            link.path.select_path(now, path);
-            link.sender.handle_path_change(now);
-            if let Path::Detour(relay) = path {
-                self.relays.working_relays.add_peer(relay);
-            }
-        }
-        if header.is_probe {
-            // The reply takes both paths, because either may be cut in this direction. After a relayed probe, the
-            // direct copy is itself a probe, which ends the detour if this direction does not need it.
-            let (current, reply) =
-                (link.path.current, PayloadHeader { probe_reply: Some(incoming), ..Default::default() });
-            if current != Path::Direct {
-                self.send_path_packet(directory, id, current, reply);
-            }
-            self.send_path_packet(directory, id, Path::Direct, PayloadHeader { is_probe: is_detour, ..reply });
-        }
+        frames
     }
 }

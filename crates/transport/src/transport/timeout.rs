@@ -2,35 +2,47 @@
 
 use super::Transport;
 use crate::TransportEvent;
-use crate::detour::Path;
 use crate::dialer::DialTimeout;
-use crate::link_table::LinkId;
+use crate::link::PathMtu;
+use crate::neighbor::Neighbor;
+use crate::neighbor_table::NeighborId;
+use crate::receiver::ACK_DELAY;
 use listcast_directory::Directory;
 use listcast_wire::Time;
 use std::time::Duration;
 
 /// A peer that is marked down gets retransmissions only if it was heard from within this time.
 const DOWN_PEER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A link is stalled at this number of consecutive retransmission timeouts.
+const STALL_TIMEOUT_COUNT: u32 = 2;
 
 impl Transport {
     /// Returns the time at which [`Self::handle_timeout`] must be called. An idle transport has none.
+    #[inline]
     pub fn poll_timeout(&self) -> Option<Time> {
-        let retry_at = self.held.oldest_arrival().filter(|_| self.should_retry_held);
-        [self.links.deadline(), self.dialer.deadline(), retry_at].into_iter().flatten().min()
+        let retry_at = self.should_retry_held.then(|| self.held.oldest_arrival()).flatten();
+        [self.neighbors.deadline(), self.dialer.deadline(), retry_at].into_iter().flatten().min()
     }
 
     /// Runs the timers that are due. It may be called at any time.
+    #[inline]
     pub fn handle_timeout(&mut self, now: Time, directory: Option<&Directory>) {
+        if self.should_retry_held || self.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            self.run_timers(now, directory);
+        }
+    }
+
+    fn run_timers(&mut self, now: Time, directory: Option<&Directory>) {
         if self.should_retry_held {
             self.retry_held_packets(now, directory);
         }
-        while let Some(id) = self.links.pop_expired(now) {
+        while let Some(id) = self.neighbors.pop_expired(now) {
             self.handle_link_timeout(now, directory, id);
-            self.links.reschedule_link(now, id);
+            self.neighbors.reschedule_link(now, id);
         }
         while let Some(timeout) = self.dialer.pop_timeout(now) {
             match timeout {
-                DialTimeout::Retry(address) => self.send_hello(now, address, None),
+                DialTimeout::Retry { address, attempt_count } => self.repeat_hello(now, address, attempt_count),
                 DialTimeout::GiveUp(address) => {
                     self.statistics.handshake_timeouts += 1;
                     let frames = self.dialer.take_frames(address, &mut self.queued_bytes);
@@ -40,50 +52,44 @@ impl Transport {
         }
     }
 
-    fn handle_link_timeout(&mut self, now: Time, directory: Option<&Directory>, id: LinkId) {
-        let link = &mut self.links[id];
-        link.sender.late_ack_delay = self.late_acks.get_delay(now);
+    /// Gives the link to `id` the latest estimates. Must precede whatever starts its timers.
+    pub(super) fn update_link_timeouts(&mut self, now: Time, id: NeighborId) {
+        let Neighbor { session, link: Some(link), .. } = &mut self.neighbors[id] else { return };
+        let timeout = session.get_timeout(&self.conditions) + ACK_DELAY;
+        link.sender.retransmission_timeout = timeout.max(self.late_acks.get_delay(now));
+    }
+
+    fn handle_link_timeout(&mut self, now: Time, directory: Option<&Directory>, id: NeighborId) {
+        self.update_link_timeouts(now, id);
+        let Neighbor { session, link: Some(link), .. } = &mut self.neighbors[id] else { return };
         let outcome = link.sender.handle_timeout(now);
-        let is_heard = link.last_heard_at.is_some_and(|time| now - time < DOWN_PEER_TIMEOUT);
-        let address = link.address;
-        match (link.endpoint(), directory) {
+        let timeout_count = link.sender.timeout_count();
+        let is_stalled = outcome.is_retransmitting && timeout_count == STALL_TIMEOUT_COUNT;
+        if timeout_count >= STALL_TIMEOUT_COUNT {
+            // The path may have begun to drop large datagrams.
+            link.path_mtu = PathMtu::default();
+        }
+        let is_heard = session.is_heard_within(now, DOWN_PEER_TIMEOUT);
+        match (session.endpoint(), directory) {
             _ if outcome.should_give_up => self.give_up_frames(id),
             (Some(endpoint), Some(directory)) if directory.is_live(endpoint) => {
                 if outcome.is_unresponsive {
                     self.events.push_back(TransportEvent::Unresponsive { endpoint });
-                } else if outcome.is_retransmitting && link.sender.timeout_count() == 2 {
+                } else if is_stalled {
                     self.events.push_back(TransportEvent::Stalled { endpoint });
                 }
                 if outcome.is_retransmitting {
-                    self.search_path(now, directory, id, self.links[id].sender.timeout_count());
+                    self.search_path(now, directory, id, timeout_count);
                 }
             }
             (Some(_), _) if outcome.is_retransmitting && !is_heard => self.give_up_frames(id),
             // The neighbor may have restarted, or evicted its link.
-            (None, _) if outcome.is_retransmitting => self.send_hello(now, address, None),
+            (None, _) if outcome.is_retransmitting => {
+                if let Some(address) = session.introduction_mut().map(|introduction| introduction.address) {
+                    self.send_hello(now, address, None);
+                }
+            }
             _ => {}
-        }
-    }
-
-    /// Probes other paths, after `failure_count` consecutive segments or acknowledgments got no response.
-    pub(super) fn search_path(&mut self, now: Time, directory: &Directory, id: LinkId, failure_count: u32) {
-        let link = &mut self.links[id];
-        let (Some(local), Some(remote)) = (self.local, link.endpoint()) else { return };
-        let ends = [local.index, remote.index];
-        let relays = self.relays.select_relays(
-            now,
-            directory,
-            ends,
-            failure_count,
-            self.late_acks.get_delay(now),
-            &mut link.path,
-        );
-        if link.path.current != Path::Direct {
-            self.send_probe(Some(directory), id, Path::Direct);
-        }
-        for relay in relays {
-            self.statistics.detour_probes_sent += 1;
-            self.send_probe(Some(directory), id, Path::Detour(relay));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Delivery between admitted neighbors.
 
-use crate::network::{Network, create_frame, create_identity};
+use crate::network::{Network, create_frame};
 use bytes::Bytes;
 use listcast_transport::{Destination, MAX_FRAME_SIZE, QueueFull, Source};
 use listcast_wire::Lane;
@@ -14,26 +14,26 @@ fn first_frame_needs_one_datagram_and_one_delayed_ack() {
     let mut network = Network::new(2, 0);
     network.send_frame(0, 1, Lane::Data, create_frame(0, 300));
     network.run_for_millis(1);
-    let source = Source::Admitted { endpoint: network.nodes[0].endpoint, peer_id: create_identity(0).peer_id() };
+    let source = Source::Admitted { endpoint: network.nodes[0].endpoint };
     assert_eq!(network.list_deliveries(1), [(source, create_frame(0, 300))]);
     assert_eq!(network.capture.len(), 1);
     network.run_for_millis(25);
     assert_eq!(network.capture.len(), 2);
     network.assert_quiescent();
-    let round_trip_time = network.nodes[0].transport.get_round_trip_time(network.nodes[1].endpoint);
-    assert_eq!(round_trip_time, Some(Duration::from_micros(200)));
+    let round_trip = network.nodes[0].transport.poll_conditions().unwrap().get_round_trip(Default::default());
+    assert_eq!(round_trip.smoothed_time(), Duration::from_micros(200));
 }
 
 #[test]
 fn frames_share_a_datagram_and_an_unreliable_reply_carries_the_ack() {
     let mut network = Network::new(2, 0);
-    for lane in [Lane::Bulk, Lane::Unreliable, Lane::Data, Lane::Control] {
+    for lane in [Lane::Bulk, Lane::Data, Lane::Control] {
         network.send_frame(0, 1, lane, format!("{lane:?}").into());
     }
     network.run_for_millis(1);
     network.send_frame(1, 0, Lane::Unreliable, "reply".into());
     network.run_for_millis(1);
-    assert_eq!(network.list_frames(1), ["Control", "Data", "Bulk", "Unreliable"]);
+    assert_eq!(network.list_frames(1), ["Control", "Data", "Bulk"]);
     assert_eq!(network.capture.len(), 2);
     network.assert_quiescent();
 }
@@ -163,9 +163,11 @@ fn link_count_is_bounded_and_keys_outlive_links() {
     let mut network = Network::new(1500, 0);
     for _ in 0..2 {
         for from in 1..1500 {
-            network.send_frame(from, 0, Lane::Unreliable, "cursor".into());
+            network.send_frame(from, 0, Lane::Data, "cursor".into());
+            if from % 100 == 99 {
+                network.run_for_millis(10);
+            }
         }
-        network.run_for_millis(1);
     }
     let statistics = network.get_statistics(0);
     assert_eq!((statistics.frames_received, statistics.key_agreements), (2 * 1499, 1499));
@@ -181,21 +183,4 @@ fn equal_seeds_give_equal_datagrams() {
         network.capture.into_iter().map(|datagram| datagram.bytes).collect::<Vec<_>>()
     };
     assert!(capture_run() == capture_run());
-}
-
-#[test]
-fn only_a_recoverable_frame_on_a_quiet_or_one_way_link_is_acknowledged_at_once() {
-    let mut network = Network::new(2, 1);
-    let mut count_prompt_acks = |silence_millis, lane, size| {
-        network.run_for_millis(silence_millis);
-        let initial_count = network.get_statistics(1).bare_acks_sent;
-        network.send_frame(0, 1, lane, create_frame(0, size));
-        network.run_for_millis(12);
-        network.get_statistics(1).bare_acks_sent - initial_count
-    };
-    assert_eq!(count_prompt_acks(0, Lane::Recoverable, 3000), 1);
-    assert_eq!(count_prompt_acks(50, Lane::Recoverable, 300), 0);
-    assert_eq!(count_prompt_acks(50, Lane::Recoverable, 3000), 1);
-    assert_eq!(count_prompt_acks(1000, Lane::Data, 3000), 0);
-    assert_eq!(count_prompt_acks(1000, Lane::Recoverable, 300), 1);
 }

@@ -23,7 +23,7 @@ fn dead_neighbor_is_reported_then_abandoned_with_few_datagrams() {
     network.send_frame(0, 1, Lane::Data, create_frame(0, 2000));
     network.run_for_millis(6000);
     let delays: Vec<_> = network.list_unresponsive_times(0).iter().map(|&time| (time - start).as_millis()).collect();
-    assert_eq!(delays[..3], [250, 501, 1002]);
+    assert_eq!(delays[..3], [166, 332, 665]);
     let expected =
         TransportEvent::Undelivered { endpoint: network.nodes[1].endpoint, frames: vec![create_frame(0, 2000)] };
     assert_eq!(network.list_events(0).last(), Some(&expected));
@@ -47,7 +47,7 @@ fn link_resynchronizes_after_giving_up_in_the_middle_of_a_frame() {
 
 #[test]
 fn local_pause_does_not_make_the_neighbor_unresponsive() {
-    for pause_start in [1, 40, 240] {
+    for pause_start in [1, 40, 160] {
         let mut network = create_warm_network(2, 0);
         network.block_pair(0, 1);
         network.send_frame(0, 1, Lane::Data, "frame".into());
@@ -164,7 +164,7 @@ fn silent_neighbor_is_stalled_once_before_it_is_unresponsive() {
     let mut network = create_warm_network(2, 0);
     network.block_pair(0, 1);
     network.send_frame(0, 1, Lane::Data, "frame".into());
-    network.run_for_millis(400);
+    network.run_for_millis(300);
     let (endpoint, events) =
         (network.nodes[1].endpoint, network.nodes[0].events.iter().map(|(_, event)| event.clone()));
     assert_eq!(

@@ -5,5 +5,7 @@ mod detours;
 mod failures;
 mod introduction;
 mod network;
+mod path_mtu;
 mod rotation;
 mod security;
+mod unacknowledged;

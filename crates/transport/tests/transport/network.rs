@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use listcast_directory::{Change, ClusterSettings, Directory, DirectoryUpdate, HostId};
 use listcast_transport::{
-    ClusterSecret, Destination, Identity, MAX_DATAGRAM_SIZE, Source, Transport, TransportEvent, TransportStatistics,
+    ClusterSecret, Destination, Identity, MAX_DATAGRAM_SIZE, ReceivedFrames, Source, Transport, TransportEvent,
+    TransportStatistics,
 };
 use listcast_wire::{Endpoint, Lane, PeerIndex, Time};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -56,6 +57,8 @@ pub struct Network {
     pub delay_micros: u64,
     pub jitter_micros: u64,
     pub loss_rate: f64,
+    /// Larger datagrams are lost.
+    pub max_datagram_size: usize,
     pub duplication_rate: f64,
     /// Directions, as (from, to), in which every datagram is lost.
     pub blocked: BTreeSet<(usize, usize)>,
@@ -75,6 +78,7 @@ impl Network {
             delay_micros: 100,
             jitter_micros: 0,
             loss_rate: 0.0,
+            max_datagram_size: MAX_DATAGRAM_SIZE,
             duplication_rate: 0.0,
             blocked: BTreeSet::new(),
             capture: Vec::new(),
@@ -147,7 +151,11 @@ impl Network {
         let node = &mut self.nodes[datagram.to];
         if !node.is_paused {
             let from = get_address(datagram.from);
-            node.transport.handle_datagram(self.now, node.directory.as_ref(), from, &mut datagram.bytes);
+            let received = node.transport.handle_datagram(self.now, node.directory.as_ref(), from, &mut datagram.bytes);
+            if let Some(ReceivedFrames { source, frames }) = received {
+                let frames = frames.into_iter().map(|frame| frame.into_owned().into());
+                node.events.extend(frames.map(|frame| (self.now, TransportEvent::Frame { source, frame })));
+            }
             self.flush_node(datagram.to);
         }
     }
@@ -174,13 +182,16 @@ impl Network {
     }
 
     fn flush_node(&mut self, from: usize) {
-        let mut buffer = Vec::new();
         loop {
+            let mut buffer = Vec::new();
             let node = &mut self.nodes[from];
             node.events.extend(std::iter::from_fn(|| node.transport.poll_event()).map(|event| (self.now, event)));
             let Some(transmit) = node.transport.poll_transmit(self.now, node.directory.as_ref(), &mut buffer) else {
                 return;
             };
+            assert!(
+                buffer.len() <= listcast_transport::MAX_BATCH_DATAGRAMS * transmit.segment_size.unwrap_or(buffer.len())
+            );
             for bytes in buffer.chunks(transmit.segment_size.unwrap_or(buffer.len())) {
                 assert!(bytes.len() <= MAX_DATAGRAM_SIZE, "a datagram has {} bytes", bytes.len());
                 let to = usize::from(transmit.destination.port() - 1000);
@@ -191,7 +202,8 @@ impl Network {
 
     fn transmit_datagram(&mut self, datagram: Datagram) {
         self.capture.push(datagram.clone());
-        if self.blocked.contains(&(datagram.from, datagram.to)) || self.random.random_bool(self.loss_rate) {
+        let is_blocked = self.blocked.contains(&(datagram.from, datagram.to));
+        if is_blocked || datagram.bytes.len() > self.max_datagram_size || self.random.random_bool(self.loss_rate) {
             return;
         }
         for is_duplicate in [false, true] {

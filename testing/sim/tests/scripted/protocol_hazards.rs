@@ -20,8 +20,11 @@ fn send_during_an_unanswered_proposal_needs_the_proposed_quorum_too() -> TestRes
     let (kept, dropped) = (backups[0], backups[1]);
     let set_condition = |peer, condition| Fault::SetDiskCondition(peer, condition);
 
+    // Marking the receiver down is a proposal too, so it must precede the one that is awaited below.
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    simulation.advance_time(SECOND * 5)?;
     // The primary proposes the configuration without `dropped`, and the controllers log that without committing it.
-    apply_faults(&mut simulation, [Fault::Kill(RECEIVER), set_condition(dropped, DiskCondition::Stalled)])?;
+    apply_faults(&mut simulation, [set_condition(dropped, DiskCondition::Stalled)])?;
     save_message(&mut simulation)?;
     simulation.advance_time(SECOND)?;
     apply_faults(&mut simulation, others.iter().map(|peer| set_condition(*peer, DiskCondition::Stalled)))?;

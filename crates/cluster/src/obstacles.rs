@@ -1,0 +1,62 @@
+//! The processes that answer but cannot serve this one. They stop nothing: they are logged, named in the status, and
+//! asked again, because their operator may replace them.
+
+use listcast_directory::control::Refusal;
+use listcast_wire::Time;
+use std::fmt::Write;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// Further obstacles are ignored until one has expired, which bounds the log's rate.
+const MAX_OBSTACLE_COUNT: usize = 8;
+const OBSTACLE_LIFETIME: Duration = Duration::from_secs(60);
+
+/// Why another process cannot serve this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    /// It has another protocol version.
+    #[error(
+        "uses protocol version {remote}, and this node version {local}: stop all nodes, then start them with one release"
+    )]
+    OtherVersion {
+        /// The version of this process.
+        local: u8,
+        /// The version of the other one.
+        remote: u8,
+    },
+    /// It leads another cluster, or another history of this one.
+    #[error("refuses this node: {0}")]
+    Refused(Refusal),
+}
+
+#[derive(Default)]
+pub(crate) struct Obstacles {
+    /// Each with the time at which it was logged.
+    entries: Vec<(SocketAddr, Obstacle, Time)>,
+}
+
+impl Obstacles {
+    pub fn record_obstacle(&mut self, now: Time, address: SocketAddr, obstacle: Obstacle) {
+        self.release_expired(now);
+        if self.entries.len() < MAX_OBSTACLE_COUNT && !self.contains_address(address) {
+            tracing::error!("the peer at {address} {obstacle}");
+            self.entries.push((address, obstacle, now));
+        }
+    }
+
+    pub fn contains_address(&self, address: SocketAddr) -> bool {
+        self.entries.iter().any(|&(other, ..)| other == address)
+    }
+
+    pub fn release_expired(&mut self, now: Time) {
+        self.entries.retain(|&(.., time)| now - time < OBSTACLE_LIFETIME);
+    }
+
+    /// Appends the obstacles to `reason`, which says why the process is not ready.
+    pub fn extend_reason(&self, mut reason: String) -> String {
+        for (address, obstacle, _) in &self.entries {
+            write!(reason, "; the peer at {address} {obstacle}").expect("writing to a String cannot fail");
+        }
+        reason
+    }
+}

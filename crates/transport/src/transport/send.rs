@@ -1,0 +1,127 @@
+//! Accepts frames, and decides whether each is staged or queued on a link.
+
+use super::Transport;
+use crate::detour::Path;
+use crate::neighbor_table::NeighborId;
+use crate::staging::Content;
+use crate::{Destination, MAX_FRAME_SIZE, QueueFull, Source};
+use bytes::Bytes;
+use listcast_directory::Directory;
+use listcast_wire::{Lane, Time};
+use std::time::Duration;
+
+/// A neighbor whose link has been unused for this long is unlikely to send a frame that could carry the acknowledgment of
+/// a recoverable one. It acknowledges at once, which saves it a wake-up.
+const QUIET_LINK_DURATION: Duration = Duration::from_millis(50);
+
+impl Transport {
+    /// Queues `frame`.
+    ///
+    /// A reliable frame to an endpoint that is not in `directory`, or that is sent before
+    /// [`Self::set_local_endpoint`], is reported as undelivered at once. A frame to a peer that is marked down is
+    /// retransmitted only while that peer is heard from. A frame to this process itself is delivered locally.
+    pub fn send_frame(
+        &mut self,
+        now: Time,
+        directory: Option<&Directory>,
+        destination: Destination,
+        lane: Lane,
+        frame: Bytes,
+    ) -> Result<(), QueueFull> {
+        self.send_content(now, directory, destination, lane, Content::Shared(frame))
+    }
+
+    /// Like [`Self::send_frame`], for the bytes that `encode_frame` appends to its argument. An unacknowledged frame
+    /// then needs no allocation.
+    pub fn write_frame(
+        &mut self,
+        now: Time,
+        directory: Option<&Directory>,
+        destination: Destination,
+        lane: Lane,
+        encode_frame: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<(), QueueFull> {
+        let start = self.staging.buffer.len();
+        encode_frame(&mut self.staging.buffer);
+        self.send_content(now, directory, destination, lane, Content::Encoded(start..self.staging.buffer.len()))
+    }
+
+    fn send_content(
+        &mut self,
+        now: Time,
+        directory: Option<&Directory>,
+        destination: Destination,
+        lane: Lane,
+        content: Content,
+    ) -> Result<(), QueueFull> {
+        let neighbor = match destination {
+            Destination::Admitted(endpoint) if self.protector.local == Some(endpoint) => None,
+            Destination::Admitted(endpoint) => self.find_or_insert_admitted(directory, endpoint),
+            Destination::Address(address) => self.use_introduced_neighbor(now, address, lane),
+        };
+        let result = match neighbor {
+            Some(id) if self.try_reserve_staging(now, id, lane, content.len()) => {
+                self.staging.push_frame(id, &mut self.neighbors[id].staging, content);
+                Ok(())
+            }
+            _ => {
+                let frame = self.staging.take_bytes(content);
+                self.queue_frame(now, destination, neighbor, lane, frame)
+            }
+        };
+        match result {
+            Ok(()) => self.statistics.frames_sent += 1,
+            Err(QueueFull) => self.statistics.frames_refused += 1,
+        }
+        result
+    }
+
+    /// Returns whether a frame of `size` bytes goes unacknowledged.
+    fn try_reserve_staging(&mut self, now: Time, id: NeighborId, lane: Lane, size: usize) -> bool {
+        let neighbor = &mut self.neighbors[id];
+        // Only acknowledgments show that a detour still works. And a frame must not overtake those that are queued.
+        let needs_link = neighbor
+            .link
+            .as_ref()
+            .is_some_and(|link| link.path.current != Path::Direct || link.sender.queue.has_frames_in_lane(Lane::Data));
+        let is_eligible =
+            lane == Lane::Unreliable || (lane == Lane::Recoverable && !needs_link && !self.loss.is_lossy(now));
+        is_eligible && self.staging.try_reserve(now, &mut neighbor.staging, size)
+    }
+
+    fn queue_frame(
+        &mut self,
+        now: Time,
+        destination: Destination,
+        neighbor: Option<NeighborId>,
+        lane: Lane,
+        frame: Bytes,
+    ) -> Result<(), QueueFull> {
+        match (neighbor, destination) {
+            _ if frame.len() > MAX_FRAME_SIZE => return Err(QueueFull),
+            (Some(id), _) => self.push_frame(now, id, lane, frame)?,
+            (None, Destination::Admitted(endpoint)) if self.protector.local == Some(endpoint) => {
+                self.deliver_locally(Source::Admitted { endpoint }, frame);
+            }
+            (None, Destination::Admitted(endpoint)) => self.report_undelivered(Some(endpoint), vec![(lane, frame)]),
+            (None, Destination::Address(address)) => {
+                if self.dialer.push_frame(now, address, lane, frame, &mut self.queued_bytes)? {
+                    self.send_hello(now, address, None);
+                }
+            }
+        }
+        self.neighbors.evict_idle_links(now, &mut self.reassembly);
+        Ok(())
+    }
+
+    pub(super) fn push_frame(&mut self, now: Time, id: NeighborId, lane: Lane, frame: Bytes) -> Result<(), QueueFull> {
+        let is_quiet =
+            self.neighbors[id].link.as_ref().is_none_or(|link| now - link.last_used_at >= QUIET_LINK_DURATION);
+        let link = self.neighbors.open_link(now, id);
+        link.sender.is_ack_urgent |= lane == Lane::Recoverable && is_quiet;
+        self.statistics.recoverable_frames_acknowledged += u64::from(lane == Lane::Recoverable);
+        let result = link.sender.queue.push_frame(lane, frame, &mut self.queued_bytes);
+        self.neighbors.reschedule_link(now, id);
+        result
+    }
+}

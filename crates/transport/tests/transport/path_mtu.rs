@@ -1,0 +1,56 @@
+//! Paths that silently drop large datagrams.
+
+use crate::network::{Network, create_frame, get_address};
+use listcast_transport::{BASE_DATAGRAM_SIZE, Destination};
+use listcast_wire::Lane;
+
+/// The UDP payload at an MTU of 1,280 over IPv6.
+const SMALLEST_PATH_SIZE: usize = 1280 - 40 - 8;
+
+fn count_large_datagrams(network: &Network) -> usize {
+    network.capture.iter().filter(|datagram| datagram.bytes.len() > BASE_DATAGRAM_SIZE).count()
+}
+
+#[test]
+fn every_lane_works_without_retransmission_at_the_smallest_mtu() {
+    let mut network = Network::new(2, 0);
+    network.max_datagram_size = SMALLEST_PATH_SIZE;
+    for destination in [Destination::Admitted(network.nodes[1].endpoint), Destination::Address(get_address(1))] {
+        for (lane, size) in
+            [(Lane::Bulk, 4 << 20), (Lane::Control, 2000), (Lane::Recoverable, 2000), (Lane::Unreliable, 2000)]
+        {
+            network.nodes[1].events.clear();
+            network.send_to(0, destination, lane, create_frame(0, size));
+            network.run_for_millis(300);
+            assert!(network.list_frames(1) == [create_frame(0, size)], "{destination:?}, {lane:?}");
+        }
+    }
+    assert_eq!((network.get_statistics(0).retransmissions, network.get_statistics(1).datagrams_lost), (0, 0));
+    assert!(count_large_datagrams(&network) <= 16);
+}
+
+#[test]
+fn detour_works_at_the_smallest_mtu() {
+    let mut network = Network::new(3, 0);
+    network.max_datagram_size = SMALLEST_PATH_SIZE;
+    network.block_pair(0, 1);
+    for lane in [Lane::Data, Lane::Recoverable, Lane::Unreliable] {
+        network.send_frame(0, 1, lane, create_frame(0, 30_000));
+        network.run_for_millis(1000);
+    }
+    assert!(network.list_frames(1) == vec![create_frame(0, 30_000); 3]);
+}
+
+#[test]
+fn busy_link_uses_large_datagrams_and_survives_a_falling_mtu() {
+    let mut network = Network::new(2, 0);
+    network.delay_micros = 5000;
+    network.send_frame(0, 1, Lane::Bulk, create_frame(0, 8 << 20));
+    network.run_for_millis(70);
+    assert!(count_large_datagrams(&network) > 1000 && network.list_frames(1).is_empty());
+    network.max_datagram_size = SMALLEST_PATH_SIZE;
+    network.run_for_millis(1000);
+    assert!(network.list_frames(1) == [create_frame(0, 8 << 20)]);
+    assert_eq!(network.list_events(0), []);
+    network.assert_quiescent();
+}

@@ -1,0 +1,132 @@
+//! The unacknowledged lanes, and their acknowledgments under loss.
+
+use crate::network::{Network, create_frame};
+use bytes::Bytes;
+use listcast_transport::Destination;
+use listcast_wire::Lane;
+use std::time::Duration;
+
+/// Sends one small frame each way between nodes 0 and 1 in every millisecond.
+fn exchange_frames(network: &mut Network, millis: u64) {
+    for _ in 0..millis {
+        network.send_frame(0, 1, Lane::Recoverable, "request".into());
+        network.send_frame(1, 0, Lane::Recoverable, "reply".into());
+        network.run_for_millis(1);
+    }
+}
+
+fn is_frame_acknowledged(network: &mut Network, from: usize, to: usize) -> bool {
+    let initial_count = network.get_statistics(from).recoverable_frames_acknowledged;
+    network.send_frame(from, to, Lane::Recoverable, "frame".into());
+    network.run_for_millis(1);
+    network.get_statistics(from).recoverable_frames_acknowledged > initial_count
+}
+
+#[test]
+fn frames_of_every_size_need_no_ack_link_or_timer() {
+    let mut network = Network::new(2, 0);
+    let expected: Vec<Bytes> = (0..5000).map(|size| create_frame(size as u64, size)).collect();
+    for pair in expected.chunks(2) {
+        let (to, node) = (Destination::Admitted(network.nodes[1].endpoint), &mut network.nodes[0]);
+        let encode_frame = |buffer: &mut Vec<u8>| buffer.extend_from_slice(&pair[0]);
+        node.transport.write_frame(network.now, node.directory.as_ref(), to, Lane::Recoverable, encode_frame).unwrap();
+        network.send_frame(0, 1, Lane::Recoverable, pair[1].clone());
+        network.run_for_millis(0);
+        network.assert_quiescent();
+        network.run_for_millis(10);
+    }
+    assert!(network.list_frames(1) == expected);
+    assert_eq!([0, 1].map(|node| network.get_statistics(node).link_count), [0, 0]);
+    assert_eq!(network.get_statistics(1).datagrams_sent, 0);
+}
+
+#[test]
+fn small_frames_share_a_datagram_and_the_largest_message_takes_four() {
+    for (frame_count, size, expected_count) in [(5, 200, 1), (1, 4096 + 400, 4)] {
+        let mut network = Network::new(2, 0);
+        (0..frame_count).for_each(|seed| network.send_frame(0, 1, Lane::Recoverable, create_frame(seed, size)));
+        network.run_for_millis(100);
+        assert_eq!(network.capture.len(), expected_count);
+    }
+}
+
+#[test]
+fn burst_to_one_neighbor_is_congestion_controlled_and_keeps_its_order() {
+    let mut network = Network::new(2, 0);
+    let expected: Vec<Bytes> = (0..1000).map(|seed| create_frame(seed, 10 + seed as usize % 2 * 3000)).collect();
+    expected.iter().for_each(|frame| network.send_frame(0, 1, Lane::Recoverable, frame.clone()));
+    network.run_for_millis(0);
+    assert!(network.get_statistics(0).bytes_sent < 80_000);
+    network.run_for_millis(100);
+    assert!(network.list_frames(1) == expected);
+}
+
+#[test]
+fn distance_reordering_and_an_outage_do_not_count_as_loss() {
+    let mut network = Network::new(2, 0);
+    (network.delay_micros, network.jitter_micros, network.duplication_rate) = (400_000, 60_000, 0.1);
+    exchange_frames(&mut network, 5000);
+    network.block_pair(0, 1);
+    exchange_frames(&mut network, 500);
+    network.blocked.clear();
+    exchange_frames(&mut network, 5000);
+    assert_eq!([0, 1].map(|node| network.get_statistics(node).recoverable_frames_acknowledged), [0, 0]);
+}
+
+#[test]
+fn loss_is_measured_within_two_seconds_and_forgotten_after_it_ends() {
+    for seed in 0..10 {
+        let mut network = Network::new(2, seed);
+        exchange_frames(&mut network, 1000);
+        network.loss_rate = 0.01;
+        exchange_frames(&mut network, 2000);
+        network.run_for_millis(200);
+        network.nodes[1].events.clear();
+        exchange_frames(&mut network, 2000);
+        network.run_for_millis(200);
+        assert_eq!(network.list_frames(1).len(), 2000, "seed {seed}");
+        network.loss_rate = 0.0;
+        exchange_frames(&mut network, 11_000);
+        assert!(!is_frame_acknowledged(&mut network, 0, 1), "seed {seed}");
+    }
+}
+
+#[test]
+fn loss_signal_follows_a_frame_for_a_bounded_number_of_hops() {
+    let mut network = Network::new(12, 0);
+    network.loss_rate = 0.05;
+    exchange_frames(&mut network, 1000);
+    network.loss_rate = 0.0;
+    let acknowledged_hops: Vec<_> =
+        (1..11).filter(|&from| is_frame_acknowledged(&mut network, from, from + 1)).collect();
+    assert_eq!(acknowledged_hops, [1, 2, 3, 4, 5, 6, 7, 8]);
+    assert_eq!(network.get_statistics(9).bare_acks_sent, 1, "a quiet link acknowledges without delay");
+    network.run_for_millis(100);
+    assert!(!is_frame_acknowledged(&mut network, 2, 3));
+}
+
+#[test]
+fn answers_measure_the_round_trip_and_distance_is_no_queueing_delay() {
+    let mut network = Network::new(2, 0);
+    network.delay_micros = 80_000;
+    exchange_frames(&mut network, 1000);
+    let conditions = *network.nodes[0].transport.poll_conditions().unwrap();
+    assert_eq!(conditions.get_round_trip(Default::default()).smoothed_time(), Duration::from_millis(160));
+    assert_eq!(conditions.queueing_delay, Duration::ZERO);
+    network.delay_micros = 300_000;
+    exchange_frames(&mut network, 1000);
+    assert!(network.nodes[0].transport.poll_conditions().unwrap().queueing_delay > Duration::from_millis(200));
+}
+
+#[test]
+fn pair_mac_is_valid_for_one_sender_receiver_and_content() {
+    let mut network = Network::new(3, 0);
+    let endpoints = [0, 1, 2].map(|node| network.nodes[node].endpoint);
+    let mac = network.nodes[0].transport.compute_pair_mac(&network.directory, endpoints[1], b"report").unwrap();
+    let results = [(0, 1, "report"), (0, 1, "other"), (2, 1, "report"), (0, 2, "report"), (1, 0, "report")].map(
+        |(from, to, text)| {
+            network.nodes[to].transport.verify_pair_mac(&network.directory, endpoints[from], text.as_bytes(), &mac)
+        },
+    );
+    assert_eq!(results, [true, false, false, false, false]);
+}
