@@ -17,13 +17,13 @@ impl Scratch {
         let root = get_repository_root();
         let directory = root.join("target/mutants");
         fs::create_dir_all(&directory)?;
-        for name in ["Cargo.lock", "crates"] {
+        for name in ["Cargo.lock", "crates", "testing", "bench"] {
             copy_tree(&root.join(name), &directory.join(name)).with_context(|| format!("cannot copy {name}"))?;
         }
-        // The workspace members outside `crates` are not copied.
+        // The examples and the SDK are not copied.
         let manifest = fs::read_to_string(root.join("Cargo.toml"))?;
         let mut manifest: toml::Value = toml::from_str(&manifest)?;
-        manifest["workspace"]["members"] = vec!["crates/*"].into();
+        manifest["workspace"]["members"] = vec!["crates/*", "testing/*", "bench/*"].into();
         fs::write(directory.join("Cargo.toml"), toml::to_string(&manifest)?)?;
         Ok(Self { directory, job_count })
     }
