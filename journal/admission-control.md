@@ -7,7 +7,36 @@ filled, it missed pings, it was marked down, and every group of every sender ret
 so only a call that never left its node can be refused. A failover, a distant shard and a pipelining client also cause
 long waits, and must not be refused.
 
-## Options
+## Explicit credit
+
+The designs further down inferred overload at the sender, from latency. They grew to a window with 11 constants, a second limit with 8,
+and a primary that signalled overload by adding 400 ms of delay. They took distance for overload, and refused a node's other
+groups during a flood on one. They are replaced by one rule (`crates/group/src/credit.rs`): **the primary measures the time that its
+own calls wait for their commit, and puts one window into every reply.** A sender obeys it, shares it among its groups in turn, and refuses
+only what has waited 500 ms for a shard that says that it is overloaded.
+
+- The sample is the newest committed call, so the stall of a failover or of a backup's replacement lowers nothing.
+- A pipeline gets 32 KiB to 1 MiB, whatever keeps the commit latency within twice its base. It is never refused for that.
+- Only a standing queue of 250 ms takes the window lower. Under one call it becomes a pause, which is what slows senders with one call each.
+
+Simulated, in `crates/member/src/calls/tests.rs`: a shard of 1,000 calls/s is offered twice that. A repeated call costs it as much as a new one. Each row adds to the
+one before, and gives the sends saved of those submitted in 10 s, and the longest wait in ms.
+
+| Step | 256 senders | 1,000 senders |
+|---|---|---|
+| The window follows the ratio of the latencies | 8,271; 5,654 | not run |
+| At the onset it falls to the senders' mean use | 8,849; 2,953 | not run |
+| No early repeats while replies report overload | 9,045; 2,452 | 5,299; 7,109 |
+| A timeout repeats one call, then three, then seven | 9,099; 3,125 | not run |
+| The window recovers at the pace of the target, not of the short latency | 9,832; 1,251 | 7,255; 4,303 |
+| The pause grows with the queue; waiting calls are refused during it | 9,914; 1,037 | 6,547; 1,991 |
+| **The gain falls with the loop's delay** | 10,007; 766 | 7,255; 2,300 |
+
+The wrong guess was that the window alone decides. Most of the early loss was calls that were repeated while their replies were only queued.
+With 1,000 senders of two calls a second each, the aim of 90% is missed: feedback takes a second, and the queue still oscillates. A sender
+that has no recent reply is not slowed at all, so a primary that only such senders overload has to be split.
+
+## Options without credit
 
 Measured with 256 nodes on 16 cores, one run each. About 65,000 sends/s are the most that the cluster acknowledges.
 
@@ -64,7 +93,7 @@ The table has 300 nodes on two cores, one run each. The machine was shared, and 
 No single one of the four is necessary. The small buffer was dropped: it loses unacknowledged deliveries too, and the run
 without it had the highest goodput.
 
-## Results
+## Results without credit
 
 Measured without link-time optimization, alternately, beside a load average of 100 to 450.
 
@@ -94,7 +123,7 @@ listcast bench --nodes 300 --groups 6000 --nodes-per-host 30 --node-cpus 0-1 --d
 | Acknowledged in the two phases afterwards | 20%; 40% | 90%; 100% |
 | Deliveries still missing 15 s after the load | 11,673 | 0 |
 
-## What remains
+## What remained
 
 - Accepted sends still wait for seconds at a sudden step to twice the capacity, and refusals last about 1 s longer than the overload.
 - The limit on all calls needs several late shards. One starved primary among thousands is bounded only by its redirects.

@@ -1,5 +1,6 @@
 //! Group operations, their results, subscription events, and the protocol between members and shards.
 
+pub mod credit;
 mod error;
 mod event;
 mod limits;

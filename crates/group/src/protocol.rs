@@ -1,5 +1,6 @@
 //! The messages between members and shard primaries. Each may be lost, repeated or reordered.
 
+use crate::credit::Credit;
 use crate::{ErrorCode, GroupName, Operation, Response, Sequence, SessionTag};
 use bytes::Bytes;
 use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, PeerId};
@@ -200,6 +201,8 @@ pub enum ToMember {
         result: Result<Response, ErrorCode>,
         /// The live members that the caller must multicast a newly saved message to.
         destinations: Option<DestinationSet>,
+        /// What the caller may have in flight to this shard.
+        credit: Credit,
     },
     /// The receiver should repeat its unanswered calls and fetches for `group` after a backoff.
     Redirect {

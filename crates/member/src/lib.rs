@@ -8,9 +8,7 @@
 //!   delivered, was reported in a gap, was acknowledged earlier, or was not owed.
 
 mod ack_queue;
-mod admission;
 mod calls;
-mod congestion;
 mod digests;
 mod fetch_queue;
 mod holes;

@@ -120,12 +120,12 @@ impl Member {
     /// Handles a message from a shard.
     pub fn handle_shard_message(&mut self, context: &Context, from: Endpoint, message: ToMember) {
         match message {
-            ToMember::Reply { counter, result, destinations } => {
+            ToMember::Reply { counter, result, destinations, credit } => {
                 let acked = if let Ok(Response::Acked { sequence }) = result { Some(sequence) } else { None };
                 let is_invalid = matches!(result, Err(ErrorCode::InvalidRequest));
                 // The fan-out waits for this version, and few peers besides the primary have it until it is spread.
                 self.require_directory(context, from, destinations.as_ref().map_or(0, DestinationSet::version));
-                let group = self.calls.handle_reply(context, &mut self.outbox, counter, result, destinations);
+                let group = self.calls.handle_reply(context, &mut self.outbox, counter, result, destinations, credit);
                 match (group, acked) {
                     (Some(group), Some(sequence)) => self.inbox.record_replicated_ack(context, group, sequence),
                     (Some(group), None) if is_invalid => self.inbox.discard_unverified_ack(&group),
@@ -165,7 +165,7 @@ impl Member {
     /// Redirects the calls whose primary has changed.
     pub fn handle_directory_update(&mut self, context: &Context, update: &DirectoryUpdate) {
         self.outbox.remove_stale_hints(context, update);
-        self.calls.reroute_calls(context, &mut self.outbox, update);
+        self.calls.reroute_calls(context, &mut self.outbox);
     }
 
     /// Runs due timers and the work that earlier inputs have made possible.

@@ -2,13 +2,13 @@
 
 use listcast_directory::testing::create_admission;
 use listcast_directory::{Change, ClusterSettings, Context, Directory, ShardId};
+use listcast_group::credit::Credit;
 use listcast_group::protocol::{
     Audit, Broadcast, Call, GroupStatus, Interval, Message, SizeClass, ToMember, ToShard, hash_membership,
 };
-use listcast_group::{Event, GroupName, Operation, Outcome, Request, Response, Sequence, SubscribeOptions};
+use listcast_group::{Event, GroupName, Operation, Request, Response, Sequence, SubscribeOptions};
 use listcast_member::{Member, MemberOutput};
 use listcast_wire::{DestinationSet, Endpoint, PeerId, PeerIndex, Time};
-use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 const PRIMARY: Endpoint = Endpoint { index: PeerIndex(0), incarnation: 1 };
@@ -58,11 +58,6 @@ impl Harness {
     fn submit_send(&mut self) {
         let operation = Operation::Send { payload: PAYLOAD[..].into(), idempotency_key: None };
         self.call_member(|member, context| member.submit_request(context, 0, Request::new(get_group(0), operation)));
-    }
-
-    fn acknowledge_send(&mut self, counter: u64) {
-        let result = Ok(Response::Sent { sequence: counter });
-        self.deliver_message(ToMember::Reply { counter, result, destinations: None });
     }
 
     fn take_shard_messages(&mut self) -> Vec<ToShard> {
@@ -123,87 +118,6 @@ fn slow_reader_with_many_backlogs_buffers_a_bounded_size_and_receives_everything
 }
 
 #[test]
-fn call_whose_reply_was_lost_is_repeated_while_later_calls_are_answered() {
-    let mut harness = Harness::new();
-    harness.submit_send();
-    harness.take_calls();
-    for counter in 2..30 {
-        harness.submit_send();
-        harness.acknowledge_send(counter);
-        harness.advance_time(Duration::from_millis(100));
-    }
-    assert!(harness.take_calls().iter().any(|call| call.counter == 1));
-}
-
-#[test]
-fn long_pipeline_is_transmitted_in_order_and_a_redirect_repeats_a_bounded_part() {
-    const CALL_COUNT: u64 = 5000;
-    let mut harness = Harness::new();
-    (0..CALL_COUNT).for_each(|_| harness.submit_send());
-    harness.take_calls();
-    harness.deliver_message(ToMember::Redirect { group: get_group(0), primary: Some(PRIMARY), directory_version: 1 });
-    harness.advance_time(Duration::from_millis(10));
-    let mut calls = harness.take_calls();
-    assert!(calls.len() * PAYLOAD.len() <= 2 << 20, "{} calls were repeated", calls.len());
-    for counter in 1..=CALL_COUNT {
-        harness.acknowledge_send(counter);
-        calls.extend(harness.take_calls());
-    }
-    let expected = (1..=CALL_COUNT).map(|counter| (counter, (counter > 1).then(|| counter - 1)));
-    assert!(calls.iter().map(|call| (call.counter, call.previous)).eq(expected));
-}
-
-#[test]
-fn overload_from_a_caller_with_bounded_concurrency_ends_in_refusals_and_keeps_the_goodput() {
-    const CONCURRENCY_LIMIT: usize = 512;
-    const SERVICE_INTERVAL_MS: u64 = 20;
-    let (mut harness, mut shard_queue) = (Harness::new(), VecDeque::new());
-    let (mut unresolved_count, mut acknowledged_count, mut unknown_count) = (0, 0, 0);
-    for time_ms in 0..30_000 {
-        if time_ms % 4 == 0 && unresolved_count < CONCURRENCY_LIMIT {
-            let operation = Operation::Send { payload: PAYLOAD[..8].into(), idempotency_key: None };
-            let request = Request { timeout: Duration::from_secs(2), ..Request::new(get_group(0), operation) };
-            harness.call_member(|member, context| member.submit_request(context, 0, request));
-            unresolved_count += 1;
-        }
-        for call in harness.take_calls() {
-            if shard_queue.back().is_none_or(|&last| last < call.counter) {
-                shard_queue.push_back(call.counter);
-            }
-        }
-        if let Some(counter) = shard_queue.pop_front_if(|_| time_ms % SERVICE_INTERVAL_MS == 0) {
-            harness.acknowledge_send(counter);
-        }
-        while let Some((_, result)) = harness.member.poll_completion() {
-            unresolved_count -= 1;
-            // The first window is sent before any reply has shown the shard's speed.
-            if time_ms >= 10_000 {
-                acknowledged_count += u64::from(result.is_ok());
-                unknown_count += u64::from(result.is_err_and(|error| error.outcome == Outcome::Unknown));
-            }
-        }
-        harness.advance_time(Duration::from_millis(1));
-    }
-    assert_eq!(unknown_count, 0);
-    assert!(acknowledged_count >= 18_000 / SERVICE_INTERVAL_MS, "{acknowledged_count} sends were acknowledged");
-}
-
-#[test]
-fn timeouts_do_not_release_more_calls_to_a_silent_shard() {
-    let mut harness = Harness::new();
-    let mut transmitted_counters = BTreeSet::new();
-    for time_ms in (0..20_000).step_by(10) {
-        let operation = Operation::Send { payload: PAYLOAD[..8].into(), idempotency_key: None };
-        let request = Request { timeout: Duration::from_secs(2), ..Request::new(get_group(0), operation) };
-        harness.call_member(|member, context| member.submit_request(context, 0, request));
-        let calls = harness.take_calls();
-        transmitted_counters.extend(calls.iter().filter(|_| time_ms >= 10_000).map(|call| call.counter));
-        harness.advance_time(Duration::from_millis(10));
-    }
-    assert!((1..100).contains(&transmitted_counters.len()), "{} of 1,000 calls", transmitted_counters.len());
-}
-
-#[test]
 fn unanswered_fetch_is_repeated_with_backoff() {
     let mut harness = Harness::new();
     harness.deliver_message(ToMember::Statuses(vec![create_status(get_group(0), 1, 5000, &[Interval::open(1, 1)])]));
@@ -258,7 +172,7 @@ fn acks_that_precede_their_statuses_cause_few_calls_and_are_all_replicated() {
     assert!(ack_calls.len() < 1000, "{} acks became calls", ack_calls.len());
     for &Call { counter, .. } in &ack_calls {
         let result = Ok(Response::Acked { sequence: 1 });
-        harness.deliver_message(ToMember::Reply { counter, result, destinations: None });
+        harness.deliver_message(ToMember::Reply { counter, result, destinations: None, credit: Credit::INITIAL });
     }
     harness.advance_time(Duration::from_secs(5));
     let count_reports = |message| if let ToShard::Report(reports) = message { reports.len() } else { 0 };
@@ -300,7 +214,12 @@ fn sender_asks_the_primary_for_the_directory_that_its_destinations_need() {
     let mut harness = Harness::new();
     harness.submit_send();
     let (counter, destinations) = (harness.take_calls()[0].counter, Some(DestinationSet::new(5, vec![PeerIndex(7)])));
-    harness.deliver_message(ToMember::Reply { counter, result: Ok(Response::Sent { sequence: 1 }), destinations });
+    harness.deliver_message(ToMember::Reply {
+        counter,
+        result: Ok(Response::Sent { sequence: 1 }),
+        destinations,
+        credit: Credit::INITIAL,
+    });
     assert_eq!(harness.member.poll_needed_directory(), Some((PRIMARY, 5)));
 }
 

@@ -235,7 +235,7 @@ impl Replica {
             Role::Primary(primary) => {
                 let is_waiting = primary.flush(context, environment, &mut self.copy);
                 if let Some(service) = &mut self.service {
-                    service.handle_commit(environment, primary.get_commit_index());
+                    service.handle_commit(context.now, environment, primary.get_commit_index());
                 }
                 is_waiting
             }

@@ -55,8 +55,9 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
         (Operation::Delete, ErrorCode::Forbidden),
     ];
     for ((operation, code), counter) in attempts.into_iter().zip(1..) {
-        let expected = ToMember::Reply { counter, result: Err(code), destinations: None };
-        assert_eq!(ask_shard(&mut harness, index, true, create_call(counter, operation)), Some(expected));
+        let answer = ask_shard(&mut harness, index, true, create_call(counter, operation));
+        let Some(ToMember::Reply { credit, .. }) = answer else { panic!("unexpected answer {answer:?}") };
+        assert_eq!(answer, Some(ToMember::Reply { counter, result: Err(code), destinations: None, credit }));
     }
     let report = CursorReport { group: get_group_name(), cursor: 1, confirmed_leave_index: 0, is_progressing: true };
     ask_shard(&mut harness, index, true, ToShard::Report(vec![report]));

@@ -5,6 +5,7 @@ use crate::outbox::{MulticastSource, ShardOutput};
 use crate::state::call_history::Admission;
 use crate::state::entry::{CallEntry, Entry, Verdict};
 use crate::state::group::Group;
+use listcast_group::credit::Credit;
 use listcast_group::protocol::{Broadcast, Call, Message, SizeClass, ToMember};
 use listcast_group::{
     ErrorCode, GroupInfo, GroupName, MAX_GROUP_MEMBERS, MAX_PAGE_MEMBERS, MemberInfo, MemberPage, Operation, Response,
@@ -183,7 +184,12 @@ impl Server<'_> {
             _ => {}
         }
         let result = verdict.and_then(|sequence| self.create_response(&name, &operation, sequence));
-        self.hold_answer(from, Lane::Recoverable, name, ToMember::Reply { counter, result, destinations });
+        self.hold_answer(
+            from,
+            Lane::Recoverable,
+            name,
+            ToMember::Reply { counter, result, destinations, credit: Credit::INITIAL },
+        );
         Ok(())
     }
 

@@ -17,6 +17,7 @@ use crate::primary::LogHandle;
 use crate::state::copy::ShardCopy;
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::GroupName;
+use listcast_group::credit::CreditController;
 use listcast_group::protocol::ToShard;
 use listcast_storage::StorageError;
 use listcast_wire::{Endpoint, PeerId, Time};
@@ -31,6 +32,7 @@ pub(crate) struct Service {
     held_message_bytes: usize,
     /// The number of destinations in `held_outputs`.
     held_destination_count: usize,
+    credit: CreditController,
     watches: notify::Watches,
     audits: audit::Audits,
     pushes: push::PushQueue,

@@ -6,7 +6,7 @@ use crate::state::entry::Entry;
 use listcast_directory::Context;
 use listcast_group::GroupName;
 use listcast_group::protocol::{Message, ToMember};
-use listcast_wire::{Endpoint, Lane};
+use listcast_wire::{Endpoint, Lane, Time};
 
 /// Past any of these bounds, members are told to try again.
 const MAX_UNCOMMITTED_BYTES: u64 = 4 << 20;
@@ -21,11 +21,15 @@ fn get_fetched_bytes(output: &ShardOutput) -> usize {
 }
 
 impl Service {
-    /// Sends the outputs that have waited for an index up to `commit_index`.
-    pub fn handle_commit(&mut self, environment: &mut Environment, commit_index: u64) {
-        while let Some((_, output, _)) = self.held_outputs.pop_front_if(|held| held.0 <= commit_index) {
+    /// Sends the outputs that have waited for an index up to `commit_index`. Each reply gets the present credit.
+    pub fn handle_commit(&mut self, now: Time, environment: &mut Environment, commit_index: u64) {
+        self.credit.handle_commit(now, commit_index);
+        while let Some((_, mut output, _)) = self.held_outputs.pop_front_if(|held| held.0 <= commit_index) {
             self.held_message_bytes -= get_fetched_bytes(&output);
             self.held_destination_count -= output.count_destinations();
+            if let ShardOutput::ToMember { message: ToMember::Reply { credit, .. }, .. } = &mut output {
+                *credit = self.credit.get_credit();
+            }
             environment.outputs.push_back(output);
         }
         if self.held_outputs.is_empty() {
@@ -66,6 +70,9 @@ impl Server<'_> {
     /// Sends `output` once the state that it was derived from is committed.
     pub(super) fn hold_output(&mut self, output: ShardOutput, redirected_group: Option<GroupName>) {
         self.log.request_commit(self.context.now);
+        if let ShardOutput::ToMember { to, message: ToMember::Reply { .. }, .. } = output {
+            self.service.credit.record_call(self.context.now, to.index, self.log.get_last_index());
+        }
         self.service.held_message_bytes += get_fetched_bytes(&output);
         self.service.held_destination_count += output.count_destinations();
         self.service.held_outputs.push_back((self.log.get_last_index(), output, redirected_group));

@@ -1,0 +1,146 @@
+//! Explicit flow control of calls: the credit that a primary grants, and the rule by which it does.
+//!
+//! A primary grants every sender the same credit and keeps nothing per sender. It measures only its own queue: the time
+//! that a call waits for its commit. A sender never infers overload from latency. See `journal/admission-control.md`.
+
+use listcast_wire::{PeerIndex, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// What a call costs of a window, beyond its payload or member list.
+pub const CALL_OVERHEAD_BYTES: usize = 256;
+const INITIAL_WINDOW_BYTES: f32 = Credit::INITIAL.window_bytes as f32;
+const MAX_WINDOW_BYTES: f32 = (1 << 20) as f32;
+/// A window under [`CALL_OVERHEAD_BYTES`] is one call and then a pause.
+const MIN_WINDOW_BYTES: f32 = CALL_OVERHEAD_BYTES as f32 / 8.0;
+/// Pipelines may raise the commit latency to twice its base plus this, so that they barely delay other groups.
+const PIPELINE_DELAY: Duration = Duration::from_millis(4);
+/// A standing queue of this length is overload, and takes the window under the initial one.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(250);
+const MAX_PAUSE: Duration = Duration::from_secs(4);
+/// The commit latency of a call behind at most this many others is distance or disk time, not queueing.
+const SHORT_QUEUE_CALL_COUNT: usize = 8;
+
+/// What one sender may have in flight to one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit {
+    /// The sender transmits a call while its unanswered ones cost less than this.
+    pub window_bytes: u32,
+    /// If the shard is overloaded, the time in milliseconds for which the sender transmits no new load. A sender refuses
+    /// the calls that wait for such credit too long.
+    pub overload_pause_millis: Option<u16>,
+}
+
+impl Credit {
+    /// The credit of a sender that has no recent reply.
+    pub const INITIAL: Self = Self { window_bytes: 32 << 10, overload_pause_millis: None };
+}
+
+#[derive(Debug)]
+struct UncommittedCall {
+    log_index: u64,
+    time: Time,
+    sender: PeerIndex,
+    is_queue_short: bool,
+}
+
+/// Computes the credit of one primary.
+#[derive(Debug)]
+pub struct CreditController {
+    window_bytes: f32,
+    uncommitted: VecDeque<UncommittedCall>,
+    /// The commit latency without a queue.
+    idle_latency: Duration,
+    /// The commit latency without pipelines.
+    base_latency: Duration,
+    latest_latency: Duration,
+    update_time: Time,
+    usage_sample_time: Time,
+}
+
+impl Default for CreditController {
+    fn default() -> Self {
+        Self {
+            window_bytes: INITIAL_WINDOW_BYTES,
+            uncommitted: VecDeque::new(),
+            idle_latency: Duration::MAX,
+            base_latency: Duration::MAX,
+            latest_latency: Duration::ZERO,
+            update_time: Time::default(),
+            usage_sample_time: Time::default(),
+        }
+    }
+}
+
+/// Lowers `minimum` to `sample` at once, and raises it slowly if the sample `is_representative`.
+fn track_minimum(minimum: &mut Duration, sample: Duration, is_representative: bool) {
+    *minimum = sample.min(*minimum);
+    if is_representative {
+        *minimum += (sample - *minimum) / 16;
+    }
+}
+
+impl CreditController {
+    /// Records a call whose reply waits for the commit of `log_index`.
+    pub fn record_call(&mut self, now: Time, sender: PeerIndex, log_index: u64) {
+        let is_queue_short = self.uncommitted.len() < SHORT_QUEUE_CALL_COUNT;
+        self.uncommitted.push_back(UncommittedCall { log_index, time: now, sender, is_queue_short });
+    }
+
+    /// Adapts the window to the latency of the newest committed call. After a stall, such as the replacement of a backup,
+    /// that latency is short: only a standing queue lowers the credit.
+    pub fn handle_commit(&mut self, now: Time, commit_index: u64) {
+        let committed_count = self.uncommitted.iter().take_while(|call| call.log_index <= commit_index).count();
+        let Some(newest) = committed_count.checked_sub(1).map(|index| &self.uncommitted[index]) else { return };
+        let (latency, is_queue_short) = ((now - newest.time).max(Duration::from_micros(1)), newest.is_queue_short);
+        track_minimum(&mut self.idle_latency, latency, is_queue_short);
+        track_minimum(&mut self.base_latency, latency, is_queue_short || self.window_bytes == INITIAL_WINDOW_BYTES);
+        let elapsed = (now - std::mem::replace(&mut self.update_time, now)).min(latency);
+        let overload_latency = OVERLOAD_DELAY + if is_queue_short { latency } else { self.idle_latency };
+        let (target, min_bytes) = if self.is_overloaded() || latency > overload_latency {
+            (overload_latency, MIN_WINDOW_BYTES)
+        } else {
+            (overload_latency.min(2 * self.base_latency + PIPELINE_DELAY), INITIAL_WINDOW_BYTES)
+        };
+        // Without a queue, the window doubles in each round trip. Otherwise it follows the ratio of the latencies
+        // within two, which keeps the loop stable.
+        self.window_bytes *= if !self.is_overloaded() && 2 * latency <= self.base_latency.min(target) + target {
+            elapsed.div_duration_f32(latency).exp2()
+        } else {
+            // A pause delays the effect of a change, unless the queue is so short that any growth is safe.
+            let loop_delay = if is_queue_short { target } else { target.max(latency) + 2 * self.get_window_pause() };
+            let exponent = elapsed.div_duration_f32(2 * loop_delay);
+            target.div_duration_f32(latency).clamp(0.25, 4.0).powf(exponent)
+        };
+        if latency > overload_latency && now - self.usage_sample_time >= OVERLOAD_DELAY {
+            // Most senders use little of their window, so it falls to their mean use at once.
+            let senders: BTreeSet<PeerIndex> = self.uncommitted.iter().map(|call| call.sender).collect();
+            let used_bytes = CALL_OVERHEAD_BYTES * self.uncommitted.len() / senders.len();
+            (self.window_bytes, self.usage_sample_time) = (self.window_bytes.min(used_bytes as f32), now);
+        }
+        self.window_bytes = self.window_bytes.clamp(min_bytes, MAX_WINDOW_BYTES);
+        self.latest_latency = latency;
+        self.uncommitted.drain(..committed_count);
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.window_bytes < INITIAL_WINDOW_BYTES
+    }
+
+    fn get_window_pause(&self) -> Duration {
+        OVERLOAD_DELAY.mul_f32((CALL_OVERHEAD_BYTES as f32 / self.window_bytes - 1.0).max(0.0))
+    }
+
+    /// Returns the credit for the next reply.
+    pub fn get_credit(&self) -> Credit {
+        // Above this window, the senders are few, and their pipelines just wait.
+        let overload_pause_millis = (self.window_bytes < INITIAL_WINDOW_BYTES / 4.0).then(|| {
+            let queueing_delay = self.latest_latency.saturating_sub(self.idle_latency);
+            // The second term lets the excess of the queue drain, also if its senders have one call each.
+            let pause = self.get_window_pause() + 2 * queueing_delay.saturating_sub(2 * OVERLOAD_DELAY);
+            pause.min(MAX_PAUSE).as_millis() as u16
+        });
+        Credit { window_bytes: self.window_bytes as u32, overload_pause_millis }
+    }
+}

@@ -1,0 +1,402 @@
+//! The calls in flight: numbering, transmission within each shard's credit, retries, timeouts and the sender's fan-out.
+
+mod errors;
+#[cfg(test)]
+mod tests;
+mod window;
+
+pub(crate) use errors::describe_error;
+
+use crate::outbox::{MemberOutput, Outbox};
+use errors::{check_limits, create_local_error, describe_timeout};
+use listcast_directory::{Context, ShardId};
+use listcast_group::credit::{CALL_OVERHEAD_BYTES, Credit};
+use listcast_group::protocol::{Broadcast, Call, Message, SizeClass, ToShard};
+use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response};
+use listcast_wire::{Backoff, DestinationSet, Endpoint, Lane, RoundTripEstimator, Time, Timers};
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+use window::{MAX_BURST_BYTES, ShardWindow};
+
+/// A call is refused as `overloaded` if the sizes of the unresolved calls of its group, of its shard and of this peer add
+/// up to more. One group gets a third of this and one shard half, so neither causes a refusal elsewhere.
+const MAX_PENDING_BYTES: usize = 96 << 20;
+/// A shorter reply timeout would repeat calls that a scheduler or a disk has merely delayed.
+const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_REDIRECT_DELAY: Duration = Duration::from_millis(1);
+
+struct PendingCall {
+    /// `None` if no caller waits for the result.
+    token: Option<u64>,
+    request: Request,
+    submission_time: Time,
+    /// The first transmission to the present primary.
+    transmit_time: Option<Time>,
+}
+
+/// The unresolved calls of one group.
+struct GroupQueue {
+    counters: VecDeque<u64>,
+    shard: ShardId,
+    /// The primary that the calls are sent to, or `None` while they wait for a retry.
+    primary: Option<Endpoint>,
+    pending_bytes: usize,
+    /// The number and the size of the first calls, which were sent to `primary`.
+    sent_count: usize,
+    sent_bytes: usize,
+    /// Whether the group is in [`ShardWindow::waiting_groups`].
+    is_waiting: bool,
+    /// The calls that the last reply timeout repeated. It starts at one, because most late replies are only queued.
+    repeated_count: usize,
+    backoff: Backoff,
+}
+
+impl GroupQueue {
+    fn new(shard: ShardId, primary: Option<Endpoint>) -> Self {
+        let (counters, backoff) = Default::default();
+        Self {
+            counters,
+            shard,
+            primary,
+            pending_bytes: 0,
+            sent_count: 0,
+            sent_bytes: 0,
+            is_waiting: false,
+            repeated_count: 0,
+            backoff,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Calls {
+    last_counter: u64,
+    pending: BTreeMap<u64, PendingCall>,
+    pending_bytes: usize,
+    detached_count: usize,
+    queues: FxHashMap<GroupName, GroupQueue>,
+    windows: FxHashMap<ShardId, ShardWindow>,
+    deadlines: BTreeSet<(Time, u64)>,
+    retries: Timers<GroupName>,
+    pauses: Timers<ShardId>,
+    reply_latency: RoundTripEstimator,
+    /// Whether the last reply reported overload. A late reply is then queued, and repeating its call would add load.
+    has_seen_overload: bool,
+    pub completions: VecDeque<(u64, Result<Response, OperationError>)>,
+}
+
+impl Calls {
+    pub fn submit_request(&mut self, context: &Context, outbox: &mut Outbox, token: Option<u64>, request: Request) {
+        let (group, size) = (request.group.clone(), get_request_size(&request));
+        let find_shard = || context.directory.find_shard(group.get_hash());
+        let shard = self.queues.get(&group).map_or_else(find_shard, |queue| queue.shard);
+        if let Err(error) = self.check_request(context, shard, &request) {
+            return self.completions.extend(token.map(|token| (token, Err(error))));
+        }
+        self.last_counter += 1;
+        self.pending_bytes += size;
+        self.detached_count += usize::from(token.is_none());
+        self.deadlines.insert((context.now + request.timeout, self.last_counter));
+        let window = self.windows.entry(shard).or_default();
+        window.pending_bytes += size;
+        let has_reserve = window.has_reserve(context.now, is_new_load(&request));
+        let call = PendingCall { token, request, submission_time: context.now, transmit_time: None };
+        self.pending.insert(self.last_counter, call);
+        let queue = self
+            .queues
+            .entry(group.clone())
+            .or_insert_with(|| GroupQueue::new(shard, outbox.find_primary(context, &group)));
+        queue.counters.push_back(self.last_counter);
+        queue.pending_bytes += size;
+        if queue.counters.len() == 1 && has_reserve {
+            return self.transmit_next_call(context, outbox, &group);
+        }
+        self.schedule_group(&group);
+        self.fill_window(context, outbox, shard);
+    }
+
+    fn check_request(&self, context: &Context, shard: ShardId, request: &Request) -> Result<(), OperationError> {
+        check_limits(context.directory.settings(), &request.operation)?;
+        let (window, group) = (self.windows.get(&shard), &request.group);
+        let group_bytes = self.queues.get(group).map_or(0, |queue| queue.pending_bytes);
+        if group_bytes + window.map_or(0, |window| window.pending_bytes) + self.pending_bytes > MAX_PENDING_BYTES {
+            let total_bytes = self.pending_bytes;
+            let message = format!(
+                "this peer has {total_bytes} bytes of unresolved operations, {group_bytes} for group {group:?}"
+            );
+            return Err(create_local_error(request, false, ErrorCode::Overloaded, message));
+        }
+        if is_new_load(request) && window.is_some_and(|window| window.must_refuse(context.now, context.now)) {
+            return Err(OperationError::refused(ErrorCode::Overloaded, describe_overload(request)));
+        }
+        if context.network.is_isolated
+            && is_new_load(request)
+            && context.directory.get_primary(shard) != Some(context.local)
+        {
+            return Err(OperationError::refused(
+                ErrorCode::Unavailable,
+                "this peer is cut off: no primary or controller answers it",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Lets `group` wait for credit if it has a call to transmit.
+    fn schedule_group(&mut self, group: &GroupName) {
+        if let Some(queue) = self.queues.get_mut(group)
+            && queue.sent_count < queue.counters.len()
+            && queue.primary.is_some()
+            && !std::mem::replace(&mut queue.is_waiting, true)
+        {
+            self.windows.entry(queue.shard).or_default().waiting_groups.push_back(group.clone());
+        }
+    }
+
+    /// Transmits or refuses one call of each waiting group in turn, until one must wait for the credit of `shard`.
+    fn fill_window(&mut self, context: &Context, outbox: &mut Outbox, shard: ShardId) {
+        while let Some(window) = self.windows.get_mut(&shard) {
+            let pause_end = window.get_pause_end(context.now);
+            match pause_end {
+                Some(time) => self.pauses.set(shard, time),
+                None if window.pending_bytes == 0 => return drop(self.windows.remove(&shard)),
+                None => {}
+            }
+            let Some(group) = window.waiting_groups.pop_front() else { return };
+            let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.shard == shard) else { continue };
+            queue.is_waiting = false;
+            let Some(&counter) = queue.counters.get(queue.sent_count) else { continue };
+            let PendingCall { ref request, submission_time, transmit_time, .. } = self.pending[&counter];
+            // A call that would time out in flight is refused while that is still true.
+            let needed_time = (request.timeout / 2).min(2 * self.reply_latency.get_timeout());
+            let is_too_late = context.now + needed_time > submission_time + request.timeout;
+            let is_excess = is_new_load(request) && window.must_refuse(context.now, submission_time);
+            match transmit_time {
+                None if is_excess => self.fail_call(counter, ErrorCode::Overloaded, describe_overload(request)),
+                None if is_too_late => {
+                    self.fail_call(counter, ErrorCode::Unavailable, describe_timeout(context, request))
+                }
+                _ if pause_end.is_some() || window.is_full() => {
+                    queue.is_waiting = true;
+                    return window.waiting_groups.push_front(group);
+                }
+                _ => self.transmit_next_call(context, outbox, &group),
+            }
+            self.schedule_group(&group);
+        }
+    }
+
+    fn transmit_next_call(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
+        let reply_timeout = self.get_reply_timeout();
+        let Some(queue) = self.queues.get_mut(group).filter(|queue| queue.primary.is_some()) else { return };
+        let window = self.windows.entry(queue.shard).or_default();
+        let call = self.pending.get_mut(&queue.counters[queue.sent_count]).expect("a queued call is pending");
+        outbox.statistics.call_retry_count += u64::from(call.transmit_time.replace(context.now).is_some());
+        let size = get_request_size(&call.request);
+        window.in_flight_bytes += size;
+        window.is_pipeline |= window.in_flight_bytes > MAX_BURST_BYTES;
+        if queue.sent_count == 0 {
+            self.retries.set(group.clone(), context.now + reply_timeout);
+        }
+        let lane = if window.is_pipeline { Lane::Data } else { Lane::Recoverable };
+        send_call(&self.pending, outbox, (queue, queue.sent_count), lane);
+        queue.sent_count += 1;
+        queue.sent_bytes += size;
+    }
+
+    fn get_reply_timeout(&self) -> Duration {
+        let min_timeout = if self.has_seen_overload { MAX_REPLY_TIMEOUT } else { MIN_REPLY_TIMEOUT };
+        min_timeout.max(2 * self.reply_latency.get_timeout())
+    }
+
+    /// Resolves a call. Returns its group if it was still pending.
+    pub fn handle_reply(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        counter: u64,
+        result: Result<Response, ErrorCode>,
+        destinations: Option<DestinationSet>,
+        credit: Credit,
+    ) -> Option<GroupName> {
+        let (PendingCall { token, request, transmit_time, .. }, shard) = self.remove_call(counter)?;
+        let Request { group, operation, .. } = request;
+        transmit_time.into_iter().for_each(|time| self.reply_latency.add_sample(context.now - time));
+        self.has_seen_overload = credit.overload_pause_millis.is_some();
+        // An earlier call that is still unresolved has lost its reply, so its timer keeps running.
+        if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.sent_count > 0)
+            && queue.counters[0] > counter
+        {
+            queue.backoff.reset();
+            self.retries.set(group.clone(), context.now + self.get_reply_timeout());
+        }
+        self.windows.entry(shard).or_default().set_credit(context.now, credit);
+        self.fill_window(context, outbox, shard);
+        let result = result.map_err(|code| describe_error(code, &group, &operation));
+        if let (Ok(Response::Sent { sequence }), Operation::Send { payload, .. }, Some(destinations)) =
+            (&result, operation, destinations)
+        {
+            let message = Broadcast::Message {
+                group: group.clone(),
+                size_class: SizeClass::from_member_count(destinations.indexes().len()),
+                message: Message { sequence: *sequence, sender: context.local_id, payload },
+            };
+            outbox.outputs.push_back(MemberOutput::Multicast { destinations, lane: Lane::Data, message });
+        }
+        self.completions.extend(token.map(|token| (token, result)));
+        Some(group)
+    }
+
+    /// Repeats the calls of `group` after a backoff: its primary is another, is busy, or lacks an earlier call.
+    pub fn handle_redirect(&mut self, context: &Context, group: &GroupName) {
+        let max_delay = MIN_REPLY_TIMEOUT.max(self.reply_latency.get_timeout());
+        if let Some(queue) = self.queues.get_mut(group).filter(|queue| queue.sent_count > 0)
+            && queue.primary.take().is_some()
+        {
+            self.retries.set(group.clone(), context.now + queue.backoff.next_delay(MIN_REDIRECT_DELAY, max_delay));
+        }
+    }
+
+    /// Repeats the calls of each group whose primary has changed.
+    pub fn reroute_calls(&mut self, context: &Context, outbox: &mut Outbox) {
+        let is_moved = |(group, queue): &(&GroupName, &GroupQueue)| {
+            outbox.find_primary(context, group) != queue.primary
+                || context.directory.find_shard(group.get_hash()) != queue.shard
+        };
+        let groups: Vec<GroupName> = self.queues.iter().filter(is_moved).map(|(group, _)| group.clone()).collect();
+        groups.iter().for_each(|group| self.restart_queue(context, outbox, group));
+    }
+
+    /// Sends the unresolved calls of `group` to its current shard and primary, from the first one on.
+    fn restart_queue(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
+        let Some(queue) = self.queues.get_mut(group) else { return };
+        let (old_shard, shard) = (queue.shard, context.directory.find_shard(group.get_hash()));
+        let old_window = self.windows.entry(old_shard).or_default();
+        old_window.in_flight_bytes -= queue.sent_bytes;
+        old_window.pending_bytes -= queue.pending_bytes;
+        self.windows.entry(shard).or_default().pending_bytes += queue.pending_bytes;
+        queue.is_waiting &= shard == old_shard;
+        (queue.shard, queue.primary) = (shard, outbox.find_primary(context, group));
+        (queue.sent_count, queue.sent_bytes) = (0, 0);
+        self.retries.cancel(group);
+        self.schedule_group(group);
+        [old_shard, shard].into_iter().for_each(|shard| self.fill_window(context, outbox, shard));
+    }
+
+    /// Repeats the oldest calls of `group` reliably, so that the transport finds a detour or reports a dead primary.
+    fn repeat_oldest_calls(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
+        let reply_timeout = self.get_reply_timeout();
+        let Some(queue) = self.queues.get_mut(group) else { return };
+        if queue.primary.is_none() || queue.primary != outbox.find_primary(context, group) {
+            return self.restart_queue(context, outbox, group);
+        }
+        queue.repeated_count = queue.sent_count.min(2 * queue.repeated_count + 1);
+        (0..queue.repeated_count).for_each(|index| send_call(&self.pending, outbox, (queue, index), Lane::Data));
+        outbox.statistics.call_retry_count += queue.repeated_count as u64;
+        if queue.repeated_count > 0 {
+            let delay = queue.backoff.next_delay(4 * reply_timeout.min(MAX_REPLY_TIMEOUT / 4), MAX_REPLY_TIMEOUT);
+            self.retries.set(group.clone(), context.now + delay);
+        }
+    }
+
+    pub fn run_timers(&mut self, context: &Context, outbox: &mut Outbox) {
+        while let Some(&(deadline, counter)) = self.deadlines.first()
+            && deadline <= context.now
+        {
+            let PendingCall { ref request, transmit_time, .. } = self.pending[&counter];
+            let shard = self.queues[&request.group].shard;
+            transmit_time.into_iter().for_each(|time| self.windows.entry(shard).or_default().handle_timeout(time));
+            self.fail_call(counter, ErrorCode::Unavailable, describe_timeout(context, request));
+            self.fill_window(context, outbox, shard);
+        }
+        while let Some(group) = self.retries.pop_due(context.now) {
+            self.repeat_oldest_calls(context, outbox, &group);
+        }
+        while let Some(shard) = self.pauses.pop_due(context.now) {
+            self.fill_window(context, outbox, shard);
+        }
+    }
+
+    /// Ends a call that its shard has not answered.
+    fn fail_call(&mut self, counter: u64, code: ErrorCode, message: String) {
+        if let Some((PendingCall { token: Some(token), request, transmit_time, .. }, _)) = self.remove_call(counter) {
+            let error = create_local_error(&request, transmit_time.is_some(), code, message);
+            self.completions.push_back((token, Err(error)));
+        }
+    }
+
+    /// Returns the call and the shard whose window must be filled.
+    fn remove_call(&mut self, counter: u64) -> Option<(PendingCall, ShardId)> {
+        let call = self.pending.remove(&counter)?;
+        let (group, size) = (&call.request.group, get_request_size(&call.request));
+        let queue = self.queues.get_mut(group).expect("a pending call is queued");
+        let (shard, index) = (queue.shard, queue.counters.partition_point(|&earlier| earlier < counter));
+        let window = self.windows.entry(shard).or_default();
+        queue.counters.remove(index);
+        if index < queue.sent_count {
+            queue.sent_count -= 1;
+            queue.sent_bytes -= size;
+            window.in_flight_bytes -= size;
+        }
+        queue.pending_bytes -= size;
+        window.pending_bytes -= size;
+        self.pending_bytes -= size;
+        self.deadlines.remove(&(call.submission_time + call.request.timeout, counter));
+        self.detached_count -= usize::from(call.token.is_none());
+        if queue.counters.is_empty() {
+            self.queues.remove(group);
+            self.retries.cancel(group);
+        }
+        Some((call, shard))
+    }
+
+    pub fn get_pending_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Returns the number of unresolved calls whose result no caller waits for.
+    pub fn get_detached_count(&self) -> usize {
+        self.detached_count
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let deadline = self.deadlines.first().map(|(deadline, _)| *deadline);
+        [deadline, self.retries.get_earliest(), self.pauses.get_earliest()].into_iter().flatten().min()
+    }
+}
+
+/// Sends the call at `index` of `queue` to the queue's primary.
+fn send_call(
+    pending: &BTreeMap<u64, PendingCall>,
+    outbox: &mut Outbox,
+    (queue, index): (&GroupQueue, usize),
+    lane: Lane,
+) {
+    let (counter, previous) = (queue.counters[index], index.checked_sub(1).map(|index| queue.counters[index]));
+    let floor = pending.first_key_value().map_or(counter, |(&first, _)| first);
+    let request = &pending[&counter].request;
+    let Request { group, operation, session, .. } = request.clone();
+    let message = ToShard::Call(Call { counter, previous, floor, session, group, operation });
+    outbox.send_to_shard(queue.primary.expect("only a queue with a primary transmits"), lane, message);
+}
+
+/// Returns whether overload may refuse `request`. Other operations are rare or reduce the load, and a retry could not be
+/// reported as refused.
+fn is_new_load(request: &Request) -> bool {
+    matches!(request.operation, Operation::Send { .. } | Operation::Create { .. })
+        && request.session.is_none_or(|tag| !tag.is_retry)
+}
+
+fn describe_overload(Request { group, .. }: &Request) -> String {
+    format!("the shard of group {group:?} receives more operations than it can answer")
+}
+
+fn get_request_size(request: &Request) -> usize {
+    let body_bytes = match &request.operation {
+        Operation::Send { payload, .. } => payload.len(),
+        Operation::Create { members, .. } => size_of_val(members.as_slice()),
+        _ => 0,
+    };
+    CALL_OVERHEAD_BYTES + body_bytes
+}

@@ -1,0 +1,257 @@
+//! Senders against a scripted primary, and against a queueing model with the real credit controller.
+
+use super::*;
+use listcast_directory::testing::create_admission;
+use listcast_directory::{Change, ClusterSettings, Directory, NetworkConditions};
+use listcast_group::Outcome;
+use listcast_group::credit::CreditController;
+use listcast_wire::{PeerId, PeerIndex};
+use std::ops::Range;
+use std::sync::LazyLock;
+
+static PAYLOAD: [u8; 4000] = [0; 4000];
+static DIRECTORY: LazyLock<Directory> = LazyLock::new(|| {
+    let set_primary = Change::SetPrimary { shard: ShardId::ROOT, primary: Some(PeerIndex(0)) };
+    let changes = vec![create_admission(0, "main", 0), create_admission(1, "main", 1), set_primary];
+    let mut directory = Directory::new([1; 16], ClusterSettings { initial_shard_count: 1, ..Default::default() });
+    directory.apply_changes(changes).unwrap();
+    directory
+});
+
+fn create_context(time_ms: u64) -> Context<'static> {
+    let (local, network) = (Endpoint { index: PeerIndex(1), incarnation: 1 }, &NetworkConditions::UNMEASURED);
+    Context { now: Time(time_ms * 1000), directory: &DIRECTORY, local, local_id: PeerId([1; 16]), network }
+}
+
+fn create_send(group_number: usize, payload_bytes: usize) -> Request {
+    let operation = Operation::Send { payload: PAYLOAD[..payload_bytes].into(), idempotency_key: None };
+    Request::new(format!("group-{group_number}").parse().unwrap(), operation)
+}
+
+#[derive(Default)]
+struct Sender {
+    calls: Calls,
+    outbox: Outbox,
+}
+
+impl Sender {
+    /// The call's token is its time.
+    fn submit_request(&mut self, time_ms: u64, request: Request) {
+        self.calls.submit_request(&create_context(time_ms), &mut self.outbox, Some(time_ms), request);
+    }
+
+    fn acknowledge_send(&mut self, time_ms: u64, counter: u64, credit: Credit) {
+        let result = Ok(Response::Sent { sequence: counter });
+        self.calls.handle_reply(&create_context(time_ms), &mut self.outbox, counter, result, None, credit);
+    }
+
+    fn take_calls(&mut self, time_ms: u64) -> Vec<Call> {
+        if self.calls.poll_timeout().is_some_and(|deadline| deadline <= Time(time_ms * 1000)) {
+            self.calls.run_timers(&create_context(time_ms), &mut self.outbox);
+        }
+        let get_call = |output| match output {
+            MemberOutput::ToShard { message: ToShard::Call(call), .. } => call,
+            other => panic!("unexpected output {other:?}"),
+        };
+        self.outbox.outputs.drain(..).map(get_call).collect()
+    }
+}
+
+/// One shard that commits its queue, repeated calls included, at a fixed rate.
+struct Model {
+    sender_count: usize,
+    calls_per_second: u64,
+    round_trip_ms: u64,
+    stall_ms: Range<u64>,
+    timeout: Duration,
+}
+
+const MODEL: Model = Model {
+    sender_count: 1,
+    calls_per_second: 1000,
+    round_trip_ms: 2,
+    stall_ms: 0..0,
+    timeout: Duration::from_secs(10),
+};
+
+/// Each call's submission time, its latency and, if it failed, its outcome.
+struct Results(Vec<(u64, u64, Option<Outcome>)>);
+
+impl Results {
+    fn count_calls(&self, submission_ms: Range<u64>, outcome: Option<Outcome>) -> u64 {
+        self.0.iter().filter(|result| submission_ms.contains(&result.0) && result.2 == outcome).count() as u64
+    }
+
+    fn get_max_latency(&self, submission_ms: Range<u64>) -> u64 {
+        self.0.iter().filter(|result| submission_ms.contains(&result.0)).map(|result| result.1).max().unwrap()
+    }
+}
+
+impl Model {
+    /// Each millisecond, random senders submit `count_calls(time, unresolved count)` calls.
+    fn run_load(&self, count_calls: impl Fn(u64, usize) -> usize) -> Results {
+        let mut senders: Vec<Sender> = (0..self.sender_count).map(|_| Sender::default()).collect();
+        let (mut controller, mut queue, mut results) = (CreditController::default(), VecDeque::new(), Vec::new());
+        let (mut submitted_count, mut log_index, mut busy_until_us) = (0usize, 0, 0);
+        for time_ms in 0..30_000 {
+            let now = Time(time_ms * 1000);
+            let committed_count = queue.partition_point(|&(commit_time, _, _)| commit_time <= now);
+            controller.handle_commit(now, log_index - (queue.len() - committed_count) as u64);
+            for (_, index, counter) in queue.drain(..committed_count) {
+                Sender::acknowledge_send(&mut senders[index], time_ms, counter, controller.get_credit());
+            }
+            for _ in 0..count_calls(time_ms, submitted_count - results.len()) {
+                submitted_count += 1;
+                let index = create_send(submitted_count, 0).group.get_hash() as usize % self.sender_count;
+                senders[index].submit_request(time_ms, Request { timeout: self.timeout, ..create_send(0, 8) });
+            }
+            for (index, sender) in senders.iter_mut().enumerate() {
+                for call in sender.take_calls(time_ms) {
+                    log_index += 1;
+                    controller.record_call(now, PeerIndex(index as u32), log_index);
+                    busy_until_us = busy_until_us.max(now.0) + 1_000_000 / self.calls_per_second;
+                    let ready_us = if time_ms >= self.stall_ms.start { self.stall_ms.end * 1000 } else { 0 };
+                    queue.push_back((
+                        Time(busy_until_us.max(ready_us) + self.round_trip_ms * 1000),
+                        index,
+                        call.counter,
+                    ));
+                }
+                for (start_ms, result) in sender.calls.completions.drain(..) {
+                    results.push((start_ms, time_ms - start_ms, result.err().map(|error| error.outcome)));
+                }
+            }
+        }
+        Results(results)
+    }
+}
+
+#[test]
+fn twice_the_capacity_is_refused_without_a_collapse_and_recovers() {
+    // Senders with two calls a second get their credit a second late, and the queue oscillates.
+    for (sender_count, round_trip_ms, min_goodput) in [(20, 2, 9000), (20, 200, 9000), (256, 2, 9000), (1000, 2, 7000)]
+    {
+        let model = Model { sender_count, round_trip_ms, ..MODEL };
+        let results = model.run_load(|time_ms, _| if time_ms < 15_000 { 2 } else { time_ms as usize % 2 });
+        let (goodput, max_latency) = (results.count_calls(5000..15_000, None), results.get_max_latency(5000..15_000));
+        let late_refusal_count = results.count_calls(17_000..30_000, Some(Outcome::Refused));
+        let summary =
+            format!("{sender_count} senders: {goodput} saved, {max_latency} ms, {late_refusal_count} refused");
+        assert!((min_goodput..11_500).contains(&goodput) && max_latency < 3000 && late_refusal_count == 0, "{summary}");
+        assert_eq!(results.count_calls(0..30_000, Some(Outcome::Unknown)), 0, "{summary}");
+    }
+}
+
+#[test]
+fn failover_and_distance_are_not_overload() {
+    for sender_count in [1, 100] {
+        for (round_trip_ms, stall_ms) in [(2, 3000..3950), (250, 0..0), (250, 3000..3950), (800, 0..0)] {
+            let model = Model { sender_count, calls_per_second: 1250, round_trip_ms, stall_ms, ..MODEL };
+            let results = model.run_load(|time_ms, _| usize::from(time_ms < 20_000));
+            assert_eq!(results.count_calls(0..20_000, None), 20_000, "{sender_count} senders, {round_trip_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn pipelines_are_not_overload() {
+    let loads: [fn(u64, usize) -> usize; 3] = [
+        |time_ms, _| if time_ms % 10_000 == 0 { 8000 } else { 0 },
+        |time_ms, _| if time_ms < 1000 { 8 } else { 0 },
+        |_, unresolved_count| 4096 - unresolved_count,
+    ];
+    for results in loads.map(|load| MODEL.run_load(load).0) {
+        assert!(results.len() >= 8000 && results.iter().all(|result| result.2.is_none()));
+    }
+}
+
+#[test]
+fn overload_from_a_caller_with_bounded_concurrency_ends_in_refusals_and_keeps_the_goodput() {
+    let model = Model { calls_per_second: 50, timeout: Duration::from_secs(2), ..MODEL };
+    let results = model.run_load(|time_ms, unresolved_count| usize::from(time_ms % 4 == 0 && unresolved_count < 512));
+    // The first window is sent before any reply has shown the shard's speed.
+    assert_eq!(results.count_calls(8000..30_000, Some(Outcome::Unknown)), 0);
+    assert!(results.count_calls(9000..29_000, None) >= 900, "{}", results.count_calls(9000..29_000, None));
+}
+
+#[test]
+fn timeouts_do_not_release_more_calls_to_a_silent_shard() {
+    let (mut sender, mut transmitted_counters) = (Sender::default(), BTreeSet::new());
+    for time_ms in (0..20_000).step_by(10) {
+        sender.submit_request(time_ms, Request { timeout: Duration::from_secs(2), ..create_send(0, 8) });
+        let calls = sender.take_calls(time_ms);
+        transmitted_counters.extend(calls.iter().filter(|_| time_ms >= 10_000).map(|call| call.counter));
+    }
+    assert!((1..100).contains(&transmitted_counters.len()), "{} of 1,000 calls", transmitted_counters.len());
+}
+
+#[test]
+fn call_whose_reply_was_lost_is_repeated_while_later_calls_are_answered() {
+    let mut sender = Sender::default();
+    sender.submit_request(0, create_send(0, 4000));
+    sender.take_calls(0);
+    let is_repeated = (2..5).any(|counter| {
+        sender.submit_request(counter * 100, create_send(0, 4000));
+        sender.acknowledge_send(counter * 100, counter, Credit::INITIAL);
+        sender.take_calls(counter * 100).iter().any(|call| call.counter == 1)
+    });
+    assert!(is_repeated);
+}
+
+#[test]
+fn long_pipeline_is_transmitted_in_order_and_a_redirect_repeats_a_bounded_part() {
+    const CALL_COUNT: u64 = 5000;
+    let mut sender = Sender::default();
+    (0..CALL_COUNT).for_each(|_| sender.submit_request(0, create_send(0, 4000)));
+    sender.take_calls(0);
+    sender.calls.handle_redirect(&create_context(0), &create_send(0, 0).group);
+    let mut calls = sender.take_calls(10);
+    assert!((1..=8).contains(&calls.len()), "{} calls were repeated", calls.len());
+    for counter in 1..=CALL_COUNT {
+        sender.acknowledge_send(10, counter, Credit::INITIAL);
+        calls.extend(sender.take_calls(10));
+    }
+    let expected = (1..=CALL_COUNT).map(|counter| (counter, (counter > 1).then(|| counter - 1)));
+    assert!(calls.iter().map(|call| (call.counter, call.previous)).eq(expected));
+    assert!(sender.calls.windows.is_empty() && sender.calls.poll_timeout().is_none());
+}
+
+#[test]
+fn flood_of_one_group_neither_delays_nor_refuses_another() {
+    let mut sender = Sender::default();
+    (0..20_000).for_each(|_| sender.submit_request(0, create_send(0, 4000)));
+    assert!(sender.calls.completions.drain(..).count() > 10_000 && sender.calls.pending_bytes < 33 << 20);
+    sender.take_calls(0);
+    (1..=50).for_each(|number| sender.submit_request(0, create_send(number, 200)));
+    assert_eq!((sender.take_calls(0).len(), sender.calls.completions.len()), (50, 0));
+}
+
+#[test]
+fn pause_refuses_sends_but_not_membership_changes() {
+    let mut sender = Sender::default();
+    sender.submit_request(0, create_send(0, 8));
+    sender.take_calls(0);
+    sender.acknowledge_send(1, 1, Credit { window_bytes: 32, overload_pause_millis: Some(1500) });
+    sender.submit_request(2, create_send(0, 8));
+    sender.submit_request(3, Request { operation: Operation::Join { peer: None }, ..create_send(1, 0) });
+    let (token, result) = sender.calls.completions.pop_back().unwrap();
+    assert_eq!((token, result.unwrap_err().code), (2, ErrorCode::Overloaded));
+    assert!(matches!(sender.take_calls(3)[..], [Call { operation: Operation::Join { .. }, .. }]));
+}
+
+#[test]
+fn calls_after_a_split_wait_behind_earlier_ones() {
+    let (mut sender, mut directory) = (Sender::default(), DIRECTORY.clone());
+    (0..20).for_each(|_| sender.submit_request(0, create_send(0, 4000)));
+    sender.take_calls(0);
+    directory.apply_changes(vec![Change::Split { shard: ShardId::ROOT }]).unwrap();
+    let context = Context { directory: &directory, ..create_context(0) };
+    sender.calls.reroute_calls(&context, &mut sender.outbox);
+    sender.calls.submit_request(&context, &mut sender.outbox, None, create_send(0, 8));
+    let mut counters = Vec::new();
+    for counter in 1..=21 {
+        counters.extend(sender.take_calls(0).iter().map(|call| call.counter));
+        sender.acknowledge_send(0, counter, Credit::INITIAL);
+    }
+    assert!(counters.into_iter().eq(1..=21) && sender.calls.windows.is_empty());
+}
