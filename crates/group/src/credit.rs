@@ -55,6 +55,7 @@ pub struct CreditController {
     /// The commit latency without pipelines.
     base_latency: Duration,
     latest_latency: Duration,
+    late_since: Option<Time>,
     update_time: Time,
     usage_sample_time: Time,
 }
@@ -67,6 +68,7 @@ impl Default for CreditController {
             idle_latency: Duration::MAX,
             base_latency: Duration::MAX,
             latest_latency: Duration::ZERO,
+            late_since: None,
             update_time: Time::default(),
             usage_sample_time: Time::default(),
         }
@@ -96,9 +98,14 @@ impl CreditController {
         let (latency, is_queue_short) = ((now - newest.time).max(Duration::from_micros(1)), newest.is_queue_short);
         track_minimum(&mut self.idle_latency, latency, is_queue_short);
         track_minimum(&mut self.base_latency, latency, is_queue_short || self.window_bytes == INITIAL_WINDOW_BYTES);
-        let elapsed = (now - std::mem::replace(&mut self.update_time, now)).min(latency);
-        let overload_latency = OVERLOAD_DELAY + if is_queue_short { latency } else { self.idle_latency };
-        let (target, min_bytes) = if self.is_overloaded() || latency > overload_latency {
+        let elapsed = now - std::mem::replace(&mut self.update_time, now);
+        let elapsed = elapsed.min(if is_queue_short { MAX_PAUSE } else { latency });
+        let overload_latency = OVERLOAD_DELAY + if is_queue_short { 2 * latency } else { self.idle_latency };
+        // One stall makes the commits late only for an instant, also if its senders have all stopped.
+        let is_late = latency > overload_latency && committed_count < self.uncommitted.len();
+        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
+        let is_queue_standing = self.late_since.is_some_and(|time| now - time >= OVERLOAD_DELAY / 2);
+        let (target, min_bytes) = if self.is_overloaded() || is_queue_standing {
             (overload_latency, MIN_WINDOW_BYTES)
         } else {
             (overload_latency.min(2 * self.base_latency + PIPELINE_DELAY), INITIAL_WINDOW_BYTES)
@@ -113,7 +120,7 @@ impl CreditController {
             let exponent = elapsed.div_duration_f32(2 * loop_delay);
             target.div_duration_f32(latency).clamp(0.25, 4.0).powf(exponent)
         };
-        if latency > overload_latency && now - self.usage_sample_time >= OVERLOAD_DELAY {
+        if is_queue_standing && now - self.usage_sample_time >= OVERLOAD_DELAY {
             // Most senders use little of their window, so it falls to their mean use at once.
             let senders: BTreeSet<PeerIndex> = self.uncommitted.iter().map(|call| call.sender).collect();
             let used_bytes = CALL_OVERHEAD_BYTES * self.uncommitted.len() / senders.len();

@@ -82,6 +82,7 @@ pub(crate) struct Calls {
     retries: Timers<GroupName>,
     pauses: Timers<ShardId>,
     reply_latency: RoundTripEstimator,
+    sample_time: Time,
     /// Whether the last reply reported overload. A late reply is then queued, and repeating its call would add load.
     has_seen_overload: bool,
     pub completions: VecDeque<(u64, Result<Response, OperationError>)>,
@@ -222,7 +223,11 @@ impl Calls {
     ) -> Option<GroupName> {
         let (PendingCall { token, request, transmit_time, .. }, shard) = self.remove_call(counter)?;
         let Request { group, operation, .. } = request;
-        transmit_time.into_iter().for_each(|time| self.reply_latency.add_sample(context.now - time));
+        // The replies that one stall has delayed are one sample.
+        if let Some(time) = transmit_time.filter(|&time| context.now - self.sample_time >= (context.now - time) / 8) {
+            self.reply_latency.add_sample(context.now - time);
+            self.sample_time = context.now;
+        }
         self.has_seen_overload = credit.overload_pause_millis.is_some();
         // An earlier call that is still unresolved has lost its reply, so its timer keeps running.
         if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.sent_count > 0)

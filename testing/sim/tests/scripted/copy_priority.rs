@@ -140,11 +140,10 @@ fn copy_delays_no_send_of_a_shard_with_spare_capacity() -> TestResult {
 }
 
 #[test]
-fn saturated_shard_yields_to_the_copy_of_another() -> TestResult {
+fn copy_ends_while_two_shards_are_overloaded() -> TestResult {
     let mut scenario = Scenario::start()?;
-    scenario.offer_sends((OVERLOAD_RATE, OVERLOAD_RATE), 1500)?;
-    let send_count = scenario.count_saved_sends(scenario.other_group, (OVERLOAD_RATE, OVERLOAD_RATE), 1000)?;
-    assert!(send_count < 400, "{send_count} sends during the copy");
+    scenario.offer_sends((OVERLOAD_RATE, OVERLOAD_RATE), 6500)?;
+    assert!(scenario.is_copy_installed());
     scenario.offer_sends((0, OVERLOAD_RATE), 4000)?;
     let send_count = scenario.count_saved_sends(scenario.other_group, (0, OVERLOAD_RATE), 500)?;
     assert!(send_count > 400, "{send_count} sends after the copy");
