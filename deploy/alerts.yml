@@ -3,7 +3,7 @@ groups:
   - name: listcast-cluster
     rules:
       - alert: ListcastShardsUnavailable
-        expr: max(listcast_unavailable_shard_count) > 0
+        expr: max(listcast_unavailable_shards) > 0
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: "No scraped node leads the controllers, so no peer can join and no shard can fail over."
       - alert: ListcastShardsUnderReplicated
-        expr: max(listcast_under_replicated_shard_count) > 0
+        expr: max(listcast_under_replicated_shards) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -52,23 +52,31 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is at its disk quota or out of space."
       - alert: ListcastStorageWritesFailing
-        expr: increase(listcast_storage_write_error_count[10m]) > 0
+        expr: increase(listcast_storage_write_error_total[10m]) > 0
         labels: { severity: warning }
         annotations:
           summary: "Disk writes fail on {{ $labels.instance }}."
       - alert: ListcastPeerRestarting
-        expr: increase(listcast_node_restart_count[30m]) > 2
+        expr: increase(listcast_node_restart_total[30m]) > 2
         labels: { severity: warning }
         annotations:
           summary: "The peer on {{ $labels.instance }} keeps restarting, after storage failures or long partitions."
+      - alert: ListcastProcessRestarting
+        expr: changes(listcast_start_time_seconds[30m]) > 2
+        labels: { severity: warning }
+        annotations:
+          summary: "The process on {{ $labels.instance }} keeps restarting."
       - alert: ListcastWrongSecret
-        expr: rate(listcast_transport_wrong_secret_datagrams[5m]) > 0
+        expr: rate(listcast_transport_wrong_secret_datagrams_total[5m]) > 0
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} receives datagrams that were made with another cluster secret."
       - alert: ListcastGapsDelivered
-        expr: increase(listcast_member_gap_count[10m]) > 0
+        # A gap usually comes right after a start, before the first scrape, which `increase` does not count.
+        expr: >
+          increase(listcast_member_gap_total[10m]) > 0
+          or (listcast_member_gap_total > 0 unless listcast_start_time_seconds == listcast_start_time_seconds offset 10m)
         labels: { severity: warning }
         annotations:
           summary: "The application on {{ $labels.instance }} got a gap notice instead of messages."

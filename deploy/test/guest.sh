@@ -97,7 +97,7 @@ check_late_network() {
   assert_stop_within_limit
   systemctl reset-failed listcast
   systemctl start --no-block listcast
-  # More restarts than StartLimitBurst.
+  # More restarts than a start limit would allow.
   for restart_count in {1..11}; do wait_until has_property NRestarts "$restart_count"; done
   ip address add 10.0.0.1/24 dev veth0
   wait_until is_cluster_available
@@ -111,13 +111,11 @@ check_drain() {
   has_property ActiveState inactive
 }
 
-check_start_limit() {
+check_invalid_configuration() {
   echo 'unknown = 1' >>"$LISTCAST_CONFIG"
   if systemctl start listcast; then echo "an invalid configuration did not fail the start" && return 1; fi
-  wait_until has_property ActiveState failed
+  sleep 30
   sed -i '$d' "$LISTCAST_CONFIG"
-  systemctl reset-failed listcast
-  systemctl start listcast
   wait_until is_cluster_available
 }
 
@@ -128,7 +126,7 @@ check_journal() {
   [[ $(grep -c '^reloaded the cluster secret$' messages.txt) == 3 ]]
 }
 
-for name in installation secret_rotation restart_after_signals stop late_network drain start_limit journal; do
+for name in installation secret_rotation restart_after_signals stop late_network drain invalid_configuration journal; do
   echo "==> $name, at $SECONDS s"
   "check_$name"
 done

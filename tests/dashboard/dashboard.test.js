@@ -226,7 +226,7 @@ test("unavailable shards and an incomplete trace are shown", async () => {
   });
   await inspectGroup("lobby");
   await page.locator(".tree g.incomplete", { hasText: "no report" }).waitFor();
-  await page.getByText("No report from 1 of the live members").waitFor();
+  await page.getByText("No report from 1 of the members").waitFor();
   const expected = [["2", `none of its replicas is live; awaits ${nodes[1].peer_id.slice(0, 8)}`]];
   await retryUntilPassed(async () => assert.deepEqual(await readRows("#shards"), expected));
   await saveScreenshot("degraded");

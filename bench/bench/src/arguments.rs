@@ -3,8 +3,8 @@
 use crate::phase::{NodeSelector, Phase, parse_seconds, parse_share};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use humantime::parse_duration;
 use listcast_local_cluster::LocalClusterOptions;
+use listcast_local_cluster::duration::parse_duration;
 use listcast_workload::Workload;
 use std::{net::IpAddr, num::NonZeroUsize, path::PathBuf, time::Duration};
 

@@ -116,7 +116,7 @@ impl ScheduledPhase {
 
 /// Parses a duration such as `90s` or `2m` into whole seconds.
 pub fn parse_seconds(text: &str) -> Result<u32> {
-    let duration = humantime::parse_duration(text)?;
+    let duration = listcast_local_cluster::duration::parse_duration(text)?;
     ensure!(duration.subsec_nanos() == 0, "expected whole seconds, got {text:?}");
     duration.as_secs().try_into().context("the duration is too long")
 }

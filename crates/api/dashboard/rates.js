@@ -9,10 +9,10 @@ const SEND_COUNT = 'listcast_request_duration_seconds_count{operation="send"}';
 /** Each tile's label, and its value between two samples. */
 const TILES = [
   ["sends/s", computeRate(SEND_COUNT)],
-  ["deliveries/s", computeRate("listcast_member_delivery_count")],
+  ["deliveries/s", computeRate("listcast_member_delivery_total")],
   ["failed sends/s", computeRate("listcast_request_errors_total", 'operation="send"')],
-  ["forwarded frames/s", computeRate("listcast_forward_sent_frame_count")],
-  ["bytes out/s", computeRate("listcast_transport_bytes_sent")],
+  ["forwarded frames/s", computeRate("listcast_forward_sent_frame_total")],
+  ["bytes out/s", computeRate("listcast_transport_bytes_sent_total")],
   ["send p50, ms", estimateSendLatency(0.5)],
   ["send p99, ms", estimateSendLatency(0.99)],
 ];
@@ -22,9 +22,9 @@ let samples = [];
 /** Records the Prometheus `text`, and returns the tiles for the samples in the window. */
 export function updateRates(text) {
   const sample = { time: performance.now() / 1000, values: parseMetrics(text) };
-  const getIterationCount = ({ values }) => values.get("listcast_node_iteration_count");
-  // A lower count shows a restart, which resets the counters.
-  const isComparable = (earlier) => getIterationCount(earlier) <= getIterationCount(sample);
+  const getStartTime = ({ values }) => values.get("listcast_start_time_seconds");
+  // A restart resets the counters.
+  const isComparable = (earlier) => getStartTime(earlier) === getStartTime(sample);
   if (!samples.every(isComparable)) samples = [];
   samples = [...samples.filter(({ time }) => sample.time - time <= WINDOW_SECONDS), sample];
   return TILES.map(([label, computeValue]) =>

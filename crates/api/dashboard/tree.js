@@ -95,7 +95,7 @@ function createNotes(hopCount, missing) {
   }
   if (missing.length > 0) {
     const names = missing.slice(0, 20).map(shortenPeerId).join(", ");
-    notes.push(`No report from ${formatInteger(missing.length)} of the live members, including ${names}.`);
+    notes.push(`No report from ${formatInteger(missing.length)} of the members, including ${names}.`);
   }
   return notes.map((note) => createNote(note));
 }

@@ -11,6 +11,7 @@ mod listener;
 mod metrics;
 mod server;
 mod state;
+mod status;
 mod stream;
 mod trace;
 

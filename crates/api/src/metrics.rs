@@ -3,10 +3,12 @@
 use listcast_frames::OperationKind;
 use listcast_group::{Operation, OperationError, Outcome, Response};
 use listcast_node::{ClusterStatus, PeerStatus, get_counter_help};
-use prometheus::{Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts, Registry, TextEncoder, core::Collector};
+use prometheus::{
+    Gauge, Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts, Registry, TextEncoder, core::Collector,
+};
 use std::{
     fmt::Write,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 const LATENCY_BUCKET_SECONDS: [f64; 14] =
@@ -45,6 +47,10 @@ impl Metrics {
         let latencies = register_metric(&registry, latencies);
         let options = Opts::new("listcast_request_errors_total", "Requests that were not acknowledged.");
         let errors = IntCounterVec::new(options, &["operation", "code", "outcome"]);
+        let options = Opts::new("listcast_build_info", "1, with the version of the executable as a label.");
+        register_metric(&registry, Gauge::with_opts(options.const_label("version", crate::status::VERSION))).set(1.0);
+        let start_time = Gauge::new("listcast_start_time_seconds", "The Unix time at which the process started.");
+        register_metric(&registry, start_time).set(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
         Self {
             latencies: KIND_LABELS.map(|label| latencies.with_label_values(&[label])),
             errors: register_metric(&registry, errors),
@@ -77,22 +83,35 @@ impl Metrics {
             ("controller_leader", u64::from(status.roles.is_controller_leader), "1 if the peer leads the controllers."),
         ];
         for gauge in gauges.into_iter().chain(cluster.into_iter().flat_map(list_cluster_gauges)) {
-            write_sample(&mut text, "gauge", gauge);
+            write_sample(&mut text, true, gauge);
         }
-        // The roles' statistics mix counters and gauges.
         for (name, &value) in &status.counters {
-            write_sample(&mut text, "untyped", (name, value, get_counter_help(name).unwrap_or_default()));
+            let help = get_counter_help(name).unwrap_or_default();
+            write_sample(&mut text, describes_gauge(help), (name, value, help));
         }
         text
     }
 }
 
-/// A metric's name without the prefix, its value and its help text.
+/// A statistic's name, its value and its help text.
 type Sample<'a> = (&'a str, u64, &'static str);
 
-fn write_sample(text: &mut String, metric_type: &str, (name, value, help): Sample) {
-    let _ = writeln!(text, "# HELP listcast_{name} {}", help.replace('\\', r"\\").replace('\n', " "));
-    let _ = writeln!(text, "# TYPE listcast_{name} {metric_type}\nlistcast_{name} {value}");
+/// By convention, the doc comment of a statistic that can fall has the word "now" or "currently", or starts with "1".
+fn describes_gauge(help: &str) -> bool {
+    help.starts_with("1 ") || help.split([' ', ',', '.']).any(|word| matches!(word, "now" | "currently"))
+}
+
+/// Converts the name to Prometheus's conventions: base units, `_total` for a counter, and `_count` only in histograms.
+fn write_sample(text: &mut String, is_gauge: bool, (name, value, help): Sample) {
+    let (stem, value) = match (name.strip_suffix("_microseconds"), name.strip_suffix("_count")) {
+        (Some(stem), _) => (format!("{stem}_seconds"), value as f64 / 1e6),
+        (_, Some(stem)) if is_gauge => (format!("{stem}s"), value as f64),
+        (_, stem) => (stem.unwrap_or(name.trim_end_matches("_total")).to_owned(), value as f64),
+    };
+    let (suffix, metric_type) = if is_gauge { ("", "gauge") } else { ("_total", "counter") };
+    let name = format!("listcast_{stem}{suffix}");
+    let _ = writeln!(text, "# HELP {name} {}", help.replace('\\', r"\\").replace('\n', " "));
+    let _ = writeln!(text, "# TYPE {name} {metric_type}\n{name} {value}");
 }
 
 fn list_cluster_gauges(cluster: &ClusterStatus) -> [Sample<'static>; 4] {

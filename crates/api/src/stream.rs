@@ -2,7 +2,7 @@
 
 use crate::http::{ApiError, SharedState};
 use crate::listener::Socket;
-use crate::{state::ApiState, trace::run_trace};
+use crate::{state::ApiState, status::read_status, trace::run_trace};
 use axum::extract::{Extension, Request, State};
 use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
 use axum::response::{IntoResponse, Response};
@@ -64,7 +64,7 @@ pub(crate) fn create_hooks(state: &Arc<ApiState>) -> ConnectionHooks {
 
 async fn answer_query(node: &Node, query: Command) -> CommandResult {
     match query {
-        Command::Status => node.get_status().await.map(create_document),
+        Command::Status => read_status(node).await.map(create_document),
         Command::Cluster => node.get_cluster_status().await.map(create_document),
         Command::Trace(group) => run_trace(node, group).await.map(create_document),
         _ => Err(refuse_invalid("the command asks for no document")),

@@ -1,19 +1,28 @@
 //! Traces, with peer IDs and site names instead of directory indexes.
 
 use listcast_frames::json::{TraceBody, TraceHopBody};
-use listcast_group::{GroupName, OperationError};
+use listcast_group::{GroupName, MAX_PAGE_LENGTH, OperationError};
 use listcast_node::{Directory, Node, TraceHop};
+use std::collections::BTreeSet;
 
-/// Traces `group`. It omits a peer that was removed from the directory during the trace.
+/// Traces `group`. Every other member is either in a hop or missing.
 pub(crate) async fn run_trace(node: &Node, group: GroupName) -> Result<TraceBody, OperationError> {
+    let (mut missing, mut after) = (BTreeSet::new(), None);
+    loop {
+        let page = node.list_members(&group, after, MAX_PAGE_LENGTH).await?;
+        missing.extend(page.members.iter().map(|member| member.peer_id));
+        after = page.next_after;
+        if after.is_none() {
+            break;
+        }
+    }
     let trace = node.trace_group(group).await?;
     let directory = node.get_directory().await?;
-    let missing = trace.missing_destinations.iter().filter_map(|endpoint| directory.get_peer(endpoint.index));
-    Ok(TraceBody {
-        origin: node.peer_id(),
-        hops: trace.hops.iter().filter_map(|hop| describe_hop(&directory, hop)).collect(),
-        missing: missing.map(|peer| peer.peer_id).collect(),
-    })
+    let hops: Vec<_> = trace.hops.iter().filter_map(|hop| describe_hop(&directory, hop)).collect();
+    missing = &missing - &hops.iter().map(|hop| hop.peer_id).chain([node.peer_id()]).collect();
+    let silent_peers = trace.missing_destinations.iter().filter_map(|endpoint| directory.get_peer(endpoint.index));
+    let offline = &missing - &silent_peers.map(|peer| peer.peer_id).collect();
+    Ok(TraceBody { origin: node.peer_id(), hops, missing: Vec::from_iter(missing), offline: Vec::from_iter(offline) })
 }
 
 fn describe_hop(directory: &Directory, hop: &TraceHop) -> Option<TraceHopBody> {

@@ -8,7 +8,6 @@
 mod commands;
 mod configuration;
 mod connection;
-mod duration;
 mod expected_settings;
 mod log_queue;
 mod member_list;
@@ -20,6 +19,7 @@ mod unread_output;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, builder::FalseyValueParser};
 use commands::{cluster, dashboard, demo, group, init, listen, node, peer, secret, send, shard, status, trace};
+use listcast_local_cluster::duration;
 use log_queue::LogQueue;
 use output::Output;
 use std::{io, path::PathBuf, process::ExitCode};

@@ -173,7 +173,11 @@ impl<S: Stream> Dispatcher<S> {
 
     /// Returns the counters.
     pub fn statistics(&self) -> StreamStatistics {
-        StreamStatistics { events_total: self.subscribers.event_count, connections: self.connections.len() as u64 }
+        StreamStatistics {
+            events_total: self.subscribers.event_count,
+            connections: self.connections.len() as u64,
+            subscribers: self.subscribers.list.len() as u64,
+        }
     }
 
     /// Returns a connection for a change after which it may have output.

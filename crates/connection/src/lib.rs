@@ -69,6 +69,8 @@ impl Protocol {
 pub struct StreamStatistics {
     /// Events written to subscribers.
     pub events_total: u64,
-    /// Open WebSocket connections.
+    /// WebSocket connections that are open now.
     pub connections: u64,
+    /// Subscribers that are attached now.
+    pub subscribers: u64,
 }

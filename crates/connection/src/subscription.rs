@@ -49,7 +49,7 @@ impl Subscriber {
 
 #[derive(Default)]
 pub(crate) struct Subscribers {
-    list: SmallVec<[Subscriber; 1]>,
+    pub list: SmallVec<[Subscriber; 1]>,
     pub event_count: u64,
 }
 

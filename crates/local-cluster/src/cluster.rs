@@ -28,6 +28,8 @@ pub struct NodeInfo {
 
 #[derive(Default)]
 struct NodeState {
+    /// Bound and not listening, so that the kernel gives the port to no other socket before the node restarts.
+    api_port_reservation: Option<tokio::net::TcpSocket>,
     addresses: Option<NodeAddresses>,
     /// `None` while the node is stopped on purpose.
     process: Option<ChildProcess>,
@@ -254,7 +256,14 @@ impl LocalCluster {
         let Some(mut process) = self.lock_nodes()[index].process.take() else { return Ok(None) };
         process.send_signal(signal)?;
         let check_exit = || std::future::ready(process.get_exit_status().context("it is still running"));
-        self.wait_until(&format!("node {index} to exit"), &[], check_exit).await.map(Some)
+        let exit_status = self.wait_until(&format!("node {index} to exit"), &[], check_exit).await?;
+        let node = &mut self.lock_nodes()[index];
+        if let Some(addresses) = &node.addresses {
+            let socket = tokio::net::TcpSocket::new_v4()?;
+            socket.set_reuseaddr(true)?;
+            node.api_port_reservation = socket.bind(addresses.api).is_ok().then_some(socket);
+        }
+        Ok(Some(exit_status))
     }
 
     fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {

@@ -6,6 +6,7 @@
 //! - Nodes are controlled only through the command line, signals and the HTTP API.
 
 mod cluster;
+pub mod duration;
 mod options;
 mod process;
 mod status;

@@ -39,3 +39,8 @@ mod cluster;
 pub mod faults;
 pub mod history;
 pub mod recorder;
+
+/// Parses a duration on the command line, such as `100ms` or `24h`.
+pub fn parse_duration(text: &str) -> Result<std::time::Duration, jiff::Error> {
+    text.parse::<jiff::SignedDuration>()?.try_into()
+}

@@ -27,7 +27,7 @@ enum Arguments {
         #[arg(required = true)]
         paths: Vec<PathBuf>,
         /// The largest difference between two machines' wall clocks when their recordings started, plus drift
-        #[arg(long, default_value = "100ms", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "100ms", value_parser = listcast_blackbox::parse_duration)]
         clock_error: Duration,
     },
 }

@@ -6,9 +6,9 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::parse_duration;
 use anyhow::{Result, bail, ensure};
 use clap::{Args, ValueEnum};
-use humantime::parse_duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 

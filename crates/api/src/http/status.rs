@@ -32,11 +32,11 @@ pub(super) async fn get_metrics(state: SharedState) -> Result<impl IntoResponse,
     Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], state.metrics.encode_text(&status, cluster.as_ref())))
 }
 
-/// Reads this peer's `peer_id`, `live_peer_count`, readiness, roles and counters.
+/// Reads this peer's `peer_id`, `version`, `has_subscriber`, `live_peer_count`, readiness, roles and counters.
 #[utoipa::path(get, path = "/v1/status",
     responses((status = OK, body = Object), (status = "default", body = ErrorBody)))]
 pub(super) async fn get_status(state: SharedState) -> Result<impl IntoResponse, ApiError> {
-    Ok(Json(state.node.get_status().await?))
+    Ok(Json(crate::status::read_status(&state.node).await?))
 }
 
 /// Asks the controllers for `live_peer_count`, `unavailable_shard_count` and `under_replicated_shard_count`.

@@ -31,7 +31,10 @@ fn format_tree(trace: &TraceBody) -> String {
         lines.push(format!("{} (its report is missing)", key.1));
         append_branches(&mut children, key, "", &mut lines);
     }
-    lines.extend(trace.missing.iter().map(|peer_id| format!("no report from member {peer_id}")));
+    lines.extend(trace.missing.iter().map(|peer_id| {
+        let cause = if trace.offline.binary_search(peer_id).is_ok() { ", which is down or unknown" } else { "" };
+        format!("no report from member {peer_id}{cause}")
+    }));
     lines.join("\n")
 }
 

@@ -92,6 +92,10 @@ async fn trace_shows_each_remote_member_once() {
     let text = get_stdout(run_on_node(&cluster, &["trace", "room"]).await);
     assert!(members.iter().all(|member| text.matches(member).count() == 1), "{text}");
     assert_eq!(cluster.get_json(0, "/v1/groups/room/trace").await.unwrap()["missing"], json!([]));
+    let unknown_peer = "ab".repeat(16);
+    run_json(&cluster, &["group", "join", "room", "--peer", &unknown_peer]).await;
+    let text = get_stdout(run_on_node(&cluster, &["trace", "room"]).await);
+    assert!(text.ends_with(&format!("{unknown_peer}, which is down or unknown\n")), "{text}");
     assert_failure(&run_on_node(&cluster, &["trace", "absent"]).await, 3, "group_not_found");
 }
 

@@ -31,7 +31,7 @@ async fn every_metric_has_a_help_text() {
     let list_names = |prefix: &str| -> Vec<_> {
         metrics.lines().filter_map(|line| Some(line.strip_prefix(prefix)?.trim_end().split_once(' ')?.0)).collect()
     };
-    assert!(list_names("# TYPE ").contains(&"listcast_storage_sync_count"));
+    assert!(list_names("# TYPE ").contains(&"listcast_storage_sync_total"));
     assert_eq!(list_names("# HELP "), list_names("# TYPE "));
 }
 

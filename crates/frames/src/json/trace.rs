@@ -12,9 +12,12 @@ pub struct TraceBody {
     pub origin: PeerId,
     /// The receptions, in the order in which their reports arrived.
     pub hops: Vec<TraceHopBody>,
-    /// The live members that did not report.
+    /// The members that did not report.
     #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
     pub missing: Vec<PeerId>,
+    /// Those of them that were not probed, because they are down or have never joined the cluster.
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub offline: Vec<PeerId>,
 }
 
 /// One reception of a probe.

@@ -1,0 +1,114 @@
+"""Validates what other tools read, and runs the pods of the Kubernetes manifest as local processes."""
+
+import os
+import random
+import re
+import secrets
+import shutil
+import subprocess
+from contextlib import ExitStack
+
+import kubernetes_validate
+import openapi_spec_validator
+import pytest
+import yaml
+
+from cluster import HTTP_CLIENT, REPOSITORY, TIMEOUT, Cluster, get_executable, wait_until
+
+RESOURCES = {item["kind"]: item for item in yaml.safe_load_all((REPOSITORY / "deploy/kubernetes.yml").read_text())}
+[CONTAINER] = RESOURCES["StatefulSet"]["spec"]["template"]["spec"]["containers"]
+
+
+@pytest.fixture(scope="module")
+def node(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), node_count=1) as cluster:
+        yield cluster.nodes[0]
+
+
+def test_openapi_description_is_valid(node):
+    openapi_spec_validator.validate(node.get_json("/v1/openapi.json"))
+
+
+def test_metrics_pass_promtool_and_have_types(node):
+    text = node.call_route("GET", "/metrics")
+    subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+    types = dict(re.findall(r"^# TYPE listcast_(\S+) (\S+)$", text, re.MULTILINE))
+    assert set(types.values()) == {"counter", "gauge", "histogram"}
+    assert {types[name] for name in ("storage_full", "stream_connections", "shard_groups")} == {"gauge"}
+    assert f'listcast_build_info{{version="{node.get_json("/v1/status")["version"]}"}} 1\n' in text
+
+
+def test_status_says_whether_a_subscriber_is_attached(node):
+    command = [node.cluster.executable, "listen", "--data-dir", node.data_directory]
+    with subprocess.Popen(command) as process, ExitStack() as exit_stack:
+        exit_stack.callback(process.kill)
+        wait_until(lambda: node.get_json("/v1/status")["has_subscriber"], "the subscription to start")
+    wait_until(lambda: not node.get_json("/v1/status")["has_subscriber"], "the subscription to end")
+
+
+@pytest.mark.parametrize("kind", RESOURCES)
+def test_manifest_matches_the_kubernetes_schema(kind):
+    kubernetes_validate.validate(RESOURCES[kind], "1.35", strict=True)
+
+
+class Pod:
+    """The manifest's command and variables, with a loopback address in place of the pod's address and DNS name."""
+
+    def __init__(self, directory, subnet, index):
+        self.ip = f"{subnet}.{index + 1}"
+        self.volume = directory / f"data-{index}"
+        fields = {"spec.nodeName": f"machine-{index}", "status.podIP": self.ip, "metadata.name": f"listcast-{index}"}
+        self.variables = {
+            "PATH": f"{get_executable('listcast').parent}:{os.defpath}",
+            "LISTCAST_DATA_DIR": self.volume,
+            "LISTCAST_SECRET_FILE": directory / "secret",
+        }
+        for variable in CONTAINER["env"]:
+            field_path = variable.get("valueFrom", {}).get("fieldRef", {}).get("fieldPath")
+            value = variable.get("value") or fields.get(field_path, "")
+            self.variables[variable["name"]] = re.sub(
+                r"listcast-(\d)\.listcast", lambda match: f"{subnet}.{int(match[1]) + 1}", value
+            )
+
+    def start(self, exit_stack, **variables):
+        process = subprocess.Popen(CONTAINER["command"] + CONTAINER["args"], env=self.variables | variables)
+        exit_stack.callback(exit_stack.enter_context(process).kill)
+
+    def check_probe(self, name):
+        try:
+            with HTTP_CLIENT.open(f"http://{self.ip}:7400{CONTAINER[name]['httpGet']['path']}", timeout=TIMEOUT):
+                return True
+        except OSError:
+            return False
+
+    def run_command(self, *arguments):
+        return subprocess.check_output(["listcast", *arguments, f"--timeout={TIMEOUT}s"], env=self.variables, text=True)
+
+
+def test_pods_start_from_nothing_and_again_after_all_have_stopped(tmp_path):
+    (tmp_path / "secret").write_text(secrets.token_hex(32))
+    # The port is fixed, so concurrent runs need different addresses.
+    subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+    pods = [Pod(tmp_path, subnet, index) for index in range(RESOURCES["StatefulSet"]["spec"]["replicas"])]
+
+    def wait_until_ready():
+        wait_until(lambda: all(pod.check_probe("readinessProbe") for pod in pods), "all pods to be ready")
+
+    with ExitStack() as exit_stack:
+        for pod in reversed(pods):
+            pod.start(exit_stack, FOUNDER="listcast-0")
+        wait_until_ready()
+        settled_pattern = r"(?s)0 under-replicated, 0 moving.*\(leader\)(.*\(voter\)){4}"
+        wait_until(lambda: re.search(settled_pattern, pods[1].run_command("status")), "full replication")
+        pods[1].run_command("group", "create", "room", "--member", "self")
+        pods[1].run_command("send", "room", "saved")
+
+    shutil.rmtree(pods[0].volume)
+    with ExitStack() as exit_stack:
+        pods[0].start(exit_stack)
+        wait_until(lambda: pods[0].check_probe("livenessProbe"), "the first pod to be live")
+        assert not pods[0].check_probe("readinessProbe")
+        for pod in pods[1:]:
+            pod.start(exit_stack)
+        wait_until_ready()
+        assert pods[1].run_command("listen", "--count", "1").endswith(": saved\n")
