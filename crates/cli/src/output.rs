@@ -1,6 +1,7 @@
 //! Results and errors as text or JSON, and exit codes.
 
 use listcast_group::{OperationError, Outcome};
+use listcast_node::NodeError;
 use serde::Serialize;
 use serde_json::json;
 use std::{
@@ -11,6 +12,8 @@ use std::{
 
 const EXIT_REFUSED: u8 = 3;
 const EXIT_UNKNOWN: u8 = 4;
+/// A restart of the node would fail again, or evict another process with its identity. It is `EX_CONFIG` of sysexits.h.
+const EXIT_PERMANENT: u8 = 78;
 
 /// The output format.
 #[derive(Clone, Copy)]
@@ -51,7 +54,11 @@ impl Output {
                 };
                 (body, label, exit_code.into())
             }
-            None => (json!({ "code": "failed", "message": message }), "error".to_owned(), ExitCode::FAILURE),
+            None => {
+                let is_permanent = matches!(error.downcast_ref(), Some(NodeError::Fatal(_)));
+                let exit_code = if is_permanent { EXIT_PERMANENT.into() } else { ExitCode::FAILURE };
+                (json!({ "code": "failed", "message": message }), "error".to_owned(), exit_code)
+            }
         };
         let text = if self.is_json {
             escape_json(body.to_string())

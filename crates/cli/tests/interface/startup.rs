@@ -103,7 +103,7 @@ async fn directory_of_another_cluster_is_refused() {
     for index in 0..2 {
         let output =
             run_command(&mut create_node_command(&cluster, &other_cluster.get_data_directory(index), &[])).await;
-        assert_failure(&output, 1, "cluster");
+        assert_failure(&output, 78, "cluster");
     }
     assert_eq!(cluster.get_json(0, "/v1/cluster").await.unwrap()["live_peer_count"], 1);
 }

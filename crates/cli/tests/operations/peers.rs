@@ -50,7 +50,7 @@ async fn revoked_peer_exits_and_is_not_admitted_again() {
     wait_until(async || cluster.get_exit_status(3).is_some()).await;
     assert!(cluster.check_process(3).unwrap_err().to_string().contains("revoked"));
     assert!(cluster.restart_node(3).await.is_err());
-    assert_eq!(cluster.terminate_node(3).await.unwrap().unwrap().code(), Some(1));
+    assert_eq!(cluster.terminate_node(3).await.unwrap().unwrap().code(), Some(78));
     cluster.wait_until_settled().await.unwrap();
     load.assert_complete().await;
 }
