@@ -23,6 +23,8 @@ pub enum BenchCommand {
     /// Benchmark a cluster that spans several machines
     #[command(subcommand)]
     Fleet(FleetCommand),
+    /// Time each other feature through each interface
+    Features(crate::features::FeatureArguments),
 }
 
 #[derive(Debug, Subcommand)]
@@ -48,6 +50,9 @@ pub struct CommonArguments {
     /// Sizes of additional large groups
     #[arg(long, value_delimiter = ',', value_name = "SIZES")]
     pub large_groups: Vec<u32>,
+    /// Give every group one more member that is never online, so that every message is retained
+    #[arg(long)]
+    pub absent_member: bool,
     /// Seed of the rosters, the traffic and the churn
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -220,7 +225,8 @@ pub struct FleetRunArguments {
     #[arg(long)]
     pub output: PathBuf,
     /// One phase as KEY=VALUE,... with the keys name, duration, rate, max-group-rate, hot-group-share,
-    /// large-group-rate, churn, joins, grow, kill, terminate and restart-share. Values are for the whole fleet
+    /// large-group-rate, payload-bytes, churn, joins, grow, kill, terminate and restart-share.
+    /// Values are for the whole fleet
     #[arg(long, required = true)]
     pub phase: Vec<Phase>,
     /// Unix time in seconds before which the first phase does not start [default: when every machine is ready]

@@ -11,6 +11,7 @@ mod backend;
 mod check;
 mod clock;
 mod driver;
+mod features;
 mod fleet;
 mod local;
 mod measure;
@@ -32,6 +33,7 @@ pub async fn run_bench(arguments: BenchArguments) -> Result<()> {
     let command = async {
         match arguments.command {
             None => local::run_local(*arguments.local).await,
+            Some(BenchCommand::Features(arguments)) => features::run_features(arguments).await,
             Some(BenchCommand::Fleet(FleetCommand::Run(arguments))) => fleet::run_machine(*arguments).await,
             Some(BenchCommand::Fleet(FleetCommand::Report(arguments))) => fleet::merge_results(&arguments),
         }

@@ -68,6 +68,7 @@ impl Phase {
             "max-group-rate" => self.load.max_group_rate = Some(value.parse()?),
             "hot-group-share" => self.load.hot_group_share = parse_share(value)?,
             "large-group-rate" => self.load.large_group_rate = value.parse()?,
+            "payload-bytes" => self.load.payload_bytes = Some(value.parse()?),
             "churn" => self.churn = parse_share(value)?,
             "joins" => self.join_count = value.parse()?,
             "grow" => self.growth_count = value.parse()?,

@@ -18,13 +18,18 @@ pub struct Load {
     pub hot_group_share: f64,
     /// The rate of all large groups together, in addition to `rate`. Their payloads have the largest size.
     pub large_group_rate: f64,
+    /// The length of every payload to a regular group, instead of log-normal ones.
+    pub payload_bytes: Option<usize>,
 }
 
 impl Load {
     /// Checks that `workload` can carry this load.
     pub fn validate(&self, workload: &Workload) -> Result<(), WorkloadError> {
         let fail = |message| Err(WorkloadError::InvalidLoad(message));
-        let Self { rate, max_group_rate, hot_group_share, large_group_rate } = *self;
+        let Self { rate, max_group_rate, hot_group_share, large_group_rate, payload_bytes } = *self;
+        if let Some(length) = payload_bytes.filter(|length| !(MIN_PAYLOAD_BYTES..=MAX_PAYLOAD_BYTES).contains(length)) {
+            return fail(format!("payload_bytes must be {MIN_PAYLOAD_BYTES} to {MAX_PAYLOAD_BYTES}, got {length}"));
+        }
         let group_count = workload.regular_group_count();
         if [rate, large_group_rate, max_group_rate.unwrap_or(0.0)].iter().any(|rate| !(0.0..=1e9).contains(rate)) {
             return fail(format!("every rate must be 0 to 1e9 sends/s, got {self:?}"));
@@ -120,6 +125,7 @@ pub struct Traffic {
     senders: Arc<Senders>,
     /// For each of `Senders::groups`, the rate of the senders in it and in all earlier groups.
     cumulative_rates: Vec<f64>,
+    payload_bytes: Option<usize>,
     random: Xoshiro256PlusPlus,
 }
 
@@ -142,7 +148,7 @@ impl Traffic {
             Some(*total)
         });
         let random = Xoshiro256PlusPlus::seed_from_u64(crate::permutation::mix_bits(!workload.seed()) ^ stream);
-        Ok(Self { cumulative_rates: cumulative_rates.collect(), random, senders })
+        Ok(Self { cumulative_rates: cumulative_rates.collect(), payload_bytes: load.payload_bytes, random, senders })
     }
 
     /// Returns the sends per second of these senders.
@@ -166,6 +172,8 @@ impl Iterator for Traffic {
         };
         let payload_bytes = if workload.large_groups().contains(&entry.group) {
             MAX_PAYLOAD_BYTES
+        } else if let Some(length) = self.payload_bytes {
+            length
         } else {
             (sample_log_normal(&mut self.random, MEDIAN_PAYLOAD_BYTES) as usize)
                 .clamp(MIN_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES)
@@ -193,7 +201,13 @@ mod tests {
 
     #[test]
     fn shares_of_disjoint_peers_add_up_to_the_load() {
-        let load = Load { rate: 5000.0, max_group_rate: Some(50.0), hot_group_share: 0.1, large_group_rate: 10.0 };
+        let load = Load {
+            rate: 5000.0,
+            max_group_rate: Some(50.0),
+            hot_group_share: 0.1,
+            large_group_rate: 10.0,
+            payload_bytes: None,
+        };
         let total: f64 = [0..30, 30..31, 31..100].map(|peers| create_traffic(peers, load).get_rate()).iter().sum();
         assert!((total - 5010.0).abs() < 1e-6, "{total}");
     }

@@ -4,6 +4,7 @@ use super::{
     Driver,
     application::{Application, create_group_name},
 };
+use crate::arguments::CommonArguments;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use listcast_group::{ErrorCode, Operation};
@@ -32,12 +33,8 @@ impl Driver {
 
     /// Creates the groups whose first member is local, and returns their number. `peer_ids` has `None` for the peers of
     /// a missing machine, which are left out.
-    pub async fn create_groups(
-        &self,
-        peer_ids: Arc<[Option<PeerId>]>,
-        concurrency: usize,
-        timeout: Duration,
-    ) -> Result<u64> {
+    pub async fn create_groups(&self, peer_ids: Arc<[Option<PeerId>]>, arguments: &CommonArguments) -> Result<u64> {
+        let &CommonArguments { create_concurrency: concurrency, setup_timeout: timeout, absent_member, .. } = arguments;
         let (peers, deadline) = (self.machine.get_peers(), Instant::now() + timeout);
         let mut groups_by_creator = vec![Vec::new(); peers.len()];
         for group in self.senders.iter_groups() {
@@ -56,6 +53,9 @@ impl Driver {
             let creations = stream::iter(groups).map(move |group| {
                 let members =
                     shared.workload.get_roster(group).iter_members().filter_map(|peer| peer_ids[peer as usize]);
+                let absent_number = u128::from(group % shared.workload.peer_count());
+                let absent_id = PeerId(xxhash_rust::xxh3::xxh3_128(&absent_number.to_le_bytes()).to_le_bytes());
+                let members = members.chain(absent_member.then_some(absent_id));
                 let (creation, permit) = (
                     create_group(application.clone(), group, members.collect(), deadline),
                     permits.clone().acquire_owned(),

@@ -24,7 +24,7 @@ use tokio::{
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes with the format of the messages between drivers.
-const PROTOCOL_VERSION: u32 = 2;
+const PROTOCOL_VERSION: u32 = 3;
 const DEFAULT_SEED_COUNT: usize = 3;
 
 pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
@@ -149,7 +149,7 @@ async fn set_up_machine(
         if is_unsettled { "not settled" } else { "settled" }
     );
     let start = Instant::now();
-    let created_group_count = driver.create_groups(peer_ids, common.create_concurrency, common.setup_timeout).await?;
+    let created_group_count = driver.create_groups(peer_ids, common).await?;
     driver.start_applications().await?;
     Ok((
         driver,

@@ -47,7 +47,10 @@ fn plan_steps(arguments: &LocalArguments) -> Vec<Vec<Phase>> {
     let plan_step = |(index, &rate): (usize, &f64)| {
         let large_group_rate = if arguments.common.large_groups.is_empty() { 0.0 } else { arguments.large_group_rate };
         let LocalArguments { max_group_rate, hot_group_share, churn, restart_share, .. } = *arguments;
-        let base = Phase { load: Load { rate, max_group_rate, hot_group_share, large_group_rate }, ..Phase::default() };
+        let base = Phase {
+            load: Load { rate, max_group_rate, hot_group_share, large_group_rate, payload_bytes: None },
+            ..Phase::default()
+        };
         let warm_up = Phase { name: "warm-up".into(), seconds: arguments.warm_up, ..base.clone() };
         let measured = Phase {
             name: "load".into(),
@@ -128,8 +131,7 @@ impl LocalBench {
         eprintln!("creating {} groups", driver.shared.workload.group_count());
         let start = Instant::now();
         let peer_ids = driver.list_peer_ids().into_iter().map(Some).collect();
-        let created_group_count =
-            driver.create_groups(peer_ids, common.create_concurrency, common.setup_timeout).await?;
+        let created_group_count = driver.create_groups(peer_ids, common).await?;
         driver.start_applications().await?;
         let setup = Setup {
             start_seconds,

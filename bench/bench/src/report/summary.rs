@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const DATAGRAM_COUNTER: &str = "transport_datagrams_sent";
 const BYTE_COUNTER: &str = "transport_bytes_sent";
+const LOG_ENTRY_COUNTER: &str = "shard_entry_count";
+const KEY_AGREEMENT_COUNTER: &str = "transport_key_agreements";
 const FSYNC_COUNTER: &str = "storage_sync_count";
 const BYTES_PER_MIB: f64 = 1_048_576.0;
 
@@ -70,6 +72,8 @@ pub struct Resources {
     pub datagrams: Option<Cost>,
     pub bytes: Option<Cost>,
     pub fsyncs: Option<Cost>,
+    pub log_entries: Option<Cost>,
+    pub key_agreements: Option<Cost>,
     pub node_context_switches: Option<Cost>,
     pub driver_context_switches: Option<Cost>,
     pub node_memory_mib: f64,
@@ -101,6 +105,8 @@ impl Resources {
             datagrams: get_counter_cost(DATAGRAM_COUNTER),
             bytes: get_counter_cost(BYTE_COUNTER),
             fsyncs: get_counter_cost(FSYNC_COUNTER),
+            log_entries: get_counter_cost(LOG_ENTRY_COUNTER),
+            key_agreements: get_counter_cost(KEY_AGREEMENT_COUNTER),
             node_context_switches: get_cost(usage.node_context_switch_count),
             driver_context_switches: get_cost(usage.driver_context_switch_count),
             node_memory_mib: usage.node_memory_bytes as f64 / BYTES_PER_MIB,

@@ -133,6 +133,8 @@ fn format_resources(resources: &Resources) -> Vec<String> {
         ("datagrams", resources.datagrams),
         ("datagram bytes", resources.bytes),
         ("fsyncs", resources.fsyncs),
+        ("log entries", resources.log_entries),
+        ("key agreements", resources.key_agreements),
         ("node context switches", resources.node_context_switches),
         ("driver context switches", resources.driver_context_switches),
     ];

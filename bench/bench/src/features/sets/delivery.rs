@@ -4,8 +4,8 @@ use super::{
     LARGE_BACKLOG_MESSAGE_COUNT, LARGE_GROUP_COUNT, LARGE_PAYLOAD_BYTES, SAMPLE_COUNT, build_calls, build_sends,
     check_sequences, create_backlogs, create_names, create_payload,
 };
-use crate::fixture::Fixture;
-use crate::interface::InterfaceKind;
+use crate::features::fixture::Fixture;
+use crate::features::interface::InterfaceKind;
 use anyhow::{Context, Result, bail, ensure};
 use listcast_group::{Event, GroupName, Operation, Sequence};
 use rustc_hash::FxHashMap;

@@ -1,7 +1,7 @@
 //! The JSON WebSocket, without a session or credit, as a program without a client library uses it.
 
 use super::{Answer, Call};
-use crate::fixture::PIPELINE_DEPTH;
+use crate::features::fixture::PIPELINE_DEPTH;
 use anyhow::{Context, Result, bail};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures_util::{FutureExt, SinkExt, StreamExt};

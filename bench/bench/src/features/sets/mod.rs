@@ -5,8 +5,8 @@ mod groups;
 mod restart;
 mod sends;
 
-use crate::fixture::Fixture;
-use crate::interface::{Answer, Call, InterfaceKind};
+use crate::features::fixture::Fixture;
+use crate::features::interface::{Answer, Call, InterfaceKind};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use listcast_group::{GroupName, Operation, Sequence};

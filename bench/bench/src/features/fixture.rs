@@ -1,7 +1,7 @@
 //! The cluster of one measurement: three storage processes, and the application's peer, which stores nothing.
 
-use crate::interface::{Answer, Call, Interface, InterfaceKind, NativeInterface};
-use crate::table::{Table, find_median};
+use crate::features::interface::{Answer, Call, Interface, InterfaceKind, NativeInterface};
+use crate::features::table::{Table, find_median};
 use anyhow::{Context, Result};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use listcast_node::{Node, NodeOptions};

@@ -4,23 +4,22 @@
 //! - Each interface and feature set gets a fresh cluster.
 //! - A wrong result, or a missing, repeated, reordered or altered message, fails the run.
 
-mod features;
 mod fixture;
 mod interface;
+mod sets;
 mod table;
 
 use anyhow::{Context, Result};
-use clap::{Parser, ValueEnum};
-use features::FeatureSet;
+use clap::{Args, ValueEnum};
 use fixture::Fixture;
 use interface::InterfaceKind;
+use sets::FeatureSet;
 use std::path::PathBuf;
 use table::Table;
 
-/// Times each feature of listcast through each interface, and prints a Markdown table.
-#[derive(Parser)]
-struct Arguments {
-    /// The `listcast` executable [default: beside this one]
+#[derive(Debug, Args)]
+pub struct FeatureArguments {
+    /// The `listcast` executable [default: this one]
     #[arg(long)]
     executable: Option<PathBuf>,
     /// The interfaces to measure [default: all]
@@ -37,10 +36,22 @@ struct Arguments {
     runs: u32,
 }
 
-#[tokio::main(worker_threads = 2)]
-async fn main() -> Result<()> {
-    let arguments = Arguments::parse();
-    let executable = arguments.executable.unwrap_or(std::env::current_exe()?.with_file_name("listcast"));
+/// Prints a Markdown table. The interfaces' clients get a runtime of two threads.
+pub async fn run_features(arguments: FeatureArguments) -> Result<()> {
+    let (_cancel_signal, cancellation) = tokio::sync::oneshot::channel::<()>();
+    let run_until_cancelled = move || {
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
+            tokio::select! {
+                result = measure_features(arguments) => result,
+                _ = cancellation => Ok(()),
+            }
+        })
+    };
+    tokio::task::spawn_blocking(run_until_cancelled).await?
+}
+
+async fn measure_features(arguments: FeatureArguments) -> Result<()> {
+    let executable = arguments.executable.unwrap_or(std::env::current_exe()?);
     let (kinds, feature_sets) = (select_values(&arguments.interfaces), select_values(&arguments.features));
     let mut table = Table::default();
     for _ in 0..arguments.runs {

@@ -1,7 +1,7 @@
 //! The two Rust interfaces: the embedded node, and the client with its binary WebSocket.
 
 use super::{Answer, Call, ListedMember};
-use crate::fixture::PIPELINE_DEPTH;
+use crate::features::fixture::PIPELINE_DEPTH;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, future::Either, stream};
 use listcast_client::{Client, ClientOptions};

@@ -1,6 +1,6 @@
 //! Collects the measured times and formats them.
 
-use crate::interface::InterfaceKind;
+use crate::features::interface::InterfaceKind;
 use std::time::Duration;
 
 /// The samples of each feature, in the order of their first measurement.

@@ -1,8 +1,8 @@
 //! Sends to a group whose members are offline, so that every message is kept.
 
 use super::{LARGE_PAYLOAD_BYTES, SAMPLE_COUNT, build_calls, build_create, build_sends, create_names};
-use crate::fixture::Fixture;
-use crate::interface::{Answer, Call};
+use crate::features::fixture::Fixture;
+use crate::features::interface::{Answer, Call};
 use anyhow::{Result, ensure};
 use listcast_group::{Operation, Sequence};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};

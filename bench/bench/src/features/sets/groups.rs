@@ -1,7 +1,7 @@
 //! The operations on a group's membership.
 
 use super::{LARGE_GROUP_COUNT, SAMPLE_COUNT, build_calls, build_create, build_sends, check_sequences, create_names};
-use crate::fixture::Fixture;
+use crate::features::fixture::Fixture;
 use anyhow::{Result, ensure};
 use listcast_group::{GroupName, MAX_PAGE_MEMBERS, Operation};
 use listcast_wire::PeerId;

@@ -4,7 +4,7 @@ use super::{
     LARGE_BACKLOG_MESSAGE_COUNT, LARGE_GROUP_COUNT, LARGE_PAYLOAD_BYTES, build_calls, check_sequences, create_backlogs,
     create_names, delivery::DeliveryChecker,
 };
-use crate::fixture::Fixture;
+use crate::features::fixture::Fixture;
 use anyhow::{Context, Result};
 use listcast_group::{GroupName, Operation};
 use std::time::Instant;
