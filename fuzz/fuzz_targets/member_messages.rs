@@ -2,24 +2,25 @@
 #![no_main]
 
 use listcast_fuzz::{create_context, get_endpoint, iter_steps};
-use listcast_group::SubscribeOptions;
+use listcast_group::{SubscribeOptions, SubscriberId};
 use listcast_member::Member;
 use listcast_wire::{Time, decode};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (mut member, mut context) = (Member::new(0), create_context(Time(0)));
-    member.subscribe(&context, SubscribeOptions::default());
+    let (subscriber, mut events) = (SubscriberId(1), Vec::new());
+    member.subscribe(subscriber, SubscribeOptions::default());
     for (action, bytes) in iter_steps(input) {
         _ = match action % 8 {
-            0 => decode(bytes).map(|broadcast| member.handle_broadcast(&context, broadcast)),
+            0 => decode(bytes).map(|broadcast| member.handle_broadcast(&context, broadcast, &mut events)),
             1 => decode(bytes).map(|request| member.submit_request(&context, 0, request)),
-            2 => decode(bytes).map(|options| member.subscribe(&context, options)),
-            3 => decode(bytes).map(|(group, sequence)| member.ack(&context, &group, sequence)),
+            2 => decode(bytes).map(|options| member.subscribe(subscriber, options)),
+            3 => decode(bytes).map(|(group, sequence, id)| member.ack(&context, subscriber, group, sequence, id)),
+            4 => decode(bytes).map(|(token, timeout)| member.flush_acks(&context, token, timeout)),
             _ => decode(bytes).map(|message| member.handle_shard_message(&context, get_endpoint(1), message)),
         };
         context.now.0 += u64::from(action / 8) * 100_000;
-        while member.poll_event().is_some() {}
-        member.flush(&context);
+        member.flush(&context, &mut events);
         while member.poll_output().is_some() {}
     }
 });

@@ -16,6 +16,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
     }
     harness.run_for(Duration::from_millis(600));
-    while harness.peer.poll_event().is_some() {}
     harness.peer.get_status();
 });

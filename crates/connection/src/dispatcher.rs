@@ -125,7 +125,7 @@ impl<S: Stream> Dispatcher<S> {
             self.check_connections(peer, now);
         }
         self.resume_subscribers(peer);
-        peer.flush_into(now, self);
+        peer.flush(now, self);
         self.collect_results(peer, now);
     }
 

@@ -18,6 +18,7 @@ mod arrivals;
 mod forwarder;
 mod frame;
 mod held_frames;
+mod merger;
 mod options;
 mod output;
 mod retry_budget;
@@ -26,6 +27,7 @@ mod suspects;
 mod trace;
 
 pub use forwarder::Forwarder;
+pub use merger::{Envelope, EnvelopeMerger};
 pub use options::ForwardOptions;
 pub use output::{ForwardOutput, ForwardStatistics};
 pub use trace::{TooManyTraces, Trace, TraceHop, TraceId};

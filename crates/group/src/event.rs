@@ -77,6 +77,19 @@ pub enum Event {
 }
 
 impl Event {
+    /// Returns the group, the sequence and the event ID of the ack that covers the event.
+    pub fn get_ack(&self) -> Option<(&GroupName, Sequence, EventId)> {
+        match *self {
+            Self::Message { ref group, sequence, .. } | Self::Gap { ref group, last_sequence: sequence, .. } => {
+                Some((group, sequence, 0))
+            }
+            Self::Joined { ref group, event_id, .. } | Self::Left { ref group, event_id, .. } => {
+                Some((group, 0, event_id))
+            }
+            Self::LongAbsence => None,
+        }
+    }
+
     /// Returns the group that the event belongs to, or `None` for [`Event::LongAbsence`].
     pub fn group(&self) -> Option<&GroupName> {
         match self {

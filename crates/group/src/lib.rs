@@ -1,6 +1,7 @@
 //! Group operations, their results, subscription events, and the protocol between members and shards.
 
 pub mod credit;
+pub mod delivery;
 mod error;
 mod event;
 mod limits;

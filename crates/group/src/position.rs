@@ -40,6 +40,16 @@ impl Position {
         }
         self
     }
+
+    /// Returns the position of the next event of a peer with `intervals`. If that is a message, it may not exist yet.
+    pub fn find_next(self, intervals: &[Interval]) -> Option<Self> {
+        intervals.iter().find_map(|interval| {
+            let message =
+                interval.get_overlap(self.sequence, Sequence::MAX).map(|(first, _)| Self::from_sequence(first));
+            let positions = [Some(interval.get_join_position()), message, interval.get_leave_position()];
+            positions.into_iter().flatten().find(|&position| position > self)
+        })
+    }
 }
 
 impl Interval {

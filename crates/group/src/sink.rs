@@ -70,3 +70,11 @@ pub trait EventSink {
     /// member then keeps the group's position, and writes no more until the driver resumes the subscriber.
     fn push_event(&mut self, subscriber: SubscriberId, event: EventRef<'_>) -> bool;
 }
+
+/// A sink without a bound, for a driver that empties it after every flush.
+impl EventSink for Vec<Event> {
+    fn push_event(&mut self, _: SubscriberId, event: EventRef<'_>) -> bool {
+        self.extend(event.to_event());
+        true
+    }
+}

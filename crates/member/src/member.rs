@@ -1,14 +1,15 @@
 //! The member state machine's inputs and outputs.
 
-use crate::ack_queue::AckQueue;
 use crate::calls::{Calls, describe_error};
-use crate::inbox::Inbox;
+use crate::inbox::{Inbox, Notice};
 use crate::outbox::{MemberOutput, Outbox};
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate};
-use listcast_group::protocol::{Broadcast, ToMember, ToShard};
+use listcast_group::delivery::Broadcast;
+use listcast_group::protocol::{ToMember, ToShard};
 use listcast_group::{
-    ErrorCode, Event, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId, SubscribeOptions,
+    ErrorCode, EventId, EventSink, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId,
+    SubscribeOptions, SubscriberId,
 };
 use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, Time};
 use serde::{Deserialize, Serialize};
@@ -24,13 +25,13 @@ pub struct MemberStatistics {
     pub call_count: u64,
     /// Calls transmitted again.
     pub call_retry_count: u64,
-    /// Messages that the subscriber took.
+    /// Messages written to the subscriber.
     pub delivery_count: u64,
-    /// Gap notices that the subscriber took.
+    /// Gap notices written to the subscriber.
     pub gap_count: u64,
     /// Fetches sent.
     pub fetch_count: u64,
-    /// Cursors reported.
+    /// Positions reported.
     pub cursor_report_count: u64,
     /// Unresolved operations now.
     pub pending_calls: u64,
@@ -38,15 +39,13 @@ pub struct MemberStatistics {
     pub groups: u64,
 }
 
-/// The member role of one incarnation. Call [`Member::flush`] after each batch of inputs, at
-/// [`Member::poll_timeout`] and after taking events; then drain the `poll_*` methods.
+/// The member role of one incarnation. Call [`Member::flush`] after each batch of inputs and at
+/// [`Member::poll_timeout`]; then drain the `poll_*` methods.
 pub struct Member {
     calls: Calls,
-    acks: AckQueue,
     inbox: Inbox,
     outbox: Outbox,
     session_count: u64,
-    is_draining: bool,
     needed_directory: Option<(Endpoint, DirectoryVersion)>,
     destination_requests: VecDeque<(Time, u64, GroupName)>,
     destination_results: VecDeque<(u64, Result<DestinationSet, OperationError>)>,
@@ -57,11 +56,9 @@ impl Member {
     pub fn new(random_seed: u64) -> Self {
         Self {
             calls: Calls::default(),
-            acks: AckQueue::default(),
             inbox: Inbox::new(random_seed),
             outbox: Outbox::default(),
             session_count: 0,
-            is_draining: false,
             needed_directory: None,
             destination_requests: VecDeque::new(),
             destination_results: VecDeque::new(),
@@ -71,17 +68,22 @@ impl Member {
     /// Starts an operation. [`Member::poll_completion`] returns its result with `token`, within its timeout.
     pub fn submit_request(&mut self, context: &Context, token: u64, request: Request) {
         self.outbox.statistics.call_count += 1;
-        self.calls.submit_request(context, &mut self.outbox, Some(token), request);
+        self.calls.submit_request(context, &mut self.outbox, token, request);
     }
 
-    /// Starts a subscription and ends the previous one. The caller enforces `options.takeover`.
-    pub fn subscribe(&mut self, context: &Context, options: SubscribeOptions) {
-        self.inbox.subscribe(context, options.cursors);
+    /// Starts the subscription of `subscriber` and ends the previous one. The caller enforces `options.takeover`.
+    pub fn subscribe(&mut self, subscriber: SubscriberId, options: SubscribeOptions) {
+        self.inbox.subscribe(subscriber, options.cursors);
     }
 
-    /// Ends the subscription. Events that were not acknowledged come again in the next one.
-    pub fn unsubscribe(&mut self) {
-        self.inbox.unsubscribe();
+    /// Ends the subscription of `subscriber`. Events that were not acknowledged come again in the next one.
+    pub fn unsubscribe(&mut self, subscriber: SubscriberId) {
+        self.inbox.unsubscribe(subscriber);
+    }
+
+    /// Reports that the sink has room again for `subscriber`.
+    pub fn resume_subscriber(&mut self, subscriber: SubscriberId) {
+        self.inbox.resume_subscriber(subscriber);
     }
 
     /// Returns whether a subscription exists.
@@ -89,12 +91,23 @@ impl Member {
         self.inbox.has_subscriber()
     }
 
-    /// Advances the cursor of `group`, and replicates it later.
-    pub fn ack(&mut self, context: &Context, group: &GroupName, sequence: Sequence) {
-        if !self.inbox.record_ack(context, group, sequence) {
-            self.acks.push_ack(context, group.clone(), sequence);
-            self.acks.submit_acks(context, &mut self.inbox, &mut self.calls, &mut self.outbox);
-        }
+    /// Acknowledges the messages of `group` up to `sequence` and its membership events up to `event_id`, and replicates
+    /// that later. A refusal becomes a [`Notice`] for `subscriber`, which need not have a subscription.
+    #[inline]
+    pub fn ack(
+        &mut self,
+        context: &Context,
+        subscriber: SubscriberId,
+        group: &str,
+        sequence: Sequence,
+        event_id: EventId,
+    ) {
+        self.inbox.ack(context, subscriber, group, (sequence, event_id));
+    }
+
+    /// Has every earlier ack replicated. [`Member::poll_notice`] returns the result with `token`, within `timeout`.
+    pub fn flush_acks(&mut self, context: &Context, token: u64, timeout: Duration) {
+        self.inbox.flush_acks(token, context.now + timeout);
     }
 
     /// Returns a session ID that is greater than every earlier one of this peer.
@@ -120,16 +133,17 @@ impl Member {
     /// Handles a message from a shard.
     pub fn handle_shard_message(&mut self, context: &Context, from: Endpoint, message: ToMember) {
         match message {
-            ToMember::Reply { counter, result, destinations, credit } => {
-                let acked = if let Ok(Response::Acked { sequence }) = result { Some(sequence) } else { None };
-                let is_invalid = matches!(result, Err(ErrorCode::InvalidRequest));
+            ToMember::Reply { counter, result, fan_out, credit } => {
+                let is_saved = result.is_ok();
                 // The fan-out waits for this version, and few peers besides the primary have it until it is spread.
-                self.require_directory(context, from, destinations.as_ref().map_or(0, DestinationSet::version));
-                let group = self.calls.handle_reply(context, &mut self.outbox, counter, result, destinations, credit);
-                match (group, acked) {
-                    (Some(group), Some(sequence)) => self.inbox.record_replicated_ack(context, group, sequence),
-                    (Some(group), None) if is_invalid => self.inbox.discard_unverified_ack(&group),
-                    _ => {}
+                self.require_directory(
+                    context,
+                    from,
+                    fan_out.as_ref().map_or(0, |fan_out| fan_out.destinations.version()),
+                );
+                let call = self.calls.handle_reply(context, &mut self.outbox, counter, result, fan_out, credit);
+                if let Some((group, Operation::Ack { sequence })) = call.filter(|_| is_saved) {
+                    self.inbox.handle_saved_ack(context, &group, (sequence, 0));
                 }
             }
             ToMember::Redirect { group, primary, directory_version } => {
@@ -139,14 +153,11 @@ impl Member {
                 self.inbox.handle_redirect(context, &group);
             }
             ToMember::Statuses(statuses) => {
-                statuses.into_iter().for_each(|status| self.inbox.handle_status(context, status, None));
+                statuses.into_iter().for_each(|status| self.inbox.handle_status(context, status))
             }
-            ToMember::Audit(audit) => {
-                if let Some(answer) = self.inbox.handle_audit(context, audit) {
-                    self.outbox.send_to_shard(from, Lane::Unreliable, answer);
-                }
+            ToMember::Answers(answers) => {
+                answers.into_iter().for_each(|answer| self.inbox.handle_answer(context, answer))
             }
-            ToMember::Messages { status, messages } => self.inbox.handle_status(context, status, Some(messages)),
             ToMember::Destinations { token, result } => {
                 let index = self.destination_requests.iter().position(|(_, requested, _)| *requested == token);
                 if let Some((_, _, group)) = index.and_then(|index| self.destination_requests.remove(index)) {
@@ -157,22 +168,23 @@ impl Member {
         }
     }
 
-    /// Handles a multicast that lists this peer.
-    pub fn handle_broadcast(&mut self, context: &Context, broadcast: Broadcast) {
-        self.inbox.handle_broadcast(context, broadcast);
+    /// Handles a multicast that lists this peer. A message that is in order is written to `sink` at once.
+    #[inline]
+    pub fn handle_broadcast(&mut self, context: &Context, broadcast: Broadcast, sink: &mut dyn EventSink) {
+        self.inbox.handle_broadcast(context, &mut self.outbox, sink, broadcast);
     }
 
-    /// Redirects the calls whose primary has changed.
+    /// Redirects the calls and fetches whose primary has changed.
     pub fn handle_directory_update(&mut self, context: &Context, update: &DirectoryUpdate) {
         self.outbox.remove_stale_hints(context, update);
+        self.inbox.reroute_fetches(context, &self.outbox, update);
         self.calls.reroute_calls(context, &mut self.outbox);
     }
 
     /// Runs due timers and the work that earlier inputs have made possible.
-    pub fn flush(&mut self, context: &Context) {
+    pub fn flush(&mut self, context: &Context, sink: &mut dyn EventSink) {
         self.calls.run_timers(context, &mut self.outbox);
-        self.acks.submit_acks(context, &mut self.inbox, &mut self.calls, &mut self.outbox);
-        self.inbox.flush(context, &mut self.outbox, self.is_draining);
+        self.inbox.flush(context, &mut self.outbox, sink);
         while let Some((_, token, group)) = self.destination_requests.pop_front_if(|request| request.0 <= context.now) {
             let message = format!("the shard of group {group:?} did not answer within {DESTINATIONS_TIMEOUT:?}");
             self.destination_results.push_back((token, Err(OperationError::refused(ErrorCode::Unavailable, message))));
@@ -189,12 +201,9 @@ impl Member {
         self.calls.completions.pop_front()
     }
 
-    /// Returns the subscription's next event. Not calling this is the backpressure.
-    pub fn poll_event(&mut self) -> Option<Event> {
-        let event = self.inbox.poll_event()?;
-        self.outbox.statistics.delivery_count += u64::from(matches!(event, Event::Message { .. }));
-        self.outbox.statistics.gap_count += u64::from(matches!(event, Event::Gap { .. }));
-        Some(event)
+    /// Returns the next result of an ack or a subscription.
+    pub fn poll_notice(&mut self) -> Option<Notice> {
+        self.inbox.notices.pop_front()
     }
 
     /// Returns the next answer to [`Member::request_destinations`].
@@ -213,9 +222,19 @@ impl Member {
         [self.calls.poll_timeout(), self.inbox.poll_timeout(), destinations_timeout].into_iter().flatten().min()
     }
 
-    /// Prepares for exit: from the next flush on, cursors are reported without delay.
+    /// Prepares for exit: from the next flush on, acks are saved without delay.
     pub fn begin_drain(&mut self) {
-        self.is_draining = true;
+        self.inbox.begin_drain();
+    }
+
+    /// Returns whether an ack is not known to be replicated.
+    pub fn has_unsaved_acks(&self) -> bool {
+        self.inbox.has_unsaved_acks()
+    }
+
+    /// Returns whether a subscriber has been given every event that this process knows of.
+    pub fn is_caught_up(&self) -> bool {
+        self.inbox.is_caught_up()
     }
 
     /// Returns whether an operation has yet to end.

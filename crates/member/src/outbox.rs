@@ -1,9 +1,10 @@
 //! Outgoing messages, and the choice of the primary that receives them.
 
 use crate::MemberStatistics;
+use bytes::Bytes;
 use listcast_directory::{Context, DirectoryUpdate, ShardId};
 use listcast_group::GroupName;
-use listcast_group::protocol::{Broadcast, ToShard};
+use listcast_group::protocol::ToShard;
 use listcast_wire::{DestinationSet, Endpoint, Lane, Time};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -30,8 +31,15 @@ pub enum MemberOutput {
         destinations: DestinationSet,
         /// The transport lane.
         lane: Lane,
-        /// The body.
-        message: Broadcast,
+        /// An encoded [`listcast_group::delivery::Broadcast`].
+        body: Bytes,
+    },
+    /// Reports that the driver authenticates for their primaries, and sends through a relay.
+    RelayedReports {
+        /// The relay, which may be the local process.
+        relay: Endpoint,
+        /// Each primary, and its encoded list of [`listcast_group::delivery::Report`].
+        reports: Vec<(Endpoint, Bytes)>,
     },
 }
 

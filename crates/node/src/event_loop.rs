@@ -156,7 +156,7 @@ impl<'a> EventLoop<'a> {
         let Supervisor { dispatcher, poller, socket, .. } = &mut *self.supervisor;
         let now = poller.get_time();
         self.input_count += socket.receive_datagrams(MAX_BATCH_DATAGRAMS, |from, datagram| {
-            self.instance.peer.handle_datagram_into(now, from, datagram, dispatcher);
+            self.instance.peer.handle_datagram(now, from, datagram, dispatcher);
         });
         self.counters.iteration_count += 1;
         self.iteration_time = now;

@@ -3,6 +3,7 @@
 use listcast_cluster::ClusterMessage;
 use listcast_controller::ConsensusMessage;
 use listcast_directory::control::{FromController, ToController};
+use listcast_forward::Envelope;
 use listcast_group::protocol::{ToMember, ToShard};
 use listcast_shard::ReplicaMessage;
 use serde::{Deserialize, Serialize};
@@ -21,11 +22,6 @@ pub(crate) enum Message {
     ToShard(ToShard),
     ToMember(ToMember),
     Replica(ReplicaMessage),
-}
-
-impl Message {
-    /// Returns whether the shards must be told of the loss of this message.
-    pub fn has_statuses(&self) -> bool {
-        matches!(self, Self::ToMember(ToMember::Statuses(_)))
-    }
+    ReportsToRelay(Vec<Envelope>),
+    MergedReports(Vec<Envelope>),
 }

@@ -72,16 +72,15 @@ impl Network {
         self.send_message(now, directory, destination, lane, &message);
     }
 
-    /// Sends `message` to `destinations`, which may include the local process.
+    /// Sends `body` to `destinations`, which may include the local process.
     pub fn send_multicast(
         &mut self,
         context: &Context,
         forwarder: &mut Forwarder,
         destinations: &DestinationSet,
         lane: Lane,
-        message: &impl Serialize,
+        body: Bytes,
     ) {
-        let body = self.encode_value(message);
         if forwarder.send_multicast(context, destinations, lane, &body) {
             self.local_multicasts.push_back(body);
         }

@@ -4,7 +4,6 @@ use crate::contention::Contention;
 use crate::disk::{Disk, LogRecord};
 use crate::message::{Body, ReplicaMessage, ToBackup};
 use crate::outbox::{Environment, MulticastSource, ShardOutput};
-use crate::pacing::OutputPacer;
 use crate::replica::{Replica, Role, get_routing_group, redirect_message};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_replica_key};
 use crate::state::persistence::load_copies;
@@ -12,7 +11,8 @@ use crate::state::rows::decode_row;
 use bytes::Bytes;
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate, ShardDirective, ShardId};
-use listcast_group::protocol::{Broadcast, CursorReport, ToShard};
+use listcast_group::delivery::{Broadcast, Report};
+use listcast_group::protocol::ToShard;
 use listcast_storage::{LogItem, Storage, StorageError, StorageHealth};
 use listcast_wire::{Endpoint, PeerId, Time, Timers, decode};
 use rustc_hash::FxBuildHasher;
@@ -81,7 +81,6 @@ pub struct ShardHost {
     disk_progress: (u64, u64),
     /// By the bytes of the key. As integers, keys differ only in their high bits, and all collide in the hash table.
     timers: Timers<[u8; 8]>,
-    pacer: OutputPacer,
     is_drained: bool,
     /// Until when this host counts as an active primary, and as an active replica of any kind.
     primary_active_until: Time,
@@ -122,7 +121,6 @@ impl ShardHost {
             waiting: Vec::new(),
             disk_progress: (0, 0),
             timers: Timers::default(),
-            pacer: OutputPacer::default(),
             is_drained: false,
             primary_active_until: Time::default(),
             replica_active_until: Time::default(),
@@ -137,30 +135,27 @@ impl ShardHost {
     /// Handles a message from the member `from`, whose peer ID the transport has authenticated.
     pub fn handle_member_message(&mut self, context: &Context, from: Endpoint, from_id: PeerId, mut message: ToShard) {
         self.primary_active_until = context.now + ACTIVITY_DURATION;
-        while let Some(group) = get_routing_group(&message) {
-            let Some(replica) = self.table.find_by_hash(group.get_hash()) else {
-                return redirect_message(context, &mut self.environment, from, &message, None);
-            };
-            // A report may cover several shards of this host.
-            let is_elsewhere = |report: &mut CursorReport| !replica.shard.contains_hash(report.group.get_hash());
+        while let Some(hash) = get_routing_group(&message).map(|group| group.get_hash()) {
+            let replica = self.table.find_by_hash(hash);
+            let shard = replica.as_ref().map_or_else(|| context.directory.find_shard(hash), |replica| replica.shard);
+            // Reports and fetches may cover several shards.
+            let is_elsewhere = |report: &Report| !shard.contains_hash(report.group.get_hash());
             let rest = match &mut message {
-                ToShard::Report(reports) => reports.extract_if(.., is_elsewhere).collect(),
-                _ => Vec::new(),
+                ToShard::Reports(reports) => {
+                    ToShard::Reports(reports.extract_if(1.., |next| is_elsewhere(next)).collect())
+                }
+                ToShard::Fetches(fetches) => {
+                    ToShard::Fetches(fetches.extract_if(1.., |next| is_elsewhere(&next.report)).collect())
+                }
+                _ => ToShard::Reports(Vec::new()),
             };
-            self.touched.push(get_replica_key(replica.shard));
-            replica.handle_member_message(context, &mut self.environment, (from, from_id), message);
-            message = ToShard::Report(rest);
-        }
-    }
-
-    /// Handles statuses for the member `to` that the transport has given up on or had no room for.
-    pub fn handle_lost_statuses(&mut self, context: &Context, to: Endpoint) {
-        let Some(record) = context.directory.get_peer(to.index) else { return };
-        for (&key, replica) in &mut self.table.replicas {
-            if let Some(mut server) = replica.create_server(context, &mut self.environment) {
-                server.handle_lost_statuses(record.peer_id);
-                self.touched.push(key);
+            if let Some(replica) = replica {
+                self.touched.push(get_replica_key(shard));
+                replica.handle_member_message(context, &mut self.environment, (from, from_id), message);
+            } else {
+                redirect_message(context, &mut self.environment, from, &message, None);
             }
+            message = rest;
         }
     }
 
@@ -186,9 +181,13 @@ impl ShardHost {
 
     /// Records a multicast that this peer has received, as load that competes with copies. Returns whether there is output.
     pub fn record_broadcast(&mut self, context: &Context, broadcast: &Broadcast) -> bool {
-        if let Broadcast::Message { group, message, .. } = broadcast {
-            let get_shard = || context.directory.find_shard(group.get_hash());
-            self.environment.record_inputs(context, std::iter::once(message.get_size()), get_shard);
+        if let Broadcast::Message(message) = broadcast {
+            let get_shard = || {
+                context
+                    .directory
+                    .find_shard(message.group.parse().as_ref().map_or(0, listcast_group::GroupName::get_hash))
+            };
+            self.environment.record_inputs(context, std::iter::once(message.payload.len() + 96), get_shard);
         }
         !self.environment.outputs.is_empty()
     }
@@ -248,7 +247,6 @@ impl ShardHost {
             }
             self.flush_touched_replicas(context);
         }
-        self.pacer.pace_outputs(context, &mut self.environment);
         if self.environment.is_draining {
             let can_hand_over = |role: &Role| matches!(role, Role::Primary(primary) if primary.can_hand_over(context));
             self.is_drained = !self.table.replicas.values().any(|replica| can_hand_over(&replica.role));
@@ -291,10 +289,7 @@ impl ShardHost {
 
     /// Returns when [`ShardHost::flush`] must run next.
     pub fn poll_timeout(&self) -> Option<Time> {
-        [self.timers.get_earliest(), self.environment.disk.scheduler.poll_timeout(), self.pacer.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [self.timers.get_earliest(), self.environment.disk.scheduler.poll_timeout()].into_iter().flatten().min()
     }
 
     /// Returns whether progress of the storage can give [`ShardHost::flush`] work.

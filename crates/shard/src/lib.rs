@@ -16,7 +16,6 @@ mod disk;
 mod host;
 mod message;
 mod outbox;
-mod pacing;
 mod primary;
 mod replica;
 mod replica_table;

@@ -6,7 +6,8 @@ use crate::disk::Disk;
 use crate::message::{Body, ReplicaMessage};
 use listcast_directory::{Context, Epoch, ShardId, ShardReport};
 use listcast_group::GroupName;
-use listcast_group::protocol::{Broadcast, ToMember};
+use listcast_group::delivery::FanOut;
+use listcast_group::protocol::ToMember;
 use listcast_wire::{DestinationSet, Endpoint, Lane, PeerIndex};
 use std::collections::VecDeque;
 
@@ -39,8 +40,8 @@ pub enum ShardOutput {
         destinations: DestinationSet,
         /// The transport lane.
         lane: Lane,
-        /// The body.
-        message: Broadcast,
+        /// An encoded [`listcast_group::delivery::Broadcast`].
+        body: bytes::Bytes,
     },
 }
 
@@ -49,7 +50,7 @@ impl ShardOutput {
     pub(crate) fn get_destinations(&self) -> &[PeerIndex] {
         match self {
             Self::Multicast { destinations, .. }
-            | Self::ToMember { message: ToMember::Reply { destinations: Some(destinations), .. }, .. }
+            | Self::ToMember { message: ToMember::Reply { fan_out: Some(FanOut { destinations, .. }), .. }, .. }
             | Self::ToMember { message: ToMember::Destinations { result: Ok(destinations), .. }, .. } => {
                 destinations.indexes()
             }

@@ -275,10 +275,9 @@ impl Replica {
 pub(crate) fn get_routing_group(message: &ToShard) -> Option<&GroupName> {
     match message {
         ToShard::Call(call) => Some(&call.group),
-        ToShard::Fetch { group, .. } | ToShard::GetDestinations { group, .. } | ToShard::AuditAnswer { group, .. } => {
-            Some(group)
-        }
-        ToShard::Report(reports) => reports.first().map(|report| &report.group),
+        ToShard::GetDestinations { group, .. } => Some(group),
+        ToShard::Reports(reports) => reports.first().map(|report| &report.group),
+        ToShard::Fetches(fetches) => fetches.first().map(|fetch| &fetch.report.group),
     }
 }
 
@@ -290,9 +289,7 @@ pub(crate) fn redirect_message(
     message: &ToShard,
     primary: Option<Endpoint>,
 ) {
-    if let Some(group) =
-        get_routing_group(message).filter(|_| !matches!(message, ToShard::Report(_) | ToShard::AuditAnswer { .. }))
-    {
+    if let Some(group) = get_routing_group(message).filter(|_| !matches!(message, ToShard::Reports(_))) {
         environment.send_redirect(context, to, group.clone(), primary);
     }
 }

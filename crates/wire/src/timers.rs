@@ -30,6 +30,11 @@ impl<K: Clone + Ord + Hash> Timers<K> {
         self.order.insert((deadline, key));
     }
 
+    /// Returns whether `key` has a deadline.
+    pub fn contains(&self, key: &K) -> bool {
+        self.deadlines.contains_key(key)
+    }
+
     /// Removes the deadline of `key`, if it has one.
     pub fn cancel(&mut self, key: &K) {
         if let Some((key, deadline)) = self.deadlines.remove_entry(key) {

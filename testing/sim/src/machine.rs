@@ -41,6 +41,8 @@ pub struct Machine {
 
 pub struct Process {
     pub peer: Peer,
+    /// The events that the application has yet to read.
+    pub events: Vec<listcast_group::Event>,
     /// The difference between the process's monotonic clock and the simulated time.
     pub clock_offset: Duration,
     /// The time of the one wake-up event that is valid.
@@ -57,6 +59,7 @@ impl Process {
     pub fn new(peer: Peer, clock_offset: Duration) -> Self {
         Self {
             peer,
+            events: Vec::new(),
             clock_offset,
             wake_time: None,
             spin_count: 0,

@@ -134,7 +134,7 @@ impl Simulation {
         let Some(process) = self.cluster.get_active_process(peer) else { return Ok(()) };
         let Application { client, subscriber } = &mut self.applications[peer];
         loop {
-            process.peer.flush(process.read_clock(now));
+            process.peer.flush(process.read_clock(now), &mut process.events);
             while let Some((token, result)) = process.peer.poll_completion() {
                 let index = token as usize;
                 client.handle_completion(now, &mut self.history, index, result);

@@ -37,11 +37,12 @@ impl Subscriber {
         let cursors = if self.loses_cursors { BTreeMap::new() } else { self.cursors.clone() };
         let named_cursors = cursors.iter().map(|(group, cursor)| (format_group_name(*group), *cursor)).collect();
         let options = SubscribeOptions { cursors: named_cursors, takeover: true };
-        if process.peer.subscribe(process.read_clock(now), options).is_err() {
+        if process.peer.add_subscriber(process.read_clock(now), Default::default(), options).is_err() {
             return;
         }
         tracing::debug!(?cursors, "subscribed");
         self.is_subscribed = true;
+        process.events.clear();
         self.declared_sequences.extend(&cursors);
         self.cursors = self.declared_sequences.clone();
         self.pending_acks = cursors.clone();
@@ -64,9 +65,10 @@ impl Subscriber {
             return self.is_subscribed;
         }
         let mut has_input = false;
-        while !self.is_stalled
-            && let Some(event) = process.peer.poll_event()
-        {
+        for event in if self.is_stalled { Vec::new() } else { std::mem::take(&mut process.events) } {
+            if let Some((group, 0, event_id)) = event.get_ack() {
+                process.peer.record_ack(process.read_clock(now), Default::default(), group, 0, event_id);
+            }
             has_input = true;
             let observation = self.process_event(event, messages);
             tracing::debug!(?observation, "received");
@@ -116,7 +118,13 @@ impl Subscriber {
             self.record_ack(group, sequence);
             tracing::debug!(group, sequence, "ack");
             history.record_observation(now, peer, Observation::Acked { group, sequence });
-            process.peer.ack(process.read_clock(now), &format_group_name(group), sequence);
+            process.peer.record_ack(
+                process.read_clock(now),
+                Default::default(),
+                &format_group_name(group),
+                sequence,
+                0,
+            );
         }
         !acks.is_empty()
     }

@@ -11,9 +11,10 @@ use crate::outbox::{MemberOutput, Outbox};
 use errors::{check_limits, create_local_error, describe_timeout};
 use listcast_directory::{Context, ShardId};
 use listcast_group::credit::{CALL_OVERHEAD_BYTES, Credit};
-use listcast_group::protocol::{Broadcast, Call, Message, SizeClass, ToShard};
+use listcast_group::delivery::FanOut;
+use listcast_group::protocol::{Call, ToShard};
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response};
-use listcast_wire::{Backoff, DestinationSet, Endpoint, Lane, RoundTripEstimator, Time, Timers};
+use listcast_wire::{Backoff, Endpoint, Lane, RoundTripEstimator, Time, Timers};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -28,8 +29,7 @@ const MAX_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_REDIRECT_DELAY: Duration = Duration::from_millis(1);
 
 struct PendingCall {
-    /// `None` if no caller waits for the result.
-    token: Option<u64>,
+    token: u64,
     request: Request,
     submission_time: Time,
     /// The first transmission to the present primary.
@@ -75,7 +75,6 @@ pub(crate) struct Calls {
     last_counter: u64,
     pending: BTreeMap<u64, PendingCall>,
     pending_bytes: usize,
-    detached_count: usize,
     queues: FxHashMap<GroupName, GroupQueue>,
     windows: FxHashMap<ShardId, ShardWindow>,
     deadlines: BTreeSet<(Time, u64)>,
@@ -89,16 +88,15 @@ pub(crate) struct Calls {
 }
 
 impl Calls {
-    pub fn submit_request(&mut self, context: &Context, outbox: &mut Outbox, token: Option<u64>, request: Request) {
+    pub fn submit_request(&mut self, context: &Context, outbox: &mut Outbox, token: u64, request: Request) {
         let (group, size) = (request.group.clone(), get_request_size(&request));
         let find_shard = || context.directory.find_shard(group.get_hash());
         let shard = self.queues.get(&group).map_or_else(find_shard, |queue| queue.shard);
         if let Err(error) = self.check_request(context, shard, &request) {
-            return self.completions.extend(token.map(|token| (token, Err(error))));
+            return self.completions.push_back((token, Err(error)));
         }
         self.last_counter += 1;
         self.pending_bytes += size;
-        self.detached_count += usize::from(token.is_none());
         self.deadlines.insert((context.now + request.timeout, self.last_counter));
         let window = self.windows.entry(shard).or_default();
         window.pending_bytes += size;
@@ -211,16 +209,16 @@ impl Calls {
         min_timeout.max(2 * self.reply_latency.get_timeout())
     }
 
-    /// Resolves a call. Returns its group if it was still pending.
+    /// Resolves a call. Returns its group and operation if it was still pending.
     pub fn handle_reply(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         counter: u64,
         result: Result<Response, ErrorCode>,
-        destinations: Option<DestinationSet>,
+        fan_out: Option<FanOut>,
         credit: Credit,
-    ) -> Option<GroupName> {
+    ) -> Option<(GroupName, Operation)> {
         let (PendingCall { token, request, transmit_time, .. }, shard) = self.remove_call(counter)?;
         let Request { group, operation, .. } = request;
         // The replies that one stall has delayed are one sample.
@@ -239,18 +237,16 @@ impl Calls {
         self.windows.entry(shard).or_default().set_credit(context.now, credit);
         self.fill_window(context, outbox, shard);
         let result = result.map_err(|code| describe_error(code, &group, &operation));
-        if let (Ok(Response::Sent { sequence }), Operation::Send { payload, .. }, Some(destinations)) =
-            (&result, operation, destinations)
-        {
-            let message = Broadcast::Message {
-                group: group.clone(),
-                size_class: SizeClass::from_member_count(destinations.indexes().len()),
-                message: Message { sequence: *sequence, sender: context.local_id, payload },
-            };
-            outbox.outputs.push_back(MemberOutput::Multicast { destinations, lane: Lane::Data, message });
+        if let (&Ok(Response::Sent { sequence }), Some(send), Some(fan_out)) = (&result, operation.as_send(), fan_out) {
+            let body = fan_out.encode_message(&group, sequence, context.local_id, send);
+            outbox.outputs.push_back(MemberOutput::Multicast {
+                destinations: fan_out.destinations,
+                lane: Lane::Data,
+                body,
+            });
         }
-        self.completions.extend(token.map(|token| (token, result)));
-        Some(group)
+        self.completions.push_back((token, result));
+        Some((group, operation))
     }
 
     /// Repeats the calls of `group` after a backoff: its primary is another, is busy, or lacks an earlier call.
@@ -325,7 +321,7 @@ impl Calls {
 
     /// Ends a call that its shard has not answered.
     fn fail_call(&mut self, counter: u64, code: ErrorCode, message: String) {
-        if let Some((PendingCall { token: Some(token), request, transmit_time, .. }, _)) = self.remove_call(counter) {
+        if let Some((PendingCall { token, request, transmit_time, .. }, _)) = self.remove_call(counter) {
             let error = create_local_error(&request, transmit_time.is_some(), code, message);
             self.completions.push_back((token, Err(error)));
         }
@@ -348,7 +344,6 @@ impl Calls {
         window.pending_bytes -= size;
         self.pending_bytes -= size;
         self.deadlines.remove(&(call.submission_time + call.request.timeout, counter));
-        self.detached_count -= usize::from(call.token.is_none());
         if queue.counters.is_empty() {
             self.queues.remove(group);
             self.retries.cancel(group);
@@ -358,11 +353,6 @@ impl Calls {
 
     pub fn get_pending_count(&self) -> usize {
         self.pending.len()
-    }
-
-    /// Returns the number of unresolved calls whose result no caller waits for.
-    pub fn get_detached_count(&self) -> usize {
-        self.detached_count
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

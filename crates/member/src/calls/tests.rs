@@ -37,7 +37,7 @@ struct Sender {
 impl Sender {
     /// The call's token is its time.
     fn submit_request(&mut self, time_ms: u64, request: Request) {
-        self.calls.submit_request(&create_context(time_ms), &mut self.outbox, Some(time_ms), request);
+        self.calls.submit_request(&create_context(time_ms), &mut self.outbox, time_ms, request);
     }
 
     fn acknowledge_send(&mut self, time_ms: u64, counter: u64, credit: Credit) {
@@ -247,7 +247,7 @@ fn calls_after_a_split_wait_behind_earlier_ones() {
     directory.apply_changes(vec![Change::Split { shard: ShardId::ROOT }]).unwrap();
     let context = Context { directory: &directory, ..create_context(0) };
     sender.calls.reroute_calls(&context, &mut sender.outbox);
-    sender.calls.submit_request(&context, &mut sender.outbox, None, create_send(0, 8));
+    sender.calls.submit_request(&context, &mut sender.outbox, 0, create_send(0, 8));
     let mut counters = Vec::new();
     for counter in 1..=21 {
         counters.extend(sender.take_calls(0).iter().map(|call| call.counter));

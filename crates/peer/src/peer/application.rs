@@ -1,12 +1,10 @@
-//! The application's calls: operations on groups, and the subscription.
+//! The application's operations on groups.
 
 use super::Peer;
 use super::drain::DrainPhase;
 use listcast_cluster::Cluster;
 use listcast_directory::Context;
-use listcast_group::{
-    ErrorCode, Event, GroupName, OperationError, Outcome, Request, Response, Sequence, SessionId, SubscribeOptions,
-};
+use listcast_group::{ErrorCode, OperationError, Outcome, Request, Response, SessionId};
 use listcast_wire::Time;
 
 impl Peer {
@@ -32,51 +30,12 @@ impl Peer {
 
     /// Returns the next finished operation.
     pub fn poll_completion(&mut self) -> Option<(u64, Result<Response, OperationError>)> {
-        while let Some((token, result)) = self.member.poll_completion() {
-            if token != super::sink::FLUSH_TOKEN {
-                return Some((token, result));
-            }
-            self.adapter.handle_completion(result);
-        }
-        self.rejections.pop_front().map(|(token, error)| (token, Err(error)))
-    }
-
-    /// Advances this peer's cursor in `group`, and replicates it later. It has no effect before admission.
-    pub fn ack(&mut self, now: Time, group: &GroupName, sequence: Sequence) {
-        if let Some(context) = self.cluster.get_context(now) {
-            self.member.ack(&context, group, sequence);
-        }
+        self.member.poll_completion().or_else(|| self.rejections.pop_front().map(|(token, error)| (token, Err(error))))
     }
 
     /// Returns a session ID that is greater than every earlier one of this peer.
     pub fn create_session(&mut self, now: Time) -> Result<SessionId, OperationError> {
         Ok(self.member.create_session(&get_serving_context(&self.cluster, self.drain_phase, now)?))
-    }
-
-    /// Starts the subscription. An existing one is ended if `options.takeover` is set, and is an error otherwise.
-    pub fn subscribe(&mut self, now: Time, options: SubscribeOptions) -> Result<(), OperationError> {
-        let context = get_serving_context(&self.cluster, self.drain_phase, now)?;
-        if self.member.has_subscriber() && !options.takeover {
-            let message = "this peer already has a subscriber; set takeover to replace it";
-            return Err(OperationError::refused(ErrorCode::SubscriberExists, message));
-        }
-        self.member.subscribe(&context, options);
-        Ok(())
-    }
-
-    /// Ends the subscription. Events that were not acknowledged come again in the next one.
-    pub fn unsubscribe(&mut self) {
-        self.member.unsubscribe();
-    }
-
-    /// Returns whether a subscription exists.
-    pub fn has_subscriber(&self) -> bool {
-        self.member.has_subscriber()
-    }
-
-    /// Returns the subscription's next event. Call it only while the subscriber has room: that is the backpressure.
-    pub fn poll_event(&mut self) -> Option<Event> {
-        self.member.poll_event()
     }
 }
 

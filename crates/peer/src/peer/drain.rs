@@ -52,7 +52,7 @@ impl Peer {
             if !is_listed_as_primary(&context) || deadline - now <= HANDOVER_TIMEOUT - CONTROLLER_DELAY {
                 self.controller.begin_drain(now);
             }
-            if self.member.has_pending_calls() {
+            if self.member.has_pending_calls() || self.member.has_unsaved_acks() {
                 return;
             }
             if has_successor(&context) {
@@ -64,6 +64,9 @@ impl Peer {
                     return;
                 }
             }
+        }
+        if self.member.has_unsaved_acks() {
+            tracing::warn!("stopping with acks that no shard has confirmed; their messages may be delivered again");
         }
         self.drain_phase = DrainPhase::Exiting;
         self.cluster.announce_exit(now);

@@ -4,10 +4,9 @@ mod application;
 mod drain;
 mod inspection;
 mod receive;
+mod reports;
 mod route;
-mod sink;
-
-pub use sink::Notice;
+mod subscription;
 
 use crate::PeerOptions;
 use crate::message::FORWARD_CHANNEL_TAG;
@@ -18,9 +17,9 @@ use listcast_cluster::{Cluster, ClusterOptions, FatalError};
 use listcast_controller::{Controller, ControllerOptions};
 use listcast_directory::control::AdmissionRequest;
 use listcast_directory::{ClusterSettings, Directory, DirectoryCache};
-use listcast_forward::Forwarder;
-use listcast_group::OperationError;
-use listcast_member::Member;
+use listcast_forward::{EnvelopeMerger, Forwarder};
+use listcast_group::{EventSink, OperationError};
+use listcast_member::{Member, Notice};
 use listcast_shard::{MulticastSource, ShardActivity, ShardHost};
 use listcast_storage::{Storage, StorageError};
 use listcast_transport::{ClusterSecret, Identity, Transmit, Transport};
@@ -43,12 +42,13 @@ pub fn create_cluster(
 
 /// One run of one peer's process.
 ///
-/// Call [`Self::flush`] after each batch of inputs, at [`Self::poll_timeout`], on storage progress, and after taking
-/// events. Then drain the `poll_*` methods.
+/// Call [`Self::flush`] after each batch of inputs, at [`Self::poll_timeout`] and on storage progress.
+/// Then drain the `poll_*` methods.
 pub struct Peer {
     network: Network,
     cluster: Cluster,
     forwarder: Forwarder,
+    report_merger: EnvelopeMerger,
     member: Member,
     shards: ShardHost,
     controller: Controller,
@@ -61,10 +61,10 @@ pub struct Peer {
     /// Set if the last flush stopped at its round limit.
     resume_time: Option<Time>,
     drain_phase: DrainPhase,
-    /// Requests that never reached the member.
+    /// Requests and acks that never reached the member.
     rejections: VecDeque<(u64, OperationError)>,
+    notices: VecDeque<Notice>,
     traces: Traces,
-    adapter: sink::SinkAdapter,
     malformed_frame_count: u64,
 }
 
@@ -115,6 +115,7 @@ impl Peer {
             network: Network::new(transport, address),
             cluster: Cluster::new(now, ClusterOptions { peer_id, admission, seeds, random_seed: cluster_seed }),
             forwarder: Forwarder::new(FORWARD_CHANNEL_TAG, forwarder_seed),
+            report_merger: EnvelopeMerger::default(),
             member: Member::new(member_seed),
             shards: ShardHost::open(shard_storage)?,
             controller: Controller::open(now, controller_options, controller_storage)?,
@@ -126,7 +127,7 @@ impl Peer {
             drain_phase: DrainPhase::Serving,
             rejections: VecDeque::new(),
             traces: Traces::default(),
-            adapter: sink::SinkAdapter::default(),
+            notices: VecDeque::new(),
             malformed_frame_count: 0,
         })
     }
@@ -210,14 +211,14 @@ impl Peer {
         self.cluster.set_directory_offered(is_offered);
     }
 
-    /// Processes one datagram, which is decrypted in place.
-    pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
+    /// Processes one datagram, which is decrypted in place. A message that is in order goes to `sink` at once.
+    pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8], sink: &mut dyn EventSink) {
         if let Some(received) =
             self.network.transport.handle_datagram(now, self.cluster.get_directory(), from, datagram)
         {
-            received.frames.iter().for_each(|frame| self.dispatch_frame(now, received.source, frame));
+            received.frames.iter().for_each(|frame| self.dispatch_frame(now, received.source, frame, sink));
         }
-        self.dispatch_inputs(now);
+        self.dispatch_inputs(now, sink);
     }
 
     /// Replaces the content of `buffer` with the next datagrams for one address.
@@ -235,6 +236,7 @@ impl Peer {
             self.cluster.poll_timeout(),
             self.controller_timeout,
             self.forwarder.poll_timeout(),
+            self.report_merger.poll_timeout(),
             self.member.poll_timeout().filter(|_| is_admitted),
             self.shard_timeout.filter(|_| is_admitted),
             self.drain_phase.poll_timeout(),

@@ -3,23 +3,24 @@
 use super::Peer;
 use crate::message::{FORWARD_CHANNEL_TAG, Message};
 use listcast_cluster::Obstacle;
+use listcast_group::EventSink;
 use listcast_transport::{PROTOCOL_VERSION, Source, TransportEvent};
 use listcast_wire::{DecodeError, Time};
 
 impl Peer {
     /// Dispatches the pending transport events and looped-back messages, and returns whether there were any.
-    pub(super) fn dispatch_inputs(&mut self, now: Time) -> bool {
+    pub(super) fn dispatch_inputs(&mut self, now: Time, sink: &mut dyn EventSink) -> bool {
         let mut has_input = false;
         while let Some(message) = self.network.poll_loopback() {
             self.dispatch_message(now, self.network.get_local_source(self.cluster.local_endpoint()), message);
             has_input = true;
         }
         while let Some(body) = self.network.poll_local_multicast() {
-            self.dispatch_multicast(now, &body);
+            self.dispatch_multicast(now, &body, sink);
             has_input = true;
         }
         while let Some(event) = self.network.transport.poll_event() {
-            self.dispatch_event(now, event);
+            self.dispatch_event(now, event, sink);
             has_input = true;
         }
         has_input
@@ -42,9 +43,9 @@ impl Peer {
         tracing::debug!(%error, "dropped a frame");
     }
 
-    fn dispatch_event(&mut self, now: Time, event: TransportEvent) {
+    fn dispatch_event(&mut self, now: Time, event: TransportEvent, sink: &mut dyn EventSink) {
         match event {
-            TransportEvent::Frame { source, frame } => self.dispatch_frame(now, source, &frame),
+            TransportEvent::Frame { source, frame } => self.dispatch_frame(now, source, &frame, sink),
             TransportEvent::Stalled { endpoint } => {
                 if let Some(context) = self.cluster.get_context(now) {
                     let frames = self.network.transport.iter_unacknowledged_frames(endpoint).cloned();
@@ -60,11 +61,6 @@ impl Peer {
             }
             TransportEvent::Undelivered { endpoint, frames } => {
                 if let Some(context) = self.cluster.get_context(now) {
-                    if frames.iter().any(|frame| listcast_wire::decode(frame).as_ref().is_ok_and(Message::has_statuses))
-                    {
-                        self.shards.handle_lost_statuses(&context, endpoint);
-                        self.unflushed.shards = true;
-                    }
                     self.forwarder.handle_undelivered(&context, endpoint, frames);
                 }
             }
@@ -81,7 +77,7 @@ impl Peer {
         }
     }
 
-    pub(super) fn dispatch_frame(&mut self, now: Time, source: Source, frame: &[u8]) {
+    pub(super) fn dispatch_frame(&mut self, now: Time, source: Source, frame: &[u8], sink: &mut dyn EventSink) {
         if frame.first() != Some(&FORWARD_CHANNEL_TAG) {
             match listcast_wire::decode(frame) {
                 Ok(message) => self.dispatch_message(now, source, message),
@@ -90,16 +86,16 @@ impl Peer {
         } else if let (Source::Admitted { endpoint }, Some(context)) = (source, self.cluster.get_context(now))
             && let Some(body) = self.forwarder.handle_frame(&context, endpoint, frame)
         {
-            self.dispatch_multicast(now, body);
+            self.dispatch_multicast(now, body, sink);
         }
     }
 
-    fn dispatch_multicast(&mut self, now: Time, body: &[u8]) {
+    fn dispatch_multicast(&mut self, now: Time, body: &[u8], sink: &mut dyn EventSink) {
         let Some(context) = self.cluster.get_context(now) else { return };
         match listcast_wire::decode(body) {
             Ok(broadcast) => {
                 self.unflushed.shards |= self.shards.record_broadcast(&context, &broadcast);
-                self.member.handle_broadcast(&context, broadcast);
+                self.member.handle_broadcast(&context, broadcast, sink);
                 self.unflushed.member = true;
             }
             Err(error) => self.drop_malformed_frame(&error),
@@ -124,6 +120,12 @@ impl Peer {
                 self.member.handle_shard_message(&context, endpoint, message);
                 self.unflushed.member = true;
             }
+            (Message::ReportsToRelay(envelopes), Source::Admitted { endpoint }, _) => {
+                self.merge_reports(now, endpoint, envelopes)
+            }
+            (Message::MergedReports(envelopes), Source::Admitted { .. }, _) => {
+                self.receive_merged_reports(now, envelopes)
+            }
             (message, ..) => self.dispatch_control_message(now, source, message),
         }
     }
@@ -142,7 +144,11 @@ impl Peer {
                 self.controller.handle_consensus_message(now, self.cluster.get_directory(), sender, message);
                 self.unflushed.controller = true;
             }
-            Message::ToShard(_) | Message::ToMember(_) | Message::Replica(_) => {}
+            Message::ToShard(_)
+            | Message::ToMember(_)
+            | Message::Replica(_)
+            | Message::ReportsToRelay(_)
+            | Message::MergedReports(_) => {}
         }
         self.publish_directory_update(now);
     }

@@ -6,6 +6,7 @@ use listcast_cluster::ClusterOutput;
 use listcast_controller::ControllerOutput;
 use listcast_directory::control::Recipient;
 use listcast_forward::ForwardOutput;
+use listcast_group::EventSink;
 use listcast_member::MemberOutput;
 use listcast_shard::ShardOutput;
 use listcast_storage::StorageHealth;
@@ -20,8 +21,8 @@ const MAX_FLUSH_ROUNDS: usize = 32;
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Peer {
-    /// Runs the due timers and the work that inputs and storage progress have made possible.
-    pub fn flush(&mut self, now: Time) {
+    /// Runs the due timers and the work that inputs and storage progress have made possible. Events go to `sink`.
+    pub fn flush(&mut self, now: Time, sink: &mut dyn EventSink) {
         self.network.transport.handle_timeout(now, self.cluster.get_directory());
         if let Some(conditions) = self.network.transport.poll_conditions() {
             self.cluster.set_measurements(conditions);
@@ -32,26 +33,27 @@ impl Peer {
         self.unflushed.shards |= is_draining || now >= self.shards_idle_until;
         // The role has a timeout whenever this peer is one of the controllers.
         self.unflushed.controller |= is_draining || self.controller_timeout.is_some();
-        self.resume_time = (0..MAX_FLUSH_ROUNDS).all(|_| self.run_round(now)).then_some(now);
+        self.resume_time = (0..MAX_FLUSH_ROUNDS).all(|_| self.run_round(now, sink)).then_some(now);
     }
 
     /// Runs each role that has work, and returns whether that produced local inputs for another round.
-    fn run_round(&mut self, now: Time) -> bool {
+    fn run_round(&mut self, now: Time, sink: &mut dyn EventSink) -> bool {
         if take(&mut self.unflushed.controller) {
             self.flush_controller(now);
         }
         if take(&mut self.unflushed.member) {
-            self.flush_member(now);
+            self.flush_member(now, sink);
         }
+        self.send_merged_reports(now);
         // The member's calls to local shards join the same group commit as the calls from the network.
-        self.dispatch_inputs(now);
+        self.dispatch_inputs(now, sink);
         if take(&mut self.unflushed.shards) {
             self.flush_shards(now);
         }
         self.advance_drain(now);
         self.flush_cluster(now);
         let has_directory_work = self.route_forwarder_outputs(now);
-        self.dispatch_inputs(now) || has_directory_work || self.unflushed != UnflushedRoles::default()
+        self.dispatch_inputs(now, sink) || has_directory_work || self.unflushed != UnflushedRoles::default()
     }
 
     fn flush_controller(&mut self, now: Time) {
@@ -80,16 +82,17 @@ impl Peer {
         self.controller_timeout = self.controller.poll_timeout();
     }
 
-    fn flush_member(&mut self, now: Time) {
+    fn flush_member(&mut self, now: Time, sink: &mut dyn EventSink) {
         let Some(context) = self.cluster.get_context(now) else { return };
-        self.member.flush(&context);
+        self.member.flush(&context, sink);
         while let Some(output) = self.member.poll_output() {
             match output {
                 MemberOutput::ToShard { to, lane, message } => {
                     self.network.send_to_endpoint(&context, to, lane, Message::ToShard(message));
                 }
-                MemberOutput::Multicast { destinations, lane, message } => {
-                    self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, &message);
+                MemberOutput::RelayedReports { relay, reports } => self.network.send_reports(&context, relay, reports),
+                MemberOutput::Multicast { destinations, lane, body } => {
+                    self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, body);
                 }
             }
         }
@@ -108,18 +111,13 @@ impl Peer {
         while let Some(output) = self.shards.poll_output() {
             match output {
                 ShardOutput::ToMember { to, lane, message } => {
-                    let message = Message::ToMember(message);
-                    let has_statuses = message.has_statuses();
-                    if !self.network.send_to_endpoint(&context, to, lane, message) && has_statuses {
-                        self.shards.handle_lost_statuses(&context, to);
-                        self.unflushed.shards = true;
-                    }
+                    self.network.send_to_endpoint(&context, to, lane, Message::ToMember(message));
                 }
                 ShardOutput::ToReplica { to, lane, message } => {
                     self.network.send_to_endpoint(&context, to, lane, Message::Replica(message));
                 }
-                ShardOutput::Multicast { destinations, lane, message } => {
-                    self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, &message);
+                ShardOutput::Multicast { destinations, lane, body } => {
+                    self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, body);
                 }
                 ShardOutput::ToController(report) => reports.push(report),
             }

@@ -2,7 +2,7 @@
 
 use listcast_directory::ClusterSettings;
 use listcast_directory::control::{AdmissionRequest, ToController};
-use listcast_group::{GroupName, Operation, OperationError, Request, Response, SubscribeOptions};
+use listcast_group::{Event, GroupName, Operation, OperationError, Request, Response, SubscribeOptions};
 use listcast_peer::{Peer, PeerOptions, create_cluster};
 use listcast_storage::{CrashOutcome, MemoryDisk, MemoryStorage};
 use listcast_transport::{ClusterSecret, Destination, Identity, Transport, TransportEvent};
@@ -53,6 +53,7 @@ pub struct Harness {
     /// The disks of its shard storage and its controller storage.
     pub disks: [MemoryDisk; 2],
     pub neighbors: Vec<Neighbor>,
+    pub events: Vec<Event>,
     pub now: Time,
 }
 
@@ -66,9 +67,9 @@ impl Harness {
         let (shard_storage, controller_storage) = (MemoryStorage::new(), MemoryStorage::open_automatic(image));
         let disks = [shard_storage.get_disk(), controller_storage.get_disk()];
         let peer = Peer::new(Time(0), options, Box::new(shard_storage), Box::new(controller_storage)).unwrap();
-        let mut harness = Self { peer, disks, neighbors: Vec::new(), now: Time(0) };
+        let mut harness = Self { peer, disks, neighbors: Vec::new(), events: Vec::new(), now: Time(0) };
         harness.run_until(|harness| harness.peer.is_ready());
-        harness.peer.subscribe(harness.now, SubscribeOptions::default()).unwrap();
+        harness.peer.add_subscriber(harness.now, Default::default(), SubscribeOptions::default()).unwrap();
         harness.run_operation(Operation::Create { members: vec![harness.peer.peer_id()], is_open: false }).unwrap();
         harness.run_operation(Operation::Send { payload: "first".into(), idempotency_key: None }).unwrap();
         harness
@@ -155,9 +156,9 @@ impl Harness {
 
     /// Returns whether there were any.
     fn exchange_datagrams(&mut self) -> bool {
-        let Self { peer, neighbors, now, .. } = self;
+        let Self { peer, neighbors, events, now, .. } = self;
         let (mut buffer, mut has_datagram) = (Vec::new(), false);
-        peer.flush(*now);
+        peer.flush(*now, events);
         while let Some(transmit) = peer.poll_transmit(*now, &mut buffer) {
             let index = (0..neighbors.len()).find(|&index| get_address(index as u8 + 1) == transmit.destination);
             let Some(Neighbor { transport, frames }) = index.map(|index| &mut neighbors[index]) else { continue };
@@ -183,7 +184,7 @@ impl Harness {
                 let segment_size = transmit.segment_size.unwrap_or(buffer.len());
                 buffer
                     .chunks_mut(segment_size)
-                    .for_each(|bytes| peer.handle_datagram(*now, get_address(number), bytes));
+                    .for_each(|bytes| peer.handle_datagram(*now, get_address(number), bytes, events));
                 buffer.clear();
                 has_datagram = true;
             }

@@ -3,7 +3,9 @@
 mod harness;
 
 use harness::{Harness, create_peer_options, get_group_name};
-use listcast_group::protocol::{Call, CursorReport, ToMember, ToShard};
+use listcast_group::Position;
+use listcast_group::delivery::{Fetch, Report};
+use listcast_group::protocol::{Call, ToMember, ToShard};
 use listcast_group::{ErrorCode, Event, Operation, Response};
 use listcast_peer::Peer;
 use listcast_storage::{CrashOutcome, MemoryDisk, MemoryStorage};
@@ -35,7 +37,7 @@ fn create_send() -> Operation {
 
 fn list_senders(harness: &mut Harness) -> Vec<PeerId> {
     let get_sender = |event| if let Event::Message { sender, .. } = event { Some(sender) } else { None };
-    std::iter::from_fn(|| harness.peer.poll_event()).filter_map(get_sender).collect()
+    harness.events.drain(..).filter_map(get_sender).collect()
 }
 
 #[test]
@@ -57,13 +59,15 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
     for ((operation, code), counter) in attempts.into_iter().zip(1..) {
         let answer = ask_shard(&mut harness, index, true, create_call(counter, operation));
         let Some(ToMember::Reply { credit, .. }) = answer else { panic!("unexpected answer {answer:?}") };
-        assert_eq!(answer, Some(ToMember::Reply { counter, result: Err(code), destinations: None, credit }));
+        assert_eq!(answer, Some(ToMember::Reply { counter, result: Err(code), fan_out: None, credit }));
     }
-    let report = CursorReport { group: get_group_name(), cursor: 1, confirmed_leave_index: 0, is_progressing: true };
-    ask_shard(&mut harness, index, true, ToShard::Report(vec![report]));
-    let fetch = ToShard::Fetch { group: get_group_name(), after: Some(0), max_bytes: 1000, missing: None };
+    let report =
+        Report { group: get_group_name(), acknowledged: Position::from_sequence(1), received: None, is_stalled: false };
+    ask_shard(&mut harness, index, true, ToShard::Reports(vec![report.clone()]));
+    let fetch =
+        ToShard::Fetches(vec![Fetch { id: 1, report, after: 0, through: 1, max_bytes: 1000, needs_commit: true }]);
     let answer = ask_shard(&mut harness, index, true, fetch);
-    assert!(matches!(&answer, Some(ToMember::Messages { messages, .. }) if messages.is_empty()), "{answer:?}");
+    assert!(matches!(&answer, Some(ToMember::Answers(answers)) if answers[0].batch.messages.is_empty()), "{answer:?}");
     assert_eq!(harness.run_operation(list_members), members);
 }
 

@@ -26,6 +26,7 @@ pub struct Node {
     /// How long datagrams wait in the socket of a process that is short of CPU.
     pub input_delay: Duration,
     pub events: Vec<Event>,
+    unread_events: Vec<Event>,
     disks: [MemoryDisk; 2],
     sync_time: Option<Time>,
     completions: BTreeMap<u64, Result<Response, OperationError>>,
@@ -97,6 +98,7 @@ impl Network {
             is_isolated: false,
             input_delay: Duration::ZERO,
             events: Vec::new(),
+            unread_events: Vec::new(),
             disks: storages.map(|storage| storage.get_disk()),
             sync_time: None,
             completions: BTreeMap::new(),
@@ -158,7 +160,10 @@ impl Network {
     pub fn subscribe_node(&mut self, index: usize) {
         let last_sequence = self.list_messages(index).last().map(|&(sequence, _)| sequence);
         let cursors = last_sequence.map(|sequence| (get_group_name(), sequence)).into_iter().collect();
-        self.call_peer(index, |peer, now| peer.subscribe(now, SubscribeOptions { cursors, takeover: false })).unwrap();
+        self.call_peer(index, |peer, now| {
+            peer.add_subscriber(now, Default::default(), SubscribeOptions { cursors, takeover: false })
+        })
+        .unwrap();
     }
 
     /// Returns the sequences and payloads that the node's subscribers have received.
@@ -254,9 +259,11 @@ impl Network {
         let now = self.now;
         let mut has_input = vec![false; self.nodes.len()];
         while let Some((_, from, to, mut datagram)) = self.datagrams.pop_front_if(|datagram| datagram.0 <= now) {
-            if let Some(Node { peer: Some(peer), is_paused: false, is_isolated: false, .. }) = self.nodes.get_mut(to) {
+            if let Some(Node { peer: Some(peer), is_paused: false, is_isolated: false, unread_events, .. }) =
+                self.nodes.get_mut(to)
+            {
                 let _span = tracing::error_span!("node", index = to, time = now.0).entered();
-                peer.handle_datagram(now, get_address(from), &mut datagram);
+                peer.handle_datagram(now, get_address(from), &mut datagram, unread_events);
                 has_input[to] = true;
             }
         }
@@ -276,13 +283,12 @@ impl Network {
             }
         }
         let peer = node.peer.as_mut().unwrap();
-        peer.flush(now);
-        while let Some(event) = peer.poll_event() {
-            if let Event::Message { group, sequence, .. } = &event {
-                peer.ack(now, group, *sequence);
+        peer.flush(now, &mut node.unread_events);
+        for event in node.unread_events.drain(..) {
+            if let Some((group, sequence, event_id)) = event.get_ack() {
+                peer.record_ack(now, Default::default(), group, sequence, event_id);
             }
             node.events.push(event);
-            peer.flush(now);
         }
         node.completions.extend(std::iter::from_fn(|| peer.poll_completion()));
         if node.disks.iter().any(|disk| disk.get_pending_sync().is_some() || disk.is_checkpoint_running()) {

@@ -6,7 +6,7 @@ use crate::state::call_history::Admission;
 use crate::state::entry::{CallEntry, Entry, Verdict};
 use crate::state::group::Group;
 use listcast_group::credit::Credit;
-use listcast_group::protocol::{Broadcast, Call, Message, SizeClass, ToMember};
+use listcast_group::protocol::{Call, ToMember};
 use listcast_group::{
     ErrorCode, GroupInfo, GroupName, MAX_GROUP_MEMBERS, MAX_PAGE_MEMBERS, MemberInfo, MemberPage, Operation, Response,
     Sequence,
@@ -115,12 +115,17 @@ impl Server<'_> {
             Operation::Leave { peer } => {
                 let peer = peer.unwrap_or(caller);
                 require(peer == caller || group.is_admin(caller), ErrorCode::Forbidden)?;
-                Ok(match group.find_recipient(peer).map(|recipient| (recipient.cursor, recipient.intervals.last())) {
-                    Some((_, Some(interval))) if interval.is_open() => (group.last_sequence, true),
-                    Some((_, Some(interval))) => (interval.get_last_sequence(), false),
-                    Some((cursor, None)) => (cursor, false),
-                    None => (0, false),
-                })
+                Ok(
+                    match group
+                        .find_recipient(peer)
+                        .map(|recipient| (recipient.acknowledged.sequence, recipient.intervals.last()))
+                    {
+                        Some((_, Some(interval))) if interval.is_open() => (group.last_sequence, true),
+                        Some((_, Some(interval))) => (interval.get_last_sequence(), false),
+                        Some((cursor, None)) => (cursor, false),
+                        None => (0, false),
+                    },
+                )
             }
             Operation::Delete => {
                 require(group.is_admin(caller), ErrorCode::Forbidden).map(|()| (group.last_sequence, true))
@@ -151,35 +156,29 @@ impl Server<'_> {
         Call { counter, group: name, operation, session, .. }: Call,
         (verdict, is_effective): Decision,
     ) -> Result<(), StorageError> {
-        let mut destinations = None;
+        let mut fan_out = None;
         match (&operation, verdict) {
-            (Operation::Send { payload, .. }, Ok(sequence)) if is_effective => {
-                destinations = self.begin_fan_out(&name, sequence, from.index);
+            (Operation::Send { .. }, Ok(sequence)) if is_effective => {
+                fan_out = self.begin_fan_out(&name, sequence);
                 let is_source = self.environment.multicast_source == MulticastSource::Primary;
-                if let Some(destinations) = destinations.take_if(|_| is_source) {
-                    let size_class = SizeClass::from_member_count(destinations.indexes().len());
-                    let message = Message { sequence, sender: caller, payload: payload.clone() };
-                    let message = Broadcast::Message { group: name.clone(), size_class, message };
-                    self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, message }, None);
+                if let Some((fan_out, send)) = fan_out.take_if(|_| is_source).zip(operation.as_send()) {
+                    let body = fan_out.encode_message(&name, sequence, caller, send);
+                    self.hold_output(
+                        ShardOutput::Multicast { destinations: fan_out.destinations, lane: Lane::Data, body },
+                        None,
+                    );
                 }
                 self.environment.statistics.send_count += 1;
-            }
-            // The first answer is on its way. Repeating the fan-out would add to the queue that has delayed it.
-            // But the caller may give up before it arrives.
-            (Operation::Send { .. }, Ok(sequence)) if self.has_begun_fan_out(&name, sequence) => {
-                self.expedite_checks(&name)
             }
             // A retransmission of the saved call. Its sender ignores every answer but the first that arrives.
             (Operation::Send { idempotency_key: None, .. }, Ok(sequence))
                 if session.is_none_or(|tag| !tag.is_retry) =>
             {
-                destinations = self.get_destinations(&name, sequence);
+                fan_out = self.repeat_fan_out(&name, sequence);
             }
-            // The caller's payload may differ from the saved one, so the primary does this fan-out.
-            (Operation::Send { .. }, Ok(sequence)) => self.multicast_message(&name, sequence)?,
-            (Operation::Create { .. } | Operation::Delete, Ok(_)) => self.push_statuses(&name, None),
+            (Operation::Create { .. } | Operation::Delete, Ok(_)) => self.handle_recipient_change(&name, None),
             (Operation::Join { peer } | Operation::Leave { peer }, Ok(_)) => {
-                self.push_statuses(&name, Some(peer.unwrap_or(caller)));
+                self.handle_recipient_change(&name, Some(peer.unwrap_or(caller)));
             }
             _ => {}
         }
@@ -188,7 +187,7 @@ impl Server<'_> {
             from,
             Lane::Recoverable,
             name,
-            ToMember::Reply { counter, result, destinations, credit: Credit::INITIAL },
+            ToMember::Reply { counter, result, fan_out, credit: Credit::INITIAL },
         );
         Ok(())
     }
@@ -237,7 +236,7 @@ fn describe_group(group: &Group) -> GroupInfo {
 fn list_members(group: &Group, after: Option<PeerId>, limit: u32) -> MemberPage {
     let mut members = group.recipients.iter_after(after).filter_map(|recipient| {
         let first_sequence = recipient.get_open_interval()?.first_sequence;
-        Some(MemberInfo { peer_id: recipient.peer, first_sequence, cursor: recipient.cursor })
+        Some(MemberInfo { peer_id: recipient.peer, first_sequence, cursor: recipient.acknowledged.sequence })
     });
     let page: Vec<MemberInfo> = members.by_ref().take(limit.min(MAX_PAGE_MEMBERS) as usize).collect();
     MemberPage { next_after: members.next().and(page.last()).map(|last| last.peer_id), members: page }

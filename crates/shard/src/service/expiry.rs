@@ -64,12 +64,17 @@ impl Server<'_> {
             let group = &self.state.groups[&name];
             let stalled = group.recipients.iter().filter(|recipient| recipient.progress_clock < stalled_before);
             let first_ranges =
-                stalled.filter_map(|recipient| recipient.iter_owed_ranges(0, group.last_sequence).next());
-            if let Some((first, _)) = first_ranges.min()
+                stalled.filter_map(|next| Some((next.iter_owed_ranges(0, group.last_sequence).next()?.0, next.peer)));
+            let mut stalled: Vec<_> = first_ranges.collect();
+            if let Some(&(first, _)) = stalled.iter().min()
                 && let Some(through) =
                     Self::find_last_message_before(&mut self.environment.disk, (&name, group), first, stalled_before)?
             {
-                self.append_entry(Entry::Expire { group: name, through, stalled_before });
+                stalled.retain(|&(first, peer)| first <= through && self.confirm_stall(&name, peer));
+                if !stalled.is_empty() {
+                    let peers = stalled.iter().map(|&(_, peer)| peer).collect();
+                    self.append_entry(Entry::ExpireForPeers { group: name, through, peers });
+                }
             }
         }
         Ok(())

@@ -1,16 +1,10 @@
 //! What an activated primary does for members: validates calls, serves fetches and notifies those that are behind.
 
-mod audit;
 mod calls;
 mod expiry;
-mod fan_out;
-mod fetch;
-mod host_repair;
 mod load;
-mod notify;
 mod outputs;
-mod push;
-mod repair;
+mod reconciler;
 
 use crate::outbox::{Environment, ShardOutput};
 use crate::primary::LogHandle;
@@ -33,11 +27,7 @@ pub(crate) struct Service {
     /// The number of destinations in `held_outputs`.
     held_destination_count: usize,
     credit: CreditController,
-    watches: notify::Watches,
-    audits: audit::Audits,
-    pushes: push::PushQueue,
-    repairs: repair::Repairs,
-    host_budgets: host_repair::HostBudgets,
+    reconciler: reconciler::Reconciler,
     tick: expiry::TickTimer,
     load: load::LoadMeter,
 }
@@ -53,14 +43,7 @@ pub(crate) struct Server<'a> {
 
 impl Service {
     pub fn poll_timeout(&self) -> Option<Time> {
-        let timeouts = [
-            self.watches.poll_timeout(),
-            self.audits.poll_timeout(),
-            self.pushes.poll_timeout(),
-            self.repairs.poll_timeout(),
-            self.tick.deadline,
-        ];
-        timeouts.into_iter().flatten().min()
+        self.reconciler.poll_timeout().into_iter().chain(self.tick.deadline).min()
     }
 }
 
@@ -71,36 +54,26 @@ impl Server<'_> {
     }
 
     pub fn handle_directory_update(&mut self, update: &DirectoryUpdate) {
-        let result = self.notify_after_update(update);
-        self.check_read(result);
+        self.notify_arrivals(update);
     }
 
     pub fn handle_member_message(&mut self, (from, from_id): (Endpoint, PeerId), message: ToShard) {
         let result = match message {
             ToShard::Call(call) => self.handle_call(from, from_id, call),
-            ToShard::Fetch { group, after, max_bytes, missing } => {
-                self.handle_fetch(from, from_id, group, after, max_bytes, missing)
+            ToShard::Fetches(fetches) => return self.queue_fetches((from, from_id), fetches),
+            ToShard::Reports(reports) => {
+                return reports.iter().for_each(|report| self.record_report((from, from_id), report));
             }
-            ToShard::Report(reports) => return self.handle_reports(from, from_id, reports),
             ToShard::GetDestinations { token, group } => return self.handle_get_destinations(from, token, &group),
-            ToShard::AuditAnswer { log_index, is_digest_equal, .. } => {
-                return self.service.audits.handle_answer(self.context.now, from_id, log_index, is_digest_equal);
-            }
         };
         self.check_read(result);
     }
 
-    pub fn handle_lost_statuses(&mut self, peer: PeerId) {
-        self.service.audits.request_audit(self.context.now, peer, self.log.get_commit_index());
-    }
-
     /// Does all work that is due.
     pub fn run_timers(&mut self) {
-        self.run_watches();
-        self.run_audits();
-        self.run_pushes();
-        let result = self.run_repairs().and_then(|()| self.run_tick());
+        let result = self.run_tick();
         self.check_read(result);
+        self.run_reconciler();
     }
 
     fn check_read(&mut self, result: Result<(), StorageError>) {

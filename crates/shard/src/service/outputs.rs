@@ -12,12 +12,12 @@ use listcast_wire::{Endpoint, Lane, Time};
 const MAX_UNCOMMITTED_BYTES: u64 = 4 << 20;
 const MAX_HELD_OUTPUT_COUNT: usize = 16_384;
 const MAX_HELD_DESTINATION_COUNT: usize = 1 << 20;
-/// Past this size of answers that wait for a commit, further fetches are told to try again.
-pub(super) const MAX_HELD_MESSAGE_BYTES: usize = 8 << 20;
+/// Past this size of answers that wait for a commit, the reconciler pauses.
+const MAX_HELD_MESSAGE_BYTES: usize = 8 << 20;
 
 fn get_fetched_bytes(output: &ShardOutput) -> usize {
-    let ShardOutput::ToMember { message: ToMember::Messages { messages, .. }, .. } = output else { return 0 };
-    messages.iter().map(Message::get_size).sum()
+    let ShardOutput::ToMember { message: ToMember::Answers(answers), .. } = output else { return 0 };
+    answers.iter().flat_map(|answer| &answer.batch.messages).map(Message::get_size).sum()
 }
 
 impl Service {
@@ -81,6 +81,11 @@ impl Server<'_> {
     /// Holds the answer to a request for `group`.
     pub(super) fn hold_answer(&mut self, to: Endpoint, lane: Lane, group: GroupName, message: ToMember) {
         self.hold_output(ShardOutput::ToMember { to, lane, message }, Some(group));
+    }
+
+    /// Returns whether the reconciler must wait for commits.
+    pub(super) fn is_output_blocked(&self) -> bool {
+        self.is_backlogged() || self.service.held_message_bytes >= MAX_HELD_MESSAGE_BYTES
     }
 
     pub(super) fn is_backlogged(&self) -> bool {

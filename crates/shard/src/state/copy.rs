@@ -9,8 +9,8 @@ use super::snapshot::OpenSnapshots;
 use crate::disk::{CopyId, Disk, LogRecord};
 use bytes::Bytes;
 use listcast_directory::ShardId;
-use listcast_group::protocol::{CursorReport, Message};
-use listcast_group::{GroupName, Operation, Sequence};
+use listcast_group::protocol::Message;
+use listcast_group::{GroupName, Operation, Position, Sequence};
 use listcast_storage::{Read, Row, Storage, StorageError};
 use listcast_wire::{PeerId, encode};
 use rustc_hash::FxHashMap;
@@ -119,7 +119,27 @@ impl ShardCopy {
         match entry {
             Entry::StartEpoch(_) | Entry::Barrier => {}
             Entry::Call(call) => self.apply_call(storage, call),
-            Entry::Cursors { peer, reports } => reports.iter().for_each(|report| self.apply_report(peer, report)),
+            Entry::Cursors { peer, reports } => reports
+                .iter()
+                .for_each(|report| self.apply_ack(&report.group, peer, (report.cursor, report.confirmed_leave_index))),
+            Entry::Progress(groups) => {
+                for progress in groups {
+                    progress
+                        .recipients
+                        .into_iter()
+                        .for_each(|(peer, position)| self.apply_progress(&progress.group, peer, position));
+                }
+            }
+            Entry::ExpireForPeers { group: name, through, peers } => {
+                if let Some(group) = self.modify_group(&name) {
+                    for peer in peers {
+                        if let Some(recipient) = group.recipients.get_mut(peer) {
+                            recipient.expired_through = recipient.expired_through.max(through);
+                        }
+                    }
+                    self.trim_group(&name);
+                }
+            }
             Entry::Tick { clock, retention_millis, forgotten_callers } => {
                 forgotten_callers.iter().for_each(|peer| self.shared.history.forget_caller(peer));
                 self.apply_tick(storage, clock.min(MAX_COUNTER - 1), retention_millis.min(MAX_COUNTER));
@@ -153,9 +173,7 @@ impl ShardCopy {
                 self.shared.key_expiry_generation = self.shared.key_generation + 2;
             }
             Operation::Ack { .. } => {
-                let report =
-                    CursorReport { group: name, cursor: sequence, confirmed_leave_index: 0, is_progressing: false };
-                return self.apply_report(caller, &report);
+                return self.apply_ack(&name, caller, (sequence, 0));
             }
             _ => {}
         }
@@ -179,7 +197,7 @@ impl ShardCopy {
                 group.admins.extend(is_admin.then_some(peer));
             }
             Operation::Send { payload, .. } => {
-                let message = Message { sequence, sender: caller, payload };
+                let message = Message { sequence, sender: caller, key: None, payload };
                 self.unstored_bytes += group.add_message(StoredMessage { log_index, clock, message });
             }
             _ => {}
@@ -199,10 +217,18 @@ impl ShardCopy {
             && self.groups.values().all(Group::is_valid)
     }
 
-    fn apply_report(&mut self, peer: PeerId, report: &CursorReport) {
+    fn apply_ack(&mut self, name: &GroupName, peer: PeerId, (sequence, event_id): (Sequence, u64)) {
+        let Some(recipient) = self.groups.get(name).and_then(|group| group.find_recipient(peer)) else { return };
+        let position = recipient.acknowledged.advance(&recipient.intervals, sequence, event_id);
+        if position > recipient.acknowledged {
+            self.apply_progress(name, peer, position);
+        }
+    }
+
+    fn apply_progress(&mut self, name: &GroupName, peer: PeerId, position: Position) {
         let clock = self.shared.clock;
-        if let Some(group) = self.modify_group(&report.group)
-            && group.apply_report(peer, report, clock)
+        if let Some(group) = self.modify_group(name)
+            && group.apply_progress(peer, position, clock)
         {
             self.unstored_bytes -= group.trim_messages().0;
         }

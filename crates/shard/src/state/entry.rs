@@ -1,8 +1,7 @@
 //! Log entries. The primary validates; every replica applies an entry without reading its disk or the directory.
 
 use listcast_directory::Epoch;
-use listcast_group::protocol::CursorReport;
-use listcast_group::{ErrorCode, GroupName, Operation, Sequence, SessionTag};
+use listcast_group::{ErrorCode, GroupName, Operation, Position, Sequence, SessionTag};
 use listcast_wire::{Incarnation, PeerId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -46,6 +45,29 @@ pub(crate) enum Entry {
         through: Sequence,
         stalled_before: ClockMillis,
     },
+    Progress(Vec<GroupProgress>),
+    /// The messages up to `through` expire for `peers`.
+    ExpireForPeers {
+        group: GroupName,
+        through: Sequence,
+        peers: Vec<PeerId>,
+    },
+}
+
+/// The recipients of one group that have made progress, with their acknowledged positions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct GroupProgress {
+    pub group: GroupName,
+    pub recipients: Vec<(PeerId, Position)>,
+}
+
+/// A report in a log of release 0.1.0.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CursorReport {
+    pub group: GroupName,
+    pub cursor: Sequence,
+    pub confirmed_leave_index: u64,
+    pub is_progressing: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

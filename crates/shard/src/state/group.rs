@@ -2,8 +2,8 @@
 
 use super::entry::{ClockMillis, MAX_COUNTER};
 use super::recipients::Recipients;
-use listcast_group::protocol::{CursorReport, Interval, Intervals, Message};
-use listcast_group::{MAX_UNCONFIRMED_MEMBERSHIPS, Sequence};
+use listcast_group::protocol::{Interval, Intervals, Message};
+use listcast_group::{MAX_UNCONFIRMED_MEMBERSHIPS, Position, Sequence, get_head_position};
 use listcast_wire::PeerId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -19,11 +19,20 @@ const RECIPIENTS_PER_TRIM: usize = 32;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Recipient {
     pub peer: PeerId,
-    pub cursor: Sequence,
+    #[serde(serialize_with = "serialize_sequence", deserialize_with = "deserialize_sequence")]
+    pub acknowledged: Position,
     pub expired_through: Sequence,
     pub progress_clock: ClockMillis,
     /// Empty once the peer has left and confirmed everything. `cursor` is then its last sequence.
     pub intervals: Intervals,
+}
+
+fn serialize_sequence<S: serde::Serializer>(position: &Position, serializer: S) -> Result<S::Ok, S::Error> {
+    position.sequence.serialize(serializer)
+}
+
+fn deserialize_sequence<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Position, D::Error> {
+    Sequence::deserialize(deserializer).map(Position::from_sequence)
 }
 
 impl Recipient {
@@ -33,7 +42,7 @@ impl Recipient {
 
     /// Returns the ranges after `after` and up to `through` that the peer is owed, has not acknowledged and can get.
     pub fn iter_owed_ranges(&self, after: Sequence, through: Sequence) -> impl Iterator<Item = (Sequence, Sequence)> {
-        let after = after.max(self.cursor).max(self.expired_through);
+        let after = after.max(self.acknowledged.sequence).max(self.expired_through);
         self.intervals.iter().filter_map(move |interval| interval.get_overlap(after, through))
     }
 
@@ -53,7 +62,7 @@ impl Recipient {
     /// Drops the closed intervals whose messages are all acknowledged, and merges those that have expired into one.
     /// The peer misses their `Joined` and `Left` events, but no message or gap notice.
     fn compact_intervals(&mut self) {
-        self.intervals.retain(|interval| interval.get_overlap(self.cursor, Sequence::MAX).is_some());
+        self.intervals.retain(|interval| interval.get_overlap(self.acknowledged.sequence, Sequence::MAX).is_some());
         self.intervals.dedup_by(|later, earlier| {
             let has_expired = later.get_last_sequence() <= self.expired_through;
             if has_expired {
@@ -61,13 +70,6 @@ impl Recipient {
             }
             has_expired
         });
-    }
-
-    /// Returns whether the peer has yet to confirm a leave, or a message or gap up to `through`.
-    pub fn is_behind(&self, through: Sequence) -> bool {
-        self.intervals
-            .iter()
-            .any(|interval| !interval.is_open() || interval.get_overlap(self.cursor, through).is_some())
     }
 }
 
@@ -122,6 +124,10 @@ impl Group {
         self.recipients.get(peer)
     }
 
+    pub fn iter_members(&self) -> impl Iterator<Item = &Recipient> {
+        self.recipients.iter().filter(|recipient| recipient.get_open_interval().is_some())
+    }
+
     pub fn is_member(&self, peer: PeerId) -> bool {
         self.find_recipient(peer).is_some_and(|recipient| recipient.get_open_interval().is_some())
     }
@@ -137,7 +143,7 @@ impl Group {
     pub fn add_member(&mut self, peer: PeerId, log_index: u64, clock: ClockMillis) {
         let recipient = self.recipients.get_or_insert(peer);
         if recipient.intervals.is_empty() {
-            (recipient.cursor, recipient.progress_clock) = (self.last_sequence, clock);
+            (recipient.acknowledged, recipient.progress_clock) = (Position::from_sequence(self.last_sequence), clock);
         }
         if recipient.get_open_interval().is_none() {
             if recipient.intervals.len() >= MAX_UNCONFIRMED_MEMBERSHIPS {
@@ -177,23 +183,13 @@ impl Group {
         size
     }
 
-    /// Applies `report`, and returns whether the group is due to be trimmed.
-    pub fn apply_report(&mut self, peer: PeerId, report: &CursorReport, clock: ClockMillis) -> bool {
+    /// Records that `peer` has acknowledged `position`, and returns whether the group is due to be trimmed.
+    pub fn apply_progress(&mut self, peer: PeerId, position: Position, clock: ClockMillis) -> bool {
         let Some(recipient) = self.recipients.get_mut(peer) else { return false };
-        let Some(last_interval) = recipient.intervals.last() else { return false };
-        let cursor = report.cursor.min(self.last_sequence).min(last_interval.get_last_sequence()).max(recipient.cursor);
-        let is_settled = |interval: &&Interval| interval.is_settled(cursor, report.confirmed_leave_index);
-        let settled_count = recipient.intervals.iter().take_while(is_settled).count();
-        // The cursor passes an empty interval too, because it answers a repeated leave once no interval is left.
-        let cursor = recipient
-            .intervals
-            .drain(..settled_count)
-            .map(|interval| interval.get_last_sequence())
-            .fold(cursor, Sequence::max);
-        if cursor > recipient.cursor || report.is_progressing || recipient.intervals.is_empty() {
-            recipient.progress_clock = clock;
-        }
-        recipient.cursor = cursor;
+        let position =
+            position.min(get_head_position(&recipient.intervals, self.last_sequence)).max(recipient.acknowledged);
+        recipient.intervals.retain(|interval| interval.get_leave_position().is_none_or(|leave| leave > position));
+        (recipient.acknowledged, recipient.progress_clock) = (position, clock);
         self.untrimmed_change_count = self.untrimmed_change_count.saturating_add(1);
         self.slowest_peer_tag.take_if(|tag| *tag == get_peer_tag(peer));
         self.slowest_peer_tag.is_none()
@@ -308,12 +304,15 @@ mod tests {
     use proptest::prelude::*;
     use std::collections::BTreeSet;
 
-    fn create_report(cursor: Sequence, confirmed_leave_index: u64) -> CursorReport {
-        CursorReport { group: "room".parse().unwrap(), cursor, confirmed_leave_index, is_progressing: false }
+    fn apply_ack(group: &mut Group, peer: PeerId, sequence: Sequence, event_id: u64) -> bool {
+        let position =
+            group.find_recipient(peer).map(|next| next.acknowledged.advance(&next.intervals, sequence, event_id));
+        group.apply_progress(peer, position.unwrap_or_default(), 0)
     }
 
     fn add_next_message(group: &mut Group) {
-        let message = Message { sequence: group.last_sequence + 1, sender: PeerId::default(), payload: "x".into() };
+        let message =
+            Message { sequence: group.last_sequence + 1, sender: PeerId::default(), key: None, payload: "x".into() };
         group.add_message(StoredMessage { log_index: 0, clock: 0, message });
     }
 
@@ -323,11 +322,11 @@ mod tests {
         group.add_member(peer, 1, 0);
         add_next_message(&mut group);
         group.remove_member(peer, 3);
-        group.apply_report(peer, &create_report(0, 3), 0);
+        apply_ack(&mut group, peer, 0, 3);
         assert!(group.find_recipient(peer).unwrap().is_owed(1));
-        group.apply_report(peer, &create_report(1, 0), 0);
-        assert!(group.find_recipient(peer).unwrap().is_behind(1));
-        group.apply_report(peer, &create_report(1, 3), 0);
+        apply_ack(&mut group, peer, 1, 0);
+        assert_eq!(group.find_recipient(peer).unwrap().intervals.len(), 1);
+        apply_ack(&mut group, peer, 1, 3);
         assert!(group.find_recipient(peer).unwrap().intervals.is_empty());
     }
 
@@ -339,9 +338,9 @@ mod tests {
             group.remove_member(peer, log_index + 1);
             add_next_message(&mut group);
         }
-        group.apply_report(peer, &create_report(0, 5), 0);
+        apply_ack(&mut group, peer, 0, 5);
         let recipient = group.find_recipient(peer).unwrap();
-        assert_eq!((recipient.cursor, recipient.intervals.len()), (1, 0));
+        assert_eq!((recipient.acknowledged.sequence, recipient.intervals.len()), (1, 0));
     }
 
     #[test]
@@ -351,7 +350,7 @@ mod tests {
         add_next_message(&mut group);
         let mut retained_counts = Vec::new();
         for number in (0..10).rev() {
-            if group.apply_report(PeerId([number; 16]), &create_report(1, 0), 0) {
+            if apply_ack(&mut group, PeerId([number; 16]), 1, 0) {
                 group.trim_messages();
                 retained_counts.push(group.get_retained_count());
             }
@@ -375,7 +374,7 @@ mod tests {
                     }
                     1 if members.remove(&peer) => group.remove_member(peer, log_index),
                     2 => {
-                        group.apply_report(peer, &create_report(cursor, log_index), 0);
+                        apply_ack(&mut group, peer, cursor, log_index);
                         owed.retain(|&(sequence, owner)| owner != peer || sequence > cursor);
                     }
                     _ => {

@@ -75,8 +75,13 @@ impl Recipients {
                 (chunk_index, index) = (chunk_index + 1, index - split_index);
             }
         }
-        let recipient =
-            Recipient { peer, cursor: 0, expired_through: 0, progress_clock: 0, intervals: SmallVec::new() };
+        let recipient = Recipient {
+            peer,
+            acknowledged: Default::default(),
+            expired_through: 0,
+            progress_clock: 0,
+            intervals: SmallVec::new(),
+        };
         self.chunks[chunk_index].insert(index, recipient);
         &mut self.chunks[chunk_index][index]
     }

@@ -4,10 +4,11 @@ use listcast_directory::testing::create_admission;
 use listcast_directory::{
     Assignment, Change, ClusterSettings, Context, Directory, ShardDirective, ShardId, ShardReport,
 };
-use listcast_group::protocol::{Audit, Broadcast, Call, MissingRange, ToMember, ToShard};
-use listcast_group::{ErrorCode, GroupName, Operation, Response, SessionTag};
+use listcast_group::delivery::{Broadcast, Fetch, GroupStatus, Report};
+use listcast_group::protocol::{Call, ToMember, ToShard};
+use listcast_group::{ErrorCode, GroupName, Operation, Position, Response, SessionTag};
 use listcast_shard::{ShardHost, ShardOutput};
-use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage};
+use listcast_storage::{DiskImage, MemoryDisk, MemoryStorage};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -140,37 +141,6 @@ impl Harness {
         self.disk.get_statistics().segment_bytes
     }
 
-    pub fn take_audits(&mut self) -> Vec<Audit> {
-        let get_audit = |output| match output {
-            ShardOutput::ToMember { message: ToMember::Audit(audit), .. } => Some(audit),
-            _ => None,
-        };
-        self.outputs.drain(..).filter_map(get_audit).collect()
-    }
-
-    /// Answers every audit for `second_count` seconds, and returns them.
-    pub fn answer_audits(&mut self, second_count: u32, is_digest_equal: bool) -> Vec<Audit> {
-        let mut audits = Vec::new();
-        for _ in 0..second_count * 10 {
-            self.advance_time(Duration::from_millis(100));
-            for audit in self.take_audits() {
-                let (group, log_index) = (audit.statuses[0].group.clone(), audit.statuses[0].log_index);
-                self.send_message(ToShard::AuditAnswer { group, log_index, is_digest_equal });
-                audits.push(audit);
-            }
-        }
-        audits
-    }
-
-    /// Makes `CALLER` a member of `group_count` groups without a message, and replaces the primary.
-    pub fn restart_with_silent_groups(&mut self, group_count: u64) {
-        for counter in 2..=group_count {
-            let operation = Operation::Create { members: vec![PeerId([CALLER; 16])], is_open: true };
-            self.submit_call(&format!("group-{counter}"), operation);
-        }
-        self.restart_host(self.disk.capture_image(CrashOutcome::KEEP_ALL));
-    }
-
     /// Returns the result of a call of `CALLER`, or `Unavailable` if it has none.
     pub fn run_call(&mut self, operation: Operation, session: Option<SessionTag>) -> Result<Response, ErrorCode> {
         self.call_count += 1;
@@ -194,6 +164,7 @@ impl Harness {
         let mut harness = Self::new(DAY);
         LARGE_GROUP_PEERS.for_each(|number| harness.add_member(number));
         (0..20).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
+        harness.advance_time(Duration::from_millis(100));
         harness.outputs.clear();
         harness
     }
@@ -208,9 +179,11 @@ impl Harness {
         self.call_host(|host, context| host.handle_member_message(context, from, PeerId([number; 16]), message));
     }
 
-    pub fn fetch_range(&mut self, number: u8, after: u64, last_sequence: u64, is_sample: bool) {
-        let missing = Some(MissingRange { last_sequence, is_sample });
-        self.send_as_peer(number, ToShard::Fetch { group: get_group(), after: Some(after), max_bytes: 1, missing });
+    pub fn fetch_range(&mut self, number: u8, after: u64, through: u64) {
+        self.call_count += 1;
+        let (id, report) = (self.call_count, create_report(get_group(), Position::default()));
+        let fetch = Fetch { id, report, after, through, max_bytes: 1 << 20, needs_commit: false };
+        self.send_as_peer(number, ToShard::Fetches(vec![fetch]));
     }
 
     /// Returns the number of repair multicasts in the next second, and the sequences that they bring to each peer.
@@ -218,10 +191,15 @@ impl Harness {
         self.advance_time(Duration::from_secs(1));
         let (mut multicast_count, mut sequences) = (0, BTreeMap::<u8, Vec<u64>>::new());
         for output in self.outputs.drain(..) {
-            if let ShardOutput::Multicast { destinations, message: Broadcast::Repair { messages, .. }, .. } = output {
+            if let ShardOutput::Multicast { destinations, body, .. } = output
+                && let Ok(Broadcast::Repair(_, batch)) = listcast_wire::decode(&body)
+            {
                 multicast_count += 1;
                 for index in destinations.indexes() {
-                    sequences.entry(index.0 as u8).or_default().extend(messages.iter().map(|message| message.sequence));
+                    sequences
+                        .entry(index.0 as u8)
+                        .or_default()
+                        .extend(batch.messages.iter().map(|message| message.sequence));
                 }
             }
         }
@@ -244,14 +222,17 @@ impl Harness {
         }));
     }
 
-    /// Returns the number of statuses in each frame to peer `number`.
-    pub fn list_status_counts(&self, number: u8) -> Vec<usize> {
-        let count_statuses = |output: &ShardOutput| match output {
-            ShardOutput::ToMember { to, message: ToMember::Statuses(statuses), .. } => {
-                (*to == self.get_endpoint(number)).then_some(statuses.len())
-            }
+    /// Empties the outputs, and returns the frames of statuses among them that were for peer `number`.
+    pub fn take_statuses(&mut self, number: u8) -> Vec<Vec<GroupStatus>> {
+        let endpoint = self.get_endpoint(number);
+        let get_statuses = |output| match output {
+            ShardOutput::ToMember { to, message: ToMember::Statuses(statuses), .. } if to == endpoint => Some(statuses),
             _ => None,
         };
-        self.outputs.iter().filter_map(count_statuses).collect()
+        self.outputs.drain(..).filter_map(get_statuses).collect()
     }
+}
+
+pub fn create_report(group: GroupName, acknowledged: Position) -> Report {
+    Report { group, acknowledged, received: None, is_stalled: false }
 }

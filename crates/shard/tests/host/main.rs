@@ -3,5 +3,6 @@
 mod harness;
 mod memberships;
 mod primary;
+mod reconciler;
 mod repair;
 mod storage;

@@ -2,7 +2,8 @@
 
 use crate::harness::{CALLER, DAY, Harness, create_send};
 use listcast_directory::{Change, ShardReport};
-use listcast_group::protocol::{Broadcast, ToMember};
+use listcast_group::delivery::Broadcast;
+use listcast_group::protocol::ToMember;
 use listcast_group::{ErrorCode, Operation, Response, SessionId, SessionTag};
 use listcast_shard::{MulticastSource, ShardOutput};
 use listcast_wire::{PeerId, PeerIndex};
@@ -44,10 +45,11 @@ fn primary_that_is_the_source_multicasts_and_gives_the_sender_no_destinations() 
     let (mut sequences, mut reply_count) = (Vec::new(), 0);
     for output in &harness.outputs {
         match output {
-            ShardOutput::Multicast { message: Broadcast::Message { message, .. }, .. } => {
+            ShardOutput::Multicast { body, .. } => {
+                let Ok(Broadcast::Message(message)) = listcast_wire::decode(body) else { panic!("expected a message") };
                 sequences.push(message.sequence)
             }
-            ShardOutput::ToMember { message: ToMember::Reply { destinations: None, .. }, .. } => reply_count += 1,
+            ShardOutput::ToMember { message: ToMember::Reply { fan_out: None, .. }, .. } => reply_count += 1,
             _ => {}
         }
     }

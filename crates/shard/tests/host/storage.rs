@@ -42,8 +42,13 @@ fn full_storage_deletes_the_messages_that_the_last_ack_of_a_large_group_releases
 #[test]
 fn full_storage_deletes_obsolete_group_records_and_then_stays_idle() {
     let mut harness = Harness::new(DAY);
-    harness.restart_with_silent_groups(3);
-    harness.call_count = 3;
+    for name in ["group-2", "group-3"] {
+        harness.submit_call(
+            name,
+            Operation::Create { members: vec![listcast_wire::PeerId([crate::harness::CALLER; 16])], is_open: true },
+        );
+    }
+    harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
     let live_bytes = harness.get_stored_bytes();
     harness.run_call(create_send(), None).unwrap();
     harness.run_call(Operation::Ack { sequence: 1 }, None).unwrap();

@@ -1,7 +1,7 @@
 //! The application of one process: it submits operations, and verifies and acknowledges what it receives.
 
 use super::event::{Call, Observation, create_group_name};
-use listcast_group::{Event, Operation, Request, SubscribeOptions};
+use listcast_group::{Event, Operation, Request, SubscribeOptions, SubscriberId};
 use listcast_peer::Peer;
 use listcast_wire::Time;
 use listcast_workload::{PayloadHeader, parse_group_name};
@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Application {
+    /// The peer's sink.
+    pub events: Vec<Event>,
     subscription_time: Option<Time>,
     calls: BTreeMap<u64, Call>,
     call_count: u32,
@@ -46,22 +48,22 @@ impl Application {
             });
         }
         let Some(subscription_time) = self.subscription_time else {
-            let is_subscribed = peer.is_ready() && peer.subscribe(now, SubscribeOptions::default()).is_ok();
+            let is_subscribed = peer.is_ready()
+                && peer.add_subscriber(now, SubscriberId::default(), SubscribeOptions::default()).is_ok();
             self.subscription_time = is_subscribed.then_some(now);
             return is_subscribed;
         };
-        let mut has_event = false;
-        while let Some(event) = peer.poll_event() {
-            has_event = true;
-            match &event {
-                Event::Message { group, sequence, .. } => peer.ack(now, group, *sequence),
-                Event::Joined { .. } | Event::Left { .. } => continue,
-                Event::Gap { .. } | Event::LongAbsence => {}
+        for event in std::mem::take(&mut self.events) {
+            if let Some((group, sequence, event_id)) = event.get_ack() {
+                peer.record_ack(now, SubscriberId::default(), group, sequence, event_id);
+            }
+            if matches!(event, Event::Joined { .. } | Event::Left { .. }) {
+                continue;
             }
             let delivery = verify_message(&event, subscription_time);
             observe(delivery.unwrap_or_else(|| Observation::Violation(format!("unexpected event {event:?}"))));
         }
-        has_event
+        false
     }
 
     /// Returns the operations that the end of the process leaves without a result.

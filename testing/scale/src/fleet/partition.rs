@@ -90,7 +90,7 @@ impl Partition {
                 }
                 machine.usage.received_datagram_count += 1;
                 machine.usage.received_bytes += bytes.len() as u64;
-                process.peer.handle_datagram(now, get_address(from), &mut bytes);
+                process.peer.handle_datagram(now, get_address(from), &mut bytes, &mut process.application.events);
             }
             (EventKind::Timeout, Some(process)) => return process.wake_time.take_if(|time| *time == now).is_some(),
             (EventKind::Write { run_count, .. }, _) if run_count != machine.run_count => return false,
@@ -149,7 +149,7 @@ impl Partition {
         machine.usage.wake_count += 1;
         let mut has_acknowledgment = false;
         loop {
-            process.peer.flush(now);
+            process.peer.flush(now, &mut process.application.events);
             let observe = |observation| {
                 has_acknowledgment |= matches!(observation, Observation::Completion { .. });
                 self.observations.push((now, peer, observation));

@@ -1,0 +1,203 @@
+//! The messages that bring a group's events to its members, and their positions back to the primary. Each may be lost,
+//! repeated or reordered.
+
+use crate::protocol::{Intervals, Message};
+use crate::{GroupName, Position, SendRef, Sequence};
+use bytes::Bytes;
+use listcast_wire::{DestinationSet, PeerId, PeerIndex, encode_into, get_encoded_length};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// In a smaller cluster, members report directly to each primary.
+pub const MIN_RELAYED_PEER_COUNT: usize = 32;
+/// The time for which a relay collects reports.
+pub const REPORT_MERGE_DELAY: Duration = Duration::from_millis(250);
+
+/// The committed state of one peer in one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The group.
+    pub group: GroupName,
+    /// The shard log index at which the status was taken.
+    pub log_index: u64,
+    /// The group's newest message at that index.
+    pub last_sequence: Sequence,
+    /// The peer's replicated position.
+    pub acknowledged: Position,
+    /// Owed messages up to this one have expired or were purged.
+    pub expired_through: Sequence,
+    /// Those up to this one were purged.
+    pub purged_through: Sequence,
+    /// The intervals that are open, or whose leave the peer has yet to acknowledge.
+    pub intervals: Intervals,
+}
+
+/// A member's positions in one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The group.
+    pub group: GroupName,
+    /// What the application has processed. The shard replicates it, and drops what precedes it.
+    pub acknowledged: Position,
+    /// The last event that the process knows of, if that is not `acknowledged`. It fetches up to there by itself.
+    pub received: Option<Position>,
+    /// Whether the application has made no progress in the group for the retention period.
+    pub is_stalled: bool,
+}
+
+/// Asks for a member's status, and for the messages that it is owed after `after` and up to `through`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    /// Returned in the answer. A repetition has the same ID.
+    pub id: u64,
+    /// The group and the member's positions.
+    pub report: Report,
+    /// The last message that the member has.
+    pub after: Sequence,
+    /// The last message that it asks for.
+    pub through: Sequence,
+    /// The size at which the answer ends. With 0 it has no message.
+    pub max_bytes: u32,
+    /// Whether the answer must follow a commit, which saves the report and shows that the primary is not deposed.
+    /// Otherwise a [`Broadcast::Repair`] may take the place of the answer.
+    pub needs_commit: bool,
+}
+
+/// The answer to a [`Fetch`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchAnswer {
+    /// The ID of the fetch.
+    pub id: u64,
+    /// The member's state.
+    pub status: GroupStatus,
+    /// The next messages that it is owed.
+    pub batch: MessageBatch,
+}
+
+/// All messages after `after` and up to `through`. In a compact group, those that were replaced are absent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessageBatch {
+    /// The sequence before the range.
+    pub after: Sequence,
+    /// The last sequence of the range.
+    pub through: Sequence,
+    /// The messages in ascending order.
+    pub messages: Vec<Message>,
+}
+
+/// A superset of the destinations of a message that had not acknowledged everything before it: one bit for each peer
+/// index modulo 64. Every other destination can deliver the message without knowing its status.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BehindMask(u64);
+
+impl BehindMask {
+    /// The mask that contains every peer.
+    pub const ALL: Self = Self(u64::MAX);
+
+    /// Adds the peer with `index`.
+    pub fn insert(&mut self, index: PeerIndex) {
+        self.0 |= 1 << (index.0 % u64::BITS);
+    }
+
+    /// Returns whether the peer with `index` may be behind.
+    pub fn contains(self, index: PeerIndex) -> bool {
+        self.0 & (1 << (index.0 % u64::BITS)) != 0
+    }
+}
+
+/// What the sender of a saved message needs to multicast it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FanOut {
+    /// The live members.
+    pub destinations: DestinationSet,
+    /// Those that may be behind.
+    pub behind_mask: BehindMask,
+}
+
+impl FanOut {
+    /// Returns the body of the multicast of `send`, which `sender` has saved as `sequence`.
+    pub fn encode_message(&self, group: &GroupName, sequence: Sequence, sender: PeerId, send: SendRef) -> Bytes {
+        let (group, SendRef { key, payload, .. }) = (group.as_str(), send);
+        let size_class = SizeClass::from_member_count(self.destinations.indexes().len());
+        let message =
+            MulticastMessage { group, size_class, behind_mask: self.behind_mask, sequence, sender, key, payload };
+        let mut body = Vec::with_capacity(get_encoded_length(&Broadcast::Message(message)));
+        encode_into(&Broadcast::Message(message), &mut body);
+        body.into()
+    }
+}
+
+/// A saved message on its way to the members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MulticastMessage<'a> {
+    /// The group's name.
+    pub group: &'a str,
+    /// The size of the group.
+    pub size_class: SizeClass,
+    /// The destinations that need their status.
+    pub behind_mask: BehindMask,
+    /// The message's position in the group.
+    pub sequence: Sequence,
+    /// The peer that sent it.
+    pub sender: PeerId,
+    /// Its key in a compact group.
+    pub key: Option<&'a str>,
+    /// The application's bytes.
+    #[serde(with = "serde_bytes")]
+    pub payload: &'a [u8],
+}
+
+/// The body of a multicast. Every destination is a member at the sequences that it names, and knows of its earlier
+/// leaves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Broadcast<'a> {
+    /// A saved message.
+    Message(#[serde(borrow)] MulticastMessage<'a>),
+    /// Tells the members of a large group to fetch what they lack, and to report.
+    Head {
+        /// The group.
+        group: GroupName,
+        /// The size of the group.
+        size_class: SizeClass,
+        /// The group's newest message.
+        sequence: Sequence,
+        /// Whether an earlier notification has brought no report.
+        is_repeat: bool,
+    },
+    /// The status of every destination, after the creation or deletion of a large group.
+    Status(Box<GroupStatus>, SizeClass),
+    /// Saved messages that many members of a large group lack.
+    Repair(GroupName, MessageBatch),
+}
+
+/// The binary logarithm of a group's size. Report and fetch timers scale with it, to protect the primary.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SizeClass(u8);
+
+impl SizeClass {
+    /// Returns the class of a group of `member_count` members.
+    pub fn from_member_count(member_count: usize) -> Self {
+        Self(member_count.max(1).ilog2() as u8)
+    }
+
+    /// Returns the size of the smallest group of this class.
+    pub fn get_member_count(self) -> u32 {
+        1 << self.0.min(20)
+    }
+
+    /// Returns whether the group has at least 64 members, so that the primary reaches them by multicast.
+    pub fn is_large(self) -> bool {
+        self.0 >= 6
+    }
+
+    /// Returns the number of report periods between a member's reports. A primary gets under 8,192 in each.
+    pub fn get_report_stride(self) -> u32 {
+        self.get_member_count().div_ceil(4096)
+    }
+}
+
+/// Returns the interval at which members report. A larger cluster waits longer, so that more reports share a datagram.
+pub fn get_report_period(live_peer_count: usize, retention: Duration) -> Duration {
+    let period = Duration::from_millis((3 * live_peer_count as u64).clamp(200, 800));
+    period.min(retention / 16).max(Duration::from_millis(10))
+}

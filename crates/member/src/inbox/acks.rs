@@ -1,0 +1,220 @@
+//! Takes the application's acks, refuses those beyond the last message, and has them confirmed on request.
+
+use super::table::Key;
+use super::{Inbox, Notice};
+use listcast_directory::Context;
+use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Position, Sequence, SubscriberId};
+use listcast_wire::{Time, Timers};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// The bound on groups whose acks wait for their first status. Further acks are refused as `overloaded`.
+const MAX_UNVERIFIED_GROUP_COUNT: usize = 1 << 22;
+
+/// The acks of a group that has no status yet.
+#[derive(Default)]
+struct UnverifiedAcks {
+    subscriber: SubscriberId,
+    /// The two highest sequences, so that the refusal of one does not lose the ack before it.
+    sequences: [Sequence; 2],
+    event_id: EventId,
+}
+
+/// Reports are not answered, so an ack is known to be saved only once a status shows it.
+#[derive(Default)]
+pub(super) struct UnsavedAcks {
+    /// The groups that have unverified acks, or whose `acknowledged` is ahead of `saved`.
+    groups: FxHashSet<Key>,
+    unverified: FxHashMap<Key, UnverifiedAcks>,
+    /// The positions that the current round has yet to save. A flush waits for the first round that starts after it.
+    targets: FxHashMap<Key, Position>,
+    /// The ended memberships that are wholly acknowledged, and can be removed once that is saved.
+    ended_groups: FxHashSet<Key>,
+    /// For each waiting token, whether its round has started.
+    flushes: FxHashMap<u64, bool>,
+    deadlines: Timers<u64>,
+    is_draining: bool,
+}
+
+impl UnsavedAcks {
+    pub fn is_flushing(&self) -> bool {
+        self.is_draining || !self.flushes.is_empty()
+    }
+
+    /// Returns whether the group's ack must be sent with a fetch, so that the answer confirms it.
+    pub fn needs_confirmation(&self, key: Key) -> bool {
+        self.targets.contains_key(&key) || self.ended_groups.contains(&key)
+    }
+
+    pub fn confirm_end(&mut self, key: Key) {
+        self.ended_groups.insert(key);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.deadlines.get_earliest()
+    }
+}
+
+/// Creates the error for a cursor or ack, as `kind` says, whose `sequence` is beyond `head`.
+pub(super) fn refuse_sequence(kind: &str, group: &GroupName, sequence: Sequence, head: Sequence) -> OperationError {
+    let message = format!("the {kind} {sequence} of group {group:?} is beyond its last sequence {head}");
+    OperationError::refused(ErrorCode::InvalidRequest, message)
+}
+
+impl Inbox {
+    #[inline]
+    pub fn ack(&mut self, context: &Context, subscriber: SubscriberId, group: &str, ack: (Sequence, EventId)) {
+        match self.table.find_key(group) {
+            Some(key) if self.table.entries[key].has_status && ack.0 <= self.table.entries[key].head => {
+                self.apply_ack(context, key, ack);
+            }
+            _ => self.handle_unknown_ack(subscriber, group, ack),
+        }
+    }
+
+    fn apply_ack(&mut self, context: &Context, key: Key, (sequence, event_id): (Sequence, EventId)) {
+        let membership = &mut self.table.entries[key];
+        let was_saved = membership.saved == membership.acknowledged;
+        if !membership.apply_ack(context.now, sequence, event_id) {
+            return;
+        }
+        self.activity_time = Some(context.now);
+        self.reports.queue_report(context, key, membership);
+        if was_saved {
+            self.acks.groups.insert(key);
+        }
+        if membership.acknowledged > membership.delivered {
+            self.mark_changed(key);
+        }
+    }
+
+    /// An application has read only messages that this process or an earlier one knew of, and a status covers those.
+    /// So a higher ack is refused at once: while the shard was being asked, later sends could make it valid.
+    #[cold]
+    fn handle_unknown_ack(&mut self, subscriber: SubscriberId, group: &str, (sequence, event_id): (Sequence, EventId)) {
+        let Ok(group) = group.parse::<GroupName>() else { return };
+        let error = match self.table.find_key(group.as_str()).map(|key| &self.table.entries[key]) {
+            Some(membership) if membership.has_ended() => return,
+            Some(membership) if membership.has_status && !membership.is_outdated => {
+                refuse_sequence("ack", &group, sequence, membership.head)
+            }
+            None if self.acks.unverified.len() >= MAX_UNVERIFIED_GROUP_COUNT => {
+                let message = format!("the acks of {MAX_UNVERIFIED_GROUP_COUNT} groups wait for their shards");
+                OperationError::refused(ErrorCode::Overloaded, message)
+            }
+            _ => {
+                let key = self.table.find_or_insert_key(&group);
+                let acks = self.acks.unverified.entry(key).or_default();
+                if sequence != acks.sequences[1] {
+                    acks.sequences[0] = acks.sequences[0].max(sequence);
+                    acks.sequences.sort_unstable();
+                }
+                (acks.subscriber, acks.event_id) = (subscriber, acks.event_id.max(event_id));
+                self.acks.groups.insert(key);
+                return self.mark_changed(key);
+            }
+        };
+        self.notices.push_back(Notice::AckRefused { subscriber, group, sequence, error });
+    }
+
+    /// Records an ack call that the shard has replicated.
+    pub fn handle_saved_ack(
+        &mut self,
+        context: &Context,
+        group: &GroupName,
+        (sequence, event_id): (Sequence, EventId),
+    ) {
+        let key = self.table.find_or_insert_key(group);
+        let membership = &mut self.table.entries[key];
+        if membership.has_status && sequence <= membership.head {
+            self.apply_ack(context, key, (sequence, event_id));
+            self.table.entries[key].mark_ack_saved(sequence, event_id);
+            self.verify_acks(context, key);
+        } else {
+            membership.is_outdated = true;
+            self.fetches.cancel_fetch(key);
+            self.mark_changed(key);
+        }
+    }
+
+    /// Applies or refuses the acks that have waited for a status, and notes those that are saved.
+    pub(super) fn verify_acks(&mut self, context: &Context, key: Key) {
+        if !self.table.entries[key].has_status || self.table.entries[key].is_outdated {
+            return;
+        }
+        if let Some(UnverifiedAcks { subscriber, sequences, event_id }) = self.acks.unverified.remove(&key) {
+            for sequence in sequences {
+                let membership = &self.table.entries[key];
+                if sequence <= membership.head {
+                    self.apply_ack(context, key, (sequence, event_id));
+                } else if membership.has_intervals() {
+                    let group = membership.name.clone();
+                    let error = refuse_sequence("ack", &group, sequence, membership.head);
+                    self.notices.push_back(Notice::AckRefused { subscriber, group, sequence, error });
+                }
+            }
+            self.acks.targets.entry(key).and_modify(|target| *target = self.table.entries[key].acknowledged);
+        }
+        let membership = &self.table.entries[key];
+        if self.acks.targets.get(&key).is_some_and(|&target| target <= membership.saved) {
+            self.acks.targets.remove(&key);
+        }
+        if membership.is_member() || !membership.has_intervals() || membership.acknowledged < membership.get_received()
+        {
+            self.acks.ended_groups.remove(&key);
+        }
+        if membership.saved < membership.acknowledged {
+            self.acks.groups.insert(key);
+        } else {
+            self.acks.groups.remove(&key);
+        }
+    }
+
+    pub fn flush_acks(&mut self, token: u64, deadline: Time) {
+        self.acks.flushes.insert(token, false);
+        self.acks.deadlines.set(token, deadline);
+    }
+
+    pub fn begin_drain(&mut self) {
+        self.acks.is_draining = true;
+    }
+
+    pub fn has_unsaved_acks(&self) -> bool {
+        !self.acks.groups.is_empty()
+    }
+
+    /// Ends the flushes whose round is complete or whose timeout has passed, and starts the next round.
+    pub(super) fn advance_flushes(&mut self, context: &Context) {
+        if self.acks.targets.is_empty() {
+            let is_all_saved = self.acks.groups.is_empty();
+            for (token, _) in self.acks.flushes.extract_if(|_, has_started| *has_started || is_all_saved) {
+                self.acks.deadlines.cancel(&token);
+                self.notices.push_back(Notice::AcksFlushed { token, result: Ok(()) });
+            }
+        }
+        // While one shard holds up a round, the acks of the others are still saved at a drain.
+        if self.acks.is_draining || (self.acks.targets.is_empty() && self.acks.is_flushing()) {
+            self.start_round();
+        }
+        while let Some(token) = self.acks.deadlines.pop_due(context.now) {
+            self.acks.flushes.remove(&token);
+            let mut groups = self.acks.targets.keys().map(|&key| &self.table.entries[key].name);
+            let example = groups.next().map(|group| format!(", such as {group:?},")).unwrap_or_default();
+            let message = format!("the acks of {} groups{example} were not confirmed in time", self.acks.targets.len());
+            let result = Err(OperationError::unknown(ErrorCode::Unavailable, message));
+            self.notices.push_back(Notice::AcksFlushed { token, result });
+        }
+    }
+
+    fn start_round(&mut self) {
+        if self.acks.targets.is_empty() {
+            self.acks.flushes.values_mut().for_each(|has_started| *has_started = true);
+        }
+        if self.acks.targets.len() < self.acks.groups.len() {
+            let keys = self.acks.groups.iter().filter(|key| !self.acks.targets.contains_key(key));
+            for key in keys.copied().collect::<Vec<_>>() {
+                self.acks.targets.insert(key, self.table.entries[key].acknowledged);
+                self.mark_changed(key);
+            }
+        }
+    }
+}

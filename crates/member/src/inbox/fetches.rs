@@ -1,0 +1,329 @@
+//! Asks the shards for statuses, missing messages and confirmations, with a bound on the size of the answers in flight.
+
+use super::Inbox;
+use super::table::Key;
+use crate::outbox::Outbox;
+use listcast_directory::{Context, DirectoryUpdate, SiteId};
+use listcast_group::delivery::{Fetch, FetchAnswer};
+use listcast_group::protocol::ToShard;
+use listcast_group::{GroupName, Sequence};
+use listcast_wire::{Backoff, Endpoint, Lane, RoundTripEstimator, Time, Timers};
+use rand::RngExt;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// The answers in flight share this size. Holes in live traffic have as much again, so they wait for no backlog.
+const WINDOW_BYTES: usize = 1 << 20;
+/// The bounds on one group's share of the window.
+const MIN_SHARE_BYTES: usize = 16 << 10;
+const MAX_SHARE_BYTES: usize = 256 << 10;
+/// The part of the window that an answer takes besides its messages.
+const STATUS_BYTES: usize = 512;
+const MAX_FETCHES_PER_FRAME: usize = 128;
+/// A timeout allows for a link of 32 Mbit/s.
+const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// If all members of a large group lack a message, they send 20,000 fetches a second until a multicast brings it.
+const SPREAD_PER_MEMBER: Duration = Duration::from_micros(50);
+
+/// What a group needs from its shard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Need {
+    /// The first and the last missing message.
+    range: Option<(Sequence, Sequence)>,
+    needs_commit: bool,
+    /// Whether nothing is needed that a multicast could still bring.
+    is_hole: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The messages up to this sequence may still arrive by multicast.
+    Delayed(Sequence),
+    Queued,
+    InFlight,
+    BackingOff,
+}
+
+/// A fetch across its repetitions.
+struct PendingFetch {
+    id: u64,
+    phase: Phase,
+    backoff: Backoff,
+    /// The last transmission, and the time of the first.
+    request: Option<(Need, Endpoint)>,
+    start_time: Time,
+    /// Its part of the window.
+    byte_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct FetchQueue {
+    pending: FxHashMap<Key, PendingFetch>,
+    /// Holes, and all other fetches. They may hold groups that have left [`Phase::Queued`].
+    holes: VecDeque<Key>,
+    backlogs: VecDeque<Key>,
+    timers: Timers<Key>,
+    in_flight_bytes: usize,
+    fetch_count: u64,
+    round_trip: RoundTripEstimator,
+}
+
+impl FetchQueue {
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.timers.get_earliest()
+    }
+
+    pub fn cancel_all(&mut self) {
+        *self = Self { fetch_count: self.fetch_count, round_trip: self.round_trip, ..Self::default() };
+    }
+
+    pub fn cancel_fetch(&mut self, key: Key) {
+        let Some(fetch) = self.pending.remove(&key) else { return };
+        self.in_flight_bytes -= fetch.byte_count;
+        self.timers.cancel(&key);
+        if self.pending.is_empty() {
+            self.cancel_all();
+        }
+    }
+
+    /// Moves the fetch of a group to `phase` until `deadline`, and releases its part of the window.
+    fn set_phase(&mut self, key: Key, phase: Phase, deadline: Option<Time>) -> &mut PendingFetch {
+        match deadline {
+            Some(deadline) => self.timers.set(key, deadline),
+            None => self.timers.cancel(&key),
+        }
+        let fetch = self.pending.entry(key).or_insert_with(|| {
+            self.fetch_count += 1;
+            let (id, backoff) = (self.fetch_count, Backoff::default());
+            PendingFetch { id, phase, backoff, request: None, start_time: Time::default(), byte_count: 0 }
+        });
+        self.in_flight_bytes -= std::mem::take(&mut fetch.byte_count);
+        fetch.phase = phase;
+        fetch
+    }
+
+    fn queue_fetch(&mut self, key: Key, is_hole: bool) {
+        self.set_phase(key, Phase::Queued, None);
+        if is_hole { &mut self.holes } else { &mut self.backlogs }.push_back(key);
+    }
+
+    fn pop_queued_group(&mut self, can_fetch_backlog: bool) -> Option<Key> {
+        loop {
+            let key = self
+                .holes
+                .pop_front_if(|_| self.in_flight_bytes < 2 * WINDOW_BYTES)
+                .or_else(|| self.backlogs.pop_front_if(|_| can_fetch_backlog && self.in_flight_bytes < WINDOW_BYTES))?;
+            if self.pending.get(&key).is_some_and(|fetch| fetch.phase == Phase::Queued) {
+                return Some(key);
+            }
+        }
+    }
+}
+
+impl Inbox {
+    /// Returns whether a backlog is being fetched at a rate that the round-trip time limits.
+    pub fn is_catching_up(&self) -> bool {
+        self.fetches.in_flight_bytes >= MAX_SHARE_BYTES
+    }
+
+    /// While the sink has room, the buffered messages wait for a fetch, so they must not prevent it.
+    fn has_room_for_messages(&self) -> bool {
+        self.subscriber.is_none_or(|subscriber| !subscriber.is_full) || self.buffers.get_byte_count() < WINDOW_BYTES
+    }
+
+    fn find_missing_range(&self, key: Key) -> Option<(Sequence, Sequence)> {
+        let membership = &self.table.entries[key];
+        if !membership.has_status {
+            // The shard skips what is not owed, so the status and the messages take one round trip together.
+            let last = membership.head.max(membership.announced_sequence);
+            return self.buffers.find_missing_range(key, membership.delivered.sequence.checked_add(1)?, last);
+        }
+        let mut after = 0;
+        loop {
+            let (first, last) = membership.find_owed_range(after)?;
+            match self.buffers.find_missing_range(key, first, last) {
+                None => after = last,
+                range => return range,
+            }
+        }
+    }
+
+    fn find_need(&self, key: Key) -> Option<Need> {
+        let membership = &self.table.entries[key];
+        let range = self.subscriber.and_then(|_| self.find_missing_range(key));
+        let is_awaited =
+            membership.has_unverified_cursor || membership.is_outdated || self.acks.needs_confirmation(key);
+        let lacks_status = !membership.has_status || membership.needs_status;
+        let is_hole = !is_awaited
+            && (!lacks_status || membership.size_class.is_large())
+            && range.is_none_or(|(first, _)| first > membership.announced_sequence);
+        let needs_commit = is_awaited || lacks_status;
+        (needs_commit || range.is_some()).then_some(Need { range, needs_commit, is_hole })
+    }
+
+    /// Starts, restarts or cancels the fetch of a group that has changed.
+    pub(super) fn schedule_fetch(&mut self, context: &Context, key: Key) {
+        let Some(need) = self.find_need(key) else { return self.fetches.cancel_fetch(key) };
+        let get_first = |need: Need| need.range.map(|(first, _)| first);
+        let requested = self.fetches.pending.get(&key).and_then(|fetch| fetch.request);
+        if requested
+            .is_some_and(|(old, _)| !old.needs_commit && (need.needs_commit || get_first(old) != get_first(need)))
+        {
+            self.fetches.cancel_fetch(key);
+        }
+        // A confirmation must not wait for the subscriber, nor a live message for a backlog.
+        let membership = &self.table.entries[key];
+        let is_urgent =
+            self.acks.needs_confirmation(key) || (need.needs_commit && membership.head > membership.announced_sequence);
+        match self.fetches.pending.get(&key).map(|fetch| fetch.phase) {
+            None if need.is_hole => self.delay_fetch(context, key),
+            None | Some(Phase::Delayed(_)) if !need.is_hole => self.fetches.queue_fetch(key, is_urgent),
+            Some(Phase::Queued) if is_urgent && self.fetches.holes.len() < 2 * self.fetches.pending.len() => {
+                self.fetches.holes.push_back(key);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns a random delay that keeps the fetches of a large group apart.
+    fn choose_spread_delay(&mut self, key: Key) -> Duration {
+        (SPREAD_PER_MEMBER * self.table.entries[key].size_class.get_member_count()).mul_f32(self.rng.random())
+    }
+
+    /// Waits for as long as one sender's multicast can be behind another's.
+    fn delay_fetch(&mut self, context: &Context, key: Key) {
+        let sites = (0..context.directory.site_count()).map(|index| SiteId(index as u16));
+        let skew = sites.map(|site| context.network.get_round_trip(site).get_timeout()).max().unwrap_or_default();
+        let membership = &self.table.entries[key];
+        let (head, hop_count) = (membership.head, 1 + membership.size_class.get_member_count().ilog(16));
+        let delay = (skew + context.network.queueing_delay) * hop_count + self.choose_spread_delay(key);
+        self.fetches.set_phase(key, Phase::Delayed(head), Some(context.now + delay));
+    }
+
+    fn back_off(&mut self, context: &Context, key: Key) {
+        let (base, spread_delay) = (self.fetches.round_trip.get_timeout(), self.choose_spread_delay(key));
+        let delay = self.fetches.set_phase(key, Phase::BackingOff, None).backoff.next_delay(base / 4, MAX_RETRY_DELAY);
+        self.fetches.timers.set(key, context.now + delay + spread_delay);
+    }
+
+    fn run_fetch_timers(&mut self, context: &Context) {
+        while let Some(key) = self.fetches.timers.pop_due(context.now) {
+            match (self.fetches.pending[&key].phase, self.find_need(key)) {
+                (_, None) => self.fetches.cancel_fetch(key),
+                (Phase::InFlight, _) => self.back_off(context, key),
+                (Phase::Delayed(awaited), Some(Need { range: Some((first, _)), needs_commit: false, .. }))
+                    if first > awaited =>
+                {
+                    self.delay_fetch(context, key);
+                }
+                (_, Some(need)) => self.fetches.queue_fetch(key, need.is_hole || self.acks.needs_confirmation(key)),
+            }
+        }
+    }
+
+    pub(super) fn send_fetches(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.run_fetch_timers(context);
+        let mut frames: BTreeMap<(Endpoint, bool), Vec<Fetch>> = BTreeMap::new();
+        let send_frame = |outbox: &mut Outbox, (primary, is_repeat): (Endpoint, bool), fetches: Vec<Fetch>| {
+            outbox.statistics.fetch_count += fetches.len() as u64;
+            outbox.send_to_shard(primary, Lane::select_for_attempt(is_repeat.into()), ToShard::Fetches(fetches));
+        };
+        while let Some(key) = self.fetches.pop_queued_group(self.has_room_for_messages()) {
+            let (Some(need), Some(primary)) =
+                (self.find_need(key), outbox.find_primary(context, &self.table.entries[key].name))
+            else {
+                self.back_off(context, key);
+                continue;
+            };
+            let route = (primary, self.fetches.pending[&key].request.is_some());
+            let frame = frames.entry(route).or_default();
+            frame.push(self.start_fetch(context, key, need, primary));
+            if frame.len() == MAX_FETCHES_PER_FRAME {
+                send_frame(outbox, route, frames.remove(&route).unwrap_or_default());
+            }
+        }
+        frames.into_iter().for_each(|(route, fetches)| send_frame(outbox, route, fetches));
+    }
+
+    fn start_fetch(&mut self, context: &Context, key: Key, need: Need, primary: Endpoint) -> Fetch {
+        let range = need.range.filter(|_| self.has_room_for_messages() || need.is_hole && self.can_buffer_multicast());
+        let (after, through) = range.map_or((0, 0), |(first, last)| (first - 1, last));
+        let queue = &mut self.fetches;
+        // An answer has at least one message, whatever its limit.
+        let message_bytes = context.directory.settings().max_payload_bytes as usize;
+        let share_bytes =
+            (WINDOW_BYTES / queue.pending.len()).clamp(MIN_SHARE_BYTES, MAX_SHARE_BYTES).max(message_bytes);
+        let max_bytes = (through - after).saturating_mul((message_bytes + STATUS_BYTES) as u64).min(share_bytes as u64);
+        let byte_count = max_bytes as usize + STATUS_BYTES;
+        let timeout = queue.round_trip.get_timeout().max(2 * context.get_round_trip(primary).get_timeout())
+            + TRANSFER_TIME_PER_BYTE * (queue.in_flight_bytes + byte_count) as u32;
+        let fetch = queue.set_phase(key, Phase::InFlight, Some(context.now + timeout));
+        if fetch.request.replace((need, primary)).is_none_or(|(_, previous)| previous != primary) {
+            fetch.start_time = context.now;
+        }
+        fetch.byte_count = byte_count;
+        let id = fetch.id;
+        queue.in_flight_bytes += byte_count;
+        let report = self.create_report(context, key);
+        Fetch { id, report, after, through, max_bytes: max_bytes as u32, needs_commit: need.needs_commit }
+    }
+
+    pub fn handle_answer(&mut self, context: &Context, FetchAnswer { id, status, batch }: FetchAnswer) {
+        // The answer to a cancelled fetch may come from a deposed primary, or predate the subscription.
+        let Some(key) = self.table.find_key(status.group.as_str()) else { return };
+        let Some(fetch) = self.fetches.pending.get(&key).filter(|fetch| fetch.id == id) else { return };
+        let Some((requested, _)) = fetch.request else { return };
+        // One sample can only double the timeout, so that an outage does not leave a long one behind.
+        let sample = (context.now - fetch.start_time).min(2 * self.fetches.round_trip.get_timeout());
+        self.fetches.round_trip.add_sample(sample.min(MAX_RETRY_DELAY));
+        let membership = &mut self.table.entries[key];
+        let previous_state = (membership.has_status, membership.saved);
+        membership.is_outdated = false;
+        membership.apply_status(status);
+        // Multicasts of the messages after a hole may still be on their way.
+        let through = requested.range.filter(|_| requested.is_hole).map_or(membership.head, |(_, last)| last);
+        membership.announced_sequence = membership.announced_sequence.max(through);
+        self.reports.queue_report(context, key, membership);
+        self.verify_inputs(context, key, requested.needs_commit);
+        self.buffer_batch(key, batch);
+        let membership = &self.table.entries[key];
+        if self.find_need(key) == Some(requested) && (membership.has_status, membership.saved) == previous_state {
+            self.back_off(context, key);
+        } else {
+            self.fetches.cancel_fetch(key);
+        }
+    }
+
+    /// Repeats a fetch soon that its receiver could not serve.
+    pub fn handle_redirect(&mut self, context: &Context, group: &GroupName) {
+        let is_in_flight =
+            |key: &Key| self.fetches.pending.get(key).is_some_and(|fetch| fetch.phase == Phase::InFlight);
+        if let Some(key) = self.table.find_key(group.as_str()).filter(is_in_flight) {
+            self.back_off(context, key);
+        }
+    }
+
+    /// Repeats the fetches whose primary has changed.
+    pub fn reroute_fetches(&mut self, context: &Context, outbox: &Outbox, update: &DirectoryUpdate) {
+        if update.shards.is_empty() && !update.is_reset {
+            return;
+        }
+        let mut keys = Vec::new();
+        for (&key, fetch) in &mut self.fetches.pending {
+            if matches!(fetch.phase, Phase::InFlight | Phase::BackingOff)
+                && let Some(primary) = outbox.find_primary(context, &self.table.entries[key].name)
+                && fetch.request.is_none_or(|(_, previous)| previous != primary)
+            {
+                fetch.backoff.reset();
+                keys.push(key);
+            }
+        }
+        keys.into_iter().for_each(|key| self.back_off(context, key));
+    }
+}

@@ -1,0 +1,239 @@
+//! What this process knows of one group. The next event is a pure function of the intervals and the positions.
+
+use listcast_group::delivery::{GroupStatus, SizeClass};
+use listcast_group::protocol::{Interval, Intervals};
+use listcast_group::{EventId, EventRef, GapReason, GroupName, Position, Sequence, get_head_position};
+use listcast_wire::Time;
+
+/// What follows a subscription's position in a group.
+pub(super) enum Step<'a> {
+    /// An event that the status alone determines, and the position after it.
+    Event(EventRef<'a>, Position),
+    /// The first and the last of the next owed messages.
+    Messages(Sequence, Sequence),
+    CaughtUp,
+}
+
+/// An in-order delivery touches only the fields before `acknowledged`, which share a cache line.
+#[repr(C, align(64))]
+pub(super) struct Membership {
+    pub name: GroupName,
+    /// The highest sequence that is known to exist.
+    pub head: Sequence,
+    /// The last event that the current subscription has passed.
+    pub delivered: Position,
+    /// Since when the application has had an event and acknowledged none. Valid while `is_awaiting_ack`.
+    pub progress_time: Time,
+    pub size_class: SizeClass,
+    /// Whether the next event of the subscription is the message after `head`.
+    pub is_streaming: bool,
+    pub is_awaiting_ack: bool,
+    pub is_report_queued: bool,
+    /// Whether the intervals and `acknowledged` are known.
+    pub has_status: bool,
+    /// Whether the group is in the queue of changed groups, and in one of those that wait for the sink.
+    pub is_changed: bool,
+    pub is_blocked: bool,
+    /// Whether the subscriber gave a cursor. Then acknowledged messages after it are a gap, not skipped silently.
+    pub has_cursor: bool,
+    /// The application's last ack, here or as replicated by the shard.
+    pub acknowledged: Position,
+    /// The part of `acknowledged` that is known to be replicated.
+    pub saved: Position,
+    intervals: Intervals,
+    /// The last membership event that the application has acknowledged, perhaps ahead of the messages before it.
+    acknowledged_event_id: EventId,
+    /// No multicast is expected to bring the messages up to this one.
+    pub announced_sequence: Sequence,
+    /// The log index of the newest status, or 0 if there is none or it was inferred from a multicast.
+    pub status_index: u64,
+    expired_through: Sequence,
+    purged_through: Sequence,
+    /// Whether `delivered` is a cursor that has yet to be checked against a status.
+    pub has_unverified_cursor: bool,
+    /// Whether a multicast has shown a membership that the status lacks.
+    pub needs_status: bool,
+    /// Whether the shard has accepted an ack beyond `head`. Nothing is delivered until a later fetch is answered.
+    pub is_outdated: bool,
+    /// Whether the next report goes directly to the primary, because the last one did not arrive.
+    pub is_report_lost: bool,
+}
+
+impl Membership {
+    pub fn new(name: GroupName) -> Self {
+        Self {
+            name,
+            head: 0,
+            delivered: Position::default(),
+            progress_time: Time::default(),
+            size_class: SizeClass::default(),
+            is_streaming: false,
+            is_awaiting_ack: false,
+            is_report_queued: false,
+            has_status: false,
+            is_changed: false,
+            is_blocked: false,
+            has_cursor: false,
+            acknowledged: Position::default(),
+            saved: Position::default(),
+            intervals: Intervals::new(),
+            acknowledged_event_id: 0,
+            announced_sequence: 0,
+            status_index: 0,
+            expired_through: 0,
+            purged_through: 0,
+            has_unverified_cursor: false,
+            needs_status: false,
+            is_outdated: false,
+            is_report_lost: false,
+        }
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.intervals.last().is_some_and(Interval::is_open)
+    }
+
+    pub fn has_intervals(&self) -> bool {
+        !self.intervals.is_empty()
+    }
+
+    /// Returns whether the subscription's position is known.
+    pub fn can_deliver(&self) -> bool {
+        self.has_status && !self.has_unverified_cursor && !self.is_outdated
+    }
+
+    /// Returns whether the shard has confirmed that nothing is owed, or will be without a new join.
+    pub fn has_ended(&self) -> bool {
+        self.can_deliver() && !self.needs_status && self.intervals.is_empty()
+    }
+
+    /// Returns the position of the last event that this process knows of.
+    pub fn get_received(&self) -> Position {
+        get_head_position(&self.intervals, self.head).max(self.acknowledged)
+    }
+
+    /// Records that this peer is a member at `sequence`.
+    pub fn raise_head(&mut self, sequence: Sequence) {
+        self.needs_status |= sequence > self.head && !self.is_member();
+        self.head = self.head.max(sequence);
+    }
+
+    /// Adopts the status that a multicast implies: a member that has acknowledged everything before `sequence`.
+    pub fn infer_status(&mut self, sequence: Sequence) {
+        debug_assert!(!self.has_status);
+        let interval = Interval::open(sequence, 0);
+        (self.acknowledged, self.saved) = (interval.get_join_position(), interval.get_join_position());
+        (self.intervals, self.has_status, self.needs_status) = ([interval].into(), true, false);
+    }
+
+    /// Adopts `status`, unless a newer one is known.
+    pub fn apply_status(&mut self, status: GroupStatus) {
+        let inferred = self.intervals.first().filter(|_| self.status_index == 0);
+        if status.log_index < self.status_index
+            || inferred.is_some_and(|interval| status.last_sequence < interval.first_sequence)
+        {
+            return;
+        }
+        (self.has_status, self.status_index, self.intervals) = (true, status.log_index, status.intervals);
+        (self.expired_through, self.purged_through) = (status.expired_through, status.purged_through);
+        self.needs_status = self.head > status.last_sequence && !self.is_member();
+        self.head = self.head.max(status.last_sequence);
+        self.acknowledged =
+            self.acknowledged.max(status.acknowledged).advance(&self.intervals, 0, self.acknowledged_event_id);
+        // Without an interval, the shard has nothing left that an ack could change.
+        self.saved = self.saved.max(if self.intervals.is_empty() { self.acknowledged } else { status.acknowledged });
+    }
+
+    /// Starts a subscription after `cursor`, or else after the last ack.
+    pub fn rewind(&mut self, cursor: Option<Sequence>) {
+        self.delivered = Position::from_sequence(cursor.unwrap_or(0));
+        (self.has_cursor, self.has_unverified_cursor) = (cursor.is_some(), cursor.is_some());
+        self.announced_sequence = self.head;
+        self.verify_cursor(false);
+    }
+
+    /// Accepts the subscriber's cursor if its message is known to exist. `is_status_current` says that the status was
+    /// taken after the subscription started.
+    pub fn verify_cursor(&mut self, is_status_current: bool) {
+        let cursor = self.delivered.sequence;
+        // An inferred status says nothing about the messages before it.
+        let is_covered = cursor <= self.head && (self.status_index > 0 || cursor >= self.acknowledged.sequence);
+        let is_obsolete = is_status_current && self.intervals.is_empty();
+        if self.has_unverified_cursor && self.has_status && !self.needs_status && (is_covered || is_obsolete) {
+            self.delivered = Position::default().advance(&self.intervals, cursor, 0);
+            self.has_unverified_cursor = false;
+        }
+    }
+
+    /// Applies an ack of a `sequence` up to `head`, and returns whether it has advanced `acknowledged`.
+    pub fn apply_ack(&mut self, now: Time, sequence: Sequence, event_id: EventId) -> bool {
+        debug_assert!(self.has_status && sequence <= self.head);
+        // An ack must not cover the events that have yet to happen.
+        let last_event_id = self.intervals.last().map_or(0, |last| last.join_index.max(last.leave_index));
+        self.acknowledged_event_id = self.acknowledged_event_id.max(event_id.min(last_event_id));
+        let position = self.acknowledged.advance(&self.intervals, sequence, self.acknowledged_event_id);
+        let has_advanced = position > self.acknowledged;
+        if has_advanced {
+            (self.acknowledged, self.progress_time) = (position, now);
+            self.is_awaiting_ack = position.sequence < self.delivered.sequence;
+        }
+        has_advanced
+    }
+
+    /// Records that the shard has replicated an ack call.
+    pub fn mark_ack_saved(&mut self, sequence: Sequence, event_id: EventId) {
+        self.saved = self.saved.advance(&self.intervals, sequence, event_id).min(self.acknowledged);
+    }
+
+    /// Records the delivery of a message or gap. Returns whether the application had acknowledged all earlier ones.
+    pub fn await_ack(&mut self, now: Time) -> bool {
+        let is_first = !std::mem::replace(&mut self.is_awaiting_ack, true);
+        if is_first {
+            self.progress_time = now;
+        }
+        is_first
+    }
+
+    pub fn find_next_step(&self) -> Step<'_> {
+        let (group, position) = (self.name.as_str(), self.delivered.max(self.acknowledged));
+        for interval in &self.intervals {
+            let skipped = interval.get_overlap(self.delivered.sequence, self.acknowledged.sequence);
+            if let Some((first_sequence, last_sequence)) = skipped.filter(|_| self.has_cursor) {
+                let gap = EventRef::Gap { group, first_sequence, last_sequence, reason: GapReason::Acknowledged };
+                return Step::Event(gap, Position::from_sequence(last_sequence));
+            }
+            let (join, first_sequence) = (interval.get_join_position(), interval.first_sequence);
+            if position < join {
+                return Step::Event(EventRef::Joined { group, first_sequence, event_id: join.event_id }, join);
+            }
+            if let Some((first, last)) = interval.get_overlap(position.sequence, self.head) {
+                return Step::Messages(first, last);
+            }
+            if let Some(leave) = interval.get_leave_position().filter(|&leave| position < leave) {
+                let left = EventRef::Left { group, last_sequence: leave.sequence, event_id: leave.event_id };
+                return Step::Event(left, leave);
+            }
+        }
+        Step::CaughtUp
+    }
+
+    /// Returns the gap at the start of the owed messages `first_sequence..=last`, and the position after it.
+    pub fn find_gap(&self, first_sequence: Sequence, last: Sequence) -> Option<(EventRef<'_>, Position)> {
+        let last = last.min(self.expired_through);
+        let (last_sequence, reason) = if first_sequence <= self.purged_through {
+            (last.min(self.purged_through), GapReason::Purged)
+        } else {
+            (last, GapReason::Expired)
+        };
+        let gap = EventRef::Gap { group: self.name.as_str(), first_sequence, last_sequence, reason };
+        (first_sequence <= last_sequence).then_some((gap, Position::from_sequence(last_sequence)))
+    }
+
+    /// Returns the first range after `after` that the subscription needs and the shard still has.
+    pub fn find_owed_range(&self, after: Sequence) -> Option<(Sequence, Sequence)> {
+        let after = after.max(self.delivered.max(self.acknowledged).sequence).max(self.expired_through);
+        self.intervals.iter().find_map(|interval| interval.get_overlap(after, self.head))
+    }
+}
+
+const _: () = assert!(std::mem::offset_of!(Membership, acknowledged) <= 64 && size_of::<Membership>() <= 192);

@@ -1,0 +1,305 @@
+//! The receiving side. An in-order message goes straight to the sink. Every other input only changes a membership and
+//! marks it; [`Inbox::flush`] then delivers what it can, and fetches the rest.
+
+mod acks;
+mod buffers;
+mod events;
+mod fetches;
+mod membership;
+mod reports;
+mod table;
+
+use crate::outbox::Outbox;
+use bytes::Bytes;
+use listcast_directory::Context;
+use listcast_group::delivery::{Broadcast, GroupStatus, MessageBatch, MulticastMessage};
+use listcast_group::protocol::Message;
+use listcast_group::{EventRef, EventSink, GroupName, OperationError, Position, Sequence, SubscriberId};
+use listcast_wire::Time;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use std::collections::VecDeque;
+use table::Key;
+
+/// The bound on multicast messages that cannot be delivered yet. Past it, they are fetched later.
+const MAX_BUFFERED_BYTES: usize = 3 << 20;
+
+/// A result of the receiving side that is not an event.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// The result of [`crate::Member::flush_acks`].
+    AcksFlushed {
+        /// The token of that call.
+        token: u64,
+        /// Whether every earlier ack is replicated.
+        result: Result<(), OperationError>,
+    },
+    /// An ack was beyond the group's last message, and has had no effect.
+    AckRefused {
+        /// Who gave it.
+        subscriber: SubscriberId,
+        /// Its group.
+        group: GroupName,
+        /// Its sequence.
+        sequence: Sequence,
+        /// The cause.
+        error: OperationError,
+    },
+    /// A cursor was beyond its group's last message, so the subscription has ended.
+    SubscriptionFailed {
+        /// Who gave it.
+        subscriber: SubscriberId,
+        /// The cause.
+        error: OperationError,
+    },
+}
+
+#[derive(Clone, Copy)]
+struct Subscriber {
+    id: SubscriberId,
+    /// Whether the sink has refused an event, and the driver has not resumed the subscriber since.
+    is_full: bool,
+}
+
+pub(crate) struct Inbox {
+    table: table::MembershipTable,
+    subscriber: Option<Subscriber>,
+    /// When the application last acknowledged something, or got an event of a group in which it was caught up.
+    activity_time: Option<Time>,
+    /// The memberships that an input has changed since the last flush.
+    changed: VecDeque<Key>,
+    reports: reports::ReportQueue,
+    blocked: events::BlockedGroups,
+    buffers: buffers::MessageBuffers,
+    fetches: fetches::FetchQueue,
+    acks: acks::UnsavedAcks,
+    pub notices: VecDeque<Notice>,
+    rng: SmallRng,
+}
+
+impl Inbox {
+    pub fn new(random_seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(random_seed);
+        Self {
+            table: Default::default(),
+            subscriber: None,
+            activity_time: None,
+            changed: VecDeque::new(),
+            reports: reports::ReportQueue::new(rng.random()),
+            blocked: Default::default(),
+            buffers: Default::default(),
+            fetches: Default::default(),
+            acks: Default::default(),
+            notices: VecDeque::new(),
+            rng,
+        }
+    }
+
+    pub fn subscribe(&mut self, id: SubscriberId, cursors: Vec<(GroupName, Sequence)>) {
+        self.replace_subscriber(Some(Subscriber { id, is_full: false }));
+        for (group, cursor) in cursors {
+            let key = self.table.find_or_insert_key(&group);
+            self.table.entries[key].rewind(Some(cursor));
+            self.mark_changed(key);
+        }
+    }
+
+    pub fn unsubscribe(&mut self, id: SubscriberId) {
+        if self.subscriber.is_some_and(|subscriber| subscriber.id == id) {
+            self.replace_subscriber(None);
+        }
+    }
+
+    fn replace_subscriber(&mut self, subscriber: Option<Subscriber>) {
+        (self.subscriber, self.blocked, self.buffers) = (subscriber, Default::default(), Default::default());
+        self.fetches.cancel_all();
+        self.changed.clear();
+        for (key, membership) in &mut self.table.entries {
+            membership.rewind(None);
+            (membership.is_streaming, membership.is_blocked, membership.is_changed) = (false, false, true);
+            self.changed.push_back(key);
+        }
+    }
+
+    pub fn resume_subscriber(&mut self, id: SubscriberId) {
+        if let Some(subscriber) = self.subscriber.as_mut().filter(|subscriber| subscriber.id == id) {
+            subscriber.is_full = false;
+        }
+    }
+
+    pub fn has_subscriber(&self) -> bool {
+        self.subscriber.is_some()
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.subscriber.is_some() && self.changed.is_empty() && self.blocked.is_empty() && self.fetches.is_empty()
+    }
+
+    pub fn get_group_count(&self) -> usize {
+        self.table.entries.len()
+    }
+
+    fn mark_changed(&mut self, key: Key) {
+        let membership = &mut self.table.entries[key];
+        membership.is_streaming = false;
+        if !std::mem::replace(&mut membership.is_changed, true) {
+            self.changed.push_back(key);
+        }
+    }
+
+    #[inline]
+    pub fn handle_broadcast(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sink: &mut dyn EventSink,
+        broadcast: Broadcast,
+    ) {
+        match broadcast {
+            Broadcast::Message(message) if self.try_deliver_message(context, sink, &message) => {
+                outbox.statistics.delivery_count += 1;
+            }
+            broadcast => self.record_broadcast(context, broadcast),
+        }
+    }
+
+    /// Writes `message` to the sink if it is the subscription's next event.
+    #[inline]
+    fn try_deliver_message(&mut self, context: &Context, sink: &mut dyn EventSink, message: &MulticastMessage) -> bool {
+        let &MulticastMessage { group, size_class, sequence, sender, key: message_key, payload, .. } = message;
+        let (Some(subscriber), Some(key)) = (&mut self.subscriber, self.table.find_key(group)) else { return false };
+        let membership = &mut self.table.entries[key];
+        if subscriber.is_full || !membership.is_streaming || membership.head.checked_add(1) != Some(sequence) {
+            return false;
+        }
+        let event = EventRef::Message { group, sequence, sender, key: message_key, payload };
+        if !sink.push_event(subscriber.id, event) {
+            subscriber.is_full = true;
+            return false;
+        }
+        (membership.head, membership.delivered) = (sequence, Position::from_sequence(sequence));
+        membership.size_class = size_class;
+        if membership.await_ack(context.now) {
+            self.activity_time = Some(context.now);
+        }
+        self.reports.queue_report(context, key, membership);
+        true
+    }
+
+    #[cold]
+    fn record_broadcast(&mut self, context: &Context, broadcast: Broadcast) {
+        match broadcast {
+            Broadcast::Message(message) => self.record_message(context, message),
+            Broadcast::Repair(group, batch) => {
+                let key = self.record_sequence(context, &group, batch.through);
+                self.buffer_multicast(key, batch);
+            }
+            Broadcast::Head { group, size_class, sequence, is_repeat } => {
+                let key = self.record_sequence(context, &group, sequence);
+                let membership = &mut self.table.entries[key];
+                membership.needs_status = !membership.is_member();
+                membership.is_report_lost |= is_repeat;
+                membership.size_class = size_class;
+            }
+            Broadcast::Status(status, size_class) => {
+                let key = self.table.find_or_insert_key(&status.group);
+                self.table.entries[key].size_class = size_class;
+                self.handle_status(context, *status);
+            }
+        }
+    }
+
+    fn record_message(&mut self, context: &Context, message: MulticastMessage) {
+        let MulticastMessage { size_class, behind_mask, sequence, sender, payload, .. } = message;
+        let (Ok(group), Some(after)) = (message.group.parse(), sequence.checked_sub(1)) else { return };
+        let key = self.record_sequence(context, &group, sequence);
+        self.table.entries[key].size_class = size_class;
+        if !self.table.entries[key].has_status
+            && !behind_mask.contains(context.local.index)
+            && sequence > self.table.get_watermark(key).sequence
+        {
+            self.table.entries[key].infer_status(sequence);
+            self.verify_inputs(context, key, false);
+        }
+        let message =
+            Message { sequence, sender, key: message.key.map(str::to_owned), payload: Bytes::copy_from_slice(payload) };
+        self.buffer_multicast(key, MessageBatch { after, through: sequence, messages: vec![message] });
+    }
+
+    fn record_sequence(&mut self, context: &Context, group: &GroupName, sequence: Sequence) -> Key {
+        let key = self.table.find_or_insert_key(group);
+        self.table.entries[key].raise_head(sequence);
+        self.reports.queue_report(context, key, &mut self.table.entries[key]);
+        self.mark_changed(key);
+        key
+    }
+
+    fn can_buffer_multicast(&self) -> bool {
+        self.buffers.get_byte_count() < MAX_BUFFERED_BYTES
+    }
+
+    fn buffer_multicast(&mut self, key: Key, batch: MessageBatch) {
+        // Full buffers must take the repair that they wait for.
+        let is_next = self.table.entries[key].find_owed_range(0).is_some_and(|(first, _)| batch.after < first);
+        if self.can_buffer_multicast() || (is_next && self.subscriber.is_some_and(|subscriber| !subscriber.is_full)) {
+            self.buffer_batch(key, batch);
+        }
+    }
+
+    fn buffer_batch(&mut self, key: Key, batch: MessageBatch) {
+        if self.subscriber.is_some() {
+            self.buffers.insert_batch(key, self.table.entries[key].delivered.sequence, batch);
+        }
+    }
+
+    /// Handles a status that the primary has sent because it lacks a report.
+    pub fn handle_status(&mut self, context: &Context, status: GroupStatus) {
+        let key = self.table.find_or_insert_key(&status.group);
+        let (received, last_sequence) = (self.table.entries[key].get_received(), status.last_sequence);
+        if self.table.entries[key].has_status || status.log_index > self.table.get_watermark(key).log_index {
+            self.table.entries[key].apply_status(status);
+        }
+        let membership = &mut self.table.entries[key];
+        membership.announced_sequence = membership.announced_sequence.max(last_sequence);
+        membership.is_report_lost |= membership.has_status && membership.get_received() == received;
+        self.reports.queue_report(context, key, membership);
+        self.verify_inputs(context, key, false);
+    }
+
+    /// Checks the application's cursor and ack against a new status. `is_status_current` says that the status was taken
+    /// after the subscription started.
+    fn verify_inputs(&mut self, context: &Context, key: Key, is_status_current: bool) {
+        self.mark_changed(key);
+        self.table.entries[key].verify_cursor(is_status_current);
+        self.verify_acks(context, key);
+        let membership = &self.table.entries[key];
+        let (cursor, head) = (membership.delivered.sequence, membership.head);
+        let is_invalid = is_status_current && membership.has_unverified_cursor && cursor > head;
+        if let Some(subscriber) = self.subscriber.filter(|_| is_invalid) {
+            let error = acks::refuse_sequence("cursor", &membership.name, cursor, head);
+            self.notices.push_back(Notice::SubscriptionFailed { subscriber: subscriber.id, error });
+            self.replace_subscriber(None);
+        }
+    }
+
+    /// Delivers what the inputs and the sink's room allow, and sends the fetches and reports that are due.
+    #[inline]
+    pub fn flush(&mut self, context: &Context, outbox: &mut Outbox, sink: &mut dyn EventSink) {
+        if self.reports.is_due(context.now) {
+            self.send_reports(context, outbox);
+        }
+        if self.acks.is_flushing() {
+            self.advance_flushes(context);
+        }
+        if !self.changed.is_empty() || !self.blocked.is_empty() {
+            self.deliver_events(context, outbox, sink);
+        }
+        if !self.fetches.is_empty() {
+            self.send_fetches(context, outbox);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        [self.reports.poll_timeout(), self.fetches.poll_timeout(), self.acks.poll_timeout()].into_iter().flatten().min()
+    }
+}

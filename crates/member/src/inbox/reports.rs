@@ -1,0 +1,138 @@
+//! Reports the positions that have changed, once per period and in one frame to a relay.
+
+use super::Inbox;
+use super::membership::Membership;
+use super::table::Key;
+use crate::outbox::{MemberOutput, Outbox};
+use listcast_directory::Context;
+use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, Report, get_report_period};
+use listcast_group::protocol::ToShard;
+use listcast_wire::{Endpoint, Lane, PeerIndex, Time, encode, get_encoded_length};
+use std::time::Duration;
+
+/// Keeps a frame within one datagram.
+const MAX_FRAME_BYTES: usize = 850;
+/// The peers whose indexes are in one block of this length share a relay.
+const RELAY_BLOCK_LENGTH: u32 = 1024;
+
+pub(super) struct ReportQueue {
+    keys: Vec<Key>,
+    /// A flush from the first time on sends the reports, so that few need a wake-up at the second.
+    due_times: Option<(Time, Time)>,
+    /// The deadline of the previous reports.
+    previous_deadline: Time,
+    /// Random, so that the members of a large group do not report together.
+    phase: u32,
+}
+
+fn get_period_micros(context: &Context) -> u64 {
+    get_report_period(context.directory.live_peer_count(), context.directory.settings().retention).as_micros() as u64
+}
+
+impl ReportQueue {
+    pub fn new(phase: u32) -> Self {
+        Self { keys: Vec::new(), due_times: None, previous_deadline: Time::default(), phase }
+    }
+
+    #[inline]
+    pub fn queue_report(&mut self, context: &Context, key: Key, membership: &mut Membership) {
+        if !std::mem::replace(&mut membership.is_report_queued, true) {
+            self.keys.push(key);
+            if self.due_times.is_none() {
+                self.start_period(context);
+            }
+        }
+    }
+
+    #[cold]
+    fn start_period(&mut self, context: &Context) {
+        let (period, start) = (get_period_micros(context), context.now.max(self.previous_deadline));
+        let deadline = start + Duration::from_micros(period - (start.0 + u64::from(self.phase)) % period);
+        self.due_times = Some((Time(deadline.0.saturating_sub(period / 8)), deadline));
+    }
+
+    pub fn is_due(&self, now: Time) -> bool {
+        self.due_times.is_some_and(|(earliest, _)| earliest <= now)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.due_times.map(|(_, deadline)| deadline)
+    }
+}
+
+/// Returns the live peer that follows the middle of the local peer's block.
+fn find_relay(context: &Context) -> Option<Endpoint> {
+    let start = context.local.index.0 / RELAY_BLOCK_LENGTH * RELAY_BLOCK_LENGTH;
+    let middle = start.midpoint(context.directory.index_limit().min(start + RELAY_BLOCK_LENGTH));
+    let is_relayed = context.directory.live_peer_count() >= MIN_RELAYED_PEER_COUNT;
+    is_relayed.then(|| context.directory.iter_live_successors(PeerIndex(middle)).next())?
+}
+
+impl Inbox {
+    pub(super) fn create_report(&self, context: &Context, key: Key) -> Report {
+        let membership = &self.table.entries[key];
+        // A group that waits for its turn makes progress for as long as the application does.
+        let progress_time =
+            if membership.is_awaiting_ack { Some(membership.progress_time) } else { self.activity_time };
+        Report {
+            group: membership.name.clone(),
+            acknowledged: membership.acknowledged,
+            received: Some(membership.get_received()).filter(|&received| received != membership.acknowledged),
+            is_stalled: progress_time.is_none_or(|time| context.now - time >= context.directory.settings().retention),
+        }
+    }
+
+    /// Returns the reports of this period, each with its primary and whether it must not be relayed. A report that has
+    /// no primary is dropped: the next primary asks for it.
+    fn take_due_reports(&mut self, context: &Context, outbox: &Outbox) -> Vec<((Endpoint, bool), Report)> {
+        self.reports.previous_deadline = self.reports.due_times.take().map_or(context.now, |(_, deadline)| deadline);
+        let period_count =
+            (self.reports.previous_deadline.0 + u64::from(self.reports.phase)) / get_period_micros(context);
+        let mut reports = Vec::with_capacity(self.reports.keys.len());
+        let keys = Vec::with_capacity(self.reports.keys.len().min(1024));
+        for key in std::mem::replace(&mut self.reports.keys, keys) {
+            let Some(membership) = self.table.entries.get_mut(key) else { continue };
+            if !std::mem::take(&mut membership.is_report_queued) || !membership.has_intervals() {
+                continue;
+            }
+            if !period_count.is_multiple_of(membership.size_class.get_report_stride().into()) {
+                self.reports.queue_report(context, key, membership);
+            } else if !membership.is_member() && membership.acknowledged == membership.get_received() {
+                self.acks.confirm_end(key);
+                self.mark_changed(key);
+            } else if let Some(primary) = outbox.find_primary(context, &membership.name) {
+                let is_direct = std::mem::take(&mut membership.is_report_lost);
+                reports.push(((primary, is_direct), self.create_report(context, key)));
+            }
+        }
+        reports
+    }
+
+    pub(super) fn send_reports(&mut self, context: &Context, outbox: &mut Outbox) {
+        let mut reports = self.take_due_reports(context, outbox);
+        outbox.statistics.cursor_report_count += reports.len() as u64;
+        reports.sort_unstable_by_key(|(route, _)| *route);
+        let (relay, mut relayed) = (find_relay(context), Vec::new());
+        let (mut frame, mut frame_bytes) = (Vec::new(), 0);
+        let mut reports = reports.into_iter().peekable();
+        while let Some((route @ (primary, is_direct), report)) = reports.next() {
+            frame_bytes += get_encoded_length(&report);
+            frame.push(report);
+            if frame_bytes < MAX_FRAME_BYTES && reports.peek().is_some_and(|(next_route, _)| *next_route == route) {
+                continue;
+            }
+            // A relay saves no datagram for a frame that fills most of one.
+            if relay.is_none() || is_direct || primary == context.local || frame_bytes >= MAX_FRAME_BYTES / 2 {
+                let lane = if is_direct { Lane::Data } else { Lane::Recoverable };
+                outbox.send_to_shard(primary, lane, ToShard::Reports(std::mem::take(&mut frame)));
+            } else {
+                relayed.push((primary, encode(&frame)));
+                frame.clear();
+            }
+            frame_bytes = 0;
+        }
+        if let Some(relay) = relay.filter(|_| !relayed.is_empty()) {
+            outbox.outputs.push_back(MemberOutput::RelayedReports { relay, reports: relayed });
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The memberships that this process has heard of, by name and by a small key.
+
+use super::membership::Membership;
+use hashbrown::HashTable;
+use listcast_group::{GroupName, Sequence};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use slab::Slab;
+use std::hash::BuildHasher;
+
+/// Names a membership in queues. It is reused after a removal, so a queued key may name another group or none.
+pub(super) type Key = usize;
+
+/// The hash space has 4,096 buckets of [`Watermark`].
+const WATERMARK_BIT_COUNT: u32 = 12;
+
+/// Upper bounds on what was known of the removed groups of one bucket. A status or multicast below them may be a
+/// delayed duplicate from a membership that has ended, so it counts only as a reason to ask the shard.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Watermark {
+    pub sequence: Sequence,
+    pub log_index: u64,
+}
+
+#[derive(Default)]
+pub(super) struct MembershipTable {
+    keys: HashTable<u32>,
+    pub entries: Slab<Membership>,
+    watermarks: FxHashMap<u16, Watermark>,
+}
+
+fn hash_name(name: &str) -> u64 {
+    FxBuildHasher.hash_one(name)
+}
+
+fn get_bucket(name: &GroupName) -> u16 {
+    (name.get_hash() >> (u64::BITS - WATERMARK_BIT_COUNT)) as u16
+}
+
+impl MembershipTable {
+    #[inline]
+    pub fn find_key(&self, name: &str) -> Option<Key> {
+        let key = self.keys.find(hash_name(name), |&key| self.entries[key as Key].name.as_str() == name)?;
+        Some(*key as Key)
+    }
+
+    pub fn find_or_insert_key(&mut self, name: &GroupName) -> Key {
+        self.find_key(name.as_str()).unwrap_or_else(|| {
+            let key = self.entries.insert(Membership::new(name.clone()));
+            let hash_key = |&key: &u32| hash_name(self.entries[key as Key].name.as_str());
+            self.keys.insert_unique(hash_name(name.as_str()), key as u32, hash_key);
+            key
+        })
+    }
+
+    pub fn remove_membership(&mut self, key: Key) {
+        let Membership { name, head, status_index, .. } = self.entries.remove(key);
+        if let Ok(entry) = self.keys.find_entry(hash_name(name.as_str()), |&found| found as Key == key) {
+            entry.remove();
+        }
+        let watermark = self.watermarks.entry(get_bucket(&name)).or_default();
+        watermark.sequence = watermark.sequence.max(head);
+        watermark.log_index = watermark.log_index.max(status_index);
+    }
+
+    pub fn get_watermark(&self, key: Key) -> Watermark {
+        self.watermarks.get(&get_bucket(&self.entries[key].name)).copied().unwrap_or_default()
+    }
+}

@@ -1,0 +1,113 @@
+//! Backlogs, holes, and the deliveries that need no fetch.
+
+use crate::harness::*;
+use listcast_group::delivery::{BehindMask, Broadcast, FetchAnswer};
+use listcast_group::protocol::{Interval, ToMember};
+
+fn create_backlogs(group_count: usize, message_count: u64, sink_capacity: usize) -> Harness {
+    let mut harness = Harness::new();
+    harness.sink.capacity = sink_capacity;
+    for number in 0..group_count {
+        harness.set_status(number, message_count, &[Interval::open(1, 1)]).acknowledged.event_id = 1;
+    }
+    harness.push_statuses();
+    harness
+}
+
+#[test]
+fn new_process_delivers_the_first_message_of_an_idle_group_without_a_fetch() {
+    let mut harness = Harness::new();
+    [8, 9, 8].into_iter().for_each(|sequence| harness.deliver_multicast(0, sequence, 6, BehindMask::default()));
+    harness.advance_time(SECOND);
+    assert_eq!(harness.fetches, []);
+    assert_eq!(harness.read_events(), ["8", "9"]);
+}
+
+#[test]
+fn new_process_that_may_be_behind_gets_its_status_and_backlog_in_one_round_trip() {
+    let mut harness = Harness::new();
+    harness.set_status(0, 8, &[Interval::open(1, 1)]).acknowledged.sequence = 5;
+    harness.deliver_multicast(0, 8, 6, BehindMask::ALL);
+    assert_eq!((harness.sink.events.len(), harness.answer_fetches(), harness.fetches.len()), (0, 2, 0));
+    assert_eq!(harness.read_events(), ["6", "7", "8"]);
+}
+
+#[test]
+fn slow_reader_with_many_backlogs_buffers_a_bounded_size_and_receives_everything() {
+    let mut harness = create_backlogs(2000, 20, 4);
+    let (mut fetched_count, mut taken_count) = (0, 0);
+    for _ in 0..2000 * 20 / 4 {
+        fetched_count += harness.answer_fetches();
+        let held_bytes = (fetched_count - taken_count) * PAYLOAD.len();
+        assert!(held_bytes < 3 << 20, "the member holds {held_bytes} bytes");
+        taken_count += harness.take_events().len();
+    }
+    assert_eq!((fetched_count, taken_count), (2000 * 20, 2000 * 20));
+}
+
+#[test]
+fn short_backlogs_are_fetched_in_few_round_trips() {
+    let mut harness = create_backlogs(2000, 1, usize::MAX);
+    (0..10).for_each(|_| _ = harness.answer_fetches());
+    assert_eq!(harness.sink.events.len(), 2000);
+}
+
+#[test]
+fn live_message_waits_for_one_turn_of_any_number_of_backlogs() {
+    for (group_count, message_count) in [(1, 50_000), (5000, 10)] {
+        let mut harness = create_backlogs(group_count, message_count, 40);
+        harness.answer_fetches();
+        harness.deliver_multicast(group_count, 1, 6, BehindMask::default());
+        harness.take_events();
+        assert!(harness.take_events().iter().any(|(group, _)| group == get_group(group_count).as_str()));
+    }
+}
+
+#[test]
+fn messages_that_fit_neither_the_sink_nor_the_buffers_are_fetched_later() {
+    let mut harness = create_backlogs(1, 0, 0);
+    (1..=2000).for_each(|sequence| harness.deliver_multicast(0, sequence, 6, BehindMask::ALL));
+    harness.set_status(0, 2000, &[Interval::open(1, 1)]);
+    harness.sink.capacity = usize::MAX;
+    harness.take_events();
+    assert!(harness.sink.events.len() * PAYLOAD.len() < 4 << 20);
+    harness.advance_time(SECOND);
+    while harness.sink.events.len() < 2000 {
+        assert!(harness.answer_fetches() > 0);
+    }
+    assert!(harness.read_events().into_iter().eq((1..=2000).map(|sequence| sequence.to_string())));
+}
+
+#[test]
+fn unanswered_fetch_is_repeated_with_backoff() {
+    let mut harness = create_backlogs(1, 5000, usize::MAX);
+    harness.advance_time(SECOND * 10);
+    let early_count = std::mem::take(&mut harness.fetches).len();
+    harness.advance_time(SECOND * 40);
+    assert!((5..=8).contains(&early_count) && (8..=10).contains(&harness.fetches.len()), "{early_count}");
+}
+
+#[test]
+fn member_of_a_large_group_names_its_hole_and_backs_off_until_a_repair_arrives() {
+    let mut harness = create_backlogs(1, 0, usize::MAX);
+    [3, 5].into_iter().for_each(|sequence| harness.deliver_multicast(0, sequence, 40_000, BehindMask::ALL));
+    harness.advance_time(SECOND * 60);
+    let ranges: Vec<_> = harness.fetches.drain(..).map(|fetch| (fetch.after, fetch.through)).collect();
+    assert!((4..=20).contains(&ranges.len()) && ranges.iter().all(|&range| range == (0, 2)), "{ranges:?}");
+    let repair = Broadcast::Repair(get_group(0), create_batch(0, 2));
+    harness.call_member(|member, context, sink| member.handle_broadcast(context, repair, sink));
+    harness.deliver_multicast(0, 4, 40_000, BehindMask::ALL);
+    harness.advance_time(SECOND * 60);
+    assert_eq!(harness.fetches, []);
+    assert_eq!(harness.read_events(), ["1", "2", "3", "4", "5"]);
+}
+
+#[test]
+fn replaced_messages_of_a_compact_group_are_skipped_without_a_gap() {
+    let mut harness = create_backlogs(1, 9, usize::MAX);
+    let mut batch = create_batch(0, 7);
+    batch.messages.retain(|message| message.sequence % 3 == 0);
+    let (id, status) = (harness.fetches.remove(0).id, harness.statuses[&get_group(0)].clone());
+    harness.deliver_message(ToMember::Answers(vec![FetchAnswer { id, status, batch }]));
+    assert_eq!(harness.read_events(), ["3", "6", "8", "9"]);
+}

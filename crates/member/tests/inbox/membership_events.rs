@@ -1,0 +1,91 @@
+//! `Joined` and `Left` are repeated until they are acknowledged, and never afterwards.
+
+use crate::harness::*;
+use listcast_group::delivery::BehindMask;
+use listcast_group::protocol::{Interval, ToMember};
+
+const NO_EVENTS: [&str; 0] = [];
+
+#[test]
+fn events_are_repeated_by_every_subscription_and_process_until_they_are_acknowledged() {
+    let mut harness = Harness::new();
+    harness.set_status(0, 1, &[create_closed_interval((1, 1), (1, 3)), create_closed_interval((2, 4), (1, 5))]);
+    let events = ["joined 1", "1", "left 3", "joined 4", "left 5"];
+    for (index, (sequence, event_id)) in [(0, 1), (1, 0), (0, 3), (0, 4)].into_iter().enumerate() {
+        harness.push_statuses();
+        assert_eq!(harness.read_events(), events[index..]);
+        harness.subscribe(None);
+        assert_eq!(harness.read_events(), events[index..]);
+        harness.ack(0, sequence, event_id);
+        harness.call_member(|member, context, _| member.flush_acks(context, 0, SECOND));
+        harness.answer_fetches();
+        harness.restart_member();
+    }
+    harness.push_statuses();
+    assert_eq!(harness.read_events(), ["left 5"]);
+}
+
+#[test]
+fn event_ack_neither_drops_an_earlier_message_nor_covers_a_later_event() {
+    let mut harness = Harness::new();
+    harness.set_status(0, 2, &[Interval::open(1, 1)]);
+    harness.push_statuses();
+    harness.ack(0, 1, u64::MAX);
+    harness.set_status(0, 2, &[create_closed_interval((1, 1), (2, 5))]);
+    harness.push_statuses();
+    harness.ack(0, 2, 0);
+    harness.subscribe(None);
+    assert_eq!(harness.read_events(), ["left 5"]);
+    harness.restart_member();
+    harness.ack(0, 1, 5);
+    assert_eq!(harness.read_events(), ["2", "left 5"]);
+}
+
+#[test]
+fn ended_membership_is_confirmed_and_forgotten_and_no_delayed_duplicate_revives_it() {
+    let mut harness = Harness::new();
+    let old_status = harness.set_status(0, 1, &[create_closed_interval((1, 1), (1, 3))]).clone();
+    harness.push_statuses();
+    assert_eq!(harness.read_events(), ["joined 1", "1", "left 3"]);
+    harness.ack(0, 1, 3);
+    harness.advance_time(SECOND);
+    assert_eq!((harness.read_events(), harness.member.statistics().groups), (vec!["confirmed".to_owned()], 0));
+    harness.deliver_multicast(0, 1, 2, BehindMask::default());
+    assert_eq!(harness.read_events(), ["confirmed"]);
+    harness.deliver_message(ToMember::Statuses(vec![old_status]));
+    assert_eq!((harness.read_events(), harness.member.statistics().groups), (vec!["confirmed".to_owned()], 0));
+}
+
+#[test]
+fn cursor_and_ack_of_a_group_without_a_membership_are_confirmed_and_forgotten() {
+    let mut harness = Harness::new();
+    harness.set_status(0, 0, &[]);
+    harness.subscribe(Some(7));
+    harness.ack(0, 7, 3);
+    assert_eq!(harness.read_events(), ["confirmed"]);
+    assert_eq!((harness.member.statistics().groups, harness.member.has_unsaved_acks()), (0, false));
+    assert_eq!(harness.member.poll_notice(), None);
+}
+
+#[test]
+fn message_that_overtakes_the_status_of_a_rejoin_follows_the_joined_event() {
+    let (mut harness, first_interval) = (Harness::new(), create_closed_interval((1, 1), (0, 2)));
+    harness.set_status(0, 0, &[first_interval]);
+    harness.push_statuses();
+    harness.set_status(0, 1, &[first_interval, Interval::open(1, 6)]);
+    harness.deliver_multicast(0, 1, 2, BehindMask::ALL);
+    assert_eq!(harness.read_events(), ["joined 1", "left 2", "joined 6", "1"]);
+}
+
+#[test]
+fn gaps_name_their_reasons_and_stay_within_the_memberships() {
+    let mut harness = Harness::new();
+    let status = harness.set_status(0, 12, &[create_closed_interval((2, 1), (8, 20)), Interval::open(11, 30)]);
+    (status.acknowledged.sequence, status.purged_through, status.expired_through) = (3, 5, 11);
+    harness.subscribe(Some(0));
+    let expected =
+        ["Acknowledged 2..=3", "Purged 4..=5", "Expired 6..=8", "left 20", "joined 30", "Expired 11..=11", "12"];
+    assert_eq!(harness.read_events(), expected);
+    harness.subscribe(Some(12));
+    assert_eq!(harness.read_events(), NO_EVENTS);
+}

@@ -1,0 +1,86 @@
+//! The application's subscription and acks.
+
+use super::Peer;
+use super::application::get_serving_context;
+use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Sequence, SubscribeOptions, SubscriberId};
+use listcast_member::Notice;
+use listcast_wire::Time;
+use std::time::Duration;
+
+impl Peer {
+    /// Starts a subscription. An existing one is ended if `options.takeover` is set, and is an error otherwise.
+    pub fn add_subscriber(
+        &mut self,
+        now: Time,
+        subscriber: SubscriberId,
+        options: SubscribeOptions,
+    ) -> Result<(), OperationError> {
+        get_serving_context(&self.cluster, self.drain_phase, now)?;
+        if self.member.has_subscriber() && !options.takeover {
+            let message = "this peer already has a subscriber; set takeover to replace it";
+            return Err(OperationError::refused(ErrorCode::SubscriberExists, message));
+        }
+        self.member.subscribe(subscriber, options);
+        Ok(())
+    }
+
+    /// Ends a subscription. Events that were not acknowledged come again in the next one.
+    pub fn remove_subscriber(&mut self, subscriber: SubscriberId) {
+        self.member.unsubscribe(subscriber);
+    }
+
+    /// Reports that the sink, which has refused an event for `subscriber`, has room again.
+    pub fn resume_subscriber(&mut self, subscriber: SubscriberId) {
+        self.member.resume_subscriber(subscriber);
+    }
+
+    /// Returns whether a subscription exists.
+    pub fn has_subscriber(&self) -> bool {
+        self.member.has_subscriber()
+    }
+
+    /// Returns whether the peer is ready, and a subscriber has been given every event that it knows of.
+    pub fn is_caught_up(&self) -> bool {
+        self.is_ready() && self.member.is_caught_up()
+    }
+
+    /// Acknowledges the messages of `group` up to `sequence` and its membership events up to `event_id`, and replicates
+    /// that later. A refusal becomes a [`Notice`] for `subscriber`.
+    pub fn record_ack(
+        &mut self,
+        now: Time,
+        subscriber: SubscriberId,
+        group: &GroupName,
+        sequence: Sequence,
+        event_id: EventId,
+    ) {
+        match self.cluster.get_context(now) {
+            Some(context) => self.member.ack(&context, subscriber, group.as_str(), sequence, event_id),
+            None => {
+                let error = OperationError::refused(ErrorCode::Unavailable, "this peer is not admitted yet");
+                self.notices.push_back(Notice::AckRefused { subscriber, group: group.clone(), sequence, error });
+            }
+        }
+    }
+
+    /// Gives [`Notice::AcksFlushed`] with `token` once every earlier ack is replicated, or after `timeout`.
+    pub fn flush_acks(&mut self, now: Time, token: u64, timeout: Duration) {
+        match self.cluster.get_context(now) {
+            Some(context) => self.member.flush_acks(&context, token, timeout),
+            None => {
+                let result = Err(OperationError::refused(ErrorCode::Unavailable, "this peer is not admitted yet"));
+                self.notices.push_back(Notice::AcksFlushed { token, result });
+            }
+        }
+    }
+
+    /// Returns whether an ack is not known to be replicated.
+    pub fn has_unsaved_acks(&self) -> bool {
+        self.member.has_unsaved_acks()
+    }
+
+    /// Returns the next result of an ack or a subscription.
+    pub fn poll_notice(&mut self) -> Option<Notice> {
+        self.notices.pop_front().or_else(|| self.member.poll_notice())
+    }
+}

@@ -1,0 +1,128 @@
+//! Lists the destinations of a group's multicasts, and chooses the relays of a large one.
+
+use super::turn_queue::Process;
+use super::watch::{get_report_timeout, get_size_class, is_behind};
+use crate::outbox::ShardOutput;
+use crate::service::Server;
+use crate::state::group::Recipient;
+use listcast_group::delivery::{BehindMask, FanOut, SizeClass};
+use listcast_group::protocol::ToMember;
+use listcast_group::{GroupName, Position, Sequence};
+use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, RelaySeed, Time};
+use std::time::Duration;
+
+/// In a smaller group, the members soon have keys for all their neighbors, whichever relays a sender chooses.
+const MIN_SHARED_MEMBER_COUNT: usize = 512;
+/// Other members become the relays at this interval, which costs a key agreement for each.
+const ROTATION_INTERVAL: Duration = Duration::from_secs(300);
+/// Shared relays carry 50 sends a second, at most 20 Mbit/s each. Further sends spread over all members.
+const SHARED_SEND_INTERVAL: Duration = Duration::from_millis(20);
+const SHARED_BURST_DURATION: Duration = Duration::from_secs(1);
+
+/// The live peers that are owed a range of messages.
+pub(super) struct Destinations {
+    pub listed: DestinationSet,
+    /// Those that have left and rejoined, and may not know it yet.
+    pub unlisted: Vec<Process>,
+    behind_mask: BehindMask,
+    directory_version: DirectoryVersion,
+}
+
+/// Gives a large set the seed with which all multicasts to `name` take the same paths.
+pub(super) fn share_relays(destinations: DestinationSet, name: &GroupName, now: Time) -> DestinationSet {
+    let rotation_count = (now - Time(0)).as_secs() / ROTATION_INTERVAL.as_secs();
+    let relay_seed = RelaySeed::new((name.get_hash().wrapping_add(rotation_count) % 255) as u8 + 1);
+    let is_large = destinations.indexes().len() >= MIN_SHARED_MEMBER_COUNT;
+    destinations.with_relay_seed(relay_seed.filter(|_| is_large))
+}
+
+/// Returns whether a multicast may tell `recipient` of `sequence`. It says nothing about membership, so a process that
+/// has missed an earlier leave would deliver it before that `Left`.
+pub(super) fn can_be_listed(
+    recipient: &Recipient,
+    sequence: Sequence,
+    get_received: impl FnOnce() -> Position,
+) -> bool {
+    let index = recipient.intervals.partition_point(|interval| interval.get_last_sequence() < sequence);
+    let previous_leave = recipient.intervals[..index].last().and_then(|interval| interval.get_leave_position());
+    index < recipient.intervals.len() && previous_leave.is_none_or(|leave| leave <= get_received())
+}
+
+impl Server<'_> {
+    /// Returns those of `recipients` that are live and are owed all of `first..=last`.
+    pub(super) fn list_destinations<'a>(
+        &self,
+        name: &GroupName,
+        recipients: impl Iterator<Item = &'a Recipient>,
+        (first, last): (Sequence, Sequence),
+    ) -> Destinations {
+        let (mut unlisted, mut behind_mask) = (Vec::new(), BehindMask::default());
+        let is_owed =
+            |recipient: &&Recipient| recipient.iter_owed_ranges(first - 1, last).next() == Some((first, last));
+        let listed = recipients.filter(is_owed).filter_map(|recipient| {
+            let endpoint = self.context.directory.find_live_endpoint(&recipient.peer)?;
+            let find_received = || {
+                self.service.reconciler.watches.groups.get(name)?.reports.get(&recipient.peer)?.get_received(endpoint)
+            };
+            if !can_be_listed(recipient, first, || find_received().unwrap_or_default()) {
+                unlisted.push((endpoint, recipient.peer));
+                return None;
+            }
+            if is_behind(recipient, first - 1) {
+                behind_mask.insert(endpoint.index);
+            }
+            Some(endpoint)
+        });
+        Destinations {
+            listed: listed.collect(),
+            unlisted,
+            behind_mask,
+            directory_version: self.context.directory.version(),
+        }
+    }
+
+    /// Must follow the entry of the message `sequence`. Returns what its multicast needs, unless no member is live.
+    pub(in crate::service) fn begin_fan_out(&mut self, name: &GroupName, sequence: Sequence) -> Option<FanOut> {
+        let (now, group) = (self.context.now, self.state.groups.get(name)?);
+        let (size_class, watches) = (get_size_class(group), &mut self.service.reconciler.watches);
+        watches.record_change(self.context, name, group, self.log.get_last_index());
+        let cached = size_class.is_large().then(|| watches.groups.get_mut(name)?.large_group.as_mut()?.cached.take());
+        let cached = cached.flatten().filter(|cached| cached.directory_version == self.context.directory.version());
+        let found = cached.unwrap_or_else(|| self.list_destinations(name, group.iter_members(), (sequence, sequence)));
+        let reconciler = &mut self.service.reconciler;
+        found.unlisted.iter().for_each(|&process| reconciler.queue_status(process, name, false));
+        let mut fan_out = FanOut { destinations: found.listed, behind_mask: found.behind_mask };
+        if size_class.is_large() {
+            let large_group = reconciler.watches.groups.get_mut(name)?.large_group.get_or_insert_default();
+            let listed = fan_out.destinations.clone();
+            large_group.cached = Some(Destinations { listed, behind_mask: BehindMask::ALL, ..found });
+            if large_group.relay_budget.try_charge_cost(now, SHARED_SEND_INTERVAL, SHARED_BURST_DURATION) {
+                fan_out.destinations = share_relays(fan_out.destinations, name, now);
+            }
+        }
+        if size_class.get_report_stride() > 1 {
+            reconciler.idle_timers.set(name.clone(), now + get_report_timeout(self.context, SizeClass::default()) / 2);
+        }
+        (!fan_out.destinations.indexes().is_empty()).then_some(fan_out)
+    }
+
+    /// Returns what the multicast of the saved message `sequence` needs, for a sender that has repeated its call.
+    pub(in crate::service) fn repeat_fan_out(&self, name: &GroupName, sequence: Sequence) -> Option<FanOut> {
+        let recipients = self.state.groups.get(name).filter(|_| sequence > 0)?.recipients.iter();
+        let destinations = self.list_destinations(name, recipients, (sequence, sequence)).listed;
+        let destinations = share_relays(destinations, name, self.context.now);
+        // An earlier process of a destination may have delivered the message.
+        (!destinations.indexes().is_empty()).then_some(FanOut { destinations, behind_mask: BehindMask::ALL })
+    }
+
+    pub(in crate::service) fn handle_get_destinations(&mut self, from: Endpoint, token: u64, name: &GroupName) {
+        let result = self.find_existing_group(name).map(|group| {
+            group.iter_members().filter_map(|member| self.context.directory.find_live_endpoint(&member.peer)).collect()
+        });
+        if !self.is_backlogged() {
+            self.append_barrier();
+            let message = ToMember::Destinations { token, result };
+            self.hold_output(ShardOutput::ToMember { to: from, lane: Lane::Data, message }, None);
+        }
+    }
+}

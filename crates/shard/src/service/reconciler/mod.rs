@@ -1,0 +1,102 @@
+//! The completeness rule: a primary keeps notifying each live member that has not reported the last event that it is
+//! owed, and the member fetches what it lacks.
+//!
+//! Inputs only change state and deadlines. [`Server::run_reconciler`] does the work, in turns and within one budget.
+//! All of this state is soft: a new primary rebuilds it from the replicated positions.
+
+mod checks;
+mod fan_out;
+mod fetches;
+mod lag_index;
+mod repairs;
+mod statuses;
+mod turn_queue;
+mod watch;
+
+use super::Server;
+use lag_index::LagIndex;
+use listcast_directory::DirectoryUpdate;
+use listcast_group::GroupName;
+use listcast_wire::{RateBudget, Time, Timers};
+use std::collections::VecDeque;
+use std::time::Duration;
+use turn_queue::TurnQueue;
+
+/// The budget refills at 125 MB/s, and holds 2 MB.
+const TIME_PER_BYTE: Duration = Duration::from_nanos(8);
+const BURST_DURATION: Duration = Duration::from_millis(16);
+/// What a frame costs besides its size. It may need a key agreement, so at most 7,600 leave in a second.
+const FRAME_COST_BYTES: usize = 16 << 10;
+/// What it costs to look at a group, and at one of its recipients.
+const GROUP_COST_BYTES: usize = 512;
+const RECIPIENT_COST_BYTES: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Reconciler {
+    watches: watch::Watches,
+    /// The groups whose check is due.
+    due_groups: VecDeque<GroupName>,
+    lag_index: LagIndex,
+    statuses: TurnQueue<statuses::QueuedStatuses>,
+    fetches: fetches::QueuedFetches,
+    /// The large groups that have collected fetches, and those whose newest message may not be followed by another.
+    repair_timers: Timers<GroupName>,
+    idle_timers: Timers<GroupName>,
+    budget: RateBudget,
+    /// Set while work waits for the budget or for commits.
+    resume_time: Option<Time>,
+}
+
+impl Reconciler {
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let deadlines =
+            [self.watches.poll_timeout(), self.repair_timers.get_earliest(), self.idle_timers.get_earliest()];
+        self.resume_time.or(deadlines.into_iter().flatten().min())
+    }
+}
+
+impl Server<'_> {
+    fn charge_budget(&mut self, byte_count: usize) {
+        let cost = TIME_PER_BYTE * u32::try_from(byte_count).unwrap_or(u32::MAX);
+        self.service.reconciler.budget.charge_cost(self.context.now, cost);
+    }
+
+    /// Checks every group in which somebody is behind, because an earlier primary's notifications or the directory's
+    /// events may have been missed.
+    pub(super) fn watch_all_groups(&mut self) {
+        for (name, group) in &self.state.groups {
+            if group.recipients.iter().any(|recipient| watch::is_behind(recipient, group.last_sequence)) {
+                self.service.reconciler.watches.expedite_check(self.context, name, group, self.log.get_last_index());
+            }
+        }
+    }
+
+    /// Tells the peers that have arrived of the groups in which they are behind.
+    pub(super) fn notify_arrivals(&mut self, update: &DirectoryUpdate) {
+        if update.is_reset {
+            self.watch_all_groups();
+        }
+        for record in update.arrived.iter().filter_map(|&index| self.context.directory.get_peer(index)) {
+            for name in self.service.reconciler.lag_index.take_groups(record.peer_id) {
+                if self.state.groups.get(&name).is_some_and(|group| watch::is_peer_behind(group, record.peer_id)) {
+                    self.handle_recipient_change(&name, Some(record.peer_id));
+                }
+            }
+        }
+    }
+
+    pub(super) fn run_reconciler(&mut self) {
+        let now = self.context.now;
+        self.service.reconciler.resume_time = None;
+        loop {
+            if self.service.reconciler.budget.is_exhausted(now, BURST_DURATION) || self.is_output_blocked() {
+                self.service.reconciler.resume_time = Some(now + BURST_DURATION / 4);
+                return;
+            }
+            let turns = [self.serve_fetches(), self.send_statuses(), self.check_groups(), self.repair_large_group()];
+            if !turns.contains(&true) {
+                return;
+            }
+        }
+    }
+}

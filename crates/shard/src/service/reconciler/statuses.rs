@@ -1,0 +1,109 @@
+//! Sends members their statuses.
+
+use super::turn_queue::Process;
+use super::watch::is_behind;
+use super::{FRAME_COST_BYTES, GROUP_COST_BYTES, Reconciler};
+use crate::outbox::ShardOutput;
+use crate::service::Server;
+use crate::state::group::{Group, Recipient};
+use listcast_group::delivery::{Broadcast, GroupStatus, SizeClass};
+use listcast_group::protocol::ToMember;
+use listcast_group::{GroupName, Position};
+use listcast_wire::{Lane, PeerId};
+use std::collections::BTreeSet;
+
+const MAX_STATUSES_PER_FRAME: usize = 128;
+
+/// The groups whose status one member gets at its next turn.
+#[derive(Default)]
+pub(super) struct QueuedStatuses {
+    names: BTreeSet<GroupName>,
+    /// Whether an earlier notification may have been lost.
+    is_repeat: bool,
+}
+
+impl Reconciler {
+    pub(super) fn queue_status(&mut self, process: Process, name: &GroupName, is_repeat: bool) {
+        let queued = self.statuses.get_or_insert(process);
+        queued.names.insert(name.clone());
+        queued.is_repeat |= is_repeat;
+    }
+}
+
+impl Server<'_> {
+    fn create_status(&self, name: &GroupName, group: Option<&Group>, recipient: Option<&Recipient>) -> GroupStatus {
+        GroupStatus {
+            group: name.clone(),
+            log_index: self.log.get_last_index(),
+            last_sequence: group.map_or(0, |group| group.last_sequence),
+            acknowledged: recipient.map_or(Position::default(), |recipient| recipient.acknowledged),
+            expired_through: recipient.map_or(0, |recipient| recipient.expired_through),
+            purged_through: 0,
+            intervals: recipient.map(|recipient| recipient.intervals.clone()).unwrap_or_default(),
+        }
+    }
+
+    /// Returns the status of `peer`, unless the disk has yet to show that it has no record.
+    pub(super) fn find_status(&mut self, name: &GroupName, peer: PeerId) -> Option<GroupStatus> {
+        let last_sequence = self.state.read_last_sequence(&mut self.environment.disk, name);
+        let last_sequence = last_sequence.inspect_err(|error| self.state.mark_damaged(error)).ok()?.unwrap_or(0);
+        let group = self.state.groups.get(name);
+        let status = self.create_status(name, group, group.and_then(|group| group.find_recipient(peer)));
+        Some(GroupStatus { last_sequence, ..status })
+    }
+
+    /// Must follow each entry that changes the intervals or the gap of `peer`, or else of any recipient.
+    pub(in crate::service) fn handle_recipient_change(&mut self, name: &GroupName, peer: Option<PeerId>) {
+        let watches = &mut self.service.reconciler.watches;
+        let Some(group) = self.state.groups.get(name) else { return drop(watches.groups.remove(name)) };
+        watches.record_change(self.context, name, group, self.log.get_last_index());
+        if let Some(large_group) = watches.groups.get_mut(name).and_then(|watch| watch.large_group.as_mut()) {
+            large_group.cached = None;
+        }
+        let recipients: Vec<&Recipient> = match peer {
+            Some(peer) => group.find_recipient(peer).into_iter().collect(),
+            None => group.recipients.iter().collect(),
+        };
+        // The members of a group that was created with all of them have the same status.
+        let size_class = SizeClass::from_member_count(recipients.len());
+        let median = recipients.get(recipients.len() / 2).filter(|_| size_class.is_large());
+        let common_status = median.map(|recipient| self.create_status(name, Some(group), Some(recipient)));
+        let mut destinations = Vec::new();
+        for recipient in recipients.into_iter().filter(|recipient| is_behind(recipient, group.last_sequence)) {
+            let Some(endpoint) = self.context.directory.find_live_endpoint(&recipient.peer) else { continue };
+            if common_status
+                .as_ref()
+                .is_some_and(|status| *status == self.create_status(name, Some(group), Some(recipient)))
+            {
+                destinations.push(endpoint);
+            } else {
+                self.service.reconciler.queue_status((endpoint, recipient.peer), name, false);
+            }
+        }
+        if let Some(status) = common_status {
+            self.multicast_to_group(
+                name,
+                destinations.into_iter().collect(),
+                &Broadcast::Status(status.into(), size_class),
+            );
+        }
+    }
+
+    /// Sends one frame to the member whose turn it is, and returns whether there was one.
+    pub(super) fn send_statuses(&mut self) -> bool {
+        let Some((process @ (to, peer), mut queued)) = self.service.reconciler.statuses.pop_work() else {
+            return false;
+        };
+        // A new process takes its position from its first status, so a deposed primary must not send one.
+        self.append_barrier();
+        let names = std::iter::from_fn(|| queued.names.pop_first()).take(MAX_STATUSES_PER_FRAME);
+        let statuses: Vec<_> = names.filter_map(|name| self.find_status(&name, peer)).collect();
+        self.charge_budget(FRAME_COST_BYTES + statuses.len() * GROUP_COST_BYTES);
+        let lane = Lane::select_for_attempt(queued.is_repeat.into());
+        self.hold_output(ShardOutput::ToMember { to, lane, message: ToMember::Statuses(statuses) }, None);
+        if !queued.names.is_empty() {
+            *self.service.reconciler.statuses.get_or_insert(process) = queued;
+        }
+        true
+    }
+}

@@ -1,0 +1,194 @@
+//! The groups in which somebody may be behind, with what their members have reported.
+
+use super::repairs::LargeGroup;
+use super::turn_queue::Process;
+use crate::service::Server;
+use crate::state::group::{Group, Recipient};
+use listcast_directory::Context;
+use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, REPORT_MERGE_DELAY, Report, SizeClass, get_report_period};
+use listcast_group::{GroupName, Position, Sequence, get_head_position};
+use listcast_wire::{Backoff, Endpoint, Incarnation, PeerId, Time, TimerBatches};
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+/// The checks within this time share a wake-up and a log entry. After a takeover, the senders' retries arrive in it.
+const CHECK_SLACK: Duration = Duration::from_millis(100);
+/// The time that a check allows for a message's commit and multicast, and for the hops of its reports.
+const TRANSIT_ALLOWANCE: Duration = Duration::from_millis(350);
+
+/// What is known of whether a member's application has stalled.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Stall {
+    #[default]
+    NotAsked,
+    Asked,
+    Confirmed,
+    /// It makes progress, which the next check logs.
+    Denied,
+}
+
+/// The newest report of one member.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Reported {
+    /// The process that `received` belongs to.
+    incarnation: Incarnation,
+    received: Position,
+    pub acknowledged: Position,
+    pub stall: Stall,
+    /// Set by a check for the entries that it keeps.
+    pub is_needed: bool,
+}
+
+impl Reported {
+    pub fn get_received(&self, endpoint: Endpoint) -> Option<Position> {
+        (self.incarnation == endpoint.incarnation).then_some(self.received)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Watch {
+    pub reports: FxHashMap<PeerId, Reported>,
+    /// When the next check is due. Without one, the watch only remembers who needs no notification.
+    pub check_time: Option<Time>,
+    /// A member that has not reported the events up to `expected` by `reminder_time` is notified.
+    pub expected: Position,
+    pub reminder_time: Time,
+    /// Counts the reminders since `expected` was set.
+    pub backoff: Backoff,
+    /// The time of the last event after `expected`.
+    pub change_time: Option<Time>,
+    pub large_group: Option<Box<LargeGroup>>,
+}
+
+#[derive(Default)]
+pub(super) struct Watches {
+    pub groups: FxHashMap<GroupName, Watch>,
+    /// May hold checks that were rescheduled.
+    timers: TimerBatches<GroupName>,
+}
+
+pub(super) fn is_behind(recipient: &Recipient, last_sequence: Sequence) -> bool {
+    recipient.acknowledged < get_head_position(&recipient.intervals, last_sequence)
+}
+
+pub(super) fn is_peer_behind(group: &Group, peer: PeerId) -> bool {
+    group.find_recipient(peer).is_some_and(|recipient| is_behind(recipient, group.last_sequence))
+}
+
+/// Returns the time after an event by which the reports of a group of `size_class` have normally arrived.
+pub(super) fn get_report_timeout(context: &Context, size_class: SizeClass) -> Duration {
+    let peer_count = context.directory.live_peer_count();
+    let period = get_report_period(peer_count, context.directory.settings().retention);
+    let merge_delay = if peer_count >= MIN_RELAYED_PEER_COUNT { REPORT_MERGE_DELAY } else { Duration::ZERO };
+    period * size_class.get_report_stride() + merge_delay + TRANSIT_ALLOWANCE + 2 * context.network.queueing_delay
+}
+
+pub(super) fn get_size_class(group: &Group) -> SizeClass {
+    SizeClass::from_member_count(group.member_count)
+}
+
+impl Watch {
+    /// Expects the reports of all events of `group` up to the entry `log_index`, the last of which was at `time`.
+    pub fn expect_reports(&mut self, context: &Context, group: &Group, log_index: u64, time: Time) {
+        self.expected = Position { sequence: group.last_sequence, event_id: log_index };
+        self.reminder_time = time + get_report_timeout(context, get_size_class(group));
+        self.change_time = None;
+        self.backoff.reset();
+    }
+}
+
+impl Watches {
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.timers.get_earliest()
+    }
+
+    pub fn pop_due_groups(&mut self, now: Time) -> Option<Vec<GroupName>> {
+        self.timers.pop_due(now)
+    }
+
+    /// Makes the check of `name` due no later than `time`.
+    pub fn schedule_check(&mut self, name: &GroupName, time: Time) {
+        if let Some(watch) = self.groups.get_mut(name).filter(|watch| watch.check_time.is_none_or(|due| time < due)) {
+            watch.check_time = Some(time);
+            self.timers.insert(name.clone(), time, CHECK_SLACK);
+        }
+    }
+
+    /// Records that the entry `log_index` has given members of `group` something to report.
+    pub fn record_change(&mut self, context: &Context, name: &GroupName, group: &Group, log_index: u64) {
+        match self.groups.get_mut(name) {
+            Some(watch) if watch.check_time.is_some() && watch.backoff.attempt_count() == 0 => {
+                watch.change_time = Some(context.now);
+            }
+            // The backoff of a member that does not answer must not delay the repair of a new message.
+            _ => {
+                let watch = self.groups.entry(name.clone()).or_default();
+                watch.reports.reserve(group.member_count.min(64).saturating_sub(watch.reports.len()));
+                watch.expect_reports(context, group, log_index, context.now);
+                let time = watch.reminder_time;
+                self.schedule_check(name, time);
+            }
+        }
+    }
+
+    /// Reminds the members of `group` without waiting for their reports.
+    pub fn expedite_check(&mut self, context: &Context, name: &GroupName, group: &Group, log_index: u64) {
+        let watch = self.groups.entry(name.clone()).or_default();
+        watch.expect_reports(context, group, log_index, context.now);
+        watch.reminder_time = context.now;
+        self.schedule_check(name, context.now);
+    }
+}
+
+impl Server<'_> {
+    /// Notes a report for the group's next check, which logs the acks of all its members together.
+    pub(in crate::service) fn record_report(&mut self, (endpoint, peer): Process, report: &Report) {
+        let (name, watches) = (&report.group, &mut self.service.reconciler.watches);
+        let watch = match watches.groups.get_mut(name) {
+            Some(watch) => watch,
+            None => {
+                let Some(group) = self.state.groups.get(name).filter(|group| is_peer_behind(group, peer)) else {
+                    return;
+                };
+                watches.record_change(self.context, name, group, self.log.get_last_index());
+                watches.groups.get_mut(name).expect("record_change has created the watch")
+            }
+        };
+        let reported = watch.reports.entry(peer).or_default();
+        let received = (endpoint.incarnation, report.received.unwrap_or(report.acknowledged));
+        (reported.incarnation, reported.received) = received.max((reported.incarnation, reported.received));
+        if reported.stall != Stall::NotAsked {
+            reported.stall = if report.is_stalled { Stall::Confirmed } else { Stall::Denied };
+        }
+        let needs_entry = report.acknowledged > reported.acknowledged || reported.stall == Stall::Denied;
+        reported.acknowledged = reported.acknowledged.max(report.acknowledged);
+        if let Some(large_group) = &mut watch.large_group {
+            large_group.cached.take_if(|cached| cached.unlisted.contains(&(endpoint, peer)));
+        }
+        if needs_entry && (watch.check_time.is_none() || watch.backoff.attempt_count() > 0) {
+            let size_class = self.state.groups.get(name).map(get_size_class).unwrap_or_default();
+            watches.schedule_check(name, self.context.now + get_report_timeout(self.context, size_class) / 2);
+        }
+    }
+
+    /// Returns whether the old messages of `peer` in the group `name` may expire. A live peer must say so itself, so
+    /// that no lost report causes a gap. It is asked now, and the next call has the answer.
+    pub(in crate::service) fn confirm_stall(&mut self, name: &GroupName, peer: PeerId) -> bool {
+        let (Some(endpoint), Some(group)) =
+            (self.context.directory.find_live_endpoint(&peer), self.state.groups.get(name))
+        else {
+            return true;
+        };
+        let watches = &mut self.service.reconciler.watches;
+        if !watches.groups.contains_key(name) {
+            watches.record_change(self.context, name, group, self.log.get_last_index());
+        }
+        let stall = &mut watches.groups.entry(name.clone()).or_default().reports.entry(peer).or_default().stall;
+        if *stall == Stall::Denied {
+            return false;
+        }
+        let is_confirmed = std::mem::replace(stall, Stall::Asked) == Stall::Confirmed;
+        self.service.reconciler.queue_status((endpoint, peer), name, true);
+        is_confirmed
+    }
+}

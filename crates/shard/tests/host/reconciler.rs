@@ -1,0 +1,147 @@
+//! Notifications, reports and the expiry of a live member's messages.
+
+use crate::harness::{CALLER, DAY, Harness, LARGE_GROUP_PEERS, create_report, create_send, get_group};
+use listcast_directory::DirectoryUpdate;
+use listcast_group::delivery::{FanOut, Report};
+use listcast_group::protocol::{ToMember, ToShard};
+use listcast_group::{Operation, Position, get_head_position};
+use listcast_shard::ShardOutput;
+use listcast_storage::CrashOutcome;
+use listcast_wire::{PeerId, PeerIndex};
+use std::time::Duration;
+
+const MEMBER: u8 = 2;
+const SECOND: Duration = Duration::from_secs(1);
+
+fn create_groups(harness: &mut Harness, group_count: usize) {
+    for number in 0..group_count {
+        let operation = Operation::Create { members: vec![PeerId([MEMBER; 16])], is_open: true };
+        harness.submit_call(&format!("room-{number}"), operation);
+    }
+}
+
+/// Reports the statuses for peer `number` as received and, if `is_acknowledged`, as processed. Returns their count.
+fn report_statuses(harness: &mut Harness, number: u8, is_acknowledged: bool, is_stalled: bool) -> usize {
+    let statuses = harness.take_statuses(number).concat();
+    let reports = statuses.iter().map(|status| {
+        let head = get_head_position(&status.intervals, status.last_sequence);
+        let acknowledged = if is_acknowledged { head } else { status.acknowledged };
+        Report { group: status.group.clone(), acknowledged, received: Some(head), is_stalled }
+    });
+    harness.send_as_peer(number, ToShard::Reports(reports.collect()));
+    statuses.len()
+}
+
+fn save_message(harness: &mut Harness) -> Option<FanOut> {
+    harness.run_call(create_send(), None).unwrap();
+    harness.outputs.iter().find_map(|output| match output {
+        ShardOutput::ToMember { message: ToMember::Reply { fan_out, .. }, .. } => fan_out.clone(),
+        _ => None,
+    })
+}
+
+#[test]
+fn statuses_of_a_burst_share_frames_and_are_repeated_with_backoff_until_they_are_received() {
+    let mut harness = Harness::new(DAY);
+    harness.admit_peer(MEMBER);
+    create_groups(&mut harness, 1000);
+    harness.advance_time(SECOND / 10);
+    let frames = harness.take_statuses(MEMBER);
+    assert!(frames.len() < 150 && frames.concat().len() == 1000, "{} frames", frames.len());
+    harness.advance_time(SECOND * 60);
+    assert_eq!(report_statuses(&mut harness, MEMBER, false, false), 7 * 1000);
+    harness.advance_time(SECOND * 600);
+    assert_eq!(harness.take_statuses(MEMBER).len(), 0);
+}
+
+#[test]
+fn new_primary_notifies_only_of_the_events_that_are_not_acknowledged() {
+    let mut harness = Harness::new(DAY);
+    harness.admit_peer(MEMBER);
+    create_groups(&mut harness, 10_000);
+    harness.advance_time(SECOND / 2);
+    assert_eq!(report_statuses(&mut harness, MEMBER, true, false), 10_000);
+    harness.advance_time(SECOND * 5);
+    harness.submit_call("room-7", Operation::Delete);
+    harness.outputs.clear();
+    harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+    harness.advance_time(SECOND / 2);
+    let statuses = harness.take_statuses(MEMBER).concat();
+    assert_eq!(statuses.iter().map(|status| status.group.as_str()).collect::<Vec<_>>(), ["room-7"]);
+}
+
+#[test]
+fn arrival_is_told_at_once_of_the_groups_in_which_it_is_behind() {
+    let mut harness = Harness::new(DAY);
+    create_groups(&mut harness, 100);
+    for (is_acknowledged, expected_count) in [(false, 100), (true, 100), (true, 0)] {
+        harness.advance_time(SECOND * 60);
+        harness.admit_peer(MEMBER);
+        let update = DirectoryUpdate { arrived: vec![PeerIndex(MEMBER.into())], ..DirectoryUpdate::default() };
+        harness.call_host(|host, context| host.handle_directory_update(context, &update));
+        assert_eq!(report_statuses(&mut harness, MEMBER, is_acknowledged, false), expected_count);
+    }
+}
+
+#[test]
+fn member_that_never_reports_does_not_delay_the_notification_of_a_new_message() {
+    let mut harness = Harness::new(DAY);
+    for sequence in 1..6 {
+        harness.advance_time(Duration::from_secs(300 + sequence));
+        save_message(&mut harness);
+        harness.advance_time(SECOND);
+        assert!(harness.take_statuses(CALLER).concat().iter().any(|status| status.last_sequence == sequence));
+    }
+}
+
+#[test]
+fn member_whose_ack_report_may_be_lost_is_asked_again() {
+    let mut harness = Harness::new(DAY);
+    save_message(&mut harness);
+    harness.advance_time(SECOND);
+    report_statuses(&mut harness, CALLER, false, false);
+    harness.advance_time(SECOND * 3);
+    assert_eq!(report_statuses(&mut harness, CALLER, true, false), 1);
+    harness.advance_time(SECOND);
+    assert_eq!(harness.host.statistics().retained_messages, 0);
+}
+
+#[test]
+fn reports_of_all_members_share_one_entry() {
+    let mut harness = Harness::create_large_group();
+    let entry_count = harness.host.statistics().entry_count;
+    for number in LARGE_GROUP_PEERS.chain([CALLER]) {
+        harness.send_as_peer(number, ToShard::Reports(vec![create_report(get_group(), Position::from_sequence(20))]));
+    }
+    harness.advance_time(SECOND * 10);
+    let statistics = harness.host.statistics();
+    assert_eq!((statistics.entry_count - entry_count, statistics.notification_count), (1, 0));
+}
+
+#[test]
+fn peer_that_has_rejoined_is_listed_only_once_it_knows_of_its_leave() {
+    let (mut harness, index) = (Harness::new(DAY), PeerIndex(CALLER.into()));
+    harness.run_call(Operation::Leave { peer: None }, None).unwrap();
+    harness.run_call(Operation::Join { peer: None }, None).unwrap();
+    assert_eq!(save_message(&mut harness), None);
+    assert_eq!(report_statuses(&mut harness, CALLER, false, false), 1);
+    assert!(save_message(&mut harness).unwrap().behind_mask.contains(index));
+    harness.advance_time(SECOND);
+    report_statuses(&mut harness, CALLER, true, false);
+    harness.advance_time(SECOND);
+    assert!(!save_message(&mut harness).unwrap().behind_mask.contains(index));
+}
+
+#[test]
+fn messages_of_a_live_member_expire_only_once_it_reports_a_stall() {
+    let retention = SECOND * 60;
+    let mut harness = Harness::new(retention);
+    save_message(&mut harness);
+    for (is_stalled, retained_count) in [(None, 1), (Some(false), 1), (Some(true), 0)] {
+        for _ in 0..3 * retention.as_secs() {
+            harness.advance_time(SECOND);
+            is_stalled.inspect(|&is_stalled| _ = report_statuses(&mut harness, CALLER, false, is_stalled));
+        }
+        assert_eq!(harness.host.statistics().retained_messages, retained_count, "{is_stalled:?}");
+    }
+}
