@@ -19,8 +19,6 @@ const MAX_INTERVAL: Duration = Duration::from_millis(10);
 /// Other peers' sends wait for a replica twice, so it uses this fraction of the interval.
 const PRIMARY_DIVISOR: u32 = 4;
 const BACKUP_DIVISOR: u32 = 8;
-/// The longest time between a primary's small batches. See `journal/lazy-replica.md`.
-const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(8);
 /// A pause that collects nothing adds a wake-up, so an interval must be expected to collect this many inputs.
 const MIN_INPUT_COUNT: u32 = 2;
 /// A sample spans at least this time and this many wake-ups.
@@ -82,7 +80,6 @@ impl Moderator {
         (self.sample_time, self.wake_up_count, self.input_count) = (now, 0, 0);
         self.may_pause = !self.load.get_interval(ShardActivity::Idle).is_zero();
         self.is_busy = !self.load.get_full_interval().is_zero();
-        peer.set_commit_interval(self.load.get_full_interval().min(MAX_COMMIT_INTERVAL));
     }
 }
 

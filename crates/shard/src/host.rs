@@ -1,29 +1,22 @@
-//! The shard role's inputs and outputs: routes messages to replicas, and decides when to sync and checkpoint.
+//! The shard role's inputs and outputs: routes members' messages to services, and the rest to the replicas.
 
-use crate::contention::Contention;
-use crate::disk::{Disk, LogRecord};
-use crate::message::{Body, ReplicaMessage, ToBackup};
+use crate::disk::Disk;
 use crate::outbox::{Environment, MulticastSource, ShardOutput};
-use crate::replica::{Replica, Role, get_routing_group, redirect_message};
-use crate::replica_table::{ReplicaKey, ReplicaTable, get_replica_key};
-use crate::state::persistence::load_copies;
-use crate::state::rows::decode_row;
-use bytes::Bytes;
+use crate::service::{Server, Service};
+use crate::state::copy::ShardCopy;
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate, ShardDirective, ShardId};
-use listcast_group::delivery::{Broadcast, Report};
+use listcast_group::GroupName;
+use listcast_group::delivery::Report;
 use listcast_group::protocol::ToShard;
-use listcast_storage::{LogItem, Storage, StorageError, StorageHealth};
-use listcast_wire::{Endpoint, PeerId, Time, Timers, decode};
-use rustc_hash::FxBuildHasher;
+use listcast_replication::{EvacuationProgress, Event, Output, ReplicaHost, ReplicaMessage};
+use listcast_storage::{Storage, StorageError, StorageHealth};
+use listcast_wire::{Endpoint, PeerId, Time, Timers};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
-use std::hash::BuildHasher;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 const ACTIVITY_DURATION: Duration = Duration::from_millis(50);
-/// The entries of each shard that a restart keeps for followers.
-const REPLAYED_TAIL_COUNT: u64 = 4096;
 
 /// The role in which a [`ShardHost`] has recently received messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,12 +44,12 @@ pub struct ShardStatistics {
     pub repair_multicast_count: u64,
     /// Configurations activated as a primary.
     pub activation_count: u64,
-    /// Whole copies that this host started to send.
+    /// Snapshots that this host started to send.
     pub sent_copy_count: u64,
-    /// Whole copies that this host installed.
+    /// Snapshots that this host installed.
     pub installed_copy_count: u64,
-    /// Periods in which a copy had priority over new calls.
-    pub copy_priority_count: u64,
+    /// Bytes of snapshots and backlogs received from other replicas.
+    pub received_copy_bytes: u64,
     /// Checkpoints started.
     pub checkpoint_count: u64,
     /// Shards served as a primary now.
@@ -69,59 +62,40 @@ pub struct ShardStatistics {
     pub retained_messages: u64,
 }
 
-/// The shard replicas of one peer. Call [`ShardHost::flush`] after each batch of inputs, at
-/// [`ShardHost::poll_timeout`] and on storage progress; then drain [`ShardHost::poll_output`].
+/// The shard replicas of one peer, and the services of those that it leads. Call [`ShardHost::flush`] after each batch
+/// of inputs, at [`ShardHost::poll_timeout`] and on storage progress; then drain [`ShardHost::poll_output`].
 pub struct ShardHost {
-    table: ReplicaTable,
+    replicas: ReplicaHost<ShardCopy>,
+    /// By the first hash of the shard.
+    services: BTreeMap<u64, Box<Service>>,
     environment: Environment,
-    /// The replicas that have had an input since the last flush.
-    touched: Vec<ReplicaKey>,
-    /// The replicas that wait for the disk, and its durable and checkpoint counts when they last looked.
-    waiting: Vec<ReplicaKey>,
-    disk_progress: (u64, u64),
-    /// By the bytes of the key. As integers, keys differ only in their high bits, and all collide in the hash table.
+    /// The services that have had an input since the last flush.
+    touched: Vec<u64>,
+    /// By the bytes of the hash. As integers, they differ only in their high bits, and all collide in the hash table.
     timers: Timers<[u8; 8]>,
-    is_drained: bool,
     /// Until when this host counts as an active primary, and as an active replica of any kind.
     primary_active_until: Time,
     replica_active_until: Time,
 }
 
+fn get_first_hash(shard: ShardId) -> u64 {
+    *shard.get_hash_range().start()
+}
+
 impl ShardHost {
     /// Loads the copies of the last checkpoint and replays the log. No copy has a role until a primary contacts it.
     pub fn open(mut storage: Box<dyn Storage>) -> Result<Self, StorageError> {
-        let mut table = ReplicaTable::default();
-        for copy in load_copies(&mut *storage)? {
-            table.insert_replica(Replica::new(copy.shard, Some(copy)));
-        }
-        let mut result = Ok(());
-        storage.replay_log(&mut |storage, item| match item {
-            LogItem::Record(record) => {
-                result = result.clone().and_then(|()| replay_record(&mut table, storage, record))
-            }
-            LogItem::Lost => table.iter_copies_mut().for_each(|copy| copy.is_damaged = true),
-        })?;
-        result?;
-        let mut disk = Disk::new(storage);
-        for copy in table.iter_copies_mut() {
-            copy.finish_replay(&mut disk);
-        }
         Ok(Self {
-            table,
+            replicas: ReplicaHost::open(&mut *storage)?,
+            services: BTreeMap::new(),
             environment: Environment {
-                disk,
+                disk: Disk::new(storage),
                 outputs: VecDeque::new(),
                 statistics: ShardStatistics::default(),
-                contention: Contention::default(),
-                is_draining: false,
                 multicast_source: MulticastSource::default(),
-                commit_interval: Duration::ZERO,
             },
             touched: Vec::new(),
-            waiting: Vec::new(),
-            disk_progress: (0, 0),
             timers: Timers::default(),
-            is_drained: false,
             primary_active_until: Time::default(),
             replica_active_until: Time::default(),
         })
@@ -132,28 +106,28 @@ impl ShardHost {
         self.environment.multicast_source = source;
     }
 
+    /// Returns the server of the shard that has `hash`, if this process is its serving primary.
+    fn open_server<'a>(&'a mut self, context: &'a Context<'a>, hash: u64) -> Option<Server<'a>> {
+        let (log, state) = self.replicas.open_log(hash)?;
+        let first_hash = get_first_hash(log.get_assignment().shard);
+        let service = self.services.get_mut(&first_hash)?;
+        self.touched.extend((self.touched.last() != Some(&first_hash)).then_some(first_hash));
+        Some(Server { service, state, log, context, environment: &mut self.environment })
+    }
+
     /// Handles a message from the member `from`, whose peer ID the transport has authenticated.
     pub fn handle_member_message(&mut self, context: &Context, from: Endpoint, from_id: PeerId, mut message: ToShard) {
         self.primary_active_until = context.now + ACTIVITY_DURATION;
-        while let Some(hash) = get_routing_group(&message).map(|group| group.get_hash()) {
-            let replica = self.table.find_by_hash(hash);
-            let shard = replica.as_ref().map_or_else(|| context.directory.find_shard(hash), |replica| replica.shard);
-            // Reports and fetches may cover several shards.
-            let is_elsewhere = |report: &Report| !shard.contains_hash(report.group.get_hash());
-            let rest = match &mut message {
-                ToShard::Reports(reports) => {
-                    ToShard::Reports(reports.extract_if(1.., |next| is_elsewhere(next)).collect())
-                }
-                ToShard::Fetches(fetches) => {
-                    ToShard::Fetches(fetches.extract_if(1.., |next| is_elsewhere(&next.report)).collect())
-                }
-                _ => ToShard::Reports(Vec::new()),
-            };
-            if let Some(replica) = replica {
-                self.touched.push(get_replica_key(shard));
-                replica.handle_member_message(context, &mut self.environment, (from, from_id), message);
-            } else {
-                redirect_message(context, &mut self.environment, from, &message, None);
+        while let Some(hash) = get_routing_group(&message).map(GroupName::get_hash) {
+            let server = self.open_server(context, hash);
+            let shard = server.as_ref().map(|server| server.log.get_assignment().shard);
+            let rest =
+                split_off_other_shards(&mut message, shard.unwrap_or_else(|| context.directory.find_shard(hash)));
+            if let Some(mut server) = server {
+                server.handle_member_message((from, from_id), message);
+            } else if let Some(group) = get_routing_group(&message).filter(|_| !matches!(message, ToShard::Reports(_)))
+            {
+                self.environment.send_redirect(context, from, group.clone(), self.replicas.find_appointee(hash));
             }
             message = rest;
         }
@@ -162,139 +136,106 @@ impl ShardHost {
     /// Handles a message from another replica.
     pub fn handle_replica_message(&mut self, context: &Context, from: Endpoint, message: ReplicaMessage) {
         self.replica_active_until = context.now + ACTIVITY_DURATION;
-        let ReplicaMessage { shard, epoch, body } = message;
-        self.split_ancestor(context, shard);
-        if let Body::ToBackup { message: ToBackup::Append { entries, .. }, .. } = &body {
-            self.environment.record_inputs(context, entries.iter().map(Bytes::len), || shard);
-        }
-        let replica = match body {
-            Body::ToBackup { .. } => self.table.get_or_create(shard),
-            Body::ToPrimary { .. } | Body::Yield => {
-                self.table.find_by_hash(get_replica_key(shard)).filter(|found| found.shard == shard)
-            }
-        };
-        if let Some(replica) = replica {
-            self.touched.push(get_replica_key(shard));
-            replica.handle_message(context, &mut self.environment, from, epoch, body);
-        }
-    }
-
-    /// Records a multicast that this peer has received, as load that competes with copies. Returns whether there is output.
-    pub fn record_broadcast(&mut self, context: &Context, broadcast: &Broadcast) -> bool {
-        if let Broadcast::Message(message) = broadcast {
-            let get_shard = || {
-                context
-                    .directory
-                    .find_shard(message.group.parse().as_ref().map_or(0, listcast_group::GroupName::get_hash))
-            };
-            self.environment.record_inputs(context, std::iter::once(message.payload.len() + 96), get_shard);
-        }
-        !self.environment.outputs.is_empty()
+        self.replicas.handle_message(context, &mut *self.environment.disk.storage, from, message);
+        self.handle_events(context);
     }
 
     /// Handles assignments. The directory must have reached their versions.
     pub fn handle_directive(&mut self, context: &Context, directive: ShardDirective) {
         for assignment in directive.assignments {
-            self.split_ancestor(context, assignment.shard);
-            if let Some(replica) = self.table.get_or_create(assignment.shard) {
-                self.touched.push(get_replica_key(assignment.shard));
-                replica.handle_assignment(context, &mut self.environment, assignment);
-            }
+            self.replicas.handle_assignment(context, &mut *self.environment.disk.storage, assignment);
+            self.handle_events(context);
         }
     }
 
     /// Reacts to peers that came or went, and to shards that were split.
     pub fn handle_directory_update(&mut self, context: &Context, update: &DirectoryUpdate) {
-        let mut next_hash = Some(0);
-        // An empty replica only remembers its promise. If it followed the splits, a peer that once held a large shard
-        // would keep a replica for each of that shard's descendants.
-        while let Some((&key, _)) =
-            next_hash.and_then(|hash| self.table.replicas.range(hash..).find(|(_, replica)| !replica.is_empty()))
-        {
-            self.split_ancestor(context, context.directory.find_shard(key));
-            if let Some(replica) = self.table.replicas.get_mut(&key) {
-                replica.handle_directory_update(context, &mut self.environment, update);
-                self.touched.push(key);
+        self.replicas.handle_directory_update(context, &mut *self.environment.disk.storage, update);
+        self.handle_events(context);
+        for hash in self.services.keys().copied().collect::<Vec<_>>() {
+            if let Some(mut server) = self.open_server(context, hash) {
+                server.handle_directory_update(update);
             }
-            next_hash = key.checked_add(1);
         }
     }
 
-    /// Splits the replica that `shard` was split from. Its epoch is over, because the halves have later ones.
-    fn split_ancestor(&mut self, context: &Context, shard: ShardId) {
-        if let Some(ancestor) = self.table.find_ancestor(shard) {
-            let hash_range = ancestor.shard.get_hash_range();
-            ancestor.end_role(context, &mut self.environment);
-            self.table.split_down_to(shard);
-            self.touched.extend(self.table.replicas.range(hash_range).map(|(key, _)| *key));
+    fn handle_events(&mut self, context: &Context) {
+        while let Some(event) = self.replicas.poll_event() {
+            match event {
+                Event::Activated(shard) => {
+                    self.services.insert(get_first_hash(shard), Box::default());
+                    self.open_server(context, get_first_hash(shard)).iter_mut().for_each(Server::handle_activation);
+                }
+                Event::Committed(shard, index) => {
+                    if let Some(service) = self.services.get_mut(&get_first_hash(shard)) {
+                        service.handle_commit(context.now, &mut self.environment, index);
+                    }
+                }
+                Event::Deposed(shard, successor) => {
+                    if let Some(service) = self.services.remove(&get_first_hash(shard)) {
+                        service.handle_deposition(context, &mut self.environment, successor);
+                    }
+                }
+                Event::ReadFinished(..) => {}
+            }
         }
     }
 
     /// Runs due timers, replicates what the inputs since the last flush have appended, and starts the disk.
     pub fn flush(&mut self, context: &Context) {
-        while let Some(key) = self.timers.pop_due(context.now) {
-            self.touched.push(ReplicaKey::from_be_bytes(key));
+        while let Some(hash) = self.timers.pop_due(context.now) {
+            self.touched.push(u64::from_be_bytes(hash));
         }
+        self.run_touched_services(context);
         loop {
-            self.start_disk_writes(context);
-            let disk = &self.environment.disk;
-            let disk_progress = (disk.storage.get_durable_count(), disk.get_completed_checkpoint_count());
-            if std::mem::replace(&mut self.disk_progress, disk_progress) != disk_progress {
-                self.touched.append(&mut self.waiting);
+            let disk = &mut self.environment.disk;
+            while let Some((read_id, result)) = disk.poll_read() {
+                self.replicas.handle_read(context, &mut *disk.storage, read_id, result);
             }
-            if self.touched.is_empty() {
-                break;
+            self.replicas.flush(context, &mut *disk.storage);
+            self.handle_events(context);
+            self.run_touched_services(context);
+            if !self.replicas.needs_flush() {
+                return;
             }
-            self.flush_touched_replicas(context);
-        }
-        if self.environment.is_draining {
-            let can_hand_over = |role: &Role| matches!(role, Role::Primary(primary) if primary.can_hand_over(context));
-            self.is_drained = !self.table.replicas.values().any(|replica| can_hand_over(&replica.role));
         }
     }
 
-    fn flush_touched_replicas(&mut self, context: &Context) {
+    fn run_touched_services(&mut self, context: &Context) {
         self.touched.sort_unstable();
         self.touched.dedup();
-        self.waiting.retain(|key| self.touched.binary_search(key).is_err());
-        for key in self.touched.drain(..) {
-            let Some(replica) = self.table.replicas.get_mut(&key) else { continue };
-            if replica.flush(context, &mut self.environment) {
-                self.waiting.push(key);
+        while let Some(&hash) = self.touched.last() {
+            let timeout = self.open_server(context, hash).and_then(|mut server| {
+                server.run_timers();
+                // An output that was derived from committed state waits for nothing.
+                server.service.handle_commit(context.now, server.environment, server.log.get_commit_index());
+                server.service.poll_timeout()
+            });
+            match timeout {
+                Some(deadline) => self.timers.set(hash.to_be_bytes(), deadline),
+                None => self.timers.cancel(&hash.to_be_bytes()),
             }
-            match replica.poll_timeout() {
-                Some(deadline) => self.timers.set(key.to_be_bytes(), deadline),
-                None => self.timers.cancel(&key.to_be_bytes()),
-            }
-        }
-    }
-
-    fn start_disk_writes(&mut self, context: &Context) {
-        let (now, disk) = (context.now, &mut self.environment.disk);
-        if std::mem::take(&mut disk.needs_sync) {
-            disk.storage.start_sync();
-        }
-        let unstored_bytes = self.table.iter_copies().map(|copy| copy.unstored_bytes as u64).sum();
-        let seed = FxBuildHasher.hash_one((context.local_id, now.0));
-        if disk.scheduler.run(now, seed, &mut *disk.storage, unstored_bytes, self.table.iter_copies_mut()) {
-            self.environment.statistics.checkpoint_count += 1;
-            self.touched.append(&mut self.waiting);
+            self.touched.pop();
         }
     }
 
     /// Returns the next message to send.
     pub fn poll_output(&mut self) -> Option<ShardOutput> {
-        self.environment.outputs.pop_front()
+        match self.replicas.poll_output() {
+            Some(Output::ToReplica(to, lane, message)) => Some(ShardOutput::ToReplica { to, lane, message }),
+            Some(Output::ToController(report)) => Some(ShardOutput::ToController(report)),
+            None => self.environment.outputs.pop_front(),
+        }
     }
 
     /// Returns when [`ShardHost::flush`] must run next.
     pub fn poll_timeout(&self) -> Option<Time> {
-        [self.timers.get_earliest(), self.environment.disk.scheduler.poll_timeout()].into_iter().flatten().min()
+        self.timers.get_earliest().into_iter().chain(self.replicas.poll_timeout()).min()
     }
 
     /// Returns whether progress of the storage can give [`ShardHost::flush`] work.
     pub fn is_waiting_for_disk(&self) -> bool {
-        !self.table.replicas.is_empty()
+        self.replicas.has_replicas()
     }
 
     /// Returns the role in which this host has recently received messages.
@@ -306,21 +247,24 @@ impl ShardHost {
         }
     }
 
-    /// Makes each primary start a small batch no sooner than `interval` after the previous one, which trades latency for
-    /// fewer fsyncs and datagrams. It is zero at first.
-    pub fn set_commit_interval(&mut self, interval: Duration) {
-        self.environment.commit_interval = interval;
+    /// See [`ReplicaHost::begin_evacuation`].
+    pub fn begin_evacuation(&mut self, now: Time) {
+        self.replicas.begin_evacuation(now);
+    }
+
+    /// See [`ReplicaHost::get_evacuation_progress`].
+    pub fn get_evacuation_progress(&self, context: &Context) -> EvacuationProgress {
+        self.replicas.get_evacuation_progress(context)
     }
 
     /// Starts handing every primary role to another replica.
     pub fn begin_drain(&mut self) {
-        self.environment.is_draining = true;
-        self.touched.extend(self.table.replicas.keys());
+        self.replicas.begin_handover();
     }
 
     /// Returns whether no primary role is left that another replica could take.
     pub fn is_drained(&self) -> bool {
-        self.is_drained
+        self.replicas.is_handed_over()
     }
 
     /// Returns whether the storage can take more data.
@@ -330,26 +274,43 @@ impl ShardHost {
 
     /// Returns the counters. The sizes take a pass over all groups.
     pub fn statistics(&self) -> ShardStatistics {
-        let mut statistics = self.environment.statistics;
-        for replica in self.table.replicas.values() {
-            let Some(copy) = &replica.copy else { continue };
-            statistics.primaries += u64::from(matches!(&replica.role, Role::Primary(primary) if primary.is_serving()));
+        let replication = self.replicas.statistics();
+        let mut statistics = ShardStatistics {
+            activation_count: replication.activation_count,
+            sent_copy_count: replication.sent_snapshot_count,
+            installed_copy_count: replication.installed_snapshot_count,
+            received_copy_bytes: replication.received_copy_bytes,
+            checkpoint_count: replication.checkpoint_count,
+            ..self.environment.statistics
+        };
+        for (_, state, is_primary) in self.replicas.iter_copies() {
+            statistics.primaries += u64::from(is_primary);
             statistics.replicas += 1;
-            statistics.groups += copy.groups.len() as u64;
-            statistics.retained_messages += copy.groups.values().map(|group| group.get_retained_count()).sum::<u64>();
+            statistics.groups += state.groups.len() as u64;
+            statistics.retained_messages += state.groups.values().map(|group| group.get_retained_count()).sum::<u64>();
         }
         statistics
     }
 }
 
-fn replay_record(table: &mut ReplicaTable, storage: &mut dyn Storage, bytes: &[u8]) -> Result<(), StorageError> {
-    let record: LogRecord = decode(bytes).map_err(|error| StorageError(error.to_string()))?;
-    table.split_down_to(record.shard);
-    let copy = table.find_by_hash(get_replica_key(record.shard)).and_then(|replica| replica.copy.as_mut());
-    // A record of another copy belongs to one that was installed, but whose checkpoint did not complete.
-    if let Some(copy) = copy.filter(|copy| copy.id == record.copy_id && copy.shard == record.shard) {
-        copy.apply_entry(storage, decode_row(record.entry)?, Bytes::copy_from_slice(record.entry));
-        copy.log.trim_through(copy.log.get_last_index().saturating_sub(REPLAYED_TAIL_COUNT));
+/// Returns the group that routes `message`.
+fn get_routing_group(message: &ToShard) -> Option<&GroupName> {
+    match message {
+        ToShard::Call(call) => Some(&call.group),
+        ToShard::GetDestinations { group, .. } => Some(group),
+        ToShard::Reports(reports) => reports.first().map(|report| &report.group),
+        ToShard::Fetches(fetches) => fetches.first().map(|fetch| &fetch.report.group),
     }
-    Ok(())
+}
+
+/// Removes and returns the reports or fetches, after the first, that do not belong to `shard`.
+fn split_off_other_shards(message: &mut ToShard, shard: ShardId) -> ToShard {
+    let is_elsewhere = |report: &Report| !shard.contains_hash(report.group.get_hash());
+    match message {
+        ToShard::Reports(reports) => ToShard::Reports(reports.extract_if(1.., |next| is_elsewhere(next)).collect()),
+        ToShard::Fetches(fetches) => {
+            ToShard::Fetches(fetches.extract_if(1.., |next| is_elsewhere(&next.report)).collect())
+        }
+        _ => ToShard::Reports(Vec::new()),
+    }
 }

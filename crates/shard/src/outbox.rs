@@ -1,13 +1,12 @@
 //! Outgoing messages, and the environment that every handler of this crate receives.
 
 use crate::ShardStatistics;
-use crate::contention::Contention;
 use crate::disk::Disk;
-use crate::message::{Body, ReplicaMessage};
-use listcast_directory::{Context, Epoch, ShardId, ShardReport};
+use listcast_directory::{Context, ShardReport};
 use listcast_group::GroupName;
 use listcast_group::delivery::FanOut;
 use listcast_group::protocol::ToMember;
+use listcast_replication::ReplicaMessage;
 use listcast_wire::{DestinationSet, Endpoint, Lane, PeerIndex};
 use std::collections::VecDeque;
 
@@ -80,18 +79,10 @@ pub(crate) struct Environment {
     pub disk: Disk,
     pub outputs: VecDeque<ShardOutput>,
     pub statistics: ShardStatistics,
-    pub contention: Contention,
-    pub is_draining: bool,
     pub multicast_source: MulticastSource,
-    /// The shortest time between two small batches of a primary.
-    pub commit_interval: std::time::Duration,
 }
 
 impl Environment {
-    pub fn send_to_replica(&mut self, to: Endpoint, lane: Lane, shard: ShardId, epoch: Epoch, body: Body) {
-        self.outputs.push_back(ShardOutput::ToReplica { to, lane, message: ReplicaMessage { shard, epoch, body } });
-    }
-
     pub fn send_report(&mut self, report: ShardReport) {
         self.outputs.push_back(ShardOutput::ToController(report));
     }

@@ -147,11 +147,6 @@ impl Peer {
         self.shards.get_activity(now)
     }
 
-    /// See [`ShardHost::set_commit_interval`].
-    pub fn set_commit_interval(&mut self, interval: std::time::Duration) {
-        self.shards.set_commit_interval(interval);
-    }
-
     /// Returns whether this peer is fetching a backlog at a rate that the round-trip time limits.
     pub fn is_catching_up(&self) -> bool {
         self.member.is_catching_up()

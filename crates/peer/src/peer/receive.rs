@@ -94,7 +94,6 @@ impl Peer {
         let Some(context) = self.cluster.get_context(now) else { return };
         match listcast_wire::decode(body) {
             Ok(broadcast) => {
-                self.unflushed.shards |= self.shards.record_broadcast(&context, &broadcast);
                 self.member.handle_broadcast(&context, broadcast, sink);
                 self.unflushed.member = true;
             }

@@ -7,12 +7,12 @@ mod outputs;
 mod reconciler;
 
 use crate::outbox::{Environment, ShardOutput};
-use crate::primary::LogHandle;
 use crate::state::copy::ShardCopy;
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::GroupName;
 use listcast_group::credit::CreditController;
 use listcast_group::protocol::ToShard;
+use listcast_replication::LogHandle;
 use listcast_storage::StorageError;
 use listcast_wire::{Endpoint, PeerId, Time};
 use std::collections::VecDeque;
@@ -78,7 +78,7 @@ impl Server<'_> {
 
     fn check_read(&mut self, result: Result<(), StorageError>) {
         if let Err(error) = result {
-            self.state.mark_damaged(&error);
+            tracing::debug!(%error, "a read must wait for a hole to be filled");
         }
     }
 }

@@ -2,12 +2,15 @@
 
 use super::{Server, Service};
 use crate::outbox::{Environment, ShardOutput};
-use crate::state::entry::Entry;
+use crate::state::entry::{Entry, get_tick_interval};
 use listcast_directory::Context;
 use listcast_group::GroupName;
 use listcast_group::protocol::{Message, ToMember};
-use listcast_wire::{Endpoint, Lane, Time};
+use listcast_wire::{Endpoint, Lane, Time, encode};
+use std::time::Duration;
 
+/// The longest that an entry which nobody waits for is kept back, to share the datagrams and syncs of a later one.
+const MAX_LAZY_DELAY: Duration = Duration::from_secs(1);
 /// Past any of these bounds, members are told to try again.
 const MAX_UNCOMMITTED_BYTES: u64 = 4 << 20;
 const MAX_HELD_OUTPUT_COUNT: usize = 16_384;
@@ -50,21 +53,22 @@ impl Service {
 impl Server<'_> {
     /// Appends and applies an entry that need not be replicated soon.
     pub(super) fn append_lazy_entry(&mut self, entry: Entry) {
-        self.log.append_entry(self.context, self.environment, self.state, entry);
+        let delay = MAX_LAZY_DELAY.min(get_tick_interval(self.context.directory.settings().retention));
+        let storage = &mut *self.environment.disk.storage;
+        let index = self.log.append_entry(storage, &encode(&entry), self.context.now + delay);
+        self.state.apply_entry(storage, index, entry);
+        self.environment.statistics.entry_count += 1;
     }
 
     /// Appends and applies an entry that the next batch replicates.
     pub(super) fn append_entry(&mut self, entry: Entry) {
         self.append_lazy_entry(entry);
-        self.log.count_awaited_entry();
         self.log.request_commit(self.context.now);
     }
 
     /// Ensures that outputs held from now on are released only if this process is still the primary now.
     pub(super) fn append_barrier(&mut self) {
-        if self.log.needs_barrier() {
-            self.append_entry(Entry::Barrier);
-        }
+        self.log.append_barrier(&mut *self.environment.disk.storage, self.context.now);
     }
 
     /// Sends `output` once the state that it was derived from is committed.
@@ -92,5 +96,6 @@ impl Server<'_> {
         self.service.held_outputs.len() >= MAX_HELD_OUTPUT_COUNT
             || self.service.held_destination_count >= MAX_HELD_DESTINATION_COUNT
             || self.log.get_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
+            || self.environment.disk.storage.is_congested()
     }
 }

@@ -3,15 +3,12 @@
 use super::call_history::CallHistory;
 use super::entry::{CallEntry, ClockMillis, Entry, MAX_COUNTER};
 use super::group::{Group, StoredMessage};
-use super::log::LogTail;
 use super::rows::{self, Kind};
-use super::snapshot::OpenSnapshots;
-use crate::disk::{CopyId, Disk, LogRecord};
-use bytes::Bytes;
+use crate::disk::Disk;
 use listcast_directory::ShardId;
 use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Operation, Position, Sequence};
-use listcast_storage::{Read, Row, Storage, StorageError};
+use listcast_storage::{Read, Storage, StorageError};
 use listcast_wire::{PeerId, encode};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -30,94 +27,31 @@ pub(crate) struct SharedState {
 
 pub(crate) struct ShardCopy {
     pub shard: ShardId,
-    pub id: CopyId,
-    pub log: LogTail,
+    applied_index: u64,
     pub shared: SharedState,
     pub groups: FxHashMap<GroupName, Group>,
     /// The size of the messages that the next checkpoint would have to store.
     pub unstored_bytes: usize,
-    /// The rows of a copy that is being received.
-    pub incoming_rows: Option<Vec<Row>>,
     /// The groups with [`Group::is_dirty`], and those whose removal is not staged.
     pub dirty_groups: VecDeque<GroupName>,
-    /// Whether the header row is out of date.
-    pub is_dirty: bool,
-    /// Whether a read has failed. A damaged copy counts as absent until a whole copy replaces it.
-    pub is_damaged: bool,
-    pub durability: Durability,
-    pub snapshots: OpenSnapshots,
-}
-
-/// Tracks how much of a copy's log survives a crash.
-#[derive(Clone, Default)]
-pub(crate) struct Durability {
-    durable_index: u64,
-    /// For each entry after `durable_index`: the durable record count that covers it, and its index.
-    unsynced: VecDeque<(u64, u64)>,
-    /// Nothing is durable before this many checkpoints are complete.
-    checkpoint_count: u64,
 }
 
 impl ShardCopy {
-    pub fn new(shard: ShardId, id: CopyId, log: LogTail, shared: SharedState) -> Self {
+    pub fn new(shard: ShardId, shared: SharedState) -> Self {
         Self {
             shard,
-            id,
-            log,
+            applied_index: 0,
             shared,
             groups: FxHashMap::default(),
             unstored_bytes: 0,
-            incoming_rows: None,
             dirty_groups: VecDeque::new(),
-            is_dirty: false,
-            is_damaged: false,
-            durability: Durability::default(),
-            snapshots: OpenSnapshots::default(),
         }
-    }
-
-    /// Makes the whole present state durable through a checkpoint, for a copy whose entries are not all in the
-    /// write-ahead log of this run.
-    pub fn persist_by_checkpoint(&mut self, disk: &mut Disk) {
-        self.is_dirty = true;
-        let (durable_index, checkpoint_count) = (self.log.get_last_index(), disk.scheduler.request_checkpoint());
-        self.durability = Durability { durable_index, unsynced: VecDeque::new(), checkpoint_count };
-    }
-
-    /// Records that the present state was recovered from the storage, and so is durable. A checkpoint follows, for which
-    /// nothing waits.
-    pub fn finish_replay(&mut self, disk: &mut Disk) {
-        self.durability.durable_index = self.log.get_last_index();
-        self.is_dirty = true;
-        disk.scheduler.request_checkpoint();
-    }
-
-    pub fn poll_durable_index(&mut self, disk: &Disk) -> u64 {
-        let Durability { durable_index, unsynced, checkpoint_count } = &mut self.durability;
-        if disk.get_completed_checkpoint_count() < *checkpoint_count {
-            return 0;
-        }
-        let durable_count = disk.storage.get_durable_count();
-        while let Some((_, index)) = unsynced.pop_front_if(|(record_count, _)| *record_count <= durable_count) {
-            *durable_index = index;
-        }
-        *durable_index
-    }
-
-    /// Applies `entry`, whose encoding is `bytes`, and adds it to the write-ahead log.
-    pub fn append_entry(&mut self, disk: &mut Disk, entry: Entry, bytes: Bytes) {
-        let record_count = disk.append_record(&LogRecord { copy_id: self.id, shard: self.shard, entry: &bytes });
-        self.apply_entry(&mut *disk.storage, entry, bytes);
-        self.durability.unsynced.push_back((record_count, self.log.get_last_index()));
     }
 
     /// Applies `entry`. An entry from before a split may name groups of the other half, which are skipped.
-    pub fn apply_entry(&mut self, storage: &mut dyn Storage, entry: Entry, bytes: Bytes) {
-        let epoch = if let Entry::StartEpoch(epoch) = entry { epoch } else { self.log.get_last_position().epoch };
-        self.log.push_entry(epoch, bytes);
-        self.is_dirty = true;
+    pub fn apply_entry(&mut self, storage: &mut dyn Storage, index: u64, entry: Entry) {
+        self.applied_index = index;
         match entry {
-            Entry::StartEpoch(_) | Entry::Barrier => {}
             Entry::Call(call) => self.apply_call(storage, call),
             Entry::Cursors { peer, reports } => reports
                 .iter()
@@ -154,7 +88,7 @@ impl ShardCopy {
     }
 
     fn apply_call(&mut self, storage: &mut dyn Storage, call: CallEntry) {
-        let (hash, clock, log_index) = (call.group.get_hash(), self.shared.clock, self.log.get_last_index());
+        let (hash, clock, log_index) = (call.group.get_hash(), self.shared.clock, self.applied_index);
         self.shared.history.record_call(&call, hash, clock);
         let CallEntry { caller, group: name, verdict: Ok(sequence), effect: Some(operation), .. } = call else {
             return;
@@ -213,8 +147,7 @@ impl ShardCopy {
     /// Returns whether a decoded copy has the invariants that the other methods rely on.
     pub fn is_valid(&self) -> bool {
         let SharedState { clock, key_generation, .. } = self.shared;
-        self.log.get_last_index().max(clock).max(key_generation) < MAX_COUNTER
-            && self.groups.values().all(Group::is_valid)
+        self.applied_index.max(clock).max(key_generation) < MAX_COUNTER && self.groups.values().all(Group::is_valid)
     }
 
     fn apply_ack(&mut self, name: &GroupName, peer: PeerId, (sequence, event_id): (Sequence, u64)) {
@@ -249,7 +182,6 @@ impl ShardCopy {
 
     /// Forgets the peers that settled before `settled_before`, and moves a deleted group without any to its own table.
     fn remove_tombstones(&mut self, storage: &mut dyn Storage, name: &GroupName, settled_before: ClockMillis) {
-        self.snapshots.preserve_group(name, &self.groups);
         let Some(group) = self.groups.get_mut(name) else { return };
         let (recipient_count, exists) = (group.recipients.len(), group.exists);
         group.recipients.retain(|next| !next.intervals.is_empty() || (exists && next.progress_clock >= settled_before));
@@ -266,7 +198,6 @@ impl ShardCopy {
 
     /// Returns the group, and marks its record as out of date.
     pub fn modify_group(&mut self, name: &GroupName) -> Option<&mut Group> {
-        self.snapshots.preserve_group(name, &self.groups);
         let group = self.groups.get_mut(name)?;
         if !std::mem::replace(&mut group.is_dirty, true) {
             self.dirty_groups.push_back(name.clone());
@@ -308,7 +239,7 @@ impl ShardCopy {
 
     /// Turns this copy into that of the child `low`, and returns that of the child `high`.
     pub fn split_off(&mut self, [low, high]: [ShardId; 2]) -> Self {
-        let mut other = Self::new(high, self.id, self.log.clone(), self.shared.clone());
+        let mut other = Self::new(high, self.shared.clone());
         let is_high = |name: &GroupName| high.contains_hash(name.get_hash());
         other.groups.reserve(self.groups.len() / 2);
         other.groups.extend(self.groups.extract_if(|name, _| is_high(name)));
@@ -316,23 +247,13 @@ impl ShardCopy {
         let unstored = other.groups.values().flat_map(|group| &group.unstored);
         other.unstored_bytes = unstored.map(|stored| stored.message.get_size()).sum();
         self.unstored_bytes -= other.unstored_bytes;
-        (other.is_dirty, other.is_damaged, other.durability) = (true, self.is_damaged, self.durability.clone());
-        (self.shard, self.is_dirty) = (low, true);
+        self.shard = low;
         self.groups.shrink_to_fit();
         other
     }
 
     fn put_row(&mut self, storage: &mut dyn Storage, key: Vec<u8>, sequence: Sequence) {
-        let (index, value) = (self.log.get_last_index(), encode(&sequence));
-        match &mut self.incoming_rows {
-            Some(rows) => rows.push(Row { key: key.into(), index, value }),
-            None => storage.put_row(&key, index, &value),
-        }
-    }
-
-    pub fn mark_damaged(&mut self, error: &StorageError) {
-        tracing::error!(shard = ?self.shard, %error, "the copy is damaged and waits to be replaced");
-        self.is_damaged = true;
+        storage.put_row(&key, self.applied_index, &encode(&sequence));
     }
 }
 

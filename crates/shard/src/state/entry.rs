@@ -1,6 +1,5 @@
 //! Log entries. The primary validates; every replica applies an entry without reading its disk or the directory.
 
-use listcast_directory::Epoch;
 use listcast_group::{ErrorCode, GroupName, Operation, Position, Sequence, SessionTag};
 use listcast_wire::{Incarnation, PeerId};
 use serde::{Deserialize, Serialize};
@@ -23,10 +22,6 @@ pub(crate) type Verdict = Result<Sequence, ErrorCode>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
-    /// The first entry of an epoch.
-    StartEpoch(Epoch),
-    /// Changes nothing. Its commit shows that the primary was not deposed when it appended it.
-    Barrier,
     Call(CallEntry),
     Cursors {
         peer: PeerId,

@@ -4,8 +4,6 @@ pub(crate) mod call_history;
 pub(crate) mod copy;
 pub(crate) mod entry;
 pub(crate) mod group;
-pub(crate) mod log;
 pub(crate) mod persistence;
 pub(crate) mod recipients;
 pub(crate) mod rows;
-pub(crate) mod snapshot;

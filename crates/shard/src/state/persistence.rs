@@ -1,68 +1,80 @@
-//! Stages a copy's records and rows at a checkpoint, and loads the records at start.
+//! The shard's state as a replicated state machine.
 
 use super::copy::{ShardCopy, SharedState};
-use super::log::LogTail;
 use super::rows::{Kind, decode_row, get_message_key, parse_key};
-use crate::disk::{CopyId, Disk};
-use listcast_directory::{LogPosition, ShardId};
-use listcast_storage::{KeyRange, Partition, StateItem, Storage, StorageError};
+use bytes::Bytes;
+use listcast_directory::ShardId;
+use listcast_replication::StateMachine;
+use listcast_storage::{Storage, StorageError};
 use listcast_wire::encode;
-use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
 
-#[derive(Serialize, Deserialize)]
-struct Header<'a> {
-    shard: ShardId,
-    copy_id: CopyId,
-    position: LogPosition,
-    is_damaged: bool,
-    shared: Cow<'a, SharedState>,
-}
-
-impl Partition for ShardCopy {
-    fn get_keys(&self) -> KeyRange {
-        KeyRange::from_hashes(self.shard.get_hash_range())
+impl StateMachine for ShardCopy {
+    fn new(shard: ShardId) -> Self {
+        Self::new(shard, SharedState::default())
     }
 
-    fn get_applied_index(&self) -> u64 {
-        self.log.get_last_index()
+    fn apply_encoded_entry(
+        &mut self,
+        storage: &mut dyn Storage,
+        index: u64,
+        entry: &Bytes,
+    ) -> Result<(), StorageError> {
+        decode_row(entry).map(|entry| self.apply_entry(storage, index, entry))
     }
 
-    /// A copy with an entry that never commits is replaced together with all its rows.
-    fn get_committed_index(&self) -> u64 {
-        self.log.get_last_index()
+    fn split_off(&mut self, children: [ShardId; 2]) -> Self {
+        self.split_off(children)
+    }
+
+    fn encode_header(&self) -> Bytes {
+        encode(&self.shared)
+    }
+
+    fn restore_header(&mut self, header: &[u8]) -> Result<(), StorageError> {
+        self.shared = decode_row(header)?;
+        self.is_valid().then_some(()).ok_or_else(|| StorageError("the state is inconsistent".into()))
+    }
+
+    fn list_record_keys(&self) -> Vec<Bytes> {
+        self.groups.keys().map(|name| Kind::GROUP.get_key(name, &[]).into()).collect()
+    }
+
+    fn encode_record(&self, key: &[u8]) -> Bytes {
+        parse_key(key).and_then(|(_, name, _)| self.groups.get(&name)).map(encode).unwrap_or_default()
+    }
+
+    fn restore_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        let (_, name, _) = parse_key(key).ok_or_else(|| StorageError("a group's key is malformed".into()))?;
+        _ = if value.is_empty() { self.groups.remove(&name) } else { self.groups.insert(name, decode_row(value)?) };
+        Ok(())
     }
 
     fn get_dirty_count(&self) -> usize {
         self.dirty_groups.len()
     }
 
-    fn stage_change(&mut self, storage: &mut dyn Storage) -> bool {
-        let Some(name) = self.dirty_groups.pop_front() else { return false };
+    fn pop_dirty_record(&mut self, storage: &mut dyn Storage) -> Option<Bytes> {
+        let name = self.dirty_groups.pop_front()?;
         self.trim_group(&name);
-        let record = self.groups.get_mut(&name).map(|group| {
+        if let Some(group) = self.groups.get_mut(&name) {
             for stored in std::mem::take(&mut group.unstored) {
                 self.unstored_bytes -= stored.message.get_size();
                 storage.put_row(&get_message_key(&name, stored.message.sequence), stored.log_index, &encode(&stored));
             }
             group.is_dirty = false;
-            encode(group)
-        });
-        storage.put_state(&Kind::GROUP.get_key(&name, &[]), &record.unwrap_or_default());
-        true
+        }
+        Some(Kind::GROUP.get_key(&name, &[]).into())
     }
 
-    fn stage_header(&mut self, storage: &mut dyn Storage) {
-        if std::mem::take(&mut self.is_dirty) {
-            let (position, shared) = (self.log.get_last_position(), Cow::Borrowed(&self.shared));
-            let header = Header { shard: self.shard, copy_id: self.id, position, is_damaged: self.is_damaged, shared };
-            let key = [&self.shard.get_hash_range().start().to_be_bytes()[..], &[Kind::HEADER.0]].concat();
-            storage.put_state(&key, &encode(&header));
-        }
+    fn get_unstaged_bytes(&self) -> u64 {
+        self.unstored_bytes as u64
+    }
+
+    fn estimate_stored_bytes(&self) -> u64 {
+        self.groups.values().map(|group| 256 * (1 + group.get_retained_count())).sum()
     }
 
     fn mark_all_dirty(&mut self) {
-        self.is_dirty = true;
         for (name, group) in &mut self.groups {
             if !std::mem::replace(&mut group.is_dirty, true) {
                 self.dirty_groups.push_back(name.clone());
@@ -79,44 +91,4 @@ impl Partition for ShardCopy {
             _ => true,
         }
     }
-}
-
-impl ShardCopy {
-    /// Stages the deletion of every record and row of this copy's shard.
-    pub fn delete(&self, disk: &mut Disk) {
-        disk.storage.delete_state(self.get_keys());
-        disk.storage.discard_rows(self.get_keys().into());
-        disk.scheduler.request_checkpoint();
-    }
-}
-
-/// Loads the copies of the last checkpoint.
-pub(crate) fn load_copies(storage: &mut dyn Storage) -> Result<Vec<ShardCopy>, StorageError> {
-    let (mut copies, mut result) = (Vec::new(), Ok(()));
-    storage.load_state(&mut |item| result = result.clone().and_then(|()| load_item(&mut copies, item)))?;
-    match copies.iter().find(|copy| !copy.is_valid()) {
-        Some(copy) => Err(StorageError(format!("the stored state of {:?} is inconsistent", copy.shard))),
-        None => result.map(|()| copies),
-    }
-}
-
-fn load_item(copies: &mut Vec<ShardCopy>, item: StateItem) -> Result<(), StorageError> {
-    match item {
-        StateItem::Lost(keys) => copies.retain(|copy| !copy.get_keys().overlaps(&keys)),
-        StateItem::Record(key, value) => match parse_key(key) {
-            Some((_, name, _)) => {
-                if let Some(copy) = copies.last_mut().filter(|copy| copy.shard.contains_hash(name.get_hash())) {
-                    copy.groups.insert(name, decode_row(value)?);
-                }
-            }
-            None => {
-                let Header { shard, copy_id, position, is_damaged, shared } = decode_row(value)?;
-                copies.push(ShardCopy {
-                    is_damaged,
-                    ..ShardCopy::new(shard, copy_id, LogTail::new(position), shared.into_owned())
-                });
-            }
-        },
-    }
-    Ok(())
 }

@@ -15,8 +15,6 @@ use serde::de::DeserializeOwned;
 pub(crate) struct Kind(pub u8);
 
 impl Kind {
-    /// A record at the first hash of the shard, with no name.
-    pub const HEADER: Self = Self(0);
     /// A record with no suffix.
     pub const GROUP: Self = Self(b'g');
     /// A row whose suffix is the sequence.

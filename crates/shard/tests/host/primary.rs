@@ -4,7 +4,7 @@ use crate::harness::{CALLER, DAY, Harness, create_send};
 use listcast_directory::{Change, ShardReport};
 use listcast_group::delivery::Broadcast;
 use listcast_group::protocol::ToMember;
-use listcast_group::{ErrorCode, Operation, Response, SessionId, SessionTag};
+use listcast_group::{Operation, Response, SessionId, SessionTag};
 use listcast_shard::{MulticastSource, ShardOutput};
 use listcast_wire::{PeerId, PeerIndex};
 use std::time::Duration;
@@ -94,24 +94,4 @@ fn early_split_needs_a_longer_load_the_more_groups_the_shard_has() {
         });
         assert!(request_index.is_some_and(|index| expected_seconds.contains(&(index / 4000))), "{request_index:?}");
     }
-}
-
-#[test]
-fn commit_interval_delays_a_small_batch_but_not_the_first_or_a_full_one() {
-    let mut harness = Harness::new(DAY);
-    harness.host.set_commit_interval(Duration::from_millis(8));
-    let count_replies = |harness: &Harness| {
-        let is_reply =
-            |output: &&ShardOutput| matches!(output, ShardOutput::ToMember { message: ToMember::Reply { .. }, .. });
-        harness.outputs.iter().filter(is_reply).count()
-    };
-    assert_eq!(harness.run_call(create_send(), None), Ok(Response::Sent { sequence: 1 }));
-    assert_eq!(harness.run_call(create_send(), None), Err(ErrorCode::Unavailable));
-    harness.advance_time(Duration::from_millis(7));
-    assert_eq!(count_replies(&harness), 0);
-    harness.advance_time(Duration::from_millis(1));
-    assert_eq!(count_replies(&harness), 1);
-    (0..7).for_each(|_| assert_eq!(harness.run_call(Operation::Describe, None), Err(ErrorCode::Unavailable)));
-    harness.run_call(Operation::Describe, None).unwrap();
-    assert_eq!(count_replies(&harness), 8);
 }

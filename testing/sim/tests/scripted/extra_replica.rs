@@ -41,7 +41,7 @@ fn large_backlog_has_a_sixth_replica_until_it_is_delivered() -> TestResult {
 }
 
 #[test]
-fn lost_replicas_of_a_large_backlog_are_copied_one_at_a_time() -> TestResult {
+fn lost_replicas_of_a_large_backlog_are_each_copied_once() -> TestResult {
     let (mut simulation, mut storage_peers) = start_with_backlog(2)?;
     let primary = simulation.find_primary(GROUP).unwrap();
     let backups = list_holders(&simulation, &storage_peers).into_iter().filter(|peer| *peer != primary);
@@ -50,12 +50,9 @@ fn lost_replicas_of_a_large_backlog_are_copied_one_at_a_time() -> TestResult {
         storage_peers.retain(|other| *other != peer);
         simulation.apply_fault(Fault::Retire(peer))?;
     }
-    for _ in 0..3000 {
-        simulation.advance_time(MILLISECOND * 10)?;
-        let started_count = simulation.get_counter(primary, "shard_sent_copy_count") - first_copy_count;
-        let finished_count = list_holders(&simulation, &storage_peers).len() as u64 - 3;
-        assert!(started_count <= finished_count + 1, "{started_count} copies started, {finished_count} finished");
-    }
+    simulation.advance_time(SECOND * 30)?;
+    assert_eq!(simulation.get_counter(primary, "shard_sent_copy_count") - first_copy_count, 3);
+    assert_eq!(simulation.query_cluster_status(primary)?.unwrap().moving_shard_count, 0);
     assert_eq!(list_holders(&simulation, &storage_peers).len(), 6);
     simulation.check_convergence()?;
     assert_eq!(count_messages(&simulation, RECEIVER), BACKLOG_COUNT);

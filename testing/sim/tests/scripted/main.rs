@@ -1,6 +1,5 @@
 //! Scripted histories, which `docs/testing.md` maps to the failures that they model.
 
-mod copy_priority;
 mod extra_replica;
 mod membership_events;
 mod protocol_hazards;

@@ -8,16 +8,16 @@ use crate::support::*;
 #[test]
 fn send_during_an_unanswered_proposal_needs_the_proposed_quorum_too() -> TestResult {
     let mut simulation = start_cluster(1, 2, |configuration| {
-        (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2);
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (4, 2);
     })?;
-    // With seven controllers, the three replicas cannot commit a configuration by themselves.
+    // With seven controllers, the replicas cannot commit a configuration by themselves.
     let added_peers = (0..6).map(|_| simulation.add_peer(true)).collect::<Result<Vec<_>, _>>()?;
     simulation.advance_time(SECOND * 30)?;
     simulation.wait_until_healthy()?;
     let primary = simulation.find_primary(GROUP).unwrap();
     let (backups, others): (Vec<_>, Vec<_>) = (STORAGE_PEERS.chain(added_peers).filter(|peer| *peer != primary))
         .partition(|peer| simulation.get_counter(*peer, "shard_groups") > 0);
-    let (kept, dropped) = (backups[0], backups[1]);
+    let (kept, dropped) = ([backups[0], backups[2]], backups[1]);
     let set_condition = |peer, condition| Fault::SetDiskCondition(peer, condition);
 
     // Marking the receiver down is a proposal too, so it must precede the one that is awaited below.
@@ -36,7 +36,7 @@ fn send_during_an_unanswered_proposal_needs_the_proposed_quorum_too() -> TestRes
     let is_proposed = simulation.wait_until(SECOND * 2, |simulation| count_proposals(simulation) > proposal_count)?;
     assert!(is_proposed, "the controllers logged no configuration");
     // This send reaches a write quorum of the old configuration only.
-    let partition = Partition { sources: [primary].into(), destinations: [kept].into(), is_symmetric: false };
+    let partition = Partition { sources: [primary].into(), destinations: kept.into(), is_symmetric: false };
     apply_faults(&mut simulation, [set_condition(dropped, DiskCondition::Healthy), Fault::AddPartition(partition)])?;
     start_sends(&mut simulation, 1);
     simulation.advance_time(MILLISECOND * 20)?;

@@ -112,7 +112,7 @@ impl Server<'_> {
                 (batch.through + 1, last),
                 max_bytes - byte_count,
             );
-            for stored in stored.inspect_err(|error| self.state.mark_damaged(error)).ok()? {
+            for stored in stored.ok()? {
                 (batch.through, byte_count) = (stored.message.sequence, byte_count + stored.message.get_size());
                 batch.messages.push(stored.message);
             }

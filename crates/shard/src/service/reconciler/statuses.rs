@@ -46,7 +46,7 @@ impl Server<'_> {
     /// Returns the status of `peer`, unless the disk has yet to show that it has no record.
     pub(super) fn find_status(&mut self, name: &GroupName, peer: PeerId) -> Option<GroupStatus> {
         let last_sequence = self.state.read_last_sequence(&mut self.environment.disk, name);
-        let last_sequence = last_sequence.inspect_err(|error| self.state.mark_damaged(error)).ok()?.unwrap_or(0);
+        let last_sequence = last_sequence.ok()?.unwrap_or(0);
         let group = self.state.groups.get(name);
         let status = self.create_status(name, group, group.and_then(|group| group.find_recipient(peer)));
         Some(GroupStatus { last_sequence, ..status })

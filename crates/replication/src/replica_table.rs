@@ -1,42 +1,58 @@
 //! The replicas of one host, which cover disjoint ranges of the hash space.
 
+use crate::StateMachine;
+use crate::copy::ShardCopy;
 use crate::replica::Replica;
-use crate::state::copy::ShardCopy;
 use listcast_directory::ShardId;
 use std::collections::BTreeMap;
 
 /// A replica's key: the first hash of its shard. The first child of a split keeps it.
 pub(crate) type ReplicaKey = u64;
 
-#[derive(Default)]
-pub(crate) struct ReplicaTable {
-    pub replicas: BTreeMap<ReplicaKey, Box<Replica>>,
+pub(crate) struct ReplicaTable<M> {
+    pub replicas: BTreeMap<ReplicaKey, Box<Replica<M>>>,
+}
+
+impl<M> Default for ReplicaTable<M> {
+    fn default() -> Self {
+        Self { replicas: BTreeMap::new() }
+    }
 }
 
 pub(crate) fn get_replica_key(shard: ShardId) -> ReplicaKey {
     *shard.get_hash_range().start()
 }
 
-impl ReplicaTable {
-    pub fn insert_replica(&mut self, replica: Replica) {
+/// Returns the hash with which a key of the storage starts.
+pub(crate) fn get_key_hash(key: &[u8]) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)))
+}
+
+impl<M: StateMachine> ReplicaTable<M> {
+    pub fn insert_replica(&mut self, replica: Replica<M>) {
         self.replicas.insert(get_replica_key(replica.shard), Box::new(replica));
     }
 
-    pub fn iter_copies(&self) -> impl Iterator<Item = &ShardCopy> {
+    pub fn iter_copies(&self) -> impl Iterator<Item = &ShardCopy<M>> {
         self.replicas.values().filter_map(|replica| replica.copy.as_ref())
     }
 
-    pub fn iter_copies_mut(&mut self) -> impl Iterator<Item = &mut ShardCopy> {
+    pub fn iter_copies_mut(&mut self) -> impl Iterator<Item = &mut ShardCopy<M>> {
         self.replicas.values_mut().filter_map(|replica| replica.copy.as_mut())
     }
 
-    pub fn find_by_hash(&mut self, hash: u64) -> Option<&mut Replica> {
+    pub fn find_by_hash(&mut self, hash: u64) -> Option<&mut Replica<M>> {
         let (_, replica) = self.replicas.range_mut(..=hash).next_back()?;
         replica.shard.contains_hash(hash).then_some(replica)
     }
 
+    pub fn find_by_shard(&mut self, shard: ShardId) -> Option<&mut Replica<M>> {
+        let replica = self.replicas.get_mut(&get_replica_key(shard))?;
+        (replica.shard == shard).then_some(replica)
+    }
+
     /// Returns the replica of a shard that `shard` was split from.
-    pub fn find_ancestor(&mut self, shard: ShardId) -> Option<&mut Replica> {
+    pub fn find_ancestor(&mut self, shard: ShardId) -> Option<&mut Replica<M>> {
         self.find_by_hash(get_replica_key(shard)).filter(|replica| replica.shard.depth() < shard.depth())
     }
 
@@ -52,10 +68,10 @@ impl ReplicaTable {
 
     /// Returns the replica of `shard`, which is created empty if it is absent. Returns `None` if `shard` is known to
     /// have been split. An ancestor must have been split first.
-    pub fn get_or_create(&mut self, shard: ShardId) -> Option<&mut Replica> {
+    pub fn get_or_create(&mut self, shard: ShardId) -> Option<&mut Replica<M>> {
         if self.replicas.range(shard.get_hash_range()).next().is_none() {
             self.insert_replica(Replica::new(shard, None));
         }
-        self.find_by_hash(get_replica_key(shard)).filter(|replica| replica.shard == shard)
+        self.find_by_shard(shard)
     }
 }

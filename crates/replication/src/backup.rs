@@ -1,0 +1,239 @@
+//! The receiving end of replication: answers probes, appends batches, receives snapshots and acknowledges.
+
+use crate::StateMachine;
+use crate::copy::ShardCopy;
+use crate::environment::Environment;
+use crate::log::Batch;
+use crate::message::{Ack, Body, IntactLog, RequiredSpace, SnapshotPart, ToBackup, ToPrimary};
+use crate::persistence::delete_keys;
+use crate::snapshot::SnapshotReceiver;
+use listcast_directory::{Epoch, LogPosition, ShardId};
+use listcast_storage::Partition;
+use listcast_wire::{Endpoint, Lane, PeerIndex, Time};
+use std::collections::BTreeMap;
+
+/// Past this size of batches that wait, later ones are dropped and sent again.
+const MAX_QUEUED_BYTES: u64 = 2 << 20;
+/// A recovering primary that lacks more than this resigns instead of receiving it.
+const MAX_SUFFIX_BYTES: u64 = 256 << 10;
+/// A move must leave this fraction of the disk free.
+const MOVE_MARGIN_DIVISOR: u64 = 8;
+
+/// A replica's relation to the primary of one epoch.
+pub(crate) struct Backup<M> {
+    pub primary: Endpoint,
+    /// The peers from which holes are filled.
+    pub holders: Vec<PeerIndex>,
+    shard: ShardId,
+    epoch: Epoch,
+    /// The newest round that the primary has started.
+    round: u64,
+    snapshot: Option<Box<SnapshotReceiver<M>>>,
+    /// Whether the primary has begun to append in this round, having found the log to be a prefix of its own.
+    is_matched: bool,
+    /// The batches that wait for an earlier one or for a congested storage, by their previous index.
+    queued_batches: BTreeMap<u64, Batch>,
+    queued_bytes: u64,
+    last_ack: Option<Ack>,
+    /// Whether to acknowledge even without progress.
+    is_ack_requested: bool,
+    /// The highest index that a later message has overtaken since the last ack.
+    overtaken_index: u64,
+    /// The token and start of a round trip measurement, and the members that have yet to answer.
+    measurement: Option<(u64, Time, Vec<Endpoint>)>,
+}
+
+impl<M: StateMachine> Backup<M> {
+    pub fn new(primary: Endpoint, shard: ShardId, epoch: Epoch) -> Self {
+        Self {
+            primary,
+            holders: vec![primary.index],
+            shard,
+            epoch,
+            round: 0,
+            snapshot: None,
+            is_matched: false,
+            queued_batches: BTreeMap::new(),
+            queued_bytes: 0,
+            last_ack: None,
+            is_ack_requested: false,
+            overtaken_index: 0,
+            measurement: None,
+        }
+    }
+
+    pub fn is_receiving_snapshot(&self) -> bool {
+        self.snapshot.as_ref().is_some_and(|snapshot| !snapshot.is_installed())
+    }
+
+    pub fn handle_message(
+        &mut self,
+        environment: &mut Environment,
+        copy: &mut Option<ShardCopy<M>>,
+        round: u64,
+        message: ToBackup,
+    ) {
+        if round < self.round {
+            return;
+        } else if round > self.round {
+            *self = Self { round, ..Self::new(self.primary, self.shard, self.epoch) };
+        }
+        let is_receiving = self.is_receiving_snapshot();
+        match (message, copy.as_mut().filter(|copy| !copy.is_damaged && !is_receiving)) {
+            (ToBackup::Append { batch, later_batches, commit_index, trim_index }, Some(intact_copy)) => {
+                (self.is_matched, self.snapshot) = (true, None);
+                for batch in [batch].into_iter().chain(later_batches) {
+                    self.receive_batch(environment, intact_copy, batch);
+                }
+                intact_copy.advance_commit(commit_index);
+                intact_copy.trim_log(trim_index, environment.host.max_tail_bytes);
+            }
+            (ToBackup::Commit { commit_index, trim_index }, Some(intact_copy)) => {
+                intact_copy.advance_commit(commit_index);
+                intact_copy.trim_log(trim_index, environment.host.max_tail_bytes);
+            }
+            (ToBackup::Append { .. } | ToBackup::Commit { .. }, None) => {
+                self.send_log(environment, copy.as_ref(), None)
+            }
+            (ToBackup::Probe(position), _) => self.send_log(environment, copy.as_ref(), position),
+            (ToBackup::Snapshot { number, part }, _) => self.receive_part(environment, copy, number, part),
+            (ToBackup::Holders(holders), _) => (self.holders, self.is_ack_requested) = (holders, true),
+            (ToBackup::MeasureRoundTrip { token, mut members }, _) => {
+                members.truncate(environment.context.directory.settings().replica_count.into());
+                members.iter().for_each(|&to| environment.send_message(to, Lane::Data, self.shard, Body::Ping(token)));
+                self.measurement = Some((token, environment.context.now, members));
+            }
+            (ToBackup::Release, _) => {
+                if let Some(copy) = copy.take() {
+                    delete_keys(environment.storage, copy.get_keys());
+                    environment.host.scheduler.request_checkpoint();
+                }
+            }
+        }
+    }
+
+    pub fn handle_pong(&mut self, environment: &mut Environment, from: Endpoint, token: u64) {
+        let Some((_, start_time, members)) = self.measurement.as_mut().filter(|next| next.0 == token) else { return };
+        members.retain(|member| *member != from);
+        if members.is_empty() {
+            let microseconds = (environment.context.now - *start_time).as_micros().try_into().unwrap_or(u32::MAX);
+            self.measurement = None;
+            self.send_message(environment, Lane::Data, ToPrimary::RoundTrip { token, microseconds });
+        }
+    }
+
+    /// Describes the log, with the batches after `primary_position`. That ends the round.
+    fn send_log(
+        &mut self,
+        environment: &mut Environment,
+        copy: Option<&ShardCopy<M>>,
+        primary_position: Option<LogPosition>,
+    ) {
+        (self.snapshot, self.is_matched) = (None, false);
+        let log = copy.filter(|copy| !copy.is_damaged).map(|ShardCopy { log, .. }| {
+            let start = primary_position.filter(|start| {
+                log.get_position(start.index) == Some(*start)
+                    && log.get_bytes_between(start.index, u64::MAX) <= MAX_SUFFIX_BYTES
+            });
+            let batches = start.into_iter().flat_map(|start| log.iter_batches(start.index));
+            IntactLog { position: log.get_last_position(), suffix: batches.map(|(batch, _)| batch.clone()).collect() }
+        });
+        let lane = if log.as_ref().is_none_or(|log| log.suffix.is_empty()) { Lane::Control } else { Lane::Data };
+        self.send_message(environment, lane, ToPrimary::Log(log));
+    }
+
+    fn receive_batch(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>, batch: Batch) {
+        let (previous_index, is_empty) = (batch.previous.index, batch.iter_entries().next().is_none());
+        if previous_index > copy.get_last_index() {
+            self.overtaken_index = self.overtaken_index.max(previous_index);
+        }
+        if is_empty || previous_index < copy.get_last_index() {
+            self.is_ack_requested = true;
+        } else if self.queued_bytes < MAX_QUEUED_BYTES || previous_index == copy.get_last_index() {
+            self.queued_bytes += batch.get_size();
+            self.queued_bytes -= self.queued_batches.insert(previous_index, batch).map_or(0, |old| old.get_size());
+        }
+        self.append_queued_batches(environment, copy);
+    }
+
+    fn append_queued_batches(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>) {
+        while let Some(first) = self.queued_batches.first_entry().filter(|first| *first.key() <= copy.get_last_index())
+            && !environment.storage.is_congested()
+        {
+            let batch = first.remove();
+            self.queued_bytes -= batch.get_size();
+            if batch.previous == copy.log.get_last_position()
+                && (batch.previous.epoch..=self.epoch).contains(&batch.epoch)
+            {
+                copy.append_batch(environment.storage, batch);
+                environment.host.needs_sync = true;
+            }
+        }
+    }
+
+    fn receive_part(
+        &mut self,
+        environment: &mut Environment,
+        copy: &mut Option<ShardCopy<M>>,
+        number: u64,
+        part: SnapshotPart,
+    ) {
+        if let (None, false, &SnapshotPart::DigestRequest { required_space, .. }) =
+            (&self.snapshot, self.is_matched, &part)
+        {
+            if copy.is_none() && !try_reserve_space(environment, self.shard, required_space) {
+                return self.send_message(environment, Lane::Data, ToPrimary::NoSpace);
+            }
+            self.snapshot = Some(Box::new(SnapshotReceiver::new(self.shard, copy.as_ref())));
+        }
+        let Some(snapshot) = &mut self.snapshot else { return };
+        if number == snapshot.part_count && snapshot.handle_part(environment, copy, part).is_none() {
+            tracing::warn!(shard = %self.shard, number, "rejected a malformed snapshot part");
+            return self.send_log(environment, copy.as_ref(), None);
+        }
+        let ack = snapshot.create_ack();
+        self.send_message(environment, Lane::Data, ack);
+    }
+
+    /// Sends the acknowledgment that is due. Returns whether another one waits for the disk.
+    pub fn flush(&mut self, environment: &mut Environment, copy: Option<&mut ShardCopy<M>>) -> bool {
+        let Some(copy) = copy.filter(|_| self.is_matched) else { return false };
+        self.append_queued_batches(environment, copy);
+        if copy.is_damaged {
+            self.send_log(environment, None, None);
+            return false;
+        }
+        let (durable_index, received_index) = (copy.poll_durable_index(environment), copy.get_last_index());
+        let queued_index = self.queued_batches.keys().next().copied().unwrap_or(u64::MAX);
+        let missing_index = std::mem::take(&mut self.overtaken_index).min(queued_index);
+        let missing_index = if missing_index > received_index { missing_index } else { 0 };
+        let ack = Ack { durable_index, received_index, missing_index, is_complete: copy.is_complete(environment) };
+        // The primary solicits a lost ack only while it waits for one.
+        let is_reliable = std::mem::take(&mut self.is_ack_requested)
+            || self.last_ack.is_some_and(|last| last.is_complete != ack.is_complete);
+        if is_reliable || missing_index > 0 || durable_index > self.last_ack.map_or(0, |last| last.durable_index) {
+            self.last_ack = Some(ack);
+            self.send_message(
+                environment,
+                if is_reliable { Lane::Data } else { Lane::Recoverable },
+                ToPrimary::Ack(ack),
+            );
+        }
+        durable_index < received_index || queued_index <= received_index || copy.is_completing(environment)
+    }
+
+    fn send_message(&self, environment: &mut Environment, lane: Lane, message: ToPrimary) {
+        let body = Body::ToPrimary { epoch: self.epoch, round: self.round, message };
+        environment.send_message(self.primary, lane, self.shard, body);
+    }
+}
+
+fn try_reserve_space(environment: &mut Environment, shard: ShardId, required: RequiredSpace) -> bool {
+    let (space, reservations) = (environment.storage.get_space(), &mut environment.host.reserved_bytes);
+    reservations.remove(&shard);
+    let margin_bytes = if required.is_move { space.capacity_bytes / MOVE_MARGIN_DIVISOR } else { 0 };
+    let taken_bytes = reservations.values().copied().chain([space.used_bytes, margin_bytes]);
+    let has_space = required.bytes <= taken_bytes.fold(space.capacity_bytes, u64::saturating_sub);
+    reservations.extend(has_space.then_some((shard, required.bytes)));
+    has_space
+}

@@ -1,0 +1,243 @@
+//! One replica's copy of a shard: the state, the log that produced it, and how much of both is durable.
+
+use crate::StateMachine;
+use crate::environment::Environment;
+use crate::log::{Batch, Log, LogHistory};
+use crate::persistence::encode_log_record;
+use bytes::Bytes;
+use listcast_directory::{Epoch, LogPosition, ShardId};
+use listcast_storage::{KeyRange, Storage};
+use listcast_wire::encode_into;
+use std::collections::VecDeque;
+
+/// A batch is sealed at this size. It is also the largest buffer that a primary keeps between batches.
+const MAX_BATCH_BYTES: usize = 32 << 10;
+
+pub(crate) struct ShardCopy<M> {
+    pub shard: ShardId,
+    pub state: M,
+    pub log: Log,
+    open_batch: OpenBatch,
+    /// The highest index that is known to be committed.
+    pub commit_index: u64,
+    /// Apart from holes, the storage has exactly the committed, live rows up to this index. Later rows may be
+    /// uncommitted, only in memory, or dropped because of an uncommitted entry.
+    pub stable_index: u64,
+    /// The oldest and the newest uncommitted index at which no record was dirty. Each is stable once it is committed.
+    staged_indexes: Option<(u64, u64)>,
+    /// While a snapshot is being sent, the keys of the records that were staged.
+    pub staged_keys: Option<Vec<Bytes>>,
+    pub is_header_dirty: bool,
+    /// Whether records or entries were lost. Such a copy supplies stable rows, and otherwise waits for a snapshot.
+    pub is_damaged: bool,
+    /// The completed checkpoint count from which the copy durably has no hole, or `None` while it has one.
+    pub complete_checkpoint_count: Option<u64>,
+    durability: Durability,
+}
+
+/// The entries that a primary has applied and not yet added to its log.
+#[derive(Default)]
+struct OpenBatch {
+    epoch: Epoch,
+    entry_count: u64,
+    bytes: Vec<u8>,
+}
+
+#[derive(Clone, Default)]
+struct Durability {
+    durable_index: u64,
+    /// For each later batch: the durable record count that covers it, and its last index.
+    unsynced_batches: VecDeque<(u64, u64)>,
+    /// Nothing is durable before this many checkpoints are complete.
+    checkpoint_count: u64,
+}
+
+pub(crate) fn get_shard_keys(shard: ShardId) -> KeyRange {
+    KeyRange::from_hashes(shard.get_hash_range())
+}
+
+impl<M: StateMachine> ShardCopy<M> {
+    pub fn new(shard: ShardId, state: M, history: LogHistory) -> Self {
+        Self {
+            shard,
+            state,
+            log: Log::new(history),
+            open_batch: OpenBatch::default(),
+            commit_index: 0,
+            stable_index: 0,
+            staged_indexes: None,
+            staged_keys: None,
+            is_header_dirty: true,
+            is_damaged: false,
+            complete_checkpoint_count: Some(0),
+            durability: Durability::default(),
+        }
+    }
+
+    /// Returns the index of the last applied entry.
+    pub fn get_last_index(&self) -> u64 {
+        self.log.get_last_index() + self.open_batch.entry_count
+    }
+
+    /// Returns the size of the entries after `index`.
+    pub fn get_bytes_after(&self, index: u64) -> u64 {
+        self.log.get_bytes_between(index, self.log.get_last_index()) + self.open_batch.bytes.len() as u64
+    }
+
+    pub fn get_intact_position(&self) -> Option<LogPosition> {
+        (!self.is_damaged).then(|| self.log.get_last_position())
+    }
+
+    /// Returns the state, and the writer that appends the entries which the caller applies to it.
+    pub fn split_writer(&mut self, epoch: Epoch) -> (BatchWriter<'_>, &mut M) {
+        self.open_batch.epoch = epoch;
+        let Self { shard, commit_index, log, open_batch, durability, is_header_dirty, .. } = self;
+        let (shard, commit_index) = (*shard, *commit_index);
+        (BatchWriter { shard, commit_index, log, open_batch, durability, is_header_dirty }, &mut self.state)
+    }
+
+    /// Adds the open batch to the log and to the write-ahead log.
+    pub fn seal_batch(&mut self, storage: &mut dyn Storage) {
+        self.split_writer(self.open_batch.epoch).0.seal_batch(storage);
+    }
+
+    /// Applies another replica's `batch`, which continues the log, and adds it to the write-ahead log.
+    pub fn append_batch(&mut self, storage: &mut dyn Storage, batch: Batch) {
+        let record_count = storage.append_record(&encode_log_record(self.shard, self.commit_index, &batch));
+        self.apply_batch(storage, batch);
+        self.durability.unsynced_batches.push_back((record_count, self.log.get_last_index()));
+    }
+
+    pub fn apply_batch(&mut self, storage: &mut dyn Storage, batch: Batch) {
+        let mut entry_count = 0;
+        for entry in batch.iter_entries() {
+            entry_count += 1;
+            let index = batch.previous.index + entry_count;
+            if !entry.is_empty()
+                && let Err(error) = self.state.apply_encoded_entry(storage, index, &batch.entries.slice_ref(entry))
+            {
+                tracing::error!(shard = %self.shard, index, %error, "an entry is malformed: the copy needs a snapshot");
+                self.is_damaged = true;
+            }
+        }
+        self.is_header_dirty = true;
+        self.log.push_batch(batch, entry_count);
+    }
+
+    /// Records that the entries of this log up to `index` are committed.
+    pub fn advance_commit(&mut self, index: u64) {
+        self.commit_index = self.commit_index.max(index.min(self.log.get_last_index()));
+        while let Some((oldest, newest)) = self.staged_indexes.take_if(|indexes| indexes.0 <= self.commit_index) {
+            (self.stable_index, self.is_header_dirty) = (oldest, true);
+            self.staged_indexes = (oldest < newest).then_some((newest, newest));
+        }
+    }
+
+    /// Drops the committed batches up to `index`, and those beyond `max_bytes`.
+    pub fn trim_log(&mut self, index: u64, max_bytes: u64) {
+        self.log.trim_through(index.max(self.log.find_suffix_start(max_bytes)).min(self.commit_index));
+    }
+
+    /// Records that the storage has every row of the present state.
+    pub fn mark_staged(&mut self) {
+        let index = self.get_last_index();
+        if !self.is_damaged && index > self.stable_index {
+            self.staged_indexes.get_or_insert((index, index)).1 = index;
+            self.advance_commit(0);
+        }
+    }
+
+    /// Returns whether a checkpoint is needed before the rows up to `index` can become stable.
+    pub fn needs_staging(&self, index: u64) -> bool {
+        let staged_index = self.staged_indexes.map_or(self.stable_index, |indexes| indexes.1);
+        !self.is_damaged && staged_index < index.min(self.get_last_index())
+    }
+
+    /// Makes the present state durable once `checkpoint_count` checkpoints are complete.
+    pub fn reset_durability(&mut self, checkpoint_count: u64) {
+        let durable_index = self.log.get_last_index();
+        self.durability = Durability { durable_index, unsynced_batches: VecDeque::new(), checkpoint_count };
+    }
+
+    pub fn poll_durable_index(&mut self, environment: &Environment) -> u64 {
+        let Durability { durable_index, unsynced_batches, checkpoint_count } = &mut self.durability;
+        if *checkpoint_count > 0 && environment.get_completed_checkpoint_count() < *checkpoint_count {
+            return 0;
+        }
+        *checkpoint_count = 0;
+        let durable_count = environment.storage.get_durable_count();
+        while let Some((_, index)) = unsynced_batches.pop_front_if(|(record_count, _)| *record_count <= durable_count) {
+            *durable_index = index;
+        }
+        *durable_index
+    }
+
+    /// Returns whether the copy durably has no hole.
+    pub fn is_complete(&self, environment: &Environment) -> bool {
+        self.complete_checkpoint_count.is_some_and(|count| count <= environment.get_completed_checkpoint_count())
+    }
+
+    /// Returns whether only a checkpoint keeps the copy from being complete.
+    pub fn is_completing(&self, environment: &Environment) -> bool {
+        self.complete_checkpoint_count.is_some() && !self.is_complete(environment)
+    }
+
+    /// Turns this copy into that of `children[0]`, and returns that of `children[1]`.
+    pub fn split_off(&mut self, children: [ShardId; 2]) -> Self {
+        assert_eq!(self.open_batch.entry_count, 0, "a primary's role ends before its shard splits");
+        (self.shard, self.is_header_dirty) = (children[0], true);
+        Self {
+            shard: children[1],
+            state: self.state.split_off(children),
+            log: self.log.clone(),
+            open_batch: OpenBatch::default(),
+            staged_keys: None,
+            durability: self.durability.clone(),
+            ..*self
+        }
+    }
+}
+
+/// Encodes a primary's entries into batches.
+pub(crate) struct BatchWriter<'a> {
+    shard: ShardId,
+    pub commit_index: u64,
+    log: &'a mut Log,
+    open_batch: &'a mut OpenBatch,
+    durability: &'a mut Durability,
+    is_header_dirty: &'a mut bool,
+}
+
+impl BatchWriter<'_> {
+    pub fn get_last_index(&self) -> u64 {
+        self.log.get_last_index() + self.open_batch.entry_count
+    }
+
+    pub fn get_uncommitted_bytes(&self) -> u64 {
+        self.log.get_bytes_between(self.commit_index, self.log.get_last_index()) + self.open_batch.bytes.len() as u64
+    }
+
+    pub fn append_entry(&mut self, storage: &mut dyn Storage, entry: &[u8]) {
+        encode_into(&entry.len(), &mut self.open_batch.bytes);
+        self.open_batch.bytes.extend_from_slice(entry);
+        self.open_batch.entry_count += 1;
+        if self.open_batch.bytes.len() >= MAX_BATCH_BYTES {
+            self.seal_batch(storage);
+        }
+    }
+
+    fn seal_batch(&mut self, storage: &mut dyn Storage) {
+        let OpenBatch { epoch, entry_count, bytes } = self.open_batch;
+        if *entry_count == 0 {
+            return;
+        }
+        let batch =
+            Batch { previous: self.log.get_last_position(), epoch: *epoch, entries: Bytes::copy_from_slice(bytes) };
+        bytes.clear();
+        bytes.shrink_to(MAX_BATCH_BYTES);
+        let record_count = storage.append_record(&encode_log_record(self.shard, self.commit_index, &batch));
+        self.log.push_batch(batch, std::mem::take(entry_count));
+        self.durability.unsynced_batches.push_back((record_count, self.log.get_last_index()));
+        *self.is_header_dirty = true;
+    }
+}

@@ -1,0 +1,97 @@
+//! Answers other replicas' requests for rows.
+
+use super::{RESPONSE_BYTES, RegionRows};
+use crate::StateMachine;
+use crate::environment::Environment;
+use crate::message::{Body, RowRequest};
+use crate::replica::Role;
+use crate::replica_table::{ReplicaTable, get_key_hash};
+use listcast_directory::ShardId;
+use listcast_storage::{Partition, Read, ReadId, ReadResult, Region};
+use listcast_wire::{Endpoint, Lane};
+use std::collections::BTreeMap;
+
+/// Further requests are declined, and go to another holder.
+const MAX_READ_COUNT: usize = 16;
+const MAX_URGENT_READ_COUNT: usize = 256;
+
+struct Requester {
+    endpoint: Endpoint,
+    shard: ShardId,
+    request_id: u64,
+    is_urgent: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct RowServer {
+    reads: BTreeMap<ReadId, Requester>,
+}
+
+impl RowServer {
+    pub fn handle_request<M: StateMachine>(
+        &mut self,
+        environment: &mut Environment,
+        table: &mut ReplicaTable<M>,
+        (endpoint, shard): (Endpoint, ShardId),
+        request: RowRequest,
+    ) {
+        let requester = Requester { endpoint, shard, request_id: request.request_id, is_urgent: request.is_urgent };
+        let max_count = if request.is_urgent { MAX_URGENT_READ_COUNT } else { MAX_READ_COUNT };
+        match find_stable_region(environment, table, &request).filter(|_| self.reads.len() < max_count) {
+            Some(region) => {
+                _ = self.reads.insert(environment.storage.start_read(Read::Scan(region), RESPONSE_BYTES), requester)
+            }
+            None => requester.send_response(environment, None),
+        }
+    }
+
+    /// Returns `result` unless a requester has waited for it.
+    pub fn handle_read<M: StateMachine>(
+        &mut self,
+        environment: &mut Environment,
+        table: &mut ReplicaTable<M>,
+        read_id: ReadId,
+        result: ReadResult,
+    ) -> Option<ReadResult> {
+        let Some(requester) = self.reads.remove(&read_id) else { return Some(result) };
+        // The copy may have been deleted during the read.
+        let copy =
+            table.find_by_hash(get_key_hash(&result.covered.keys.start)).and_then(|replica| replica.copy.as_ref());
+        let is_stable = copy.is_some_and(|copy| copy.stable_index >= *result.covered.indexes.end());
+        requester
+            .send_response(environment, (result.is_complete && is_stable).then_some((result.covered, result.rows)));
+        None
+    }
+}
+
+impl Requester {
+    fn send_response(self, environment: &mut Environment, rows: Option<RegionRows>) {
+        let lane = if self.is_urgent || rows.is_none() { Lane::Data } else { Lane::Bulk };
+        let body = Body::RowResponse { request_id: self.request_id, rows: rows.map(Box::new) };
+        environment.send_message(self.endpoint, lane, self.shard, body);
+    }
+}
+
+/// Returns a part of the requested region of which this host has all committed rows.
+fn find_stable_region<M: StateMachine>(
+    environment: &mut Environment,
+    table: &mut ReplicaTable<M>,
+    request: &RowRequest,
+) -> Option<Region> {
+    let replica = table.find_by_hash(get_key_hash(&request.region.keys.start))?;
+    let copy = replica.copy.as_mut()?;
+    // After a forced recovery, even committed entries of two logs may differ.
+    let common_index = request.history.is_valid().then(|| copy.log.history.get_common_index(&request.history))?;
+    if !matches!(replica.role, Role::Primary(_)) {
+        copy.advance_commit(common_index.min(request.commit_index));
+    }
+    if copy.needs_staging(*request.region.indexes.start()) {
+        environment.host.scheduler.request_checkpoint();
+    }
+    let stable = Region { keys: copy.get_keys(), indexes: 0..=copy.stable_index.min(common_index) };
+    let mut regions = vec![request.region.intersect(&stable)?];
+    for hole in environment.storage.get_holes() {
+        regions = regions.iter().flat_map(|region| region.subtract(hole)).collect();
+    }
+    regions.into_iter().next()
+}

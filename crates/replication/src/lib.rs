@@ -1,0 +1,34 @@
+//! Primary-backup replication of sharded state machines, in configurations that the controllers issue.
+//!
+//! Invariants:
+//! - A replica applies an entry when it appends it, and never truncates. A replica that the primary's log cannot
+//!   continue receives a snapshot, and keeps its old state until that is complete.
+//! - An entry commits once it is durable on a write quorum, rows included. An acknowledgment counts only if it comes
+//!   from the incarnation that the configuration names.
+//! - A new primary serves only after it has fenced a recovery quorum, holds the best of their logs, and has had its
+//!   configuration activated by the controllers.
+//! - The committed rows that a replica lacks are *holes*. A read of a hole goes to another replica.
+//! - No copy is deleted before the shard has its target number of copies without holes.
+
+mod backup;
+mod copy;
+mod environment;
+mod evacuation;
+mod holes;
+mod host;
+mod log;
+mod message;
+mod persistence;
+mod primary;
+mod replica;
+mod replica_table;
+mod snapshot;
+mod state_machine;
+
+pub use environment::{Event, Output, ReplicationStatistics};
+pub use evacuation::EvacuationProgress;
+pub use host::ReplicaHost;
+pub use message::ReplicaMessage;
+pub use persistence::import_copy;
+pub use primary::LogHandle;
+pub use state_machine::StateMachine;

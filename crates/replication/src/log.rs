@@ -1,0 +1,173 @@
+//! A shard's log: batches of entries, of which the newest stay in memory until every follower has them.
+
+use bytes::Bytes;
+use listcast_directory::{Epoch, LogPosition};
+use listcast_wire::take_decoded;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// A replica that has missed more epochs than this cannot show that its log is a prefix.
+const MAX_HISTORY_LENGTH: usize = 64;
+/// No log index reaches this, so no sum of indexes overflows.
+const MAX_INDEX: u64 = 1 << 62;
+
+/// Consecutive entries. The primary encodes a batch once, and every replica stores and forwards the same bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    /// The entry before the first.
+    pub previous: LogPosition,
+    pub epoch: Epoch,
+    /// Length-prefixed entries. An empty entry changes nothing.
+    pub entries: Bytes,
+}
+
+impl Batch {
+    /// Returns the entries before the first malformed length.
+    pub fn iter_entries(&self) -> impl Iterator<Item = &[u8]> {
+        let mut remaining = &self.entries[..];
+        std::iter::from_fn(move || take_decoded(&mut remaining).ok())
+    }
+
+    /// Returns the memory that the batch takes.
+    pub fn get_size(&self) -> u64 {
+        (size_of::<TailBatch>() + self.entries.len()) as u64
+    }
+}
+
+/// The last position of each recent epoch of a log, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogHistory(Vec<LogPosition>);
+
+impl LogHistory {
+    pub fn get_last_position(&self) -> LogPosition {
+        self.0.last().copied().unwrap_or_default()
+    }
+
+    pub fn advance_to(&mut self, position: LogPosition) {
+        self.0.pop_if(|last| last.epoch == position.epoch);
+        if self.0.len() >= MAX_HISTORY_LENGTH {
+            self.0.remove(0);
+        }
+        self.0.push(position);
+    }
+
+    /// Returns an index up to which both logs are equal. An epoch has one primary, so its entries never differ.
+    pub fn get_common_index(&self, other: &Self) -> u64 {
+        let find_end =
+            |own: &LogPosition| Some(other.0.iter().find(|end| end.epoch == own.epoch)?.index.min(own.index));
+        self.0.iter().rev().find_map(find_end).unwrap_or(0)
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.0.len() <= MAX_HISTORY_LENGTH && self.0.iter().all(|position| position.index < MAX_INDEX)
+    }
+}
+
+#[derive(Clone)]
+struct TailBatch {
+    /// The size of all earlier batches, from an arbitrary origin.
+    offset: u64,
+    batch: Batch,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Log {
+    pub history: LogHistory,
+    tail: VecDeque<TailBatch>,
+    end_offset: u64,
+}
+
+impl Log {
+    pub fn new(history: LogHistory) -> Self {
+        Self { history, ..Self::default() }
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        self.history.get_last_position()
+    }
+
+    pub fn get_last_index(&self) -> u64 {
+        self.get_last_position().index
+    }
+
+    pub fn push_batch(&mut self, batch: Batch, entry_count: u64) {
+        assert_eq!(batch.previous, self.get_last_position(), "a batch must continue the log");
+        self.history.advance_to(LogPosition { epoch: batch.epoch, index: batch.previous.index + entry_count });
+        let offset = self.end_offset;
+        self.end_offset += batch.get_size();
+        self.tail.push_back(TailBatch { offset, batch });
+    }
+
+    /// Returns the number of batches in memory that have an entry up to `index`.
+    fn count_through(&self, index: u64) -> usize {
+        self.tail.partition_point(|next| next.batch.previous.index < index)
+    }
+
+    fn get_end_position(&self, batch_count: usize) -> LogPosition {
+        self.tail.get(batch_count).map_or(self.get_last_position(), |next| next.batch.previous)
+    }
+
+    /// Returns the position of entry `index` if it ends a batch and all later batches are in memory.
+    pub fn get_position(&self, index: u64) -> Option<LogPosition> {
+        Some(self.get_end_position(self.count_through(index))).filter(|position| position.index == index)
+    }
+
+    /// Returns the batches in memory after entry `index`, each with its last index.
+    pub fn iter_batches(&self, index: u64) -> impl Iterator<Item = (&Batch, u64)> {
+        (self.count_through(index)..self.tail.len())
+            .map(|ordinal| (&self.tail[ordinal].batch, self.get_end_position(ordinal + 1).index))
+    }
+
+    /// Returns the size of the batches in memory after `after` and up to `through`.
+    pub fn get_bytes_between(&self, after: u64, through: u64) -> u64 {
+        let get_offset = |index| self.tail.get(self.count_through(index)).map_or(self.end_offset, |next| next.offset);
+        if after < through { get_offset(through) - get_offset(after) } else { 0 }
+    }
+
+    /// Returns the lowest index after which the batches in memory take at most `max_bytes`.
+    pub fn find_suffix_start(&self, max_bytes: u64) -> u64 {
+        self.get_end_position(self.tail.partition_point(|next| self.end_offset - next.offset > max_bytes)).index
+    }
+
+    pub fn trim_through(&mut self, index: u64) {
+        while !self.tail.is_empty() && self.get_end_position(1).index <= index {
+            self.tail.pop_front();
+        }
+        if self.tail.capacity() > 8 * self.tail.len() + 64 {
+            self.tail.shrink_to(2 * self.tail.len());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Creates a log with one batch of two entries for each element of `epochs`.
+    fn create_log(epochs: &[Epoch]) -> Log {
+        let mut log = Log::default();
+        for &epoch in epochs {
+            log.push_batch(Batch { previous: log.get_last_position(), epoch, entries: vec![0, 0].into() }, 2);
+        }
+        log
+    }
+
+    #[test]
+    fn common_index_ends_where_the_epochs_part() {
+        let get_common_index = |left, right| create_log(left).history.get_common_index(&create_log(right).history);
+        assert_eq!(get_common_index(&[1, 1], &[1, 1, 1, 3]), 4);
+        assert_eq!(get_common_index(&[1, 1, 1], &[1, 3, 3]), 2);
+        assert_eq!(get_common_index(&[1, 2, 2], &[1, 1, 3]), 2);
+        assert_eq!(get_common_index(&[2], &[1, 3]), 0);
+    }
+
+    #[test]
+    fn trimming_keeps_whole_batches() {
+        let mut log = create_log(&[1, 1, 2]);
+        log.trim_through(3);
+        let epochs = [0, 2, 3, 4, 6, 7].map(|index| log.get_position(index).map(|position| position.epoch));
+        assert_eq!(epochs, [None, Some(1), None, Some(1), Some(2), None]);
+        assert_eq!(log.iter_batches(2).map(|(_, last_index)| last_index).collect::<Vec<_>>(), [4, 6]);
+        assert_eq!(log.find_suffix_start(log.get_bytes_between(4, 6)), 4);
+    }
+}

@@ -1,0 +1,127 @@
+//! The messages between the replicas of a shard.
+
+use crate::log::{Batch, LogHistory};
+use bytes::Bytes;
+use listcast_directory::{Epoch, LogPosition, ShardId};
+use listcast_storage::{Region, Row};
+use listcast_wire::{Endpoint, PeerIndex};
+use serde::{Deserialize, Serialize};
+
+/// A message between two replicas of a shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaMessage {
+    pub(crate) shard: ShardId,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Every such message fences the earlier epochs.
+    ToBackup {
+        epoch: Epoch,
+        /// Counts the primary's attempts to synchronize this backup. Messages of earlier rounds are ignored.
+        round: u64,
+        message: ToBackup,
+    },
+    ToPrimary {
+        epoch: Epoch,
+        round: u64,
+        message: ToPrimary,
+    },
+    /// Rejects a message of an epoch before this one.
+    Superseded(Epoch),
+    /// The sender holds a copy and does not know whether it is needed.
+    Inquire,
+    RowRequest(Box<RowRequest>),
+    /// All committed rows of a part of the requested region, or `None` if the sender cannot vouch for any part.
+    RowResponse {
+        request_id: u64,
+        rows: Option<Box<(Region, Vec<Row>)>>,
+    },
+    Ping(u64),
+    Pong(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RowRequest {
+    pub request_id: u64,
+    pub region: Region,
+    /// Whether a read waits for the rows.
+    pub is_urgent: bool,
+    /// The sender's log and its commit index, from which a former member learns how much of its own is committed.
+    pub history: LogHistory,
+    pub commit_index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ToBackup {
+    /// Answered by an ack once the batch is durable. A batch without entries asks for an ack at once.
+    Append {
+        batch: Batch,
+        /// Empty unless the receiver lags.
+        later_batches: Vec<Batch>,
+        commit_index: u64,
+        /// No follower needs the entries up to this index.
+        trim_index: u64,
+    },
+    /// The final indexes of a shard that has become idle. It is not answered.
+    Commit { commit_index: u64, trim_index: u64 },
+    /// Asks for [`ToPrimary::Log`]. A recovering primary names the end of its own log.
+    Probe(Option<LogPosition>),
+    /// One part of a snapshot. Parts count from 0 within a round.
+    Snapshot { number: u64, part: SnapshotPart },
+    /// The peers from which the receiver can fill its holes. Answered by an ack.
+    Holders(Vec<PeerIndex>),
+    /// Asks for [`ToPrimary::RoundTrip`] to these members.
+    MeasureRoundTrip { token: u64, members: Vec<Endpoint> },
+    /// The receiver's copy is not needed, and may be deleted.
+    Release,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum SnapshotPart {
+    /// Asks for the next digests of the records that the receiver has.
+    DigestRequest { seed: u64, required_space: RequiredSpace },
+    /// A piece of a sequence of encoded items. With `is_aligned`, it ends where an item does.
+    Items { bytes: Bytes, is_aligned: bool },
+}
+
+/// A receiver without a copy refuses a snapshot unless it has this space.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RequiredSpace {
+    pub bytes: u64,
+    /// Whether the copy only moves a replica. It must then leave a margin, or its receiver would soon pass it on.
+    pub is_move: bool,
+}
+
+/// A log that is neither absent nor damaged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IntactLog {
+    pub position: LogPosition,
+    /// All batches after the position in the probe, or none if they are too large or do not continue it.
+    pub suffix: Vec<Batch>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub durable_index: u64,
+    pub received_index: u64,
+    /// If the batches after `received_index` were lost or overtaken, their last index. Otherwise 0.
+    pub missing_index: u64,
+    /// Whether the copy durably has no hole.
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ToPrimary {
+    /// The backup's log is a prefix of the primary's.
+    Ack(Ack),
+    /// The answer to a probe. Also the rejection of an append or a snapshot part.
+    Log(Option<IntactLog>),
+    /// The number of snapshot parts received. If the last asked for digests, also those and whether more follow.
+    SnapshotAck { part_count: u64, digests: Vec<[u8; 8]>, has_more_digests: bool },
+    /// The copy would not fit on the backup's disk.
+    NoSpace,
+    /// The backup's longest round trip to the named members.
+    RoundTrip { token: u64, microseconds: u32 },
+}

@@ -1,0 +1,178 @@
+//! Writes copies at checkpoints, and loads them and replays the write-ahead log at start.
+
+use crate::StateMachine;
+use crate::copy::{ShardCopy, get_shard_keys};
+use crate::log::{Batch, LogHistory};
+use crate::replica::Replica;
+use crate::replica_table::{ReplicaTable, get_replica_key};
+use bytes::Bytes;
+use listcast_directory::{LogPosition, ShardId};
+use listcast_storage::{KeyRange, LogItem, Partition, StateItem, Storage, StorageError};
+use listcast_wire::{decode, encode};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The committed log of each shard that a restart keeps for followers.
+const REPLAYED_TAIL_BYTES: u64 = 256 << 10;
+
+/// The first record of a copy. Without it, the other records and the rows are discarded at the next start.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    shard: ShardId,
+    history: LogHistory,
+    commit_index: u64,
+    stable_index: u64,
+    is_damaged: bool,
+    state_header: Bytes,
+}
+
+fn get_header_key(shard: ShardId) -> Vec<u8> {
+    [&get_replica_key(shard).to_be_bytes()[..], &[0]].concat()
+}
+
+/// Encodes a record of the write-ahead log.
+pub(crate) fn encode_log_record(shard: ShardId, commit_index: u64, batch: &Batch) -> Bytes {
+    encode(&(shard, commit_index, batch))
+}
+
+impl<M: StateMachine> Partition for ShardCopy<M> {
+    fn get_keys(&self) -> KeyRange {
+        get_shard_keys(self.shard)
+    }
+
+    fn get_applied_index(&self) -> u64 {
+        if self.is_damaged { self.commit_index } else { self.get_last_index() }
+    }
+
+    fn get_committed_index(&self) -> u64 {
+        self.commit_index
+    }
+
+    fn get_dirty_count(&self) -> usize {
+        self.state.get_dirty_count()
+    }
+
+    fn stage_change(&mut self, storage: &mut dyn Storage) -> bool {
+        let Some(key) = self.state.pop_dirty_record(storage) else { return false };
+        storage.put_state(&key, &self.state.encode_record(&key));
+        if let Some(staged_keys) = &mut self.staged_keys {
+            staged_keys.push(key);
+        }
+        true
+    }
+
+    fn stage_header(&mut self, storage: &mut dyn Storage) {
+        self.seal_batch(storage);
+        self.mark_staged();
+        if std::mem::take(&mut self.is_header_dirty) {
+            let Self { shard, commit_index, stable_index, is_damaged, .. } = *self;
+            let (history, state_header) = (self.log.history.clone(), self.state.encode_header());
+            let header = Header { shard, history, commit_index, stable_index, is_damaged, state_header };
+            storage.put_state(&get_header_key(shard), &encode(&header));
+        }
+    }
+
+    fn mark_all_dirty(&mut self) {
+        self.is_header_dirty = true;
+        self.state.mark_all_dirty();
+    }
+
+    fn is_row_live(&self, key: &[u8], index: u64) -> bool {
+        self.is_damaged || self.state.is_row_live(key, index)
+    }
+}
+
+/// Stages a copy that was converted from another format, with `state` at `position`. The caller puts its rows, and
+/// starts a checkpoint. The rows and entries up to `commit_index` must be committed.
+pub fn import_copy<M: StateMachine>(
+    storage: &mut dyn Storage,
+    shard: ShardId,
+    state: M,
+    position: LogPosition,
+    commit_index: u64,
+) {
+    let mut history = LogHistory::default();
+    history.advance_to(position);
+    let mut copy = ShardCopy::new(shard, state, history);
+    (copy.commit_index, copy.stable_index) = (commit_index, commit_index);
+    copy.mark_all_dirty();
+    while copy.stage_change(storage) {}
+    copy.stage_header(storage);
+}
+
+/// Stages the deletion of the records, rows and holes of `keys`.
+pub(crate) fn delete_keys(storage: &mut dyn Storage, keys: KeyRange) {
+    storage.delete_state(keys.clone());
+    storage.discard_rows(keys.into());
+}
+
+/// Loads the copies of the last checkpoint and replays the log.
+pub(crate) fn load_replicas<M: StateMachine>(storage: &mut dyn Storage) -> Result<ReplicaTable<M>, StorageError> {
+    let mut table = ReplicaTable::default();
+    for copy in load_copies(storage)? {
+        table.insert_replica(Replica::new(copy.shard, Some(copy)));
+    }
+    // The shards with a record after the last lost one, which shows that none of theirs was lost.
+    let mut continued_shards: Option<BTreeSet<ShardId>> = None;
+    storage.replay_log(&mut |storage, item| {
+        let record = if let LogItem::Record(bytes) = item { decode::<(ShardId, u64, Batch)>(bytes).ok() } else { None };
+        let Some((shard, commit_index, batch)) = record else {
+            continued_shards = Some(BTreeSet::new());
+            return;
+        };
+        table.split_down_to(shard);
+        // Any other record follows a snapshot whose checkpoint did not complete.
+        if let Some(copy) = table.find_by_shard(shard).and_then(|replica| replica.copy.as_mut())
+            && copy.get_intact_position() == Some(batch.previous)
+        {
+            copy.apply_batch(storage, batch);
+            copy.advance_commit(commit_index);
+            copy.trim_log(0, REPLAYED_TAIL_BYTES);
+            continued_shards.iter_mut().for_each(|shards| _ = shards.insert(shard));
+        }
+    })?;
+    for copy in table.iter_copies_mut() {
+        copy.is_damaged |= continued_shards.as_ref().is_some_and(|shards| !shards.contains(&copy.shard));
+        if copy.is_damaged {
+            tracing::error!(shard = %copy.shard, "the copy is damaged, and waits for a snapshot");
+        }
+        copy.reset_durability(0);
+    }
+    Ok(table)
+}
+
+fn load_copies<M: StateMachine>(storage: &mut dyn Storage) -> Result<Vec<ShardCopy<M>>, StorageError> {
+    let mut loaded: Vec<(Header, M, KeyRange)> = Vec::new();
+    let (mut lost_ranges, mut has_orphan) = (Vec::new(), false);
+    storage.load_state(&mut |item| match item {
+        StateItem::Lost(keys) => lost_ranges.push(keys),
+        StateItem::Record(key, value) => match loaded.last_mut().filter(|(.., keys)| keys.contains(key)) {
+            Some((header, state, _)) => header.is_damaged |= state.restore_record(key, value).is_err(),
+            None => match decode::<Header>(value) {
+                Ok(header @ Header { shard, .. }) if key == get_header_key(shard) && header.history.is_valid() => {
+                    loaded.push((header, M::new(shard), get_shard_keys(shard)));
+                }
+                _ => has_orphan = true,
+            },
+        },
+    })?;
+    // An out-of-date header could describe rows that were discarded since.
+    loaded.retain(|(header, ..)| !lost_ranges.iter().any(|lost| lost.contains(&get_header_key(header.shard))));
+    if has_orphan || !lost_ranges.is_empty() {
+        let starts = [KeyRange::all().start].into_iter().chain(loaded.iter().map(|(.., keys)| keys.end.clone()));
+        let ends = loaded.iter().map(|(.., keys)| keys.start.clone()).chain([KeyRange::all().end]);
+        for (start, end) in starts.zip(ends).filter(|(start, end)| start < end) {
+            delete_keys(storage, KeyRange { start, end });
+        }
+    }
+    let create_copy = |(header, mut state, keys): (Header, M, KeyRange)| {
+        let is_restored = state.restore_header(&header.state_header).is_ok();
+        let mut copy = ShardCopy::new(header.shard, state, header.history);
+        copy.is_damaged = header.is_damaged || !is_restored || lost_ranges.iter().any(|lost| lost.overlaps(&keys));
+        copy.advance_commit(header.commit_index);
+        copy.stable_index = header.stable_index.min(copy.commit_index);
+        copy.mark_staged();
+        copy
+    };
+    Ok(loaded.into_iter().map(create_copy).collect())
+}

@@ -1,0 +1,116 @@
+//! Appends entries, and decides when they are released to the followers. See `journal/replication.md`.
+
+use super::Primary;
+use crate::StateMachine;
+use crate::copy::{BatchWriter, ShardCopy};
+use listcast_directory::Assignment;
+use listcast_storage::Storage;
+use listcast_wire::Time;
+use std::time::Duration;
+
+/// A batch waits this long at most for the commit of the previous one. So an idle shard adds no wait, and a busy one
+/// shares each datagram and sync among the entries of one commit latency.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(super) struct Batcher {
+    /// The entries up to this index may be sent to followers.
+    pub released_index: u64,
+    pub release_time: Time,
+    pub is_release_committed: bool,
+    /// When the later entries should be released.
+    deadline: Option<Time>,
+}
+
+impl Batcher {
+    pub fn request_release(&mut self, deadline: Time) {
+        self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+    }
+
+    pub fn get_release_time(&self) -> Option<Time> {
+        let deadline = self.deadline?;
+        Some(if self.is_release_committed { deadline } else { deadline.max(self.release_time + MAX_BATCH_INTERVAL) })
+    }
+
+    pub fn record_release(&mut self, now: Time, released_index: u64) {
+        *self = Self { released_index, release_time: now, is_release_committed: false, deadline: None };
+    }
+}
+
+/// A serving primary's access to its log. The caller applies each entry that it appends to the state.
+pub struct LogHandle<'a> {
+    writer: BatchWriter<'a>,
+    batcher: &'a mut Batcher,
+    assignment: &'a Assignment,
+}
+
+impl Primary {
+    pub(crate) fn open_log<'a, M: StateMachine>(
+        &'a mut self,
+        copy: &'a mut ShardCopy<M>,
+    ) -> (LogHandle<'a>, &'a mut M) {
+        let (writer, state) = copy.split_writer(self.assignment.epoch);
+        (LogHandle { writer, batcher: &mut self.batcher, assignment: &self.assignment }, state)
+    }
+}
+
+impl LogHandle<'_> {
+    /// Returns the index of the last entry.
+    pub fn get_last_index(&self) -> u64 {
+        self.writer.get_last_index()
+    }
+
+    /// Returns the index of the last committed entry.
+    pub fn get_commit_index(&self) -> u64 {
+        self.writer.commit_index
+    }
+
+    /// Returns the size of the entries that are not committed.
+    pub fn get_uncommitted_bytes(&self) -> u64 {
+        self.writer.get_uncommitted_bytes()
+    }
+
+    /// Returns the controllers' record of the shard.
+    pub fn get_assignment(&self) -> &Assignment {
+        self.assignment
+    }
+
+    /// Appends `entry`, whose replication should start by `deadline`, and returns its index.
+    pub fn append_entry(&mut self, storage: &mut dyn Storage, entry: &[u8], deadline: Time) -> u64 {
+        self.writer.append_entry(storage, entry);
+        self.batcher.request_release(deadline);
+        self.get_last_index()
+    }
+
+    /// Ensures that the last entry commits only if this process is still the primary at `now`.
+    pub fn append_barrier(&mut self, storage: &mut dyn Storage, now: Time) {
+        // No follower can acknowledge an entry before it is released, so an unreleased one serves as well.
+        if self.get_last_index() == self.batcher.released_index {
+            self.append_entry(storage, &[], now);
+        }
+    }
+
+    /// Brings the deadline of all entries forward to `now`.
+    pub fn request_commit(&mut self, now: Time) {
+        if self.get_last_index() > self.batcher.released_index {
+            self.batcher.request_release(now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_waits_for_the_previous_commit_but_no_longer_than_the_interval() {
+        let (mut batcher, now) = (Batcher::default(), Time::default() + Duration::from_secs(1));
+        batcher.record_release(now, 1);
+        assert_eq!(batcher.get_release_time(), None);
+        batcher.request_release(now + Duration::from_secs(1));
+        batcher.request_release(now);
+        assert_eq!(batcher.get_release_time(), Some(now + MAX_BATCH_INTERVAL));
+        batcher.is_release_committed = true;
+        assert_eq!(batcher.get_release_time(), Some(now));
+    }
+}

@@ -1,0 +1,360 @@
+//! The primary's view of one backup or learner: what it has, what to send it next, and whether it has stalled.
+
+use crate::StateMachine;
+use crate::copy::ShardCopy;
+use crate::environment::Environment;
+use crate::log::{Batch, Log};
+use crate::message::{Ack, Body, IntactLog, RequiredSpace, ToBackup, ToPrimary};
+use crate::snapshot::SnapshotSender;
+use bytes::Bytes;
+use listcast_directory::{Assignment, Context, Epoch, LogPosition, ShardId};
+use listcast_wire::{Backoff, Endpoint, Lane, PeerIndex, RoundTripEstimator, Time};
+use rustc_hash::FxBuildHasher;
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+const MAX_APPEND_BYTES: u64 = 32 << 10;
+/// With more in flight, appends need the congestion control of an acknowledged lane.
+const MAX_UNACKNOWLEDGED_LANE_BYTES: u64 = 48 << 10;
+const MAX_IN_FLIGHT_BYTES: u64 = 1 << 20;
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A replica without progress for this long leaves the configuration.
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Stalling also takes this many unanswered retries, so that a pause of the primary stalls nobody.
+const STALL_RETRY_COUNT: u32 = 3;
+/// The interval at which a follower that has holes or no space is asked again.
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+enum Mode {
+    Probing,
+    /// The answer to the probe, until the primary acts on it.
+    Probed(Option<IntactLog>),
+    /// It has no space for a copy, and is probed again at this time.
+    Full(Time),
+    Snapshot(Box<SnapshotSender>),
+    Streaming,
+}
+
+pub(super) struct Follower {
+    pub endpoint: Endpoint,
+    shard: ShardId,
+    epoch: Epoch,
+    pub round: u64,
+    mode: Mode,
+    sent_index: u64,
+    received_index: u64,
+    pub durable_index: u64,
+    /// The batches after `resent_index` and up to `missing_index` must be sent again.
+    resent_index: u64,
+    missing_index: u64,
+    /// The last index that was sent without acknowledgments of the transport.
+    recoverable_index: u64,
+    pub is_complete: bool,
+    /// When it is next told the holders, while it has holes.
+    holders_deadline: Option<Time>,
+    /// Since when an answer has been outstanding without progress.
+    pub waiting_since: Option<Time>,
+    retry_deadline: Time,
+    backoff: Backoff,
+    /// The last index and the time of the append whose latency is being measured.
+    timed_append: Option<(u64, Time)>,
+    /// The time from an append to its durable ack.
+    pub latency: RoundTripEstimator,
+    pub is_stalled: bool,
+}
+
+/// Returns the batches of one append after `index` and up to `through`, and advances `index` past them.
+fn take_batches(log: &Log, index: &mut u64, through: u64) -> Option<(Batch, Vec<Batch>)> {
+    let mut batches = (*index < through).then(|| log.iter_batches(*index))?;
+    let (first_batch, last_index) = batches.next()?;
+    let (mut later_batches, mut total_bytes) = (Vec::new(), first_batch.get_size());
+    *index = last_index;
+    for (batch, last_index) in batches {
+        total_bytes += batch.get_size();
+        if last_index > through || total_bytes > MAX_APPEND_BYTES {
+            break;
+        }
+        later_batches.push(batch.clone());
+        *index = last_index;
+    }
+    Some((first_batch.clone(), later_batches))
+}
+
+impl Follower {
+    pub fn new(context: &Context, assignment: &Assignment, endpoint: Endpoint, round: u64) -> Self {
+        Self {
+            endpoint,
+            shard: assignment.shard,
+            epoch: assignment.epoch,
+            round,
+            mode: Mode::Probing,
+            sent_index: 0,
+            received_index: 0,
+            durable_index: 0,
+            resent_index: 0,
+            missing_index: 0,
+            recoverable_index: 0,
+            is_complete: false,
+            holders_deadline: None,
+            waiting_since: Some(context.now),
+            retry_deadline: context.now,
+            backoff: Backoff::default(),
+            timed_append: None,
+            latency: RoundTripEstimator::new(context.get_round_trip(endpoint).smoothed_time()),
+            is_stalled: false,
+        }
+    }
+
+    /// Returns what decides whether this follower belongs into the configuration.
+    pub fn get_fitness(&self) -> (bool, bool, bool) {
+        (self.is_stalled, self.durable_index > 0, self.is_complete)
+    }
+
+    /// Returns the answer to the probe, once it has come.
+    pub fn get_probed_log(&self) -> Option<Option<&IntactLog>> {
+        if let Mode::Probed(log) = &self.mode { Some(log.as_ref()) } else { None }
+    }
+
+    /// Returns whether it has answered the probe without a log.
+    pub fn is_empty(&self) -> bool {
+        matches!(self.mode, Mode::Probed(None))
+    }
+
+    pub fn is_full(&self) -> bool {
+        matches!(self.mode, Mode::Full(_))
+    }
+
+    /// Returns whether a snapshot for this follower is on its way to its disk.
+    pub fn is_installing(&self) -> bool {
+        matches!(self.mode, Mode::Snapshot(_) | Mode::Streaming) && self.durable_index == 0
+    }
+
+    pub fn get_snapshot_mut(&mut self) -> Option<&mut SnapshotSender> {
+        if let Mode::Snapshot(snapshot) = &mut self.mode { Some(snapshot) } else { None }
+    }
+
+    /// Returns the index after which this follower may need the log.
+    pub fn get_needed_index(&self) -> u64 {
+        match &self.mode {
+            Mode::Probing | Mode::Probed(Some(_)) => 0,
+            Mode::Probed(None) | Mode::Full(_) => u64::MAX,
+            Mode::Snapshot(snapshot) => snapshot.index.unwrap_or(u64::MAX),
+            Mode::Streaming => self.received_index,
+        }
+    }
+
+    pub fn get_waiting_time(&self, now: Time) -> Duration {
+        self.waiting_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn handle_message(&mut self, now: Time, message: ToPrimary) {
+        match (message, &mut self.mode) {
+            (ToPrimary::Ack(ack), Mode::Streaming) => self.handle_ack(now, ack),
+            (ToPrimary::Log(log), _) => {
+                self.durable_index = self.durable_index.min(log.as_ref().map_or(0, |log| log.position.index));
+                (self.mode, self.waiting_since, self.holders_deadline) = (Mode::Probed(log), None, None);
+            }
+            (ToPrimary::SnapshotAck { part_count, digests, has_more_digests }, Mode::Snapshot(snapshot)) => {
+                let is_progress = snapshot.handle_ack(part_count, digests, has_more_digests);
+                if let Some(index) = snapshot.index.filter(|_| snapshot.is_installed()) {
+                    self.is_stalled = false;
+                    self.enter_mode(now, Mode::Streaming, index);
+                } else if is_progress {
+                    self.record_progress(now);
+                }
+            }
+            (ToPrimary::NoSpace, Mode::Snapshot(_)) => {
+                (self.mode, self.waiting_since, self.is_stalled) = (Mode::Full(now + POLL_INTERVAL), None, true);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_ack(&mut self, now: Time, ack: Ack) {
+        let received_index = ack.received_index.min(self.sent_index);
+        let durable_index = ack.durable_index.min(received_index);
+        if received_index < self.received_index || durable_index < self.durable_index {
+            return;
+        }
+        // The first ack of a snapshot waits for a checkpoint.
+        if let Some((_, sent_time)) = self.timed_append.take_if(|(index, _)| *index <= durable_index)
+            && self.durable_index > 0
+        {
+            self.latency.add_sample(now - sent_time);
+        }
+        // A replica whose disk hangs still receives, so receiving is no progress.
+        if durable_index > self.durable_index {
+            self.record_progress(now);
+        }
+        (self.received_index, self.durable_index) = (received_index, durable_index);
+        self.missing_index = self.missing_index.max(ack.missing_index.min(self.sent_index));
+        self.is_complete = ack.is_complete;
+        self.holders_deadline = (!ack.is_complete).then(|| self.holders_deadline.unwrap_or(now));
+    }
+
+    fn record_progress(&mut self, now: Time) {
+        (self.waiting_since, self.is_stalled) = (Some(now), false);
+        self.backoff.reset();
+        self.retry_deadline = now + self.get_retry_timeout();
+    }
+
+    /// A sync varies more than a round trip, and a needless retry costs an acknowledged frame each way. Snapshot parts
+    /// are acknowledged by the transport and queue behind each other, so they are repeated late.
+    pub fn get_retry_timeout(&self) -> Duration {
+        let min_timeout = if matches!(self.mode, Mode::Snapshot(_)) { 2 * MAX_RETRY_DELAY } else { Duration::ZERO };
+        min_timeout.max(2 * self.latency.get_timeout())
+    }
+
+    /// Returns whether the retry timer has fired, and sets it again.
+    fn poll_retry(&mut self, now: Time) -> bool {
+        let is_due = self.waiting_since.is_some() && now >= self.retry_deadline;
+        if is_due {
+            self.is_stalled |=
+                self.backoff.attempt_count() >= STALL_RETRY_COUNT && self.get_waiting_time(now) >= STALL_TIMEOUT;
+            self.retry_deadline = now + self.backoff.next_delay(self.get_retry_timeout(), MAX_RETRY_DELAY);
+        }
+        is_due
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let poll_time = if let Mode::Full(time) = self.mode { Some(time) } else { self.holders_deadline };
+        self.waiting_since.map(|_| self.retry_deadline).into_iter().chain(poll_time).min()
+    }
+
+    /// Enters `mode` with a log that ends at `index`. The first message is sent as a retry, so it is reliable.
+    fn enter_mode(&mut self, now: Time, mode: Mode, index: u64) {
+        (self.mode, self.sent_index, self.received_index, self.missing_index) = (mode, index, index, 0);
+        (self.waiting_since, self.retry_deadline) = (Some(now), now);
+        (self.timed_append, self.holders_deadline) = (None, None);
+        self.backoff.reset();
+    }
+
+    /// Starts a new round if the follower's log has become known, or if it can no longer be served in this one. A
+    /// follower without a log waits unless there is a `required_space`.
+    pub fn advance_mode<M: StateMachine>(
+        &mut self,
+        environment: &mut Environment,
+        copy: &mut ShardCopy<M>,
+        round_count: &mut u64,
+        required_space: Option<RequiredSpace>,
+    ) {
+        let (now, is_trimmed) = (environment.context.now, |index| copy.log.get_position(index).is_none());
+        match &self.mode {
+            Mode::Streaming if is_trimmed(self.received_index) => self.enter_mode(now, Mode::Probing, 0),
+            Mode::Snapshot(snapshot) if snapshot.index.is_some_and(is_trimmed) => {
+                self.enter_mode(now, Mode::Probing, 0)
+            }
+            Mode::Full(time) if *time <= now => self.enter_mode(now, Mode::Probing, 0),
+            &Mode::Probed(Some(IntactLog { position, .. }))
+                if copy.log.get_position(position.index) == Some(position) =>
+            {
+                self.enter_mode(now, Mode::Streaming, position.index);
+            }
+            Mode::Probed(log) if log.is_some() || required_space.is_some() => {
+                environment.host.statistics.sent_snapshot_count += 1;
+                let seed = FxBuildHasher.hash_one((environment.context.local_id, now.0, *round_count));
+                let snapshot = SnapshotSender::new(copy, seed, required_space.unwrap_or_default());
+                self.enter_mode(now, Mode::Snapshot(Box::new(snapshot)), 0);
+                (self.durable_index, self.is_complete) = (0, false);
+            }
+            _ => return,
+        }
+        *round_count += 1;
+        self.round = *round_count;
+    }
+
+    /// Repeats the probe until it is answered.
+    pub fn send_probe(&mut self, environment: &mut Environment, position: Option<LogPosition>) {
+        if matches!(self.mode, Mode::Probing) && self.poll_retry(environment.context.now) {
+            self.send_message(environment, Lane::Control, ToBackup::Probe(position));
+        }
+    }
+
+    /// Sends the parts that the window allows, and after a timeout the unacknowledged ones again.
+    pub fn send_snapshot<M: StateMachine>(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>) {
+        let is_retry = matches!(self.mode, Mode::Snapshot(_)) && self.poll_retry(environment.context.now);
+        let max_repeated_count = if self.is_stalled { 1 } else { usize::MAX };
+        let Some(snapshot) = self.get_snapshot_mut() else { return };
+        let unacked_parts = (snapshot.acked_count..).zip(snapshot.unacked_parts.iter().cloned());
+        let mut parts: Vec<_> = unacked_parts.take(if is_retry { max_repeated_count } else { 0 }).collect();
+        parts.extend(std::iter::from_fn(|| snapshot.poll_part(environment.storage, copy)));
+        for (number, part) in parts {
+            self.send_message(environment, Lane::Bulk, ToBackup::Snapshot { number, part });
+        }
+    }
+
+    /// Sends the lost batches, and those up to `released_index` that the window allows.
+    pub fn send_log<M>(
+        &mut self,
+        environment: &mut Environment,
+        copy: &ShardCopy<M>,
+        released_index: u64,
+        trim_index: u64,
+    ) {
+        let (now, log, commit_index) = (environment.context.now, &copy.log, copy.commit_index);
+        if !matches!(self.mode, Mode::Streaming) {
+            return;
+        } else if self.durable_index >= released_index.max(self.sent_index) {
+            (self.waiting_since, self.is_stalled) = (None, false);
+            return;
+        } else if self.waiting_since.is_none() {
+            self.record_progress(now);
+        }
+        let create_append = |batch, later_batches| ToBackup::Append { batch, later_batches, commit_index, trim_index };
+        let is_retry = self.poll_retry(now);
+        if is_retry {
+            // A batch is likelier to be lost than its ack. What the transport repeats is lost only if it gives up.
+            self.missing_index = self.recoverable_index.min(self.sent_index).min(self.received_index + 1);
+            if self.get_waiting_time(now) >= MAX_RETRY_DELAY {
+                (self.resent_index, self.missing_index) = (0, 0);
+            }
+        }
+        self.resent_index = self.resent_index.max(self.received_index);
+        while let Some((batch, later_batches)) = take_batches(log, &mut self.resent_index, self.missing_index) {
+            self.send_message(environment, Lane::Data, create_append(batch, later_batches));
+        }
+        while log.get_bytes_between(self.get_window_start(), self.sent_index) < MAX_IN_FLIGHT_BYTES
+            && let Some((batch, later_batches)) = take_batches(log, &mut self.sent_index, released_index)
+        {
+            self.timed_append.get_or_insert((self.sent_index, now));
+            let is_recoverable = !is_retry
+                && log.get_bytes_between(self.received_index, self.sent_index) <= MAX_UNACKNOWLEDGED_LANE_BYTES;
+            if is_recoverable {
+                self.recoverable_index = self.sent_index;
+            }
+            let lane = if is_recoverable { Lane::Recoverable } else { Lane::Data };
+            self.send_message(environment, lane, create_append(batch, later_batches));
+        }
+        if is_retry && let Some(previous) = log.get_position(self.sent_index) {
+            let batch = Batch { previous, epoch: self.epoch, entries: Bytes::new() };
+            self.send_message(environment, Lane::Data, create_append(batch, Vec::new()));
+        }
+    }
+
+    /// While a snapshot's checkpoint runs, nothing is durable, and the follower must still keep up with the log.
+    fn get_window_start(&self) -> u64 {
+        if self.durable_index == 0 { self.received_index } else { self.durable_index }
+    }
+
+    pub fn needs_holders(&self, now: Time) -> bool {
+        self.holders_deadline.is_some_and(|deadline| deadline <= now)
+    }
+
+    pub fn send_holders(&mut self, environment: &mut Environment, holders: &[PeerIndex]) {
+        if self.needs_holders(environment.context.now) {
+            self.holders_deadline = Some(environment.context.now + POLL_INTERVAL);
+            self.send_message(environment, Lane::Data, ToBackup::Holders(holders.to_vec()));
+        }
+    }
+
+    pub fn send_commit(&self, environment: &mut Environment, commit_index: u64, trim_index: u64) {
+        if matches!(self.mode, Mode::Streaming) {
+            self.send_message(environment, Lane::Data, ToBackup::Commit { commit_index, trim_index });
+        }
+    }
+
+    pub fn send_message(&self, environment: &mut Environment, lane: Lane, message: ToBackup) {
+        let body = Body::ToBackup { epoch: self.epoch, round: self.round, message };
+        environment.send_message(self.endpoint, lane, self.shard, body);
+    }
+}

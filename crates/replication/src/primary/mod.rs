@@ -1,0 +1,212 @@
+//! The primary of one shard in one epoch.
+
+mod batching;
+mod follower;
+mod latency;
+mod reconfiguration;
+mod recovery;
+mod replication;
+mod spares;
+
+pub use batching::LogHandle;
+
+use crate::copy::ShardCopy;
+use crate::environment::Environment;
+use crate::message::ToPrimary;
+use crate::{Event, StateMachine};
+use follower::Follower;
+use listcast_directory::{Assignment, Configuration, DirectoryUpdate, ShardReport};
+use listcast_storage::{ReadId, ReadResult};
+use listcast_wire::{Endpoint, PeerIndex, Time};
+use std::time::Duration;
+
+/// The interval at which an unanswered report to the controllers is repeated.
+const REPORT_INTERVAL: Duration = Duration::from_millis(300);
+
+/// A primary that has stopped taking calls, so that another can take over.
+struct Resignation {
+    successor: Option<Endpoint>,
+    /// When to resign even if the successor lacks entries.
+    deadline: Time,
+}
+
+pub(crate) struct Primary {
+    assignment: Assignment,
+    /// When the appointment arrived or, later, when the log was adopted or the last configuration was activated.
+    phase_start: Time,
+    /// The index of this epoch's first entry, or `None` while recovery reads the replicas.
+    start_index: Option<u64>,
+    followers: Vec<Follower>,
+    round_count: u64,
+    batcher: batching::Batcher,
+    spares: spares::Spares,
+    latency_check: latency::LatencyCheck,
+    local_durable_index: u64,
+    /// Since when the local disk has made no progress with released entries.
+    local_waiting_since: Option<Time>,
+    is_local_complete: bool,
+    /// The size of the shard, once it was needed for the newest follower without a copy.
+    stored_bytes: Option<u64>,
+    /// A configuration that the controllers may have activated. Commits need its quorum too.
+    proposal: Option<Configuration>,
+    resignation: Option<Resignation>,
+    /// Whether the configuration is the target and complete, so that there is nothing to reconfigure.
+    is_settled: bool,
+    /// The stalled followers that were replaced since the configuration was last settled.
+    replacement_count: u32,
+    /// When recovery or reconfiguration must be evaluated again.
+    review_deadline: Option<Time>,
+    /// When the next repetition of a report is allowed.
+    next_report_time: Time,
+}
+
+impl Primary {
+    pub fn new(environment: &mut Environment, assignment: Assignment) -> Self {
+        let mut primary = Self {
+            assignment,
+            phase_start: environment.context.now,
+            start_index: None,
+            followers: Vec::new(),
+            round_count: 0,
+            batcher: batching::Batcher::default(),
+            spares: spares::Spares::default(),
+            latency_check: latency::LatencyCheck::default(),
+            local_durable_index: 0,
+            local_waiting_since: None,
+            is_local_complete: false,
+            stored_bytes: None,
+            proposal: None,
+            resignation: None,
+            is_settled: false,
+            replacement_count: 0,
+            review_deadline: None,
+            next_report_time: environment.context.now,
+        };
+        primary.update_followers(environment);
+        primary
+    }
+
+    fn is_activated(&self) -> bool {
+        self.start_index.is_some() && self.assignment.is_activated()
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.is_activated() && self.resignation.is_none()
+    }
+
+    /// Returns whether no replica is joining, leaving or taking over.
+    fn is_steady(&self) -> bool {
+        self.is_settled && self.resignation.is_none()
+    }
+
+    fn find_follower(&self, endpoint: Endpoint) -> Option<&Follower> {
+        self.followers.iter().find(|follower| follower.endpoint == endpoint)
+    }
+
+    /// Returns the peers that may have rows: the complete members, the other members, then the former ones.
+    pub fn list_holders(&self) -> Vec<PeerIndex> {
+        let Some(active) = &self.assignment.active else { return Vec::new() };
+        let others = active.incomplete_members.iter().chain(&active.former_members).copied();
+        active.iter_complete_members().chain(others).map(|holder| holder.index).collect()
+    }
+
+    /// Returns the time within which every live follower normally answers, and at least `min_timeout`.
+    fn get_answer_timeout(&self, min_timeout: Duration) -> Duration {
+        let timeouts = self.followers.iter().map(|follower| 2 * follower.latency.get_timeout());
+        timeouts.fold(min_timeout, Duration::max).min(Duration::from_secs(1))
+    }
+
+    /// Handles a newer record of this primary's own epoch.
+    pub fn handle_assignment(&mut self, environment: &mut Environment, assignment: Assignment) {
+        if assignment.revision <= self.assignment.revision {
+            return;
+        }
+        if assignment.activation_count != self.assignment.activation_count {
+            self.proposal = None;
+            (self.next_report_time, self.phase_start) = (environment.context.now, environment.context.now);
+            environment.host.statistics.activation_count += 1;
+        }
+        let (was_activated, holders) = (self.is_activated(), self.list_holders());
+        self.assignment = assignment;
+        self.update_followers(environment);
+        for holder in holders.into_iter().filter_map(|index| environment.context.directory.get_live_endpoint(index)) {
+            self.release_if_unneeded(environment, holder);
+        }
+        if !was_activated && self.is_activated() {
+            tracing::debug!(assignment = ?self.assignment, "serving");
+            environment.host.events.push_back(Event::Activated(self.assignment.shard));
+        }
+    }
+
+    pub fn handle_directory_update(&mut self, environment: &mut Environment, update: &DirectoryUpdate) {
+        self.update_followers(environment);
+        let (shard, context) = (self.assignment.shard, environment.context);
+        if (update.is_reset || update.shards.contains(&shard))
+            && context.directory.get_primary(shard) != Some(context.local)
+        {
+            environment.send_report(ShardReport::Query { shards: vec![shard] });
+        }
+    }
+
+    /// Handles a message of this epoch from a backup.
+    pub fn handle_message(&mut self, environment: &mut Environment, from: Endpoint, round: u64, message: ToPrimary) {
+        let is_sender = |follower: &&mut Follower| follower.endpoint == from && follower.round == round;
+        let Some(follower) = self.followers.iter_mut().find(is_sender) else { return };
+        match message {
+            ToPrimary::RoundTrip { token, microseconds } => {
+                return self.handle_round_trip(environment, token, microseconds);
+            }
+            ToPrimary::Log(_) => self.stored_bytes = None,
+            _ => {}
+        }
+        let fitness = follower.get_fitness();
+        follower.handle_message(environment.context.now, message);
+        self.is_settled &= fitness == follower.get_fitness();
+    }
+
+    /// Returns `result` unless a snapshot has waited for it.
+    pub fn handle_read(&mut self, read_id: ReadId, result: ReadResult) -> Option<ReadResult> {
+        let mut snapshots = self.followers.iter_mut().filter_map(Follower::get_snapshot_mut);
+        let Some(snapshot) = snapshots.find(|snapshot| snapshot.is_reading(read_id)) else { return Some(result) };
+        snapshot.handle_read(result);
+        None
+    }
+
+    /// Does all work that is due. Returns whether more waits for the disk.
+    pub fn flush<M: StateMachine>(&mut self, environment: &mut Environment, copy: &mut Option<ShardCopy<M>>) -> bool {
+        self.review_deadline = None;
+        if self.start_index.is_none() && self.resignation.is_none() {
+            self.recover_log(environment, copy);
+        }
+        let mut is_waiting = false;
+        if let Some(copy) = copy.as_mut().filter(|_| self.start_index.is_some()) {
+            self.replicate_entries(environment, copy);
+            self.advance_reconfiguration(environment, copy);
+            self.check_latency(environment);
+            is_waiting =
+                self.local_waiting_since.is_some() || copy.staged_keys.is_some() || copy.is_completing(environment);
+        } else if self.resignation.is_some() {
+            self.followers.clear();
+        }
+        self.continue_resignation(environment);
+        is_waiting
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let timeouts = [self.batcher.get_release_time(), self.get_spare_release_time(), self.review_deadline];
+        timeouts.into_iter().chain(self.followers.iter().map(Follower::poll_timeout)).flatten().min()
+    }
+
+    /// Sends `report` unless one was sent within `interval`, and schedules the evaluation that would repeat it.
+    fn repeat_report(&mut self, environment: &mut Environment, interval: Duration, report: ShardReport) {
+        if environment.context.now >= self.next_report_time {
+            self.next_report_time = environment.context.now + interval;
+            environment.send_report(report);
+        }
+        self.schedule_review(self.next_report_time);
+    }
+
+    fn schedule_review(&mut self, deadline: Time) {
+        self.review_deadline = Some(self.review_deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+    }
+}

@@ -1,0 +1,242 @@
+//! Moves the configuration toward the controllers' target without stalling commits, and hands the role over.
+
+use super::follower::{Follower, STALL_TIMEOUT};
+use super::{Primary, REPORT_INTERVAL, Resignation};
+use crate::StateMachine;
+use crate::copy::ShardCopy;
+use crate::environment::Environment;
+use crate::message::{Body, ToBackup};
+use listcast_directory::{Assignment, Configuration, Context, LogPosition, ShardReport};
+use listcast_wire::{Endpoint, Lane};
+use std::time::Duration;
+
+/// The first configuration of an epoch waits at least this long for live members that are almost ready, and a resigning
+/// primary for its log to reach the successor.
+const MIN_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
+/// A learner joins once it is within this distance of the end of the log.
+const MAX_JOIN_LAG_BYTES: u64 = 256 << 10;
+/// A target without progress for this long is reported, so that the controllers replace it.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Each such replacement quadruples the timeout, this many times at most. If every candidate is slow, as on overloaded
+/// machines, each would otherwise be replaced before its snapshot is durable.
+const MAX_REPLACEMENT_BACKOFF_COUNT: u32 = 2;
+const SLOW_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+
+impl Primary {
+    fn iter_named_replicas(&self) -> impl Iterator<Item = Endpoint> {
+        let proposed = self.proposal.iter().flat_map(|proposal| &proposal.members);
+        self.assignment.target.iter().chain(self.assignment.get_members()).chain(proposed).copied()
+    }
+
+    /// Makes the followers the processes that need the log. Until activation, that includes the restarted members.
+    /// Recovery also probes the former members, whose logs an operator may have to fall back on.
+    pub(super) fn update_followers(&mut self, environment: &mut Environment) {
+        let context = environment.context;
+        let former_members = self.assignment.get_former_members().iter().filter(|_| self.start_index.is_none());
+        let find_process = |named: Endpoint| {
+            context.directory.get_live_endpoint(named.index).filter(|&live| live == named || !self.is_activated())
+        };
+        let named = self.iter_named_replicas().chain(former_members.copied());
+        let needed: Vec<_> =
+            named.filter(|named| named.index != context.local.index).filter_map(find_process).collect();
+        let removed: Vec<_> = self.followers.extract_if(.., |follower| !needed.contains(&follower.endpoint)).collect();
+        for follower in removed.iter().filter(|follower| context.directory.is_live(follower.endpoint)) {
+            self.release_if_unneeded(environment, follower.endpoint);
+            self.replacement_count =
+                (self.replacement_count + u32::from(follower.is_stalled)).min(MAX_REPLACEMENT_BACKOFF_COUNT);
+        }
+        for endpoint in needed {
+            if self.find_follower(endpoint).is_none() {
+                self.round_count += 1;
+                self.followers.push(Follower::new(context, &self.assignment, endpoint, self.round_count));
+            }
+        }
+        self.is_settled = false;
+    }
+
+    /// Lets `endpoint` delete its copy if the assignment does not name its peer.
+    pub fn release_if_unneeded(&mut self, environment: &mut Environment, endpoint: Endpoint) {
+        let mut named = self.iter_named_replicas().chain(self.assignment.get_former_members().iter().copied());
+        if self.is_activated() && named.all(|named| named.index != endpoint.index) {
+            drop(named);
+            self.round_count += 1;
+            let body =
+                Body::ToBackup { epoch: self.assignment.epoch, round: self.round_count, message: ToBackup::Release };
+            environment.send_message(endpoint, Lane::Control, self.assignment.shard, body);
+        }
+    }
+
+    /// Returns whether a stopping peer should wait for this primary to hand over.
+    pub fn can_hand_over(&self, environment: &Environment) -> bool {
+        self.start_index.is_some()
+            && self.followers.iter().any(|next| environment.is_up(next.endpoint) && !next.is_stalled)
+    }
+
+    pub(super) fn continue_resignation(&mut self, environment: &mut Environment) {
+        let Some(Resignation { successor, deadline }) = self.resignation else { return };
+        let successor_index = successor.and_then(|next| self.find_follower(next)).map(|next| next.durable_index);
+        let is_caught_up = self.batcher.is_release_committed && successor_index == Some(self.batcher.released_index);
+        if environment.context.now < deadline && !is_caught_up {
+            return self.schedule_review(deadline);
+        }
+        let report = ShardReport::Resign { shard: self.assignment.shard, epoch: self.assignment.epoch, successor };
+        self.repeat_report(environment, REPORT_INTERVAL, report);
+    }
+
+    pub(super) fn advance_reconfiguration<M: StateMachine>(
+        &mut self,
+        environment: &mut Environment,
+        copy: &mut ShardCopy<M>,
+    ) {
+        let context = environment.context;
+        let stall_deadline = self.local_waiting_since.map(|since| since + STALL_TIMEOUT);
+        if let Some(deadline) = stall_deadline.filter(|deadline| context.now < *deadline) {
+            self.schedule_review(deadline);
+        }
+        let must_leave = stall_deadline.is_some_and(|deadline| deadline <= context.now) || environment.host.is_stopping;
+        let is_complete = copy.is_complete(environment);
+        self.is_settled &= std::mem::replace(&mut self.is_local_complete, is_complete) == is_complete;
+        if self.resignation.is_some() || (self.is_settled && !must_leave) {
+            return;
+        }
+        let ready = self.list_ready_followers(copy);
+        // While the whole cluster stops, the configuration stays as large as it is.
+        let is_cluster_stopping = environment.host.is_stopping && self.assignment.target.is_empty();
+        if self.proposal.is_none() && !is_cluster_stopping {
+            self.propose_configuration(context, &ready, copy.commit_index);
+        }
+        let Assignment { shard, epoch, activation_count, .. } = self.assignment;
+        if let Some(configuration) = self.proposal.clone() {
+            let report = ShardReport::Activate { shard, epoch, activation_count, configuration };
+            self.repeat_report(environment, REPORT_INTERVAL, report);
+        } else if let Some(successor) = self.choose_successor(environment, &ready, must_leave) {
+            let deadline = context.now + self.get_answer_timeout(MIN_CATCH_UP_TIMEOUT);
+            self.resignation = Some(Resignation { successor: Some(successor), deadline });
+            self.next_report_time = context.now;
+            self.release_entries(environment, copy);
+            self.schedule_review(context.now);
+        } else if !self.is_activated() && self.followers.iter().any(|next| next.is_installing() && !next.is_stalled) {
+            if context.now - self.phase_start >= REPORT_INTERVAL {
+                self.repeat_report(environment, REPORT_INTERVAL, ShardReport::Copying { shard, epoch });
+            }
+        } else if let Some(report) = self.create_target_report(environment) {
+            self.repeat_report(environment, SLOW_REPORT_INTERVAL, report);
+        } else {
+            let members = self.assignment.get_members();
+            let is_settled = |next: &Follower| {
+                next.is_complete && members.contains(&next.endpoint) && ready.contains(&next.endpoint)
+            };
+            self.is_settled = self.is_activated()
+                && is_complete
+                && self.assignment.target.first() == Some(&context.local)
+                && self.followers.len() + 1 == members.len()
+                && self.assignment.get_incomplete_members().is_empty()
+                && self.followers.iter().all(is_settled);
+            if self.is_settled {
+                self.replacement_count = 0;
+            }
+        }
+    }
+
+    /// Returns the followers that have this epoch's first entry and keep up, in the order of preference: the complete
+    /// ones first, and then the targets. So a learner with holes joins at once only if it displaces no complete copy.
+    fn list_ready_followers<M>(&self, copy: &ShardCopy<M>) -> Vec<Endpoint> {
+        let is_ready = |follower: &&Follower| {
+            let lag_bytes = copy.log.get_bytes_between(follower.durable_index, copy.commit_index);
+            !follower.is_stalled
+                && Some(follower.durable_index) >= self.start_index
+                && (lag_bytes <= MAX_JOIN_LAG_BYTES || self.assignment.get_members().contains(&follower.endpoint))
+        };
+        let find_follower = |named: Endpoint| self.followers.iter().find(|next| next.endpoint.index == named.index);
+        let mut followers: Vec<_> = self.iter_named_replicas().filter_map(find_follower).filter(is_ready).collect();
+        followers.sort_by_key(|follower| !follower.is_complete);
+        followers.into_iter().map(|follower| follower.endpoint).collect()
+    }
+
+    fn is_complete(&self, endpoint: Endpoint) -> bool {
+        self.find_follower(endpoint).map_or(self.is_local_complete, |follower| follower.is_complete)
+    }
+
+    fn choose_members(&self, &Context { directory, local, .. }: &Context, ready: &[Endpoint]) -> Vec<Endpoint> {
+        let is_leaving = !self.assignment.target.contains(&local);
+        let max_count = self.assignment.get_replica_count(directory.settings()).max(if is_leaving { 2 } else { 1 });
+        let get_host = |endpoint: Endpoint| directory.get_peer(endpoint.index).map(|record| record.host);
+        let mut members = vec![local];
+        for &endpoint in ready {
+            // A single replica promises no second host, and must be able to move within its own.
+            let shares_host = directory.settings().replica_count > 1
+                && members.iter().any(|&member| get_host(member) == get_host(endpoint));
+            if members.len() < max_count && !members.contains(&endpoint) && !shares_host {
+                members.push(endpoint);
+            }
+        }
+        members.sort_unstable();
+        members
+    }
+
+    fn propose_configuration(&mut self, context: &Context, ready: &[Endpoint], commit_index: u64) {
+        let members = self.choose_members(context, ready);
+        let start_index = members.iter().map(|&member| self.get_durable_index(context, member)).min();
+        if members.len() < context.directory.get_replica_floor() || start_index < self.start_index {
+            return;
+        }
+        let incomplete_members = members.iter().copied().filter(|&member| !self.is_complete(member)).collect();
+        let start = LogPosition { epoch: self.assignment.epoch, index: start_index.unwrap_or(0) };
+        let mut configuration = Configuration { members, start, incomplete_members, former_members: Vec::new() };
+        let active = self.assignment.active.as_ref();
+        active.iter().for_each(|active| configuration.inherit_former_members(active, context.directory));
+        if self.is_activated() && active.is_some_and(|active| active.has_same_replicas(&configuration)) {
+            return;
+        }
+        let is_awaited = |follower: &Follower| {
+            active.is_none_or(|active| active.members.iter().any(|member| member.index == follower.endpoint.index))
+                && !ready.contains(&follower.endpoint)
+        };
+        let activation_deadline = self.phase_start + self.get_answer_timeout(MIN_CATCH_UP_TIMEOUT);
+        if !self.is_activated() && context.now < activation_deadline && self.followers.iter().any(is_awaited) {
+            return self.schedule_review(activation_deadline);
+        }
+        // What is committed must be on a write quorum of the new members before a recovery can rely on them alone.
+        if self.get_quorum_index(context, &configuration) >= commit_index {
+            self.proposal = Some(configuration);
+            self.next_report_time = context.now;
+        }
+    }
+
+    fn choose_successor(&self, environment: &Environment, ready: &[Endpoint], must_leave: bool) -> Option<Endpoint> {
+        let (target, Context { directory, local, .. }) = (&self.assignment.target, environment.context);
+        let get_host = |endpoint: &Endpoint| directory.get_peer(endpoint.index).map(|record| record.host);
+        // The preferred primary may share a host with this one, and then cannot join until this one has left.
+        let blocks_target = !target.contains(local) && target.first().and_then(get_host) == get_host(local);
+        let is_acceptable = |follower: &&Follower| {
+            let is_preferred = target.first() == Some(&follower.endpoint) && !self.is_slow(follower);
+            let is_chosen = is_preferred || (blocks_target && target.contains(&follower.endpoint));
+            (must_leave || (is_chosen && (follower.is_complete || !self.is_local_complete)))
+                && self.assignment.get_members().contains(&follower.endpoint)
+                && environment.is_up(follower.endpoint)
+        };
+        let successor = ready.iter().filter_map(|&endpoint| self.find_follower(endpoint)).find(is_acceptable)?;
+        (self.is_activated() || must_leave).then_some(successor.endpoint)
+    }
+
+    /// Returns the report that asks for a better target, if this one cannot be reached.
+    fn create_target_report(&self, environment: &Environment) -> Option<ShardReport> {
+        let Assignment { shard, epoch, ref target, .. } = self.assignment;
+        let is_stalled = |follower: &&Follower| {
+            // A learner that has part of a snapshot is probably writing a checkpoint, and a substitute would start over.
+            let timeout = REPLACEMENT_TIMEOUT * 4u32.pow(self.replacement_count.max(follower.is_installing().into()));
+            follower.is_full() || (follower.is_stalled && follower.get_waiting_time(environment.context.now) >= timeout)
+        };
+        if let Some(follower) = target.iter().filter_map(|&endpoint| self.find_follower(endpoint)).find(is_stalled) {
+            return Some(ShardReport::Stalled { shard, epoch, replica: follower.endpoint });
+        }
+        if let Some(preferred) =
+            target.first().and_then(|&first| self.find_follower(first)).filter(|next| self.is_slow(next))
+        {
+            return Some(ShardReport::Slow { shard, epoch, replica: preferred.endpoint });
+        }
+        let is_stale = target.len() < environment.context.directory.get_replica_floor()
+            || target.iter().any(|&endpoint| !environment.is_up(endpoint));
+        is_stale.then(|| ShardReport::Query { shards: vec![shard] })
+    }
+}

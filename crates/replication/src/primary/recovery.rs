@@ -1,0 +1,111 @@
+//! The start of an epoch: fences the last active configuration, and adopts the best log.
+
+use super::{Primary, Resignation};
+use crate::StateMachine;
+use crate::copy::{ShardCopy, get_shard_keys};
+use crate::environment::Environment;
+use crate::log::{Batch, LogHistory};
+use crate::persistence::delete_keys;
+use listcast_directory::{Configuration, Directory, LogPosition, ShardReport};
+use listcast_wire::Endpoint;
+use std::time::Duration;
+
+/// Recovery waits at least this long for live replicas beyond its quorum, which tolerates more rollbacks.
+const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(150);
+const BLOCKED_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A log that is neither absent nor damaged.
+#[derive(Clone, Copy)]
+struct Candidate<'a> {
+    /// The process that holds it now.
+    holder: Endpoint,
+    position: LogPosition,
+    suffix: &'a [Batch],
+}
+
+/// Returns whether every committed entry is in one of `logs`, and no further entry can commit under `active`.
+///
+/// A process that has not restarted has all that it acknowledged, and so has one that the operator vouches for.
+/// `N - W + 1` of those meet every write quorum. Any other may have an old disk, so one more is needed among them.
+fn is_recovery_safe(directory: &Directory, active: &Configuration, logs: &[Candidate]) -> bool {
+    let member_count = active.members.len();
+    let read_quorum = member_count.saturating_sub(directory.settings().get_write_quorum(member_count)) + 1;
+    let is_trusted = |log: &&Candidate| active.members.contains(&log.holder) || directory.is_log_trusted(log.holder);
+    logs.iter().filter(is_trusted).count() >= read_quorum || logs.len() >= member_count.min(read_quorum + 1)
+}
+
+impl Primary {
+    pub(super) fn recover_log<M: StateMachine>(
+        &mut self,
+        environment: &mut Environment,
+        copy: &mut Option<ShardCopy<M>>,
+    ) {
+        let context = environment.context;
+        let own_position = copy.as_ref().and_then(ShardCopy::get_intact_position);
+        self.followers.iter_mut().for_each(|follower| follower.send_probe(environment, own_position));
+        let Some(active) = &self.assignment.active else { return self.adopt_log(environment, copy, Vec::new()) };
+        let is_member = |endpoint: Endpoint| active.members.iter().any(|member| member.index == endpoint.index);
+        let straggler_deadline = self.phase_start + self.get_answer_timeout(MIN_STRAGGLER_TIMEOUT);
+        if context.now < straggler_deadline
+            && self.followers.iter().any(|next| is_member(next.endpoint) && next.get_probed_log().is_none())
+        {
+            return self.schedule_review(straggler_deadline);
+        }
+        // The local log is last, so it wins a tie.
+        let answers = self.followers.iter().filter_map(|next| Some((next.endpoint, next.get_probed_log()??)));
+        let all_logs = answers
+            .map(|(holder, log)| Candidate { holder, position: log.position, suffix: &log.suffix })
+            .chain(own_position.map(|position| Candidate { holder: context.local, position, suffix: &[] }));
+        // A member's log that ends before the start of its configuration has been rolled back.
+        let logs: Vec<_> =
+            all_logs.clone().filter(|log| is_member(log.holder) && log.position >= active.start).collect();
+        let best = logs.iter().max_by_key(|log| log.position).copied();
+        let Some(best) = best.filter(|_| is_recovery_safe(context.directory, active, &logs)) else {
+            let is_missing = |member: &&Endpoint| logs.iter().all(|log| log.holder.index != member.index);
+            let report = ShardReport::Blocked {
+                shard: self.assignment.shard,
+                epoch: self.assignment.epoch,
+                missing_replicas: active.members.iter().filter(is_missing).copied().collect(),
+                best_holder: best.or_else(|| all_logs.max_by_key(|log| log.position)).map(|log| log.holder),
+            };
+            return self.repeat_report(environment, BLOCKED_REPORT_INTERVAL, report);
+        };
+        self.next_report_time = context.now;
+        if best.holder == context.local || (own_position.is_some() && !best.suffix.is_empty()) {
+            self.adopt_log(environment, copy, best.suffix.to_vec());
+        } else {
+            self.resignation = Some(Resignation { successor: Some(best.holder), deadline: context.now });
+        }
+    }
+
+    /// Starts the epoch on the local log, extended by `suffix`. The log is created if the shard has never served.
+    fn adopt_log<M: StateMachine>(
+        &mut self,
+        environment: &mut Environment,
+        copy: &mut Option<ShardCopy<M>>,
+        suffix: Vec<Batch>,
+    ) {
+        let (shard, now) = (self.assignment.shard, environment.context.now);
+        copy.take_if(|copy| copy.is_damaged);
+        let copy = copy.get_or_insert_with(|| {
+            delete_keys(environment.storage, get_shard_keys(shard));
+            let mut empty_copy = ShardCopy::new(shard, M::new(shard), LogHistory::default());
+            empty_copy.reset_durability(environment.host.scheduler.request_checkpoint());
+            empty_copy
+        });
+        for batch in suffix {
+            let is_valid = batch.previous == copy.log.get_last_position() && batch.epoch < self.assignment.epoch;
+            if is_valid {
+                copy.append_batch(environment.storage, batch);
+            }
+            if !is_valid || copy.is_damaged {
+                self.resignation = Some(Resignation { successor: None, deadline: now });
+                return;
+            }
+        }
+        self.start_index = Some(self.open_log(copy).0.append_entry(environment.storage, &[], now));
+        self.phase_start = now;
+        self.update_followers(environment);
+        self.release_entries(environment, copy);
+    }
+}

@@ -1,0 +1,152 @@
+//! Sends the log and snapshots to the followers, and advances the commit index.
+
+use super::Primary;
+use super::follower::Follower;
+use crate::copy::ShardCopy;
+use crate::environment::Environment;
+use crate::message::RequiredSpace;
+use crate::{Event, StateMachine};
+use listcast_directory::{Configuration, Context};
+use listcast_wire::Endpoint;
+use smallvec::SmallVec;
+use std::time::Duration;
+
+/// Entries of this size share their datagrams and syncs well enough, and wait for nothing.
+const FULL_RELEASE_BYTES: u64 = 48 << 10;
+/// The followers learn of the last commit after this time without entries.
+const COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(500);
+/// A replica that is absent or stalled can catch up from the log while it lacks this fraction of a full tail.
+const ABSENT_TAIL_DIVISOR: u64 = 8;
+/// While this many complete copies remain, a new copy of this size waits this long for an absent holder to return.
+const DEFERRAL_COPY_COUNT: usize = 4;
+const DEFERRAL_BYTES: u64 = 1 << 30;
+const DEFERRAL_DURATION: Duration = Duration::from_secs(300);
+
+impl Primary {
+    pub(super) fn replicate_entries<M: StateMachine>(
+        &mut self,
+        environment: &mut Environment,
+        copy: &mut ShardCopy<M>,
+    ) {
+        let now = environment.context.now;
+        self.advance_commit(environment, copy);
+        let is_full = || copy.get_bytes_after(self.batcher.released_index) >= FULL_RELEASE_BYTES;
+        let is_due = self.batcher.get_release_time().is_some_and(|time| time <= now || is_full());
+        let is_idle = is_due && copy.commit_index == copy.get_last_index();
+        if is_due {
+            self.release_entries(environment, copy);
+        }
+        self.update_spares(environment.context, copy);
+        let trim_index = self.get_trim_index(environment, copy);
+        copy.trim_log(trim_index, environment.host.max_tail_bytes);
+        let required_space = self.admit_new_copy(environment.context, copy);
+        let holders = self.followers.iter().any(|next| next.needs_holders(now)).then(|| self.list_holders());
+        for (rank, follower) in self.followers.iter_mut().enumerate() {
+            let fitness = follower.get_fitness();
+            follower.advance_mode(environment, copy, &mut self.round_count, required_space);
+            follower.send_probe(environment, None);
+            follower.send_snapshot(environment, copy);
+            let released_index = self.spares.get_released_index(rank).unwrap_or(self.batcher.released_index);
+            follower.send_log(environment, copy, released_index, trim_index);
+            holders.iter().for_each(|holders| follower.send_holders(environment, holders));
+            if is_idle {
+                follower.send_commit(environment, copy.commit_index, trim_index);
+            }
+            self.is_settled &= fitness == follower.get_fitness();
+        }
+        if let Some(staged_keys) = copy.staged_keys.take() {
+            let mut snapshot_index = None;
+            for snapshot in self.followers.iter_mut().filter_map(Follower::get_snapshot_mut) {
+                snapshot.queue_staged_keys(&staged_keys, true);
+                (snapshot_index, copy.staged_keys) = (snapshot_index.max(snapshot.index), Some(Vec::new()));
+            }
+            // A snapshot includes the unreleased entries, which then cannot serve as a barrier.
+            if snapshot_index > Some(self.batcher.released_index) {
+                self.release_entries(environment, copy);
+            }
+        }
+    }
+
+    pub(super) fn release_entries<M: StateMachine>(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>) {
+        copy.seal_batch(environment.storage);
+        environment.host.needs_sync |= copy.get_last_index() > self.batcher.released_index;
+        self.batcher.record_release(environment.context.now, copy.get_last_index());
+        // Another shard's sync may have made the entries durable already.
+        self.advance_commit(environment, copy);
+    }
+
+    /// Returns the index up to which no replica needs the log.
+    fn get_trim_index<M>(&self, environment: &Environment, copy: &ShardCopy<M>) -> u64 {
+        let get_absent_index = || copy.log.find_suffix_start(environment.host.max_tail_bytes / ABSENT_TAIL_DIVISOR);
+        let is_holder_absent = self.assignment.active.as_ref().is_some_and(|active| {
+            let is_present =
+                |member: &Endpoint| *member == environment.context.local || self.find_follower(*member).is_some();
+            !active.former_members.is_empty() || !(self.is_settled || active.members.iter().all(is_present))
+        });
+        let needed_indexes = self.followers.iter().map(|follower| match follower.get_needed_index() {
+            index if follower.is_stalled => index.max(get_absent_index()),
+            index => index,
+        });
+        needed_indexes.chain(is_holder_absent.then(get_absent_index)).fold(copy.commit_index, u64::min)
+    }
+
+    /// Returns the space that a follower without a copy must have, or `None` if no such copy may start now.
+    fn admit_new_copy<M: StateMachine>(&mut self, context: &Context, copy: &ShardCopy<M>) -> Option<RequiredSpace> {
+        self.followers.iter().find(|follower| follower.is_empty())?;
+        let stored_bytes = *self.stored_bytes.get_or_insert_with(|| copy.state.estimate_stored_bytes());
+        let Some(active) = &self.assignment.active else { return Some(RequiredSpace::default()) };
+        let (directory, deadline) = (context.directory, self.phase_start + DEFERRAL_DURATION);
+        let is_absent = |holder: &Endpoint| directory.get_peer(holder.index).is_some_and(|record| !record.is_live());
+        if stored_bytes > DEFERRAL_BYTES
+            && context.now < deadline
+            && self.assignment.iter_complete_replicas(directory).count() >= DEFERRAL_COPY_COUNT
+            && active.members.iter().chain(&active.former_members).any(is_absent)
+        {
+            self.schedule_review(deadline);
+            return None;
+        }
+        // Below the floor nothing commits, so nothing could free space either. Filling holes stops at a full disk.
+        let copy_count = 1 + self.followers.iter().filter(|next| !next.is_empty() && !next.is_stalled).count();
+        let bytes = if copy_count < directory.get_replica_floor() { 0 } else { stored_bytes };
+        Some(RequiredSpace { bytes, is_move: copy_count >= directory.get_replica_target() })
+    }
+
+    fn advance_commit<M: StateMachine>(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>) {
+        let context = environment.context;
+        let durable_index = copy.poll_durable_index(environment).min(self.batcher.released_index);
+        if durable_index == self.batcher.released_index {
+            self.local_waiting_since = None;
+        } else if durable_index > self.local_durable_index || self.local_waiting_since.is_none() {
+            self.local_waiting_since = Some(context.now);
+        }
+        self.local_durable_index = durable_index;
+        if self.is_activated() && copy.commit_index < self.batcher.released_index {
+            let configurations = self.assignment.active.iter().chain(&self.proposal);
+            let quorum_index = configurations.map(|configuration| self.get_quorum_index(context, configuration)).min();
+            if let Some(index) = quorum_index.filter(|index| *index > copy.commit_index) {
+                assert!(index <= self.batcher.released_index, "an unreleased entry cannot be on a quorum");
+                copy.advance_commit(index);
+                environment.host.events.push_back(Event::Committed(copy.shard, index));
+                self.batcher.request_release(context.now + COMMIT_NOTICE_DELAY);
+            }
+        }
+        self.batcher.is_release_committed = copy.commit_index >= self.batcher.released_index;
+    }
+
+    pub(super) fn get_durable_index(&self, context: &Context, endpoint: Endpoint) -> u64 {
+        if endpoint == context.local {
+            return self.local_durable_index;
+        }
+        self.find_follower(endpoint).map_or(0, |follower| follower.durable_index)
+    }
+
+    /// Returns the highest index that is durable on a write quorum of `configuration`.
+    pub(super) fn get_quorum_index(&self, context: &Context, configuration: &Configuration) -> u64 {
+        let members = &configuration.members;
+        let mut indexes: SmallVec<[u64; 8]> =
+            members.iter().map(|&member| self.get_durable_index(context, member)).collect();
+        indexes.sort_unstable();
+        let write_quorum = context.directory.settings().get_write_quorum(members.len());
+        indexes.get(members.len().saturating_sub(write_quorum)).copied().unwrap_or(0)
+    }
+}

@@ -1,0 +1,46 @@
+//! Transfers a shard's state to a replica that the log cannot continue, while the log goes on.
+//!
+//! The receiver first lists the digests of the records that it has, and the sender refers to those instead of repeating
+//! them. A record that changes after it was sent is sent again. The snapshot's position is that of the moment at which
+//! no change is left. Rows that are committed by then become a hole at the receiver; later ones are in the snapshot.
+
+mod receiver;
+mod sender;
+
+pub(crate) use receiver::SnapshotReceiver;
+pub(crate) use sender::SnapshotSender;
+
+use crate::log::LogHistory;
+use bytes::Bytes;
+use listcast_storage::Row;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+#[derive(Serialize, Deserialize)]
+enum Item {
+    /// A key and its value, which is empty for a removal.
+    Record(Bytes, Bytes),
+    /// The receiver's record with this ordinal among its digests.
+    KnownRecord(usize),
+    Row(Row),
+    End(Summary),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Summary {
+    history: LogHistory,
+    commit_index: u64,
+    /// The snapshot has all rows after this index. That is `commit_index`, unless those are damaged or too many.
+    omitted_index: u64,
+    state_header: Bytes,
+}
+
+/// Each transfer has another `seed`, so nobody can choose records that collide.
+fn compute_digest(seed: u64, key: &[u8], value: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(value, xxh3_64_with_seed(key, seed)).to_le_bytes()
+}
+
+/// One step encodes about this much, which takes about a millisecond.
+const STEP_BYTES: usize = 256 << 10;
+/// The part of a step that staging one record takes.
+const STAGING_COST_BYTES: usize = 512;

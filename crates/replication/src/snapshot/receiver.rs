@@ -1,0 +1,163 @@
+//! The backup's end of a snapshot. Nothing of it reaches the storage before all of it has arrived.
+
+use super::{Item, STAGING_COST_BYTES, STEP_BYTES, Summary, compute_digest};
+use crate::StateMachine;
+use crate::copy::{ShardCopy, get_shard_keys};
+use crate::environment::Environment;
+use crate::message::{SnapshotPart, ToPrimary};
+use bytes::Bytes;
+use listcast_directory::ShardId;
+use listcast_storage::{Partition, Region, Row};
+use listcast_wire::take_decoded;
+
+/// The limit on one record, and on the uncommitted rows.
+const MAX_BUFFERED_BYTES: usize = 128 << 20;
+/// Each page of digests costs a round trip, so it takes several steps.
+const DIGEST_PAGE_BYTES: usize = 8 * STEP_BYTES;
+
+pub(crate) struct SnapshotReceiver<M> {
+    shard: ShardId,
+    pub part_count: u64,
+    /// `None` once it is installed.
+    state: Option<M>,
+    /// The records of the old copy, and the digests of the first ones.
+    known_keys: Vec<Bytes>,
+    digests: Vec<[u8; 8]>,
+    /// The first of `digests` that belongs into the next ack.
+    page_start: usize,
+    seed: u64,
+    encoded_items: Vec<u8>,
+    rows: Vec<Row>,
+    row_bytes: usize,
+}
+
+impl<M: StateMachine> SnapshotReceiver<M> {
+    pub fn new(shard: ShardId, old_copy: Option<&ShardCopy<M>>) -> Self {
+        Self {
+            shard,
+            part_count: 0,
+            state: Some(M::new(shard)),
+            known_keys: old_copy.map(|copy| copy.state.list_record_keys()).unwrap_or_default(),
+            digests: Vec::new(),
+            page_start: 0,
+            seed: 0,
+            encoded_items: Vec::new(),
+            rows: Vec::new(),
+            row_bytes: 0,
+        }
+    }
+
+    pub fn is_installed(&self) -> bool {
+        self.state.is_none()
+    }
+
+    pub fn create_ack(&self) -> ToPrimary {
+        ToPrimary::SnapshotAck {
+            part_count: self.part_count,
+            digests: self.digests[self.page_start..].to_vec(),
+            has_more_digests: self.digests.len() < self.known_keys.len(),
+        }
+    }
+
+    /// Handles the next part. The last one replaces `copy`. Returns `None` if the part is malformed.
+    pub fn handle_part(
+        &mut self,
+        environment: &mut Environment,
+        copy: &mut Option<ShardCopy<M>>,
+        part: SnapshotPart,
+    ) -> Option<()> {
+        (self.part_count, self.page_start) = (self.part_count + 1, self.digests.len());
+        match part {
+            SnapshotPart::DigestRequest { seed, .. } => {
+                self.seed = seed;
+                copy.iter_mut().for_each(|copy| self.compute_digests(environment, copy));
+            }
+            SnapshotPart::Items { bytes, is_aligned } => {
+                environment.host.statistics.received_copy_bytes += bytes.len() as u64;
+                self.encoded_items.extend_from_slice(&bytes);
+                if is_aligned && let Some(summary) = self.decode_items(copy.as_ref())? {
+                    self.install_copy(environment, copy, summary)?;
+                }
+            }
+        }
+        (self.encoded_items.len() + self.row_bytes <= MAX_BUFFERED_BYTES).then_some(())
+    }
+
+    /// Stages the old copy first, which may change its records and makes its rows reusable.
+    fn compute_digests(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>) {
+        let mut page_bytes = 0;
+        while page_bytes < DIGEST_PAGE_BYTES && copy.stage_change(environment.storage) {
+            page_bytes += STAGING_COST_BYTES;
+        }
+        while let Some(key) = self.known_keys.get(self.digests.len()).filter(|_| page_bytes < DIGEST_PAGE_BYTES) {
+            let value = copy.state.encode_record(key);
+            page_bytes += key.len() + value.len();
+            self.digests.push(compute_digest(self.seed, key, &value));
+        }
+    }
+
+    /// Returns the summary if the items end with it.
+    fn decode_items(&mut self, old_copy: Option<&ShardCopy<M>>) -> Option<Option<Summary>> {
+        let (state, encoded_items) = (self.state.as_mut()?, std::mem::take(&mut self.encoded_items));
+        let mut remaining = &encoded_items[..];
+        while !remaining.is_empty() {
+            match take_decoded(&mut remaining).ok()? {
+                Item::Record(key, value) => state.restore_record(&key, &value).ok()?,
+                Item::KnownRecord(ordinal) => {
+                    let (key, digest) = self.known_keys.get(ordinal).zip(self.digests.get(ordinal))?;
+                    let value = old_copy?.state.encode_record(key);
+                    (compute_digest(self.seed, key, &value) == *digest).then_some(())?;
+                    state.restore_record(key, &value).ok()?;
+                }
+                Item::Row(row) => {
+                    self.row_bytes += size_of::<Row>() + row.key.len() + row.value.len();
+                    self.rows.push(row);
+                }
+                Item::End(summary) => return Some(Some(summary)),
+            }
+        }
+        Some(None)
+    }
+
+    fn install_copy(
+        &mut self,
+        environment: &mut Environment,
+        copy: &mut Option<ShardCopy<M>>,
+        Summary { history, commit_index, omitted_index, state_header }: Summary,
+    ) -> Option<()> {
+        let (keys, index) = (get_shard_keys(self.shard), history.get_last_position().index);
+        let mut state = self.state.take().filter(|_| history.is_valid() && omitted_index <= index)?;
+        state.restore_header(&state_header).ok()?;
+        let (mut stable_index, mut kept_index) = (0, 0);
+        if let Some(mut old_copy) = copy.take() {
+            while old_copy.stage_change(environment.storage) {}
+            // Only after a forced recovery can the logs part before `stable_index`.
+            let common_index = old_copy.log.history.get_common_index(&history);
+            let is_prefix = !old_copy.is_damaged && common_index == old_copy.get_last_index();
+            stable_index = old_copy.stable_index.min(common_index).min(index);
+            kept_index = if is_prefix { common_index } else { stable_index };
+        }
+        let storage = &mut *environment.storage;
+        storage.delete_state(keys.clone());
+        storage.discard_rows(Region { keys: keys.clone(), indexes: kept_index + 1..=u64::MAX });
+        let included = Region { keys: keys.clone(), indexes: kept_index.max(omitted_index) + 1..=index };
+        for row in self.rows.iter().filter(|row| included.contains(&row.key, row.index)) {
+            storage.put_row(&row.key, row.index, &row.value);
+        }
+        let installed = copy.insert(ShardCopy::new(self.shard, state, history));
+        if kept_index < omitted_index {
+            storage.add_hole(Region { keys: keys.clone(), indexes: kept_index + 1..=omitted_index });
+        }
+        if storage.get_holes().iter().any(|hole| hole.keys.overlaps(&keys)) {
+            installed.complete_checkpoint_count = None;
+        }
+        installed.stable_index = stable_index;
+        installed.advance_commit(commit_index.max(stable_index));
+        installed.mark_staged();
+        installed.mark_all_dirty();
+        installed.reset_durability(environment.host.scheduler.request_checkpoint());
+        environment.host.statistics.installed_snapshot_count += 1;
+        *self = Self { state: None, part_count: self.part_count, ..Self::new(self.shard, None) };
+        Some(())
+    }
+}

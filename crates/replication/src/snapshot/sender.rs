@@ -1,0 +1,197 @@
+//! The primary's end of a snapshot.
+
+use super::{Item, STAGING_COST_BYTES, STEP_BYTES, Summary, compute_digest};
+use crate::StateMachine;
+use crate::copy::ShardCopy;
+use crate::message::{RequiredSpace, SnapshotPart};
+use bytes::Bytes;
+use listcast_storage::{Partition, Read, ReadId, ReadResult, Region, Storage};
+use listcast_wire::encode_into;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeSet, VecDeque};
+
+const PART_BYTES: usize = 64 << 10;
+/// The number of parts that may be unacknowledged.
+const WINDOW_PART_COUNT: usize = 8;
+/// Further digests are ignored, so their records are sent whole.
+const MAX_DIGEST_COUNT: usize = 1 << 22;
+/// No log is this far from committed. An imported copy dates its whole backlog to its last entry, and can exceed it.
+const MAX_ROW_BYTES: usize = 32 << 20;
+
+enum Phase {
+    Digests(RequiredSpace),
+    Records,
+    /// Reads the uncommitted rows of the regions, which the summary follows.
+    Rows(Summary, Vec<Region>, Option<ReadId>),
+    Finished,
+}
+
+pub(crate) struct SnapshotSender {
+    phase: Phase,
+    seed: u64,
+    /// The ordinal of each of the receiver's digests.
+    known_records: FxHashMap<[u8; 8], usize>,
+    digest_count: usize,
+    pending_keys: BTreeSet<Bytes>,
+    /// The number of [`ShardCopy::staged_keys`] that have been added to `pending_keys`.
+    seen_key_count: usize,
+    /// The dirty records that are staged before more are encoded, so that they are not sent twice.
+    staging_count: usize,
+    /// After this many more records the rest is encoded at once, so that a snapshot ends however fast records change.
+    paced_record_count: usize,
+    /// The snapshot's log index, once it is fixed.
+    pub index: Option<u64>,
+    row_bytes: usize,
+    encoded_items: Vec<u8>,
+    unsent_bytes: Bytes,
+    pub unacked_parts: VecDeque<SnapshotPart>,
+    pub acked_count: u64,
+}
+
+impl SnapshotSender {
+    pub fn new<M: StateMachine>(copy: &mut ShardCopy<M>, seed: u64, required_space: RequiredSpace) -> Self {
+        let pending_keys = BTreeSet::from_iter(copy.state.list_record_keys());
+        Self {
+            phase: Phase::Digests(required_space),
+            seed,
+            known_records: FxHashMap::default(),
+            digest_count: 0,
+            paced_record_count: 3 * pending_keys.len(),
+            pending_keys,
+            seen_key_count: copy.staged_keys.get_or_insert_default().len(),
+            staging_count: copy.state.get_dirty_count(),
+            index: None,
+            row_bytes: 0,
+            encoded_items: Vec::new(),
+            unsent_bytes: Bytes::new(),
+            unacked_parts: VecDeque::new(),
+            acked_count: 0,
+        }
+    }
+
+    /// Returns whether the receiver has installed the snapshot.
+    pub fn is_installed(&self) -> bool {
+        matches!(self.phase, Phase::Finished)
+            && self.encoded_items.is_empty()
+            && self.unsent_bytes.is_empty()
+            && self.unacked_parts.is_empty()
+    }
+
+    /// Returns whether the acknowledgment is new.
+    pub fn handle_ack(&mut self, part_count: u64, digests: Vec<[u8; 8]>, has_more_digests: bool) -> bool {
+        let new_count = part_count.saturating_sub(self.acked_count);
+        if !(1..=self.unacked_parts.len() as u64).contains(&new_count) {
+            return false;
+        }
+        self.unacked_parts.drain(..new_count as usize);
+        self.acked_count = part_count;
+        if let Phase::Digests(_) = self.phase {
+            let first_ordinal = self.digest_count;
+            self.digest_count += digests.len();
+            self.known_records.extend(digests.into_iter().zip(first_ordinal..MAX_DIGEST_COUNT));
+            if !has_more_digests {
+                self.phase = Phase::Records;
+            }
+        }
+        true
+    }
+
+    /// Queues the records in `staged_keys` again. With `is_cleared`, the caller empties that list afterwards.
+    pub fn queue_staged_keys(&mut self, staged_keys: &[Bytes], is_cleared: bool) {
+        if self.index.is_none() {
+            self.pending_keys.extend(staged_keys[self.seen_key_count..].iter().cloned());
+        }
+        self.seen_key_count = if is_cleared { 0 } else { staged_keys.len() };
+    }
+
+    pub fn is_reading(&self, read_id: ReadId) -> bool {
+        matches!(self.phase, Phase::Rows(.., Some(id)) if id == read_id)
+    }
+
+    pub fn handle_read(&mut self, result: ReadResult) {
+        let Phase::Rows(summary, regions, read_id) = &mut self.phase else { return };
+        *read_id = None;
+        self.row_bytes += result.rows.iter().map(|row| row.key.len() + row.value.len()).sum::<usize>();
+        if !result.is_complete || self.row_bytes > MAX_ROW_BYTES {
+            regions.clear();
+            summary.omitted_index = summary.history.get_last_position().index;
+        }
+        *regions = regions.iter().flat_map(|region| region.subtract(&result.covered)).collect();
+        result.rows.into_iter().for_each(|row| encode_into(&Item::Row(row), &mut self.encoded_items));
+    }
+
+    /// Returns the next part and its number, if the window has room.
+    pub fn poll_part<M: StateMachine>(
+        &mut self,
+        storage: &mut dyn Storage,
+        copy: &mut ShardCopy<M>,
+    ) -> Option<(u64, SnapshotPart)> {
+        let part = match self.phase {
+            Phase::Digests(_) if !self.unacked_parts.is_empty() => return None,
+            Phase::Digests(required_space) => SnapshotPart::DigestRequest { seed: self.seed, required_space },
+            _ if self.unacked_parts.len() >= WINDOW_PART_COUNT => return None,
+            _ => {
+                if self.unsent_bytes.is_empty() {
+                    self.encode_records(storage, copy);
+                    self.read_rows(storage);
+                    self.unsent_bytes = std::mem::take(&mut self.encoded_items).into();
+                }
+                // An empty part of a step that only staged records paces the next one.
+                if self.unsent_bytes.is_empty() && self.index.is_some() {
+                    return None;
+                }
+                let bytes = self.unsent_bytes.split_to(self.unsent_bytes.len().min(PART_BYTES));
+                SnapshotPart::Items { bytes, is_aligned: self.unsent_bytes.is_empty() }
+            }
+        };
+        self.unacked_parts.push_back(part.clone());
+        Some((self.acked_count + self.unacked_parts.len() as u64 - 1, part))
+    }
+
+    fn encode_records<M: StateMachine>(&mut self, storage: &mut dyn Storage, copy: &mut ShardCopy<M>) {
+        let mut step_bytes = 0;
+        while self.index.is_none()
+            && (self.paced_record_count == 0
+                || (step_bytes < STEP_BYTES && self.encoded_items.len() < PART_BYTES * 3 / 4))
+        {
+            if self.staging_count > 0 {
+                self.staging_count -= 1;
+                step_bytes += STAGING_COST_BYTES * usize::from(copy.stage_change(storage));
+                self.queue_staged_keys(copy.staged_keys.as_deref().unwrap_or_default(), false);
+            } else if let Some(key) = self.pending_keys.pop_first() {
+                let value = copy.state.encode_record(&key);
+                step_bytes += key.len() + value.len();
+                self.paced_record_count = self.paced_record_count.saturating_sub(1);
+                let ordinal = self.known_records.get(&compute_digest(self.seed, &key, &value)).copied();
+                encode_into(&ordinal.map_or(Item::Record(key, value), Item::KnownRecord), &mut self.encoded_items);
+            } else {
+                self.queue_staged_keys(copy.staged_keys.as_deref().unwrap_or_default(), false);
+                self.staging_count = copy.state.get_dirty_count();
+                if self.staging_count == 0 && self.pending_keys.is_empty() {
+                    self.fix_position(storage, copy);
+                }
+            }
+        }
+    }
+
+    fn fix_position<M: StateMachine>(&mut self, storage: &mut dyn Storage, copy: &mut ShardCopy<M>) {
+        copy.seal_batch(storage);
+        copy.mark_staged();
+        let (index, commit_index) = (copy.get_last_index(), copy.commit_index);
+        let (history, state_header) = (copy.log.history.clone(), copy.state.encode_header());
+        let summary = Summary { history, commit_index, omitted_index: commit_index, state_header };
+        let region =
+            (commit_index < index).then(|| Region { keys: copy.get_keys(), indexes: commit_index + 1..=index });
+        (self.phase, self.index) = (Phase::Rows(summary, Vec::from_iter(region), None), Some(index));
+        self.known_records = FxHashMap::default();
+    }
+
+    fn read_rows(&mut self, storage: &mut dyn Storage) {
+        let Phase::Rows(_, regions, read_id @ None) = &mut self.phase else { return };
+        if let Some(region) = regions.first() {
+            *read_id = Some(storage.start_read(Read::Scan(region.clone()), WINDOW_PART_COUNT * PART_BYTES));
+        } else if let Phase::Rows(summary, ..) = std::mem::replace(&mut self.phase, Phase::Finished) {
+            encode_into(&Item::End(summary), &mut self.encoded_items);
+        }
+    }
+}

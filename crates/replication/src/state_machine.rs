@@ -1,0 +1,57 @@
+//! What the replicated log needs from the state that it replicates.
+
+use bytes::Bytes;
+use listcast_directory::ShardId;
+use listcast_storage::{Storage, StorageError};
+
+/// The deterministic state of one shard. It has three parts:
+///
+/// - a small *header*, which every checkpoint and snapshot includes;
+/// - *records*, which are in memory. A key starts with a big-endian hash of the shard and a byte in `1..0xff`;
+/// - *rows*, which are only in the [`Storage`]. A row has the index of the entry that established it.
+///
+/// No method reads the storage or the directory.
+pub trait StateMachine: Sized {
+    /// Creates the state before the first entry.
+    fn new(shard: ShardId) -> Self;
+
+    /// Applies the encoded entry at `index`. An entry from before a split may concern the other half.
+    fn apply_encoded_entry(&mut self, storage: &mut dyn Storage, index: u64, entry: &Bytes)
+    -> Result<(), StorageError>;
+
+    /// Turns this state into that of `children[0]`, and returns that of `children[1]`.
+    fn split_off(&mut self, children: [ShardId; 2]) -> Self;
+
+    /// Encodes the header.
+    fn encode_header(&self) -> Bytes;
+
+    /// Replaces the header. It is called once, after all calls of [`Self::restore_record`].
+    fn restore_header(&mut self, header: &[u8]) -> Result<(), StorageError>;
+
+    /// Returns the keys of all records.
+    fn list_record_keys(&self) -> Vec<Bytes>;
+
+    /// Encodes the record `key`. The result is empty if there is none.
+    fn encode_record(&self, key: &[u8]) -> Bytes;
+
+    /// Inserts or replaces the record `key`, or removes it if `value` is empty. The record is not dirty afterwards.
+    fn restore_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError>;
+
+    /// Returns the number of records that were changed or removed since [`Self::pop_dirty_record`] returned them.
+    fn get_dirty_count(&self) -> usize;
+
+    /// Takes one dirty record, puts the rows that it still holds in memory, and returns its key.
+    fn pop_dirty_record(&mut self, storage: &mut dyn Storage) -> Option<Bytes>;
+
+    /// Makes every record dirty.
+    fn mark_all_dirty(&mut self);
+
+    /// Returns the size of the rows that [`Self::pop_dirty_record`] has yet to put. It takes constant time.
+    fn get_unstaged_bytes(&self) -> u64;
+
+    /// Estimates the size of the records and the live rows.
+    fn estimate_stored_bytes(&self) -> u64;
+
+    /// Returns whether the row can still be needed. A dead row stays dead.
+    fn is_row_live(&self, key: &[u8], index: u64) -> bool;
+}
