@@ -28,7 +28,7 @@ pub struct ConnectionArguments {
     token_file: Option<PathBuf>,
     /// The timeout of each operation
     #[arg(long, env = "LISTCAST_TIMEOUT", default_value = "10s", value_parser = parse_duration)]
-    timeout: Duration,
+    pub timeout: Duration,
 }
 
 impl ConnectionArguments {
@@ -51,7 +51,6 @@ impl ConnectionArguments {
     }
 
     /// Like [`Self::call_route`], with a JSON body.
-    #[allow(dead_code, reason = "no route with a body has a command yet")]
     pub async fn call_route_with_body<T: DeserializeOwned>(
         &self,
         method: Method,

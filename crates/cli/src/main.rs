@@ -57,7 +57,7 @@ enum Command {
     Init(init::InitArguments),
     /// Run a node in the foreground
     Node(node::NodeArguments),
-    /// Run a cluster on this machine
+    /// Run a cluster on this machine, change its settings, or recover it
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
     /// Start a cluster, send messages, kill a node, and check every delivery
@@ -75,7 +75,7 @@ enum Command {
     Trace(trace::TraceArguments),
     /// Print the URL of the node's dashboard, which contains the monitor token
     Dashboard(connection::ConnectionArguments),
-    /// List, drain and revoke peers
+    /// List, drain, decommission and revoke peers
     #[command(subcommand)]
     Peer(peer::PeerCommand),
     /// Force the recovery of a shard

@@ -5,10 +5,11 @@
 //! committed state. Any other peer, controller or not, answers [`FromController::Redirect`]. The leader is also the
 //! first entry of the directory's controller list, so a peer repeats its pending requests when that entry changes.
 
+pub use crate::status::{AwaitedPeer, ClusterStatus, ControllerOutage, ControllerStatus, UnavailableShard};
+
 use crate::{DirectoryPosition, Epoch, ShardDirective, ShardId, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, Lane, PeerId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -318,56 +319,4 @@ impl fmt::Display for Refusal {
             }
         })
     }
-}
-
-/// The leader's view of the cluster.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterStatus {
-    /// The committed directory version.
-    pub directory_version: DirectoryVersion,
-    /// The peers that are not marked down.
-    pub live_peer_count: usize,
-    /// The number of shards.
-    pub shard_count: usize,
-    /// The shards that are not activated in their epoch, lack a live primary, or lack a live write quorum.
-    pub unavailable_shard_count: usize,
-    /// The shards with fewer live members than the replica count or, if that is less, the number of storage hosts.
-    pub under_replicated_shard_count: usize,
-    /// The shards whose members or primary differ from their target.
-    pub moving_shard_count: usize,
-    /// The controllers, the leader first.
-    pub controllers: Vec<ControllerStatus>,
-    /// The number of live peers by site name.
-    pub live_peers_by_site: BTreeMap<String, usize>,
-    /// Up to [`ClusterStatus::MAX_LISTED_SHARDS`] unavailable shards, those with a `recoverable_epoch` first.
-    pub unavailable_shards: Vec<UnavailableShard>,
-}
-
-impl ClusterStatus {
-    /// The limit on the length of `unavailable_shards`.
-    pub const MAX_LISTED_SHARDS: usize = 64;
-}
-
-/// One controller in a [`ClusterStatus`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ControllerStatus {
-    /// Its identity.
-    pub peer_id: PeerId,
-    /// Whether it is the leader.
-    pub is_leader: bool,
-    /// Whether it votes. Otherwise it is a learner that is catching up.
-    pub is_voter: bool,
-}
-
-/// A shard that refuses operations.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UnavailableShard {
-    /// The shard.
-    pub shard: ShardId,
-    /// The peers whose return would let it recover.
-    pub awaited_peers: Vec<PeerId>,
-    /// The cause, for operators.
-    pub reason: String,
-    /// The shard's epoch, if it has no safe recovery and [`OperatorCommand::RecoverShard`] would apply.
-    pub recoverable_epoch: Option<Epoch>,
 }

@@ -39,7 +39,7 @@ pub enum Change {
         /// The peer.
         index: PeerIndex,
     },
-    /// Removes a peer, if present, and records that its ID must not be admitted again.
+    /// Like `Decommission`, and records that the ID must not be admitted again.
     Revoke {
         /// The peer.
         peer_id: PeerId,

@@ -240,10 +240,10 @@ impl Directory {
 
     /// Returns whether `peer_id` has been decommissioned, and some shard may still hold it.
     pub fn is_decommissioned(&self, peer_id: &PeerId) -> bool {
-        self.contents.decommissions.iter().any(|(_, other_id)| other_id == peer_id)
+        self.contents.decommissions.iter().any(|(_, other_id)| other_id == peer_id) && !self.is_revoked(peer_id)
     }
 
-    /// Iterates in ascending order over the peers decommissioned after `version` that some shard may still hold.
+    /// Iterates in ascending order over the peers decommissioned or revoked after `version` that some shard may still hold.
     pub fn iter_decommissioned_after(
         &self,
         version: DirectoryVersion,
@@ -358,6 +358,7 @@ impl Contents {
             Change::Revoke { peer_id } => {
                 self.remove_peer(&peer_id);
                 Arc::make_mut(&mut self.revoked_peers).insert(peer_id);
+                Arc::make_mut(&mut self.decommissions).push((self.version, peer_id));
             }
             Change::SetPrimary { shard, primary } => {
                 if self.shards.is_leaf(shard) {

@@ -40,6 +40,11 @@ impl ClusterSettings {
         usize::from(self.replica_count.min(2))
     }
 
+    /// Returns the number of replicas, of a configuration of `member_count`, that meet every write quorum.
+    pub fn get_read_quorum(&self, member_count: usize) -> usize {
+        member_count.saturating_sub(self.get_write_quorum(member_count)) + 1
+    }
+
     /// Returns the write quorum of a configuration of `member_count` replicas. A replica beyond `replica_count`, which
     /// a shard has for a large backlog or a move, raises the quorum, so the recovery quorum does not grow.
     pub fn get_write_quorum(&self, member_count: usize) -> usize {

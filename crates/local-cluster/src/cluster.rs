@@ -171,12 +171,18 @@ impl LocalCluster {
 
     /// Starts one more node, waits until it is ready, and returns its index.
     pub async fn add_node(&self) -> Result<usize> {
+        self.add_node_with_arguments(&[]).await
+    }
+
+    /// Like [`Self::add_node`], with further `arguments` for this start only.
+    pub async fn add_node_with_arguments(&self, arguments: &[&str]) -> Result<usize> {
         let index = {
             let mut nodes = self.lock_nodes();
             nodes.push(NodeState::default());
             nodes.len() - 1
         };
-        self.restart_node(index).await?;
+        self.spawn_node_with_arguments(index, arguments)?;
+        self.wait_until_ready(index).await?;
         Ok(index)
     }
 

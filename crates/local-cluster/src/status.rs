@@ -14,10 +14,16 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const LOG_TAIL_LINE_COUNT: usize = 10;
 
 /// Checks in the object of `GET /v1/cluster` that `peer_count` peers are live, and that no shard is unavailable,
-/// under-replicated or moving.
+/// moving or, if enough hosts are live, under-replicated.
 pub fn check_cluster_settled(status: &Value, peer_count: usize) -> Result<()> {
     ensure!(status["live_peer_count"] == peer_count, "expected {peer_count} live peers in {status}");
-    for name in ["unavailable_shard_count", "under_replicated_shard_count", "moving_shard_count"] {
+    ensure!(status["outage"].is_null(), "the controllers have no leader in {status}");
+    let voters = status["controllers"].as_array().into_iter().flatten().filter(|member| member["is_voter"] == true);
+    let expected_voter_count = status["live_storage_host_count"].as_u64().unwrap_or(0).min(5);
+    ensure!(voters.count() as u64 >= expected_voter_count, "expected {expected_voter_count} voters in {status}");
+    let has_all_hosts = status["live_storage_host_count"].as_u64() >= status["replica_target"].as_u64();
+    let names = ["unavailable_shard_count", "moving_shard_count"].into_iter();
+    for name in names.chain(has_all_hosts.then_some("under_replicated_shard_count")) {
         ensure!(status[name] == 0, "{name} is not 0 in {status}");
     }
     Ok(())

@@ -31,7 +31,9 @@ impl Callers {
             return;
         }
         while let Some((token, result)) = peer.poll_cluster_status() {
-            drop(self.status_queries.remove(&token).map(|reply| reply.send(result)));
+            if let Some(reply) = self.status_queries.remove(&token) {
+                drop(reply.send(result));
+            }
         }
         while let Some((token, result)) = peer.poll_trace() {
             drop(self.traces.remove(&token).map(|reply| reply.send(result)));

@@ -194,7 +194,6 @@ impl<'a> EventLoop<'a> {
         let is_ready = self.instance.peer.is_ready();
         if is_ready != self.is_ready {
             self.is_ready = is_ready;
-            self.supervisor.is_controller_vote_forced &= !is_ready;
             tracing::info!(is_ready, "the peer's readiness changed");
             self.supervisor.lifecycle.send_replace(if is_ready { Lifecycle::Ready } else { Lifecycle::NotReady });
         }

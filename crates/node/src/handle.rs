@@ -5,8 +5,7 @@ use crate::rotation::{SecretFingerprints, Secrets};
 use crate::supervisor::{Supervisor, run_blocking};
 use crate::{NodeError, NodeOptions, OperationFuture};
 use listcast_connection::{Callback, CommandResult, create_interrupted_error};
-use listcast_directory::control::OperatorCommand;
-use listcast_directory::{Directory, ShardId};
+use listcast_directory::Directory;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId};
 use listcast_peer::{ClusterStatus, PeerStatus, Trace};
 use listcast_wire::PeerId;
@@ -204,24 +203,6 @@ impl Node {
     /// No application receives the probe.
     pub async fn trace_group(&self, group: GroupName) -> Result<Trace, OperationError> {
         self.call(|reply| Command::Trace(group, reply)).await
-    }
-
-    /// Bans the identity `peer_id` from the cluster.
-    pub async fn revoke_peer(&self, peer_id: PeerId) -> Result<(), OperationError> {
-        self.call(|reply| Command::Operate(OperatorCommand::Revoke { peer_id }, reply)).await
-    }
-
-    /// Makes a shard that has no safe recovery continue from its best intact log. **Acknowledged operations may be
-    /// lost.** It is refused unless the cluster status lists `shard` with a `recoverable_epoch`.
-    pub async fn force_recovery(&self, shard: ShardId) -> Result<(), OperationError> {
-        let refuse = |message: String| OperationError::refused(ErrorCode::InvalidRequest, message);
-        let outages = self.get_cluster_status().await?.unavailable_shards;
-        let outage = outages.iter().find(|outage| outage.shard == shard);
-        let outage = outage.ok_or_else(|| refuse(format!("the status does not list shard {shard} as unavailable")))?;
-        let epoch = outage.recoverable_epoch.ok_or_else(|| {
-            refuse(format!("shard {shard} is not blocked, or has no intact log on a live peer: {}", outage.reason))
-        })?;
-        self.call(|reply| Command::Operate(OperatorCommand::RecoverShard { shard, epoch }, reply)).await
     }
 
     /// Reads the secret file again, and `<secret file>.accepted` if that exists: a second secret that is accepted from

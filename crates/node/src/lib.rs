@@ -43,6 +43,7 @@ mod hints;
 mod inbox;
 mod init;
 mod moderation;
+mod operator;
 mod options;
 mod poller;
 mod rotation;

@@ -45,9 +45,6 @@ pub struct NodeOptions {
     pub disk_quota: Option<u64>,
     /// Who multicasts the messages of the shards that this node leads.
     pub multicast_source: MulticastSource,
-    /// Whether the node votes for a controller leader although its log is lost. That ends an outage with too few intact
-    /// logs, and is off because it can lose saved messages if another disk is old. See `journal/controller-amnesia.md`.
-    pub is_controller_vote_forced: bool,
     /// Give the same cache to all nodes of one cluster in one process, and they hold one directory between them.
     pub directory_cache: Option<DirectoryCache>,
 }
@@ -66,7 +63,6 @@ impl NodeOptions {
             is_storage: true,
             disk_quota: None,
             multicast_source: MulticastSource::default(),
-            is_controller_vote_forced: false,
             directory_cache: None,
         }
     }

@@ -47,8 +47,6 @@ pub(crate) struct Supervisor {
     pub(crate) restart_count: u64,
     disk_quota: Option<u64>,
     multicast_source: MulticastSource,
-    /// Cleared once the node is ready, so that a later restart of the peer forces no vote.
-    pub(crate) is_controller_vote_forced: bool,
     directory_cache: Option<DirectoryCache>,
 }
 
@@ -99,7 +97,6 @@ impl Supervisor {
             restart_count: 0,
             disk_quota: options.disk_quota,
             multicast_source: options.multicast_source,
-            is_controller_vote_forced: options.is_controller_vote_forced,
             directory_cache: options.directory_cache,
         })
     }
@@ -112,9 +109,6 @@ impl Supervisor {
         let mut instance = run_blocking(recover).await?;
         self.secrets.apply_to_peer(&mut instance.peer);
         instance.peer.set_multicast_source(self.multicast_source);
-        if self.is_controller_vote_forced {
-            instance.peer.force_controller_vote();
-        }
         if let Some(cache) = &self.directory_cache {
             instance.peer.set_directory_cache(cache.clone());
             let is_own =
@@ -229,28 +223,4 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> Result<T, NodeError> + Send + 'static,
 ) -> Result<T, NodeError> {
     tokio::task::spawn_blocking(function).await.unwrap_or(Err(NodeError::TaskFailed))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{InitOptions, init_cluster};
-
-    #[tokio::test]
-    async fn forced_vote_ends_when_the_node_is_ready() {
-        let directory = tempfile::tempdir().unwrap();
-        let (data_directory, secret_file) = (directory.path().join("node"), directory.path().join("secret"));
-        let mut options = NodeOptions::new(data_directory.clone(), secret_file.clone(), "127.0.0.1:0".parse().unwrap());
-        options.is_controller_vote_forced = true;
-        init_cluster(InitOptions { data_directory, secret_file, settings: Default::default() }).unwrap();
-        let mut supervisor = Supervisor::prepare(options).await.unwrap();
-        let mut instance = supervisor.open_peer().await.unwrap();
-        assert!(supervisor.is_controller_vote_forced);
-        let mut lifecycle = supervisor.lifecycle.subscribe();
-        tokio::select! {
-            _ = EventLoop::new(&mut supervisor, &mut instance).run() => panic!("the event loop has ended"),
-            _ = lifecycle.wait_for(|state| matches!(state, Lifecycle::Ready)) => {}
-        }
-        assert!(!supervisor.is_controller_vote_forced);
-    }
 }

@@ -43,6 +43,8 @@ pub struct PeerRoles {
     pub is_controller: bool,
     /// Whether it leads the controllers.
     pub is_controller_leader: bool,
+    /// Whether it answers status queries: as the leader or, while there is none, as the controller with the best log.
+    pub reports_cluster_status: bool,
     /// Whether it is handing over its roles before it exits.
     pub is_draining: bool,
 }

@@ -53,9 +53,8 @@ impl Cluster {
     }
 
     /// Adds a stopped machine. The first one holds the result of `init`.
-    pub fn add_machine(&mut self, is_storage: bool) -> PeerNumber {
+    pub fn add_machine(&mut self, is_storage: bool, host: usize) -> PeerNumber {
         let peer = self.machines.len();
-        let host = peer / self.configuration.topology.peers_per_host;
         let site = host % self.configuration.topology.site_count;
         let mut machine = Machine {
             identity_seed: self.random.random(),

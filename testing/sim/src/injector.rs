@@ -278,7 +278,15 @@ impl<'a> Injector<'a> {
     }
 
     fn replace_peer(&mut self, peer: PeerNumber) -> Result<(), Violation> {
-        self.simulation.add_peer(self.simulation.cluster.machines[peer].is_storage)?;
+        let machines = &self.simulation.cluster.machines;
+        let other_peers = self.list_peers().into_iter().filter(|&other| other != peer && machines[other].is_storage);
+        let other_hosts: BTreeSet<_> = other_peers.map(|other| machines[other].host).collect();
+        // A host that leaves a small cluster counts toward its floors until an operator decommissions it.
+        if other_hosts.len() < 5 {
+            self.simulation.add_peer_on_host(machines[peer].is_storage, machines[peer].host)?;
+        } else {
+            self.simulation.add_peer(machines[peer].is_storage)?;
+        }
         if self.draw_bool(0.5) {
             self.simulation.apply_fault(Fault::Drain(peer))?;
             self.simulation

@@ -58,7 +58,14 @@ impl Simulation {
 
     /// Starts a new peer with an empty disk.
     pub fn add_peer(&mut self, is_storage: bool) -> Result<PeerNumber, Violation> {
-        let peer = self.cluster.add_machine(is_storage);
+        self.add_peer_on_host(
+            is_storage,
+            self.cluster.machines.len() / self.cluster.configuration.topology.peers_per_host,
+        )
+    }
+
+    pub(crate) fn add_peer_on_host(&mut self, is_storage: bool, host: usize) -> Result<PeerNumber, Violation> {
+        let peer = self.cluster.add_machine(is_storage, host);
         let mut application = Application::default();
         application.client.uses_session = self.cluster.random.random();
         self.applications.push(application);

@@ -1,6 +1,7 @@
 //! The HTTP routes.
 
 mod auth;
+mod cluster;
 mod dashboard;
 mod error;
 mod extract;
@@ -35,7 +36,10 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         ("/v1/openapi.json", get(|| async { Json(openapi::ApiDescription::openapi()) })),
         ("/v1/status", get(status::get_status)),
         ("/v1/cluster", get(status::get_cluster)),
+        ("/v1/cluster/recover", post(cluster::recover_cluster)),
+        ("/v1/cluster/settings", get(cluster::get_settings).patch(cluster::update_settings)),
         ("/v1/peers", get(peers::list_peers)),
+        ("/v1/peers/{peer}/decommission", post(peers::decommission_peer)),
         ("/v1/peers/{peer}/revoke", post(peers::revoke_peer)),
         ("/v1/secret/reload", post(secret::reload_secret)),
         ("/v1/shards/{shard}/recover", post(shards::recover_shard)),

@@ -1,6 +1,6 @@
 //! The OpenAPI description. It is also the list of the query parameters that each route accepts.
 
-use super::{ApiError, groups, peers, secret, shards, status};
+use super::{ApiError, cluster, groups, peers, secret, shards, status};
 use crate::stream;
 use axum::{
     extract::{MatchedPath, Request},
@@ -44,7 +44,11 @@ static QUERY_PARAMETERS: LazyLock<HashMap<(Method, String), Vec<String>>> = Lazy
         status::get_metrics,
         status::get_status,
         status::get_cluster,
+        cluster::get_settings,
+        cluster::update_settings,
+        cluster::recover_cluster,
         peers::list_peers,
+        peers::decommission_peer,
         peers::revoke_peer,
         peers::drain_node,
         secret::reload_secret,

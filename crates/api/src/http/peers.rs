@@ -12,7 +12,7 @@ use listcast_frames::{
 };
 use listcast_group::{ErrorCode, OperationError};
 use listcast_node::{Directory, PeerRecord, PeerState};
-use listcast_wire::PeerIndex;
+use listcast_wire::{PeerId, PeerIndex};
 use serde::Deserialize;
 use std::sync::atomic::Ordering;
 use utoipa::IntoParams;
@@ -63,6 +63,32 @@ fn describe_peer(directory: &Directory, record: &PeerRecord) -> PeerBody {
     }
 }
 
+fn parse_other_peer(
+    state: &SharedState,
+    path: Result<Path<String>, PathRejection>,
+    action: &str,
+) -> Result<PeerId, OperationError> {
+    let Path(peer) = path.map_err(|rejection| refuse_invalid(rejection.body_text()))?;
+    parse_peer(&peer)?.filter(|&peer_id| peer_id != state.node.peer_id()).ok_or_else(|| {
+        refuse_invalid(format!(
+            "a node cannot {action} its own peer: it would stop before the answer; use another node"
+        ))
+    })
+}
+
+/// Declares that another peer is gone for good. It leaves its groups, and no longer counts toward the replica target.
+#[utoipa::path(post, path = "/v1/peers/{peer}/decommission", params(("peer" = String, Path, description = "A peer ID.")),
+    responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn decommission_peer(
+    state: SharedState,
+    path: Result<Path<String>, PathRejection>,
+) -> Result<Json<EmptyBody>, ApiError> {
+    let peer_id = parse_other_peer(&state, path, "decommission")?;
+    state.node.decommission_peer(peer_id).await?;
+    tracing::info!(%peer_id, "decommissioned a peer");
+    Ok(Json(EmptyBody {}))
+}
+
 /// Bans another peer's identity from the cluster. It cannot be undone.
 #[utoipa::path(post, path = "/v1/peers/{peer}/revoke", params(("peer" = String, Path, description = "A peer ID.")),
     responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
@@ -70,10 +96,7 @@ pub(super) async fn revoke_peer(
     state: SharedState,
     path: Result<Path<String>, PathRejection>,
 ) -> Result<Json<EmptyBody>, ApiError> {
-    let Path(peer) = path.map_err(|rejection| refuse_invalid(rejection.body_text()))?;
-    let peer_id = parse_peer(&peer)?.filter(|&peer_id| peer_id != state.node.peer_id()).ok_or_else(|| {
-        refuse_invalid("a node cannot revoke its own peer: it would stop before the answer; use another node")
-    })?;
+    let peer_id = parse_other_peer(&state, path, "revoke")?;
     state.node.revoke_peer(peer_id).await?;
     tracing::warn!(%peer_id, "revoked a peer");
     Ok(Json(EmptyBody {}))

@@ -27,8 +27,8 @@ pub(super) async fn get_health(state: SharedState) -> Result<Json<EmptyBody>, Ap
     responses((status = OK, body = String, content_type = "text/plain"), (status = "default", body = ErrorBody)))]
 pub(super) async fn get_metrics(state: SharedState) -> Result<impl IntoResponse, ApiError> {
     let status = state.node.get_status().await?;
-    // Only the leader reports on the cluster, so that scraping every peer puts no load on the controllers.
-    let cluster = if status.roles.is_controller_leader { state.node.get_cluster_status().await.ok() } else { None };
+    // Only one controller reports on the cluster, so that scraping every peer puts no load on the controllers.
+    let cluster = if status.roles.reports_cluster_status { state.node.get_cluster_status().await.ok() } else { None };
     Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], state.metrics.encode_text(&status, cluster.as_ref())))
 }
 

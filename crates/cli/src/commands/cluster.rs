@@ -1,5 +1,6 @@
 //! `listcast cluster`.
 
+use super::{recover, settings};
 use crate::{output::Output, signal::StopSignal};
 use anyhow::{Context, bail};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
@@ -17,6 +18,10 @@ const DEFAULT_NODE_COUNT: usize = 5;
 pub enum ClusterCommand {
     /// Run node processes on this machine until Ctrl-C
     Up(UpArguments),
+    /// Show or change the cluster's settings
+    Settings(settings::SettingsArguments),
+    /// Make the controllers and all shards go on from the running nodes' disks
+    Recover(recover::RecoverArguments),
 }
 
 #[derive(clap::Args)]
@@ -35,7 +40,15 @@ pub struct UpArguments {
     sites: Vec<String>,
 }
 
-pub async fn run_cluster(ClusterCommand::Up(arguments): ClusterCommand, output: Output) -> anyhow::Result<()> {
+pub async fn run_cluster(command: ClusterCommand, output: Output) -> anyhow::Result<()> {
+    match command {
+        ClusterCommand::Up(arguments) => run_local_cluster(arguments, output).await,
+        ClusterCommand::Settings(arguments) => settings::run_settings(arguments, output).await,
+        ClusterCommand::Recover(arguments) => recover::run_recover(arguments, output).await,
+    }
+}
+
+async fn run_local_cluster(arguments: UpArguments, output: Output) -> anyhow::Result<()> {
     let mut stop_signal = StopSignal::install()?;
     let _directory_lock = arguments.directory.as_deref().map(lock_directory).transpose()?;
     let existing_count = arguments.directory.as_deref().map(LocalCluster::count_existing_nodes);

@@ -54,9 +54,6 @@ pub struct NodeArguments {
     /// Multicast the messages of the shards that this node leads, instead of their senders; saves CPU in a dense cluster
     #[arg(long, env = "LISTCAST_PRIMARY_MULTICAST", value_parser = FalseyValueParser::new())]
     primary_multicast: bool,
-    /// Vote for a controller leader although this node's disk was lost; may lose data if another disk is an old copy
-    #[arg(long, env = "LISTCAST_FORCE_CONTROLLER_VOTE", value_parser = FalseyValueParser::new())]
-    force_controller_vote: bool,
     #[command(flatten)]
     expected_settings: crate::expected_settings::ExpectedSettings,
 }
@@ -138,7 +135,6 @@ impl NodeArguments {
             is_storage: !self.no_storage,
             disk_quota: self.disk_quota.map(|size| size.as_u64()),
             multicast_source: if self.primary_multicast { MulticastSource::Primary } else { MulticastSource::Sender },
-            is_controller_vote_forced: self.force_controller_vote,
         }
     }
 }

@@ -12,6 +12,13 @@ pub enum PeerCommand {
     List(ConnectionArguments),
     /// Hand over the node's roles and stop it, like SIGTERM
     Drain(ConnectionArguments),
+    /// Declare that another peer is gone for good: it leaves its groups, and its backlogs are freed
+    Decommission {
+        /// The peer ID
+        peer: PeerId,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
     /// Ban another peer's identity from the cluster; it cannot be undone
     Revoke {
         /// The peer ID
@@ -25,6 +32,9 @@ pub async fn run_peer(command: PeerCommand, output: Output) -> anyhow::Result<()
     let (connection, path, text) = match command {
         PeerCommand::List(connection) => return list_peers(&connection, output).await,
         PeerCommand::Drain(connection) => (connection, "/v1/drain".to_owned(), "the node has stopped".to_owned()),
+        PeerCommand::Decommission { peer, connection } => {
+            (connection, format!("/v1/peers/{peer}/decommission"), format!("decommissioned {peer}"))
+        }
         PeerCommand::Revoke { peer, connection } => {
             (connection, format!("/v1/peers/{peer}/revoke"), format!("revoked {peer}"))
         }

@@ -4,10 +4,11 @@ use crate::{
     connection::ConnectionArguments,
     output::{Output, escape_text},
 };
-use anyhow::Context;
-use listcast_node::{ClusterStatus, PeerStatus, UnavailableShard};
+use anyhow::{Context, anyhow, ensure};
+use listcast_node::{ClusterStatus, PeerStatus};
+use reqwest::Method;
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 #[derive(clap::Args)]
 pub struct StatusArguments {
@@ -15,26 +16,27 @@ pub struct StatusArguments {
     connection: ConnectionArguments,
 }
 
-/// Prints what is known. Fails after that if the node is not ready or the controllers do not answer.
+/// Prints what is known. Fails after that if the node is not ready or the controllers have no leader.
 pub async fn run_status(arguments: StatusArguments, output: Output) -> anyhow::Result<()> {
     let client = arguments.connection.connect().await?;
     let mut document = client.get_status().await?;
     let peer = PeerStatus::deserialize(&document).context("cannot read the node's status")?;
-    let cluster = if peer.is_ready {
-        client.get_cluster_status().await.context("cannot get the cluster's status")
-    } else {
-        Err(anyhow::anyhow!("the node is not ready: {}", peer.not_ready_reason.as_deref().unwrap_or("it is starting")))
-    };
-    let mut rows = list_peer_rows(&peer);
+    let cluster = arguments
+        .connection
+        .call_route::<Value>(Method::GET, "/v1/cluster")
+        .await
+        .context("cannot get the cluster's status");
+    let (mut rows, mut outage) = (list_peer_rows(&peer), None);
     if let Ok(cluster) = &cluster {
-        rows.extend(list_cluster_rows(
-            &ClusterStatus::deserialize(cluster).context("cannot read the cluster's status")?,
-        ));
+        let cluster = ClusterStatus::deserialize(cluster).context("cannot read the cluster's status")?;
+        rows.extend(list_cluster_rows(&cluster));
+        outage = cluster.outage;
     }
     document["cluster"] = json!(cluster.as_ref().ok());
     let lines: Vec<_> = rows.iter().map(|(label, value)| format!("{label:<18}{}", escape_text(value))).collect();
     output.print_result(&document, lines.join("\n"))?;
-    cluster.map(drop)
+    ensure!(peer.is_ready, "the node is not ready: {}", peer.not_ready_reason.as_deref().unwrap_or("it is starting"));
+    outage.map_or(cluster.map(drop), |outage| Err(anyhow!("the controllers have no leader: {}", outage.reason)))
 }
 
 fn list_peer_rows(peer: &PeerStatus) -> Vec<(&'static str, String)> {
@@ -65,32 +67,35 @@ fn list_cluster_rows(cluster: &ClusterStatus) -> Vec<(&'static str, String)> {
         cluster.under_replicated_shard_count,
         cluster.moving_shard_count
     );
-    let mut rows = vec![("peers by site", join_items(sites)), ("shards", shards)];
+    let mut tolerance = format!("any {} more hosts", cluster.tolerated_host_loss_count);
+    if cluster.critical_sites.is_empty() {
+        tolerance += ", or any one site";
+    } else if cluster.live_peers_by_site.len() > 1 {
+        tolerance += &format!(", but none of the sites {}", join_items(&cluster.critical_sites));
+    }
+    let mut rows = vec![
+        ("peers by site", join_items(sites)),
+        ("shards", shards),
+        ("replica target", cluster.replica_target.to_string()),
+        ("can lose", tolerance),
+    ];
     rows.extend(cluster.controllers.iter().map(|controller| {
         let role = match (controller.is_leader, controller.is_voter) {
             (true, _) => "leader",
             (false, true) => "voter",
-            (false, false) => "learner",
+            (false, false) if controller.is_live => "not voting yet",
+            (false, false) => "down",
         };
         ("controller", format!("{} ({role})", controller.peer_id))
     }));
-    let has_same_cause = |first: &UnavailableShard, second: &UnavailableShard| {
-        let is_recoverable = first.recoverable_epoch.or(second.recoverable_epoch).is_some();
-        !is_recoverable && (&first.reason, &first.awaited_peers) == (&second.reason, &second.awaited_peers)
-    };
-    for outages in cluster.unavailable_shards.chunk_by(has_same_cause) {
-        let outage = &outages[0];
-        let (shards, mut text) = (join_items(outages.iter().map(|outage| outage.shard)), outage.reason.clone());
-        if !outage.awaited_peers.is_empty() {
-            text += &format!("; awaited peers: {}", join_items(&outage.awaited_peers));
-        }
-        rows.push(("unavailable shard", format!("{shards}: {text}")));
-        if outage.recoverable_epoch.is_some() {
-            rows.push((
-                "",
-                format!("if their disks are permanently lost: listcast shard recover {shards} --accept-data-loss"),
-            ));
-        }
+    let waits = cluster.describe_waits();
+    let is_blocked = cluster.unavailable_shards.iter().any(|shard| shard.recoverable_epoch.is_some());
+    let is_recoverable =
+        !waits.is_empty() && (cluster.outage.is_some() || is_blocked || cluster.may_recovery_lose_data());
+    rows.extend(waits.into_iter().map(|line| ("unavailable", line)));
+    if is_recoverable {
+        let option = if cluster.may_recovery_lose_data() { " --accept-data-loss" } else { "" };
+        rows.push(("", format!("to go on from the running nodes' disks: listcast cluster recover{option}")));
     }
     rows
 }

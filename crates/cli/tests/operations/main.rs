@@ -5,6 +5,7 @@ mod extra_replica;
 mod fixture;
 mod load;
 mod monitoring;
+mod outages;
 mod peers;
 mod quota;
 mod recovery;

@@ -10,9 +10,12 @@ use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use serde_json::json;
 use std::{fs, os::unix::fs::PermissionsExt};
 
-/// Returns 3 nodes with a write quorum of 2. Their only shard has one message, one erased disk and two restarted logs.
+/// Returns 4 nodes with 4 replicas and a write quorum of 2. Their only shard has one message, one erased disk and three restarted logs.
 async fn start_blocked_cluster() -> LocalCluster {
-    let cluster = LocalCluster::start(LocalClusterOptions { shard_count: Some(1), ..create_options(3) }).await.unwrap();
+    let cluster =
+        LocalCluster::start(LocalClusterOptions { shard_count: Some(1), replica_count: Some(4), ..create_options(4) })
+            .await
+            .unwrap();
     let http = HttpClient::with_token_file(&cluster, 0, "operator.token");
     let members = json!({"members": [cluster.get_peer_id(0).await.unwrap()]});
     http.call_ok("PUT /v1/groups/room", members.to_string()).await;
@@ -20,8 +23,8 @@ async fn start_blocked_cluster() -> LocalCluster {
     let output = run_on_node(&cluster, 0, &["shard", "recover", "1", "--accept-data-loss"]).await;
     assert_failure(&output, 3, "does not list shard 1 as unavailable");
 
-    (0..3).for_each(|index| cluster.pause_node(index).unwrap());
-    for index in 0..3 {
+    (0..4).for_each(|index| cluster.pause_node(index).unwrap());
+    for index in 0..4 {
         cluster.kill_node(index).await.unwrap();
     }
     let identity_file = cluster.get_data_directory(2).join("identity.key");
@@ -30,12 +33,8 @@ async fn start_blocked_cluster() -> LocalCluster {
     cluster.erase_node(2).await.unwrap();
     fs::create_dir(cluster.get_data_directory(2)).unwrap();
     fs::rename(&saved_identity_file, &identity_file).unwrap();
-    (0..3).for_each(|index| cluster.spawn_node(index).unwrap());
-    let read_log = |index| fs::read_to_string(cluster.get_log_file(index)).unwrap();
-    wait_until(async || (0..2).any(|index| read_log(index).contains("--force-controller-vote"))).await;
-    cluster.kill_node(2).await.unwrap();
-    cluster.spawn_node_with_arguments(2, &["--force-controller-vote"]).unwrap();
-    for index in 0..3 {
+    (0..4).for_each(|index| cluster.spawn_node(index).unwrap());
+    for index in 0..4 {
         cluster.wait_until_ready(index).await.unwrap();
     }
     cluster
@@ -52,7 +51,7 @@ async fn blocked_shard_serves_again_only_after_forced_recovery() {
     })
     .await;
     let status = run_command(create_command(&["status", "--data-dir"]).arg(cluster.get_data_directory(1))).await;
-    assert!(String::from_utf8_lossy(&status.stdout).contains("listcast shard recover 1 --accept-data-loss"));
+    assert!(String::from_utf8_lossy(&status.stdout).contains("listcast cluster recover\n"));
 
     assert_failure(&run_on_node(&cluster, 1, &["shard", "recover", "1"]).await, 2, "--accept-data-loss");
     for path in ["1/recover", "0/recover?accept_data_loss=true", "2/recover?accept_data_loss=true"] {

@@ -150,6 +150,7 @@ impl Roster {
                     _ => Change::Admit { index, peer_id, address, site_name, host, exchange_key, is_storage },
                 };
                 self.add_change(draft, peer_id, index, change);
+                draft.batch.host_names.push((index, request.host.into()));
                 shards.set_storage_full(draft, index, false);
                 Endpoint { index, incarnation: draft.directory.version() + 1 }
             }

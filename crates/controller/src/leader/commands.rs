@@ -1,9 +1,9 @@
 //! The operators' commands.
 
 use super::{Leader, take_batch};
-use crate::state::{StateError, find_peer, get_restored_version};
+use crate::state::{create_restore_delta, find_peer};
 use listcast_directory::control::{CommandError, FromController, OperatorCommand};
-use listcast_directory::{Change, Delta, Directory, PeerState, ShardId};
+use listcast_directory::{Change, DeltaError, Directory, PeerState, ShardId};
 use listcast_wire::{DirectoryVersion, PeerId, PeerIndex};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -38,7 +38,7 @@ impl DecommissionProgress {
 
 impl Leader {
     /// Plans the queued commands. It runs while the draft has no pending change.
-    pub(super) fn plan_commands(&mut self, voters: &[PeerId]) -> Result<(), StateError> {
+    pub(super) fn plan_commands(&mut self, voters: &[PeerId]) -> Result<(), DeltaError> {
         for (sender, token, command) in take_batch(&mut self.commands) {
             // The check of a removal must see the removals before it.
             self.draft.apply_changes()?;
@@ -77,7 +77,7 @@ impl Leader {
     }
 
     /// Plans a batch with only the restore, if one is pending. Returns whether it did.
-    pub(super) fn plan_restore(&mut self) -> Result<bool, StateError> {
+    pub(super) fn plan_restore(&mut self) -> Result<bool, DeltaError> {
         if !std::mem::take(&mut self.is_restore_pending) {
             return Ok(false);
         }
@@ -86,13 +86,13 @@ impl Leader {
         let storage_peers = || directory.iter_peers().filter(|(_, record)| record.is_storage);
         let live_hosts: FxHashSet<_> =
             storage_peers().filter(|(_, record)| record.is_live()).map(|(_, record)| record.host).collect();
-        let mut changes = vec![Change::Restore];
+        let mut changes = Vec::new();
         if live_hosts.len() < directory.get_replica_floor() {
             let down_peers = storage_peers().filter(|(_, record)| !record.is_live());
             changes.extend(down_peers.map(|(index, _)| Change::StopStorage { index }));
         }
-        let version = get_restored_version(directory.version().max(self.roster.get_diverged_version()));
-        let delta = Delta { version, ..directory.create_delta(changes) };
+        let delta = create_restore_delta(directory, self.roster.get_diverged_version(), changes);
+        self.roster.diverged_peers.clear();
         directory.apply_delta(&delta)?;
         self.draft.batch.deltas.push(delta);
         Ok(true)
@@ -133,7 +133,7 @@ impl Leader {
         }
         for shard in self.shards.loads.iter_shards(index) {
             let members = self.shards.assignments.get(&shard).map_or(&[][..], |assignment| assignment.get_members());
-            let read_quorum = members.len().saturating_sub(directory.settings().get_write_quorum(members.len())) + 1;
+            let read_quorum = directory.settings().get_read_quorum(members.len());
             let remaining = members.iter().filter(|&&member| is_remaining(member.index) && directory.is_live(member));
             if members.iter().any(|member| member.index == index) && remaining.count() < read_quorum {
                 return Err(CommandError::ShardQuorum(shard));

@@ -2,9 +2,9 @@
 
 use crate::ControllerOutput;
 use crate::output::OutputQueue;
-use crate::state::{Batch, StateError, find_peer};
+use crate::state::{Batch, find_peer};
 use listcast_directory::control::{FromController, Recipient, Refusal, Sender};
-use listcast_directory::{Change, Directory};
+use listcast_directory::{Change, DeltaError, Directory};
 use listcast_wire::{Endpoint, PeerIndex, Time};
 
 pub(super) struct Draft {
@@ -29,7 +29,7 @@ impl Draft {
     }
 
     /// Turns the pending changes into a delta of the batch.
-    pub fn apply_changes(&mut self) -> Result<(), StateError> {
+    pub fn apply_changes(&mut self) -> Result<(), DeltaError> {
         if !self.changes.is_empty() {
             self.batch.deltas.push(self.directory.apply_changes(std::mem::take(&mut self.changes))?);
         }

@@ -3,7 +3,6 @@
 use super::load_tree::LoadTree;
 use listcast_directory::{Assignment, HostId, Location, ShardId, SiteId};
 use listcast_wire::{Endpoint, PeerIndex};
-use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 
 /// From this number of candidates on, there are enough other peers to keep the shards off the controllers.
@@ -19,7 +18,6 @@ pub(super) struct LoadIndex {
     pub replicas: LoadTree,
     /// For each peer, the number of targets that prefer it as primary.
     pub primaries: LoadTree,
-    candidate_counts_by_host: FxHashMap<HostId, u32>,
     /// Each of these counts as one more replica and primary.
     dedicated_controllers: Vec<PeerIndex>,
 }
@@ -42,13 +40,10 @@ impl LoadIndex {
         if let Some(old_location) = old_location {
             self.replicas.remove_candidate(&old_location);
             self.primaries.remove_candidate(&old_location);
-            let count = self.candidate_counts_by_host.remove(&old_location.host).unwrap_or(0);
-            self.candidate_counts_by_host.extend((count > 1).then(|| (old_location.host, count - 1)));
         }
         if let Some(location) = location {
             self.replicas.insert_candidate(&location);
             self.primaries.insert_candidate(&location);
-            *self.candidate_counts_by_host.entry(location.host).or_default() += 1;
         }
     }
 
@@ -105,10 +100,6 @@ impl LoadIndex {
 
     pub fn candidate_count(&self) -> usize {
         self.replicas.candidate_count()
-    }
-
-    pub fn host_count(&self) -> usize {
-        self.candidate_counts_by_host.len()
     }
 
     pub fn site_count(&self) -> usize {

@@ -22,23 +22,26 @@ mod shard_table;
 mod status;
 mod survey;
 mod sweep;
+mod tolerance;
 
-pub(crate) use group::can_replace_voter;
+pub(crate) use group::{can_replace_member, iter_successors};
+pub(crate) use status::create_outage_status;
 
-use crate::consensus::Replica;
 use crate::output::OutputQueue;
-use crate::state::{Batch, State, StateError, find_peer};
+use crate::state::{Batch, State, find_peer};
 use crate::{ControllerOptions, ControllerOutput};
 use admission::Roster;
 use commands::DecommissionProgress;
 use detector::Detector;
 use draft::Draft;
 use group::GroupPlanner;
-use listcast_directory::ShardReport;
+use listcast_consensus::{Consensus, FinalId, Generation, Member};
 use listcast_directory::control::{FromController, OperatorCommand, Sender, ToController};
+use listcast_directory::{Change, DeltaError, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use shard_table::ShardTable;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -53,9 +56,12 @@ const MAX_BATCH_ITEM_COUNT: usize = 1024;
 const MAX_SMALL_PEER_COUNT: usize = 1024;
 /// A longer gap between two flushes means that the process was paused, and that its timeouts prove nothing.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(350);
+/// A leader whose disk takes longer than this for a write hands over.
+const MAX_DISK_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Leader {
-    pub term: u64,
+    /// The generation and the term.
+    pub leadership: (Generation, u64),
     peer_id: PeerId,
     draft: Draft,
     roster: Roster,
@@ -89,10 +95,10 @@ fn take_batch<T>(queue: &mut VecDeque<T>) -> Vec<T> {
 }
 
 impl Leader {
-    pub fn new(now: Time, term: u64, state: &State, options: &ControllerOptions) -> Self {
+    pub fn new(now: Time, leadership: (Generation, u64), state: &State, options: &ControllerOptions) -> Self {
         let shards = ShardTable::new(now, state);
         Self {
-            term,
+            leadership,
             peer_id: options.peer_id,
             draft: Draft::new(now, state.directory.clone()),
             roster: Roster::new(now, &state.directory, &shards),
@@ -110,7 +116,7 @@ impl Leader {
             restored_version: state.directory.restored_version(),
             decommissions: DecommissionProgress::default(),
             last_flush_time: now,
-            random: SmallRng::seed_from_u64(options.random_seed ^ term),
+            random: SmallRng::seed_from_u64(options.random_seed ^ leadership.1),
         }
     }
 
@@ -191,41 +197,51 @@ impl Leader {
         }
     }
 
-    /// Releases the answers of a committed batch, and returns the next batch if it is due.
+    /// Starts handing over the leadership if this peer should not keep it. Returns whether it did.
+    pub fn transfer_if_unfit(&mut self, now: Time, consensus: &mut Consensus<State>, is_draining: bool) -> bool {
+        let directory = &self.draft.directory;
+        let is_storage = find_peer(directory, &self.peer_id).is_some_and(|(_, record)| record.is_storage);
+        if is_storage && !is_draining && consensus.get_disk_delay(now) < MAX_DISK_DELAY {
+            return false;
+        }
+        let successor = iter_successors(&consensus.list_members(now), directory, self.peer_id).choose(&mut self.random);
+        successor.is_some_and(|peer_id| consensus.transfer_leadership(now, &peer_id))
+    }
+
+    /// Releases the answers of a committed batch, and proposes the next entry if one is due. Returns whether it did.
     pub fn flush(
         &mut self,
         now: Time,
-        replica: &mut Replica,
-        is_draining: bool,
+        consensus: &mut Consensus<State>,
         outputs: &mut OutputQueue,
-    ) -> Result<Option<Batch>, StateError> {
+    ) -> Result<bool, DeltaError> {
         self.detect_pause(now);
         self.detector.run_timers(now);
         self.send_probes(now, outputs);
-        if replica.is_idle_leader() {
+        if consensus.is_idle_leader() {
             self.draft.release_messages(outputs);
         }
-        let successor = group::choose_successor(now, replica, &self.draft.directory, is_draining, &mut self.random);
-        if let Some(raft_id) = successor.filter(|_| !replica.is_transferring_leadership()) {
-            replica.transfer_leadership(now, raft_id);
-        }
-        let Some(state) = replica.get_state().filter(|_| can_propose(replica)) else { return Ok(None) };
+        let Some(state) = consensus.get_committed_state().filter(|_| consensus.can_propose()) else { return Ok(false) };
+        let members = consensus.list_members(now);
         self.draft.begin_batch(now, &state.directory);
-        self.answer_status_queries(replica, outputs);
-        let batch = self.plan_batch(replica, state)?;
-        self.survey.send_probes(now, &self.draft.directory, &self.shards.loads, outputs);
-        if batch != Batch::default() || replica.needs_entry() {
-            return Ok(Some(batch));
+        self.answer_status_queries(state, &members, outputs);
+        let batch = self.plan_batch(state, &members, consensus.get_committed_final_id())?;
+        let (directory, loads) = (&self.draft.directory, &self.shards.loads);
+        self.survey.send_probes(now, directory, loads, outputs);
+        let desired_members = self.group.choose_members(now, directory, loads, &members, self.peer_id);
+        let command = (batch != Batch::default()).then(|| listcast_wire::encode(&batch));
+        if command.is_none() {
+            self.draft.release_messages(outputs);
         }
-        self.draft.release_messages(outputs);
-        Ok(None)
+        Ok(consensus.propose_entry(now, &command.unwrap_or_default(), desired_members))
     }
 
-    fn answer_status_queries(&mut self, replica: &Replica, outputs: &mut OutputQueue) {
+    fn answer_status_queries(&mut self, state: &State, members: &[Member], outputs: &mut OutputQueue) {
         if self.status_queries.is_empty() {
             return;
         }
-        let status = status::create_status(self.draft.now, &self.draft.directory, &self.shards, replica);
+        let mut status = status::create_leader_status(self.draft.now, state, &self.shards, members, self.peer_id);
+        status.diverged_peers = self.roster.diverged_peers.keys().copied().collect();
         for (sender, token) in take_batch(&mut self.status_queries) {
             let message = FromController::Status { token, status: Box::new(status.clone()) };
             outputs.push_back(ControllerOutput::ToPeer { to: sender.into(), message });
@@ -243,7 +259,12 @@ impl Leader {
     }
 
     /// Plans the peers' changes first, so that the shards are repaired against their result in the same entry.
-    fn plan_batch(&mut self, replica: &Replica, state: &State) -> Result<Batch, StateError> {
+    fn plan_batch(
+        &mut self,
+        state: &State,
+        members: &[Member],
+        final_id: Option<FinalId>,
+    ) -> Result<Batch, DeltaError> {
         if self.plan_restore()? {
             return Ok(std::mem::take(&mut self.draft.batch));
         }
@@ -251,8 +272,9 @@ impl Leader {
             self.restored_version = state.directory.restored_version();
             self.shards = ShardTable::new(self.draft.now, state);
         }
-        let voters = replica.get_members().iter().filter(|member| member.is_voter);
-        self.plan_commands(&Vec::from_iter(voters.map(|voter| voter.peer_id)))?;
+        let mut voters = Vec::from_iter(members.iter().filter(|member| member.has_vote).map(|voter| voter.peer_id));
+        voters.sort_by_key(|&voter| voter != self.peer_id);
+        self.plan_commands(&voters)?;
         let failures = self.detector.take_failures();
         self.sweep_sites(&failures);
         let Self { draft, roster, shards, random, .. } = self;
@@ -281,13 +303,19 @@ impl Leader {
         shards.run_watches(draft);
         shards.repair_shards(draft);
         shards.rebalance_shards(draft);
-        self.group.plan_change(draft, replica, state, &shards.loads);
+        let controllers: Vec<_> = voters.iter().filter_map(|voter| draft.directory.find_index(voter)).collect();
+        if controllers != draft.directory.controllers() {
+            draft.changes.push(Change::SetControllers { controllers });
+        }
+        let final_id = final_id.filter(|_| draft.directory.final_id().is_none());
+        draft.changes.extend(final_id.map(|final_id| Change::SetFinalId { final_id }));
+        draft.batch.host_names.retain(|(index, name)| state.tables.host_names.get(index.0 as usize) != Some(name));
         draft.apply_changes()?;
         shards.finish_batch(draft);
         Ok(std::mem::take(&mut draft.batch))
     }
 
-    pub fn poll_timeout(&self, replica: &Replica) -> Option<Time> {
+    pub fn poll_timeout(&self, can_propose: bool) -> Option<Time> {
         let has_requests = !(self.admissions.is_empty()
             && self.peer_requests.is_empty()
             && self.shard_reports.is_empty()
@@ -298,11 +326,7 @@ impl Leader {
             self.shards.poll_timeout(self.last_flush_time),
             self.survey.poll_timeout(),
         ];
-        let planning_deadline = planning_deadlines.into_iter().flatten().min().filter(|_| can_propose(replica));
+        let planning_deadline = planning_deadlines.into_iter().flatten().min().filter(|_| can_propose);
         planning_deadline.into_iter().chain(self.detector.poll_timeout()).min()
     }
-}
-
-fn can_propose(replica: &Replica) -> bool {
-    replica.is_idle_leader() && !replica.is_transferring_leadership()
 }

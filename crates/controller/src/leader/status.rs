@@ -1,125 +1,221 @@
-//! The leader's answer to a status query.
+//! The answer to a status query. It scans every peer and shard, which takes a few milliseconds for 150,000 peers.
 
 use super::shard_table::{ShardTable, is_settled};
-use crate::consensus::Replica;
-use listcast_directory::control::{ClusterStatus, ControllerStatus, UnavailableShard};
-use listcast_directory::{Assignment, Directory, PeerState, ShardId};
-use listcast_wire::{Endpoint, Time};
-use rustc_hash::FxHashSet;
+use super::tolerance::Tolerance;
+use crate::state::{State, find_peer};
+use listcast_consensus::{Member, MemberHealth, Outage, RecoveryMode};
+use listcast_directory::control::{AwaitedPeer, ClusterStatus, ControllerOutage, ControllerStatus, UnavailableShard};
+use listcast_directory::{Assignment, Change, Directory, PeerState, ShardId, SiteId};
+use listcast_wire::{Endpoint, PeerId, Time};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
 
-enum Outage {
+#[derive(PartialEq)]
+enum ShardOutage {
     TooFewHosts,
     NoLiveReplica,
     Blocked,
     NoQuorum,
     Recovering,
+    NoController,
 }
 
-/// Scans every peer and shard, which takes a few milliseconds for 150,000 peers.
-pub(super) fn create_status(now: Time, directory: &Directory, shards: &ShardTable, replica: &Replica) -> ClusterStatus {
-    let mut status = ClusterStatus {
-        directory_version: directory.version(),
-        live_peer_count: directory.live_peer_count(),
-        shard_count: directory.shard_count(),
-        controllers: list_controllers(replica),
-        ..ClusterStatus::default()
-    };
-    let mut storage_hosts = FxHashSet::default();
-    let mut peer_counts = vec![0; directory.site_count()];
-    for (_, peer) in directory.iter_peers().filter(|(_, peer)| peer.is_live()) {
-        peer_counts[usize::from(peer.site.0)] += 1;
-        storage_hosts.extend((peer.is_storage && peer.state == PeerState::Up).then_some(peer.host));
-    }
-    let site_names = (0..).map_while(|site| directory.get_site_name(listcast_directory::SiteId(site)));
-    status.live_peers_by_site =
-        site_names.map(str::to_owned).zip(peer_counts).filter(|&(_, count)| count > 0).collect();
-    let mut outages = Vec::new();
-    for (shard, _) in directory.iter_shards() {
-        let assignment = shards.assignments.get(&shard).map(|assignment| &**assignment);
-        let live_count = assignment.map_or(0, |assignment| count_live_members(directory, assignment));
-        let replica_count = assignment.map(|assignment| assignment.get_replica_count(directory.settings()));
-        let expected_count = replica_count.unwrap_or(directory.settings().replica_count.into());
-        status.under_replicated_shard_count += usize::from(live_count < expected_count.min(storage_hosts.len()));
-        status.moving_shard_count += usize::from(assignment.is_some_and(|assignment| !is_settled(assignment)));
-        let Some(outage) = find_outage(directory, shards, assignment, storage_hosts.len()) else { continue };
-        outages.push((shard, outage, shards.find_recoverable_epoch(now, directory, shard)));
-    }
-    status.unavailable_shard_count = outages.len();
-    outages.sort_by_key(|(.., recoverable_epoch)| recoverable_epoch.is_none());
-    for (shard, outage, recoverable_epoch) in outages.into_iter().take(ClusterStatus::MAX_LISTED_SHARDS) {
-        let description = describe_outage(directory, shards, shard, &outage, storage_hosts.len());
-        status.unavailable_shards.push(UnavailableShard { recoverable_epoch, ..description });
-    }
-    status
+struct StatusBuilder<'a> {
+    now: Time,
+    state: &'a State,
+    directory: &'a Directory,
+    /// Only a leader has one.
+    shards: Option<&'a ShardTable>,
+    awaited_peers: BTreeSet<PeerId>,
 }
 
-fn list_controllers(replica: &Replica) -> Vec<ControllerStatus> {
-    let members = replica.get_members().iter().map(|member| ControllerStatus {
-        peer_id: member.peer_id,
-        is_leader: member.raft_id == replica.options.raft_id,
-        is_voter: member.is_voter,
+pub(super) fn create_leader_status(
+    now: Time,
+    state: &State,
+    shards: &ShardTable,
+    members: &[Member],
+    local_id: PeerId,
+) -> ClusterStatus {
+    let controllers = members.iter().map(|&Member { peer_id, is_voting, health, .. }| {
+        let is_live = match health {
+            MemberHealth::Lagging => state.directory.find_live_endpoint(&peer_id).is_some(),
+            _ => health == MemberHealth::Synchronized,
+        };
+        ControllerStatus { peer_id, is_leader: peer_id == local_id, is_voter: is_voting && is_live, is_live }
     });
-    let mut controllers: Vec<_> = members.collect();
-    controllers.sort_by_key(|controller| !controller.is_leader);
-    controllers
+    let (directory, shards, awaited_peers) = (&state.directory, Some(shards), BTreeSet::new());
+    StatusBuilder { now, state, directory, shards, awaited_peers }.build_status(controllers.collect())
 }
 
-fn count_live_members(directory: &Directory, assignment: &Assignment) -> usize {
-    assignment.get_members().iter().filter(|&&member| directory.is_live(member)).count()
-}
-
-fn get_missing_replicas(shards: &ShardTable, shard: ShardId) -> Option<&[Endpoint]> {
-    let blockage = shards.watches.get(&shard)?.blockage.as_ref()?;
-    Some(&blockage.missing_replicas[..]).filter(|replicas| !replicas.is_empty())
-}
-
-fn find_outage(
-    directory: &Directory,
-    shards: &ShardTable,
-    assignment: Option<&Assignment>,
-    host_count: usize,
-) -> Option<Outage> {
-    let Some(assignment) = assignment else { return Some(Outage::TooFewHosts) };
-    let write_quorum = directory.settings().get_write_quorum(assignment.get_members().len());
-    let is_primary_live = directory.is_live(assignment.primary);
-    if assignment.is_activated() && is_primary_live && count_live_members(directory, assignment) >= write_quorum {
-        None
-    } else if host_count < directory.settings().get_min_replica_count() {
-        Some(Outage::TooFewHosts)
-    } else if !is_primary_live {
-        Some(Outage::NoLiveReplica)
-    } else if get_missing_replicas(shards, assignment.shard).is_some() {
-        Some(Outage::Blocked)
-    } else {
-        Some(if assignment.is_activated() { Outage::NoQuorum } else { Outage::Recovering })
+/// `local_key` is the exchange key of the local process.
+pub(crate) fn create_outage_status(now: Time, state: &State, outage: &Outage, local_key: [u8; 32]) -> ClusterStatus {
+    // Nobody can mark peers down, so the survey of the members stands in for that.
+    let ended_members = outage.members.iter().filter_map(|member| {
+        let (index, record) = find_peer(&state.directory, &member.peer_id)?;
+        let is_running =
+            member.has_answered && member.origin.map_or(local_key, |origin| origin.process_key) == record.exchange_key;
+        (!is_running).then_some(Change::SetState { index, state: PeerState::Down })
+    });
+    let mut directory = state.directory.clone();
+    _ = directory.apply_changes(ended_members.collect());
+    let controllers = outage.members.iter().map(|member| ControllerStatus {
+        peer_id: member.peer_id,
+        is_leader: false,
+        is_voter: false,
+        is_live: member.has_answered,
+    });
+    let awaited_peers: BTreeSet<_> =
+        outage.members.iter().filter(|member| !member.has_log).map(|member| member.peer_id).collect();
+    let (member_count, version) = (outage.members.len(), state.directory.version());
+    let reason = match outage.lost_version {
+        Some(lost_version) => {
+            format!("the best controller log ends at directory version {version}, but a peer has seen {lost_version}")
+        }
+        None if outage.required_mode == RecoveryMode::Automatic => "the controllers are electing a leader".to_owned(),
+        None => format!(
+            "only {} of {member_count} controllers answer with an intact log",
+            member_count - awaited_peers.len()
+        ),
+    };
+    let builder = StatusBuilder { now, state, directory: &directory, shards: None, awaited_peers };
+    ClusterStatus {
+        directory_version: version,
+        outage: Some(ControllerOutage { reason, may_lose_data: outage.required_mode == RecoveryMode::AcceptDataLoss }),
+        ..builder.build_status(controllers.collect())
     }
 }
 
-fn describe_outage(
-    directory: &Directory,
-    shards: &ShardTable,
-    shard: ShardId,
-    outage: &Outage,
-    host_count: usize,
-) -> UnavailableShard {
-    let members = shards.assignments.get(&shard).map_or(&[][..], |assignment| assignment.get_members());
-    let down_members = members.iter().filter(|member| directory.get_live_endpoint(member.index).is_none());
-    let awaited = get_missing_replicas(shards, shard).map_or_else(|| down_members.copied().collect(), <[_]>::to_vec);
-    let reason = match outage {
-        Outage::TooFewHosts => {
-            let min_host_count = directory.settings().get_min_replica_count();
-            format!("needs {min_host_count} storage hosts with different --host names, has {host_count}")
+impl StatusBuilder<'_> {
+    fn build_status(mut self, mut controllers: Vec<ControllerStatus>) -> ClusterStatus {
+        let directory = self.directory;
+        let (mut storage_hosts, mut peer_counts) = (FxHashMap::default(), vec![0; directory.site_count()]);
+        for (_, peer) in directory.iter_peers().filter(|(_, peer)| peer.is_live()) {
+            peer_counts[usize::from(peer.site.0)] += 1;
+            storage_hosts.extend((peer.is_storage && peer.state == PeerState::Up).then_some((peer.host, peer.site)));
         }
-        Outage::NoLiveReplica => "none of its replicas is live".to_owned(),
-        Outage::Blocked => "too few intact logs for a safe recovery".to_owned(),
-        Outage::NoQuorum => "too few live replicas for the write quorum".to_owned(),
-        Outage::Recovering => "its new primary is recovering".to_owned(),
-    };
-    let awaited_peers = awaited.iter().filter_map(|replica| directory.get_peer(replica.index));
-    UnavailableShard {
-        shard,
-        awaited_peers: awaited_peers.map(|peer| peer.peer_id).collect(),
-        reason,
-        recoverable_epoch: None,
+        let mut tolerance = Tolerance::new();
+        tolerance.add_quorum(storage_hosts.iter().map(|(&host, &site)| (host, site)), directory.get_replica_floor());
+        let voters = controllers.iter().filter(|controller| controller.is_voter);
+        let voters = voters.filter_map(|voter| find_peer(directory, &voter.peer_id));
+        tolerance
+            .add_quorum(voters.map(|(_, record)| (record.host, record.site)), directory.controllers().len() / 2 + 1);
+        controllers.sort_by_key(|controller| !controller.is_leader);
+        let get_site_name = |site: SiteId| directory.get_site_name(site).map(str::to_owned);
+        let site_names = (0..).map(SiteId).map_while(get_site_name);
+        let mut status = ClusterStatus {
+            directory_version: directory.version(),
+            live_peer_count: directory.live_peer_count(),
+            shard_count: directory.shard_count(),
+            controllers,
+            live_peers_by_site: site_names.zip(peer_counts).filter(|&(_, count)| count > 0).collect(),
+            settings: directory.settings().clone(),
+            replica_target: directory.get_replica_target(),
+            live_storage_host_count: storage_hosts.len(),
+            missing_host_count: directory.get_replica_floor().saturating_sub(storage_hosts.len()),
+            ..ClusterStatus::default()
+        };
+        self.add_shards(&mut status, &mut tolerance, storage_hosts.len());
+        if status.missing_host_count > 0 && self.shards.is_some() {
+            let down_peers = directory.iter_peers().filter(|(_, peer)| peer.is_storage && !peer.is_live());
+            self.awaited_peers.extend(down_peers.map(|(_, peer)| peer.peer_id).take(ClusterStatus::MAX_LISTED_SHARDS));
+        }
+        status.tolerated_host_loss_count = tolerance.host_count;
+        status.critical_sites = tolerance.critical_sites.into_iter().filter_map(get_site_name).collect();
+        status.awaited_peers = self.awaited_peers.iter().map(|&peer_id| self.describe_peer(peer_id)).collect();
+        status
+    }
+
+    fn add_shards(&mut self, status: &mut ClusterStatus, tolerance: &mut Tolerance, host_count: usize) {
+        let (directory, settings, mut outages) = (self.directory, self.directory.settings(), Vec::new());
+        for (shard, _) in directory.iter_shards() {
+            let assignment = self.get_assignment(shard);
+            let members = assignment.map_or(&[][..], Assignment::get_members);
+            let replicas = assignment.into_iter().flat_map(|assignment| assignment.iter_complete_replicas(directory));
+            let locations = Vec::from_iter(replicas.filter_map(|replica| directory.get_live_location(replica.index)));
+            let extra_count = usize::from(assignment.is_some_and(|assignment| assignment.has_extra_replica(settings)));
+            status.under_replicated_shard_count += usize::from(locations.len() < status.replica_target + extra_count);
+            status.moving_shard_count += usize::from(assignment.is_some_and(|assignment| !is_settled(assignment)));
+            let read_quorum = settings.get_read_quorum(members.len());
+            tolerance.add_quorum(locations.iter().map(|location| (location.host, location.site)), read_quorum);
+            let Some(outage) = self.find_outage(assignment, host_count) else { continue };
+            let epoch = self.shards.and_then(|shards| shards.find_recoverable_epoch(self.now, directory, shard));
+            outages.push((shard, outage, epoch));
+        }
+        status.unavailable_shard_count = outages.len();
+        outages.sort_by_key(|(.., recoverable_epoch)| recoverable_epoch.is_none());
+        for (shard, outage, recoverable_epoch) in outages.into_iter().take(ClusterStatus::MAX_LISTED_SHARDS) {
+            let description = self.describe_outage(shard, &outage, host_count);
+            self.awaited_peers.extend(&description.awaited_peers);
+            status.unavailable_shards.push(UnavailableShard { recoverable_epoch, ..description });
+        }
+    }
+
+    fn get_assignment(&self, shard: ShardId) -> Option<&Assignment> {
+        self.state.tables.assignments.get(&shard).map(|assignment| &**assignment)
+    }
+
+    fn get_missing_replicas(&self, shard: ShardId) -> Option<&[Endpoint]> {
+        let blockage = self.shards?.watches.get(&shard)?.blockage.as_ref()?;
+        Some(&blockage.missing_replicas[..]).filter(|replicas| !replicas.is_empty())
+    }
+
+    fn find_outage(&self, assignment: Option<&Assignment>, host_count: usize) -> Option<ShardOutage> {
+        let (directory, Some(assignment)) = (self.directory, assignment) else { return Some(ShardOutage::TooFewHosts) };
+        let live_count = assignment.get_members().iter().filter(|&&member| directory.is_live(member)).count();
+        let write_quorum = directory.settings().get_write_quorum(assignment.get_members().len());
+        let is_primary_live = directory.is_live(assignment.primary);
+        if assignment.is_activated() && is_primary_live && live_count >= write_quorum {
+            None
+        } else if self.shards.is_none() {
+            Some(ShardOutage::NoController)
+        } else if host_count < directory.get_replica_floor() {
+            Some(ShardOutage::TooFewHosts)
+        } else if !is_primary_live {
+            Some(ShardOutage::NoLiveReplica)
+        } else if self.get_missing_replicas(assignment.shard).is_some() {
+            Some(ShardOutage::Blocked)
+        } else {
+            Some(if assignment.is_activated() { ShardOutage::NoQuorum } else { ShardOutage::Recovering })
+        }
+    }
+
+    fn describe_outage(&self, shard: ShardId, outage: &ShardOutage, host_count: usize) -> UnavailableShard {
+        let directory = self.directory;
+        let members = self.get_assignment(shard).map_or(&[][..], Assignment::get_members);
+        let down_members = members
+            .iter()
+            .filter(|member| self.shards.is_some() && directory.get_live_endpoint(member.index).is_none());
+        let awaited = self.get_missing_replicas(shard).map_or_else(|| down_members.copied().collect(), <[_]>::to_vec);
+        let reason = match outage {
+            ShardOutage::TooFewHosts => {
+                format!(
+                    "needs {} storage hosts with different --host names, has {host_count}",
+                    directory.get_replica_floor()
+                )
+            }
+            ShardOutage::NoLiveReplica => "none of its replicas is live".to_owned(),
+            ShardOutage::Blocked => "too few intact logs for a safe recovery".to_owned(),
+            ShardOutage::NoQuorum => "too few live replicas for the write quorum".to_owned(),
+            ShardOutage::Recovering => "its new primary is recovering".to_owned(),
+            ShardOutage::NoController => "needs a new configuration, and the controllers have no leader".to_owned(),
+        };
+        let awaited_peers = awaited.iter().filter_map(|replica| directory.get_peer(replica.index));
+        UnavailableShard {
+            shard,
+            awaited_peers: awaited_peers.map(|peer| peer.peer_id).collect(),
+            reason,
+            recoverable_epoch: None,
+            may_lose_data: awaited.len() >= directory.settings().get_write_quorum(members.len()).max(1),
+        }
+    }
+
+    fn describe_peer(&self, peer_id: PeerId) -> AwaitedPeer {
+        let peer = find_peer(self.directory, &peer_id);
+        let host = peer.and_then(|(index, _)| self.state.tables.host_names.get(index.0 as usize));
+        AwaitedPeer {
+            peer_id,
+            host: host.map(ToString::to_string).unwrap_or_default(),
+            address: peer.map(|(_, record)| record.address),
+        }
     }
 }

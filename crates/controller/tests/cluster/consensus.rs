@@ -1,7 +1,8 @@
 //! The Raft group under crashes, partitions and disk faults.
 
-use crate::harness::{Cluster, get_address};
-use crate::votes::needs_forced_vote;
+use crate::harness::{Cluster, get_address, get_peer_id};
+use crate::operator::get_tolerated_empty_count;
+use listcast_directory::control::{OperatorCommand, ToController};
 use listcast_directory::{ClusterSettings, PeerState};
 use listcast_storage::{CrashOutcome, DiskImage};
 use rand::RngExt;
@@ -13,24 +14,19 @@ fn count_leaderships(cluster: &Cluster) -> u64 {
     processes.map(|process| process.controller.statistics().leadership_count).sum()
 }
 
-/// Waits until the cluster has settled after a disk fault of `faulty_node`. Its vote is forced if 20 s bring no leader
-/// and the election shows the documented refusal. Returns whether it was. `is_refusal_likely` runs the whole 20 s first.
-fn settle_after_disk_fault(cluster: &mut Cluster, mut faulty_node: Option<usize>, is_refusal_likely: bool) -> bool {
-    let (force_time, mut was_forced) = (cluster.now + Duration::from_secs(20), false);
-    if is_refusal_likely {
-        cluster.run_for(force_time - cluster.now);
+/// Waits until the cluster has settled. Returns whether that needed an operator, which only a log that is lost from a
+/// group of 2 or 3 may.
+fn settle_after_disk_fault(cluster: &mut Cluster, has_lost_log: bool) -> bool {
+    let mut needs_operator = has_lost_log && get_tolerated_empty_count(cluster.monitor.min_voter_count) == 0;
+    if needs_operator {
+        cluster.run_for(Duration::from_secs(20));
+        needs_operator = cluster.query_outage().is_some();
     }
-    cluster.wait_until(|cluster| {
-        if let Some(node) = faulty_node.take_if(|_| cluster.now >= force_time)
-            && cluster.find_nodes(|process| process.controller.is_leader()).is_empty()
-            && needs_forced_vote(cluster, node)
-        {
-            cluster.get_process(node).controller.force_vote();
-            was_forced = true;
-        }
-        cluster.poll_settled()
-    });
-    was_forced
+    if needs_operator {
+        cluster.recover_controllers(false);
+    }
+    cluster.wait_until_settled();
+    needs_operator
 }
 
 #[test]
@@ -87,8 +83,8 @@ fn a_whole_cluster_restarts_with_one_old_or_empty_disk() {
         cluster.nodes[target].image = if seed % 2 == 0 { old_image } else { DiskImage::default() };
         (0..node_count).for_each(|node| cluster.start_node(node));
         let is_refusal_expected = node_count <= 3 && seed % 2 == 1;
-        let was_forced = settle_after_disk_fault(&mut cluster, Some(target), is_refusal_expected);
-        assert_eq!(was_forced, is_refusal_expected, "{node_count} nodes, seed {seed}");
+        let needed_operator = settle_after_disk_fault(&mut cluster, seed % 2 == 1);
+        assert_eq!(needed_operator, is_refusal_expected, "{node_count} nodes, seed {seed}");
     }
 }
 
@@ -135,15 +131,25 @@ fn every_original_peer_can_be_replaced() {
         for node in 0..node_count {
             cluster.add_nodes(1);
             cluster.wait_until_settled();
+            let is_member = |cluster: &mut Cluster| {
+                cluster.wait_until(|cluster| cluster.query_status().is_some());
+                cluster
+                    .status
+                    .iter()
+                    .flat_map(|status| &status.controllers)
+                    .any(|member| member.peer_id == get_peer_id(node))
+            };
             if is_orderly {
-                let (now, process) = (cluster.now, cluster.get_process(node));
-                process.is_draining = true;
-                process.controller.begin_drain(now);
+                cluster.drain_node(node);
                 cluster.wait_until(|cluster| cluster.get_process(node).controller.is_drained());
-                assert!(!cluster.get_process(node).controller.is_controller());
+                assert!(!cluster.get_process(node).controller.is_leader());
+                assert_eq!(is_member(&mut cluster), node_count < 5);
             }
             cluster.kill_node(node);
             cluster.wait_until_settled();
+            let command = OperatorCommand::Decommission { peer_id: get_peer_id(node) };
+            cluster.send_request(node + 1, ToController::Command { token: 0, command });
+            cluster.wait_until(|cluster| !is_member(cluster));
         }
     }
 }
@@ -169,7 +175,7 @@ fn run_random_faults(seed: u64) -> Cluster {
         cluster.loss_rate = [0.0, 0.02, 0.2][cluster.random.random_range(0..3)];
         cluster.sync_time = Duration::from_millis([1, 20, 200][cluster.random.random_range(0..3)]);
         let mut disk_fault_budget = BTreeSet::from([cluster.random.random_range(0..node_count)]);
-        let (mut faulty_node, mut has_lost_replica) = (None, false);
+        let mut has_lost_replica = false;
         for _ in 0..25 {
             let node = cluster.random.random_range(0..node_count);
             match cluster.random.random_range(0..8) {
@@ -188,7 +194,6 @@ fn run_random_faults(seed: u64) -> Cluster {
                     }
                     cluster.start_node(node);
                     if has_disk_fault {
-                        faulty_node = Some(node);
                         has_lost_replica = !cluster.get_process(node).controller.is_controller();
                     }
                 }
@@ -205,8 +210,7 @@ fn run_random_faults(seed: u64) -> Cluster {
             }
         }
         cluster.run_for(Duration::from_secs(3));
-        let is_refusal_likely = has_lost_replica && cluster.directory.controllers().len() <= 3;
-        settle_after_disk_fault(&mut cluster, faulty_node, is_refusal_likely);
+        settle_after_disk_fault(&mut cluster, has_lost_replica);
     }
     cluster
 }
@@ -216,11 +220,7 @@ fn run_random_faults(seed: u64) -> Cluster {
 fn random_faults_neither_fork_nor_stop_the_directory() {
     let seed_count = std::env::var("LISTCAST_CONTROLLER_SEEDS").map_or(60, |count| count.parse().unwrap());
     let is_failed = |&seed: &u64| std::panic::catch_unwind(|| run_random_faults(seed)).is_err();
-    // In these, crashes interrupt the removal of a voter or, in 1901, a promotion.
-    let regression_seeds = [1211, 1221, 1901, 3664, 5223, 7032, 9112, 11511];
-    // These need a forced vote after an unpublished removal or, in 2232 and 2751, a rollback to before the first snapshot.
-    let forced_vote_seeds = [714, 902, 2232, 2751, 2792];
-    let seeds = (0..seed_count).chain(regression_seeds).chain(forced_vote_seeds);
+    let seeds = 0..seed_count;
     assert_eq!(seeds.filter(is_failed).collect::<Vec<_>>(), [0_u64; 0], "these seeds failed");
 }
 

@@ -1,11 +1,8 @@
 //! Records every state of each disk, and which disk faults the cluster has not repaired yet.
 
-use crate::harness::{Cluster, get_address, get_peer_id};
-use listcast_controller::{Controller, ControllerOptions};
-use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage};
-use listcast_wire::Time;
+use crate::harness::Cluster;
+use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 #[derive(Default)]
 struct DiskHistory {
@@ -46,34 +43,19 @@ impl DiskTracker {
             if std::mem::replace(&mut history.progress, progress) != progress && progress.0 > 0 {
                 history.record_writes(&process.disk);
             }
-            if process.controller.get_directory().is_some() && process.disk.get_pending_sync().is_none() {
+            if process.controller.get_directory().is_some()
+                && !cluster.is_provisional_fork(node)
+                && process.disk.get_pending_sync().is_none()
+            {
                 self.rolled_back_node.take_if(|rolled_back_node| *rolled_back_node == node);
                 self.empty_nodes.remove(&node);
             }
         }
     }
 
-    /// Returns the states after the last `write_count` writes of `node`, as far back as it was never the sole voter.
-    /// The fault model excludes the earlier ones, because a sole voter's disk is the only copy of what it commits.
+    /// Returns the states after the last `write_count` writes of `node`.
     pub fn list_rollback_images(&self, node: usize, write_count: usize) -> Vec<&DiskImage> {
         let images = self.histories.get(&node).into_iter().flat_map(|history| history.images.iter().rev());
-        images.take(write_count).take_while(|image| !is_sole_voter(node, image)).collect()
+        images.take(write_count).collect()
     }
-}
-
-/// Returns whether a controller with `image` can be forced to lead without any other peer.
-fn is_sole_voter(node: usize, image: &DiskImage) -> bool {
-    let options = ControllerOptions {
-        peer_id: get_peer_id(node),
-        exchange_key: [0; 32],
-        address: get_address(node),
-        seeds: Vec::new(),
-        expected_cluster_id: None,
-        random_seed: 0,
-    };
-    let mut controller =
-        Controller::open(Time(0), options, Box::new(MemoryStorage::open_automatic(image.clone()))).unwrap();
-    controller.force_vote();
-    controller.flush(Time(0) + Duration::from_secs(10));
-    controller.get_directory().is_some()
 }

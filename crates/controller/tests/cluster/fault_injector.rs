@@ -3,8 +3,8 @@
 use self::Fault::*;
 use crate::disk_tracker::DiskTracker;
 use crate::harness::{Cluster, LinkFault, get_peer_id};
-use crate::raft_monitor::{LogCondition, MemberChange};
-use crate::votes::{Votes, collect_elections, needs_forced_vote};
+use crate::operator::get_tolerated_empty_count;
+use crate::raft_monitor::MemberChange;
 use listcast_directory::ClusterSettings;
 use listcast_storage::DiskImage;
 use rand::RngExt;
@@ -14,16 +14,14 @@ use std::time::Duration;
 const ROUND_COUNT: usize = 8;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The state of the cluster once all peers are up and connected. A fork is a panic of the harness.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// The most that a run has needed to settle. A fork or a stopped directory is a panic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Outcome {
-    Settled,
-    /// There is no leader, and more voters have lost their logs than `docs/guarantees.md` tolerates.
-    DocumentedRefusal,
-    UndocumentedRefusal {
-        empty_disk_count: usize,
-        has_rollback: bool,
-    },
+    Automatic,
+    /// More voters had lost their logs than `docs/guarantees.md` tolerates, and one command lost nothing.
+    Command,
+    /// A disk was rolled back as well, or a majority of the logs was lost.
+    AcceptedDataLoss,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +53,6 @@ impl FaultInjector {
     pub fn new(seed: u64) -> Self {
         let mut settings = ClusterSettings { initial_shard_count: 2, ..Default::default() };
         if seed % 5 == 4 {
-            // Only such a group shrinks to one voter.
             settings.replica_count = 1;
         }
         let mut cluster = Cluster::new(seed, if seed % 7 == 6 { 3 } else { 1 }, settings);
@@ -67,6 +64,7 @@ impl FaultInjector {
     }
 
     pub fn run_faults(mut self) -> Outcome {
+        let mut outcome = Outcome::Automatic;
         for round in 1..=ROUND_COUNT {
             self.start_group_changes();
             if self.cluster.random.random() {
@@ -75,12 +73,12 @@ impl FaultInjector {
                 self.interrupt_voter_change()
             }
             self.run_for_at_most(Duration::from_secs(2));
-            if (round == ROUND_COUNT || self.cluster.random.random_bool(0.75)) && !self.recover_leader() {
-                return self.classify_refusal();
+            if round == ROUND_COUNT || self.cluster.random.random_bool(0.75) {
+                outcome = outcome.max(self.recover_leader());
             }
         }
         self.cluster.wait_until_settled();
-        Outcome::Settled
+        outcome
     }
 
     fn start_group_changes(&mut self) {
@@ -95,7 +93,7 @@ impl FaultInjector {
     fn wait_for_change(&mut self, includes_learners: bool) {
         let count_changes = |cluster: &Cluster| {
             let changes = cluster.monitor.member_changes.values();
-            changes.filter(|change| includes_learners || !matches!(change, MemberChange::AddLearner { .. })).count()
+            changes.filter(|change| includes_learners || **change != MemberChange::Learners).count()
         };
         let change_count = count_changes(&self.cluster) + self.cluster.random.random_range(1..=2);
         self.run_until(Duration::from_secs(2), |cluster| count_changes(cluster) >= change_count);
@@ -197,12 +195,7 @@ impl FaultInjector {
             Pause => cluster.nodes[node].pause_deadline = cluster.now + duration,
             SlowDisk => cluster.nodes[node].extra_sync_time = duration,
             Kill => cluster.kill_node(node),
-            Drain => {
-                if let Some(process) = &mut cluster.nodes[node].process {
-                    process.is_draining = true;
-                    process.controller.begin_drain(cluster.now);
-                }
-            }
+            Drain => cluster.drain_node(node),
             Restart => self.restart_node(node),
             RestartSubset => {
                 let probability = *[0.5, 1.0].choose(&mut cluster.random).unwrap();
@@ -233,8 +226,20 @@ impl FaultInjector {
         }
     }
 
+    /// Returns whether a voter other than `node` has a disk without a fault. Nothing can replace the last one.
+    fn has_other_copy(&self, node: usize) -> bool {
+        let directory = &self.cluster.directory;
+        let is_intact = |other: &usize| {
+            *other != node && !self.disks.empty_nodes.contains(other) && self.disks.rolled_back_node != Some(*other)
+        };
+        let mut indexes = (0..self.cluster.nodes.len())
+            .filter(is_intact)
+            .filter_map(|other| directory.find_index(&get_peer_id(other)));
+        directory.final_id().is_some() && indexes.any(|index| directory.controllers().contains(&index))
+    }
+
     fn erase_disk(&mut self, node: usize) {
-        if self.cluster.directory.controllers().len() > 1 && self.disks.empty_nodes.len() < self.max_empty_disk_count {
+        if self.has_other_copy(node) && self.disks.empty_nodes.len() < self.max_empty_disk_count {
             self.cluster.print_trace(format_args!("node {node} is erased"));
             // Either the whole data directory is lost, or only the controller's log.
             self.cluster.nodes[node].has_joined &= self.cluster.random.random::<bool>();
@@ -244,7 +249,9 @@ impl FaultInjector {
 
     fn roll_back_disk(&mut self, node: usize) {
         let write_count = *[3, 6, 6, 12, 30, 200].choose(&mut self.cluster.random).unwrap();
-        if let Some(&image) = self.disks.list_rollback_images(node, write_count).choose(&mut self.cluster.random) {
+        if let Some(&image) = self.disks.list_rollback_images(node, write_count).choose(&mut self.cluster.random)
+            && self.has_other_copy(node)
+        {
             self.cluster.print_trace(format_args!("node {node} is rolled back"));
             self.restart_with_image(node, image.clone());
             self.disks.rolled_back_node = Some(node);
@@ -257,8 +264,8 @@ impl FaultInjector {
         self.cluster.nodes.iter_mut().for_each(|node| node.partition = 0);
     }
 
-    /// Ends all faults. Forces a vote where that is documented and no other disk is rolled back. Returns whether there is a leader.
-    fn recover_leader(&mut self) -> bool {
+    /// Ends all faults and obtains a leader, with an operator's command only where the documentation requires one.
+    fn recover_leader(&mut self) -> Outcome {
         self.heal_network();
         for node in 0..self.cluster.nodes.len() {
             self.cluster.nodes[node].extra_sync_time = Duration::ZERO;
@@ -267,50 +274,40 @@ impl FaultInjector {
             }
         }
         if self.wait_for_leader() {
-            return true;
+            return Outcome::Automatic;
         }
-        // A disk that is rolled back to before it had caught up counts as empty too.
-        let mut faulty_nodes = self.disks.empty_nodes.iter().copied().chain(self.disks.rolled_back_node);
-        let node = faulty_nodes.find(|&node| needs_forced_vote(&self.cluster, node));
-        node.filter(|&node| self.disks.rolled_back_node.is_none_or(|other| other == node)).is_some_and(|node| {
-            self.cluster.print_trace(format_args!("node {node} is forced to vote"));
-            self.cluster.get_process(node).controller.force_vote();
-            self.disks.rolled_back_node = Some(node);
-            assert!(self.wait_for_leader(), "a forced vote elected no leader");
-            true
-        })
+        let (empty_count, voter_count) = (self.disks.empty_nodes.len(), self.cluster.monitor.min_voter_count);
+        assert!(
+            empty_count > get_tolerated_empty_count(voter_count),
+            "the directory stopped; {empty_count} of {voter_count} empty"
+        );
+        let has_rollback = self.disks.rolled_back_node.is_some_and(|node| !self.disks.empty_nodes.contains(&node));
+        let accepts_data_loss = has_rollback || 2 * empty_count > voter_count;
+        self.cluster.recover_controllers(accepts_data_loss);
+        assert!(self.wait_for_leader(), "the command started no leader");
+        if !accepts_data_loss {
+            return Outcome::Command;
+        }
+        // Real peers restart by themselves if the restored directory has lost their admission.
+        for node in 0..self.cluster.nodes.len() {
+            self.restart_node(node);
+            assert!(self.wait_for_leader(), "the directory stopped after a restore");
+        }
+        Outcome::AcceptedDataLoss
     }
 
     /// Returns whether there is a leader for longer than one lasts without a majority.
     fn wait_for_leader(&mut self) -> bool {
         let mut start_time = self.cluster.nodes.iter().map(|node| node.pause_deadline).fold(self.cluster.now, Ord::max);
         self.run_until(RECOVERY_TIMEOUT, |cluster| {
-            if cluster.find_nodes(|process| process.controller.is_leader()).is_empty() {
+            if cluster
+                .find_nodes(|process| process.controller.is_leader())
+                .iter()
+                .all(|&node| cluster.is_provisional_fork(node))
+            {
                 start_time = start_time.max(cluster.now);
             }
             cluster.now > start_time + Duration::from_millis(1500)
         })
-    }
-
-    fn classify_refusal(&self) -> Outcome {
-        let DiskTracker { empty_nodes, rolled_back_node, .. } = &self.disks;
-        self.cluster.print_trace(format_args!("empty: {empty_nodes:?}, rolled back: {rolled_back_node:?}"));
-        let is_faulty = |node: usize| empty_nodes.contains(&node) || *rolled_back_node == Some(node);
-        let get_tolerance = |voter_count: usize| voter_count.saturating_sub(2) / 2;
-        let has_too_many_empty_votes = |votes: &Votes| {
-            let empty_votes =
-                votes.iter().filter(|&(&node, &vote)| is_faulty(node) && vote == Some(LogCondition::Empty));
-            empty_votes.count() > get_tolerance(votes.len())
-        };
-        // If every log of the group is lost or old, no election shows its voters.
-        let directory = &self.cluster.directory;
-        let empty_indexes = empty_nodes.iter().filter_map(|&node| directory.find_index(&get_peer_id(node)));
-        let empty_voter_count = empty_indexes.filter(|index| directory.controllers().contains(index)).count();
-        if empty_voter_count > get_tolerance(directory.controllers().len())
-            || collect_elections(&self.cluster).iter().flatten().any(has_too_many_empty_votes)
-        {
-            return Outcome::DocumentedRefusal;
-        }
-        Outcome::UndocumentedRefusal { empty_disk_count: empty_nodes.len(), has_rollback: rolled_back_node.is_some() }
     }
 }

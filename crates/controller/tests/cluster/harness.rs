@@ -4,20 +4,18 @@ use crate::model_peer::Process;
 use crate::raft_monitor::RaftMonitor;
 use listcast_controller::{ConsensusMessage, Controller, ControllerOptions, ControllerOutput, create_cluster};
 use listcast_directory::control::{AdmissionRequest, ClusterStatus, FromController, Sender, ToController};
-use listcast_directory::{Assignment, ClusterSettings, Delta, Directory, PeerState, ShardId};
+use listcast_directory::{Assignment, ClusterSettings, Delta, Directory, DirectoryPosition, PeerState, ShardId};
 use listcast_storage::{CrashOutcome, DiskImage, MemoryStorage};
 use listcast_wire::{DirectoryVersion, Lane, PeerId, Time, decode, encode};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 pub const CLUSTER_ID: [u8; 16] = [7; 16];
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
-/// The retention of `Cluster::recent_messages`, which exceeds the longest election timeout.
-const MESSAGE_RETENTION: Duration = Duration::from_secs(5);
 /// One-way delays between three sites with round trips of 30, 60 and 80 ms.
 const SITE_DELAYS_MS: [[u64; 3]; 3] = [[0, 15, 30], [15, 0, 40], [30, 40, 0]];
 
@@ -56,13 +54,6 @@ pub enum LinkFault {
     Delay(Duration),
 }
 
-pub struct SentMessage {
-    time: Time,
-    pub from: usize,
-    pub to: usize,
-    pub message: ConsensusMessage,
-}
-
 pub struct Cluster {
     pub now: Time,
     pub nodes: Vec<Node>,
@@ -80,12 +71,15 @@ pub struct Cluster {
     /// Whether peers lack global knowledge: each polls the directory from a reachable leader, sends requests to every
     /// leader, and sends admission requests to the seeds too.
     pub has_local_views: bool,
-    recent_messages: VecDeque<SentMessage>,
+    /// Whether an operator has allowed a restore.
+    pub is_data_loss_accepted: bool,
     pub monitor: RaftMonitor,
     /// Whether `LISTCAST_CONTROLLER_TRACE` is set, which prints every consensus message.
     is_tracing: bool,
-    deltas: BTreeMap<DirectoryVersion, Delta>,
-    revisions: BTreeMap<(ShardId, u64), Assignment>,
+    first_position: Option<DirectoryPosition>,
+    pub history_hashes: BTreeMap<DirectoryVersion, u64>,
+    pub deltas: BTreeMap<DirectoryVersion, Delta>,
+    pub revisions: BTreeMap<(ShardId, u64), Assignment>,
     owners: BTreeMap<SocketAddr, usize>,
     events: BTreeMap<(Time, u64), Event>,
     event_count: u64,
@@ -118,9 +112,11 @@ impl Cluster {
             site_count,
             link_faults: BTreeMap::new(),
             has_local_views: false,
-            recent_messages: VecDeque::new(),
+            is_data_loss_accepted: false,
             monitor: RaftMonitor::default(),
             is_tracing: std::env::var_os("LISTCAST_CONTROLLER_TRACE").is_some(),
+            first_position: None,
+            history_hashes: BTreeMap::new(),
             deltas: BTreeMap::new(),
             revisions: BTreeMap::new(),
             owners: BTreeMap::new(),
@@ -177,7 +173,8 @@ impl Cluster {
             sender,
             admission: AdmissionRequest {
                 has_directory: true,
-                position: None,
+                // The founder's image may be from before the final ID. Other peers keep the first position that had it.
+                position: self.first_position.filter(|_| node > 0),
                 nonce: self.event_count,
                 address,
                 site,
@@ -207,6 +204,13 @@ impl Cluster {
         };
         if let Some(process) = self.nodes[node].process.take() {
             self.nodes[node].image = process.disk.capture_image(outcome);
+        }
+    }
+
+    pub fn drain_node(&mut self, node: usize) {
+        if let Some(process) = &mut self.nodes[node].process {
+            process.is_draining = true;
+            process.controller.begin_drain(self.now);
         }
     }
 
@@ -275,8 +279,12 @@ impl Cluster {
         let is_recipient = |node: &usize| is_leader(node) || (includes_seeds && self.seeds.contains(node));
         for node in known_leader.map_or_else(|| (0..self.nodes.len()).filter(is_recipient).collect(), |node| vec![node])
         {
-            self.transmit_input(from, self.nodes[node].address, Input::Request(sender, request.clone()));
+            self.transmit_request(from, node, sender, request.clone());
         }
+    }
+
+    pub fn transmit_request(&mut self, from: usize, to: usize, sender: Sender, request: ToController) {
+        self.transmit_input(from, self.nodes[to].address, Input::Request(sender, request));
     }
 
     fn run_event(&mut self) {
@@ -338,7 +346,7 @@ impl Cluster {
             }
             _ => {}
         }
-        let min_replica_count = self.directory.settings().get_min_replica_count();
+        let min_replica_count = self.directory.get_replica_floor();
         if let Some(request) = self.get_process(node).handle_message(message, min_replica_count) {
             self.send_request(node, request);
         }
@@ -364,7 +372,7 @@ impl Cluster {
             owner.is_none_or(|&owner| !self.is_responsive(node, owner) || self.get_endpoint(owner) != Some(*neighbor))
         };
         let endpoints: Vec<_> = self.directory.iter_live_successors(endpoint.index).take(3).filter(is_silent).collect();
-        let (state, min_replica_count) = (self.get_state(node), self.directory.settings().get_min_replica_count());
+        let (state, min_replica_count) = (self.get_state(node), self.directory.get_replica_floor());
         let process = self.get_process(node);
         let reports =
             process.assignments.values().filter_map(|record| process.create_report(record, min_replica_count));
@@ -382,9 +390,18 @@ impl Cluster {
         let (now, sender) = (self.now, self.get_process(node).sender);
         self.get_process(node).controller.flush(now);
         let outputs = Vec::from_iter(std::iter::from_fn(|| self.get_process(node).controller.poll_output()));
-        self.record_replayed_deltas(node, &outputs);
+        let is_provisional_fork = self.is_provisional_fork(node);
+        if !is_provisional_fork {
+            let deltas = outputs.iter().filter_map(|output| match output {
+                ControllerOutput::Delta { delta, .. } => Some(delta.clone()),
+                _ => None,
+            });
+            self.record_directory(node, deltas.collect());
+            self.first_position = self.first_position.or(self.directory.get_position());
+        }
         for output in outputs {
             match output {
+                ControllerOutput::ToPeer { .. } if is_provisional_fork => {}
                 ControllerOutput::ToPeer { to, message } => {
                     if let FromController::Shards(directive) = &message {
                         directive.assignments.iter().for_each(|assignment| self.record_assignment(assignment));
@@ -396,8 +413,12 @@ impl Cluster {
                     self.transmit_input(node, address, Input::Consensus(sender, decoded));
                     self.record_message(node, address, lane, message);
                 }
-                ControllerOutput::Delta { delta, .. } => self.record_delta(delta),
+                ControllerOutput::Delta { .. } => {}
             }
+        }
+        if self.get_process(node).controller.has_forked() {
+            self.kill_node(node);
+            return self.start_node(node);
         }
         let disk = &self.get_process(node).disk;
         if (disk.get_pending_sync().is_some() || disk.is_checkpoint_running()) && !self.nodes[node].is_disk_busy {
@@ -413,57 +434,17 @@ impl Cluster {
     }
 
     fn record_message(&mut self, from: usize, address: SocketAddr, lane: Lane, message: ConsensusMessage) {
-        let time = self.now;
-        while self.recent_messages.pop_front_if(|sent| time - sent.time > MESSAGE_RETENTION).is_some() {}
         let Some(&to) = self.owners.get(&address) else { return };
         self.print_trace(format_args!("{from} -> {to} {message:?}"));
         if lane == Lane::Control {
             let sender_key = self.get_process(from).sender.exchange_key;
             self.monitor.check_message(sender_key, &message);
         }
-        self.recent_messages.push_back(SentMessage { time, from, to, message });
-    }
-
-    pub fn iter_recent_messages(&self) -> impl Iterator<Item = &SentMessage> {
-        self.recent_messages.iter().filter(|sent| self.now - sent.time <= MESSAGE_RETENTION)
     }
 
     pub fn print_trace(&self, text: std::fmt::Arguments) {
         if self.is_tracing {
             println!("{:?} {text}", self.now);
-        }
-    }
-
-    /// A sole voter commits the end of its log while it replays it, and emits no delta for those entries.
-    fn record_replayed_deltas(&mut self, node: usize, outputs: &[ControllerOutput]) {
-        let delta_count = outputs.iter().filter(|output| matches!(output, ControllerOutput::Delta { .. })).count();
-        let max_version = self.directory.version() + delta_count as u64;
-        let directory = self.get_process(node).controller.get_directory();
-        if let Some(directory) = directory.filter(|directory| directory.version() > max_version).cloned() {
-            // The directory lists the voters one change late.
-            assert!(self.directory.controllers().len() <= 2, "a delta of several voters was not emitted");
-            self.directory = directory;
-        }
-    }
-
-    fn record_delta(&mut self, delta: Delta) {
-        assert_eq!(*self.deltas.entry(delta.version).or_insert_with(|| delta.clone()), delta, "the directory forked");
-        if delta.version > self.directory.version() {
-            self.directory.apply_delta(&delta).expect("deltas are committed in order");
-        }
-    }
-
-    fn record_assignment(&mut self, assignment: &Assignment) {
-        let known = self.revisions.entry((assignment.shard, assignment.revision)).or_insert_with(|| assignment.clone());
-        assert_eq!(known, assignment, "an assignment forked");
-        assert!(assignment.directory_version <= self.directory.version(), "an uncommitted assignment was sent");
-        let latest = self.assignments.entry(assignment.shard).or_insert_with(|| assignment.clone());
-        if latest.revision < assignment.revision {
-            assert!(
-                latest.epoch < assignment.epoch
-                    || (latest.epoch, latest.primary) == (assignment.epoch, assignment.primary)
-            );
-            *latest = assignment.clone();
         }
     }
 
@@ -524,8 +505,10 @@ impl Cluster {
         version == self.directory.version()
             && running_nodes.iter().all(is_admitted)
             && status.live_peer_count == running_nodes.len()
-            && status.unavailable_shard_count + status.under_replicated_shard_count + status.moving_shard_count == 0
-            && voter_count >= hosts.len().min(7)
+            && status.unavailable_shard_count + status.moving_shard_count == 0
+            && status.under_replicated_shard_count
+                == if hosts.len() < status.replica_target { status.shard_count } else { 0 }
+            && voter_count >= hosts.len().min(if self.site_count < 3 { 7 } else { 5 })
             && voter_count == self.find_nodes(|process| process.controller.is_controller()).len()
     }
 }

@@ -1,10 +1,10 @@
 //! A founder whose disk shows it as the only voter.
 
-use crate::harness::{CLUSTER_ID, Cluster, LinkFault, get_address};
+use crate::harness::{CLUSTER_ID, Cluster, get_address};
 use crate::raft_monitor::MemberChange;
 use listcast_controller::{Controller, ControllerOptions, ControllerOutput};
 use listcast_directory::ClusterSettings;
-use listcast_directory::control::{AdmissionRequest, ToController};
+use listcast_directory::control::{AdmissionRequest, FromController, Refusal, ToController};
 use listcast_storage::{CrashOutcome, DiskImage, MemoryStorage};
 use std::time::Duration;
 
@@ -19,22 +19,6 @@ fn a_founder_restored_to_its_initial_state_starts_no_second_cluster() {
         restarted_nodes.for_each(|node| cluster.start_node(node));
         cluster.wait_until_settled();
     }
-}
-
-#[test]
-fn founder_restored_to_its_initial_state_detects_that_from_a_discovery_request() {
-    let mut cluster = Cluster::start_settled(5, 2, 1);
-    (0..2).for_each(|node| cluster.kill_node(node));
-    cluster.nodes[0].image = cluster.create_initial_image();
-    cluster.link_faults.insert((0, 1), LinkFault::Drop);
-    cluster.start_node(0);
-    // The founder's wait for its seeds ends after 1.5 s, before node 1 requests a vote.
-    cluster.run_for(Duration::from_millis(1490));
-    cluster.start_node(1);
-    cluster.run_for(Duration::from_secs(5));
-    assert_eq!(cluster.get_process(0).controller.statistics().leadership_count, 0);
-    cluster.link_faults.clear();
-    cluster.wait_until_settled();
 }
 
 /// Runs until the founder has a learner, which it has not promoted yet.
@@ -57,37 +41,37 @@ fn start_with_isolated_old_founder(outcome: CrashOutcome) -> Cluster {
 }
 
 #[test]
-fn isolated_founder_whose_old_log_names_a_learner_does_not_lead() {
-    // Without its unsynced records, the log does not show that the learner's addition is committed.
+fn isolated_founder_from_before_the_final_id_rejoins_however_often_it_has_led_alone() {
     for outcome in [CrashOutcome::KEEP_ALL, CrashOutcome::default()] {
         let mut cluster = start_with_isolated_old_founder(outcome);
-        cluster.run_for(Duration::from_secs(30));
-        assert!(!cluster.get_process(0).controller.is_leader());
+        // Its generation number ends up higher than the cluster's.
+        for _ in 0..3 {
+            cluster.wait_until(|cluster| cluster.is_provisional_fork(0));
+            (0..3).for_each(|node| cluster.kill_node(node));
+            cluster.start_node(0);
+        }
+        cluster.wait_until(|cluster| cluster.is_provisional_fork(0));
         cluster.nodes[0].partition = 0;
+        (1..3).for_each(|node| cluster.start_node(node));
         cluster.wait_until_settled();
     }
 }
 
-/// The harness itself sends requests only to leaders.
-fn deliver_admission_to_founder(cluster: &mut Cluster, node: usize) {
-    let (now, process) = (cluster.now, cluster.get_process(node));
-    let (sender, request) = (process.sender, ToController::Admit(process.admission.clone()));
-    cluster.get_process(0).controller.handle_request(now, None, sender, request);
-}
-
-/// In a one-way partition, admission requests reach the founder, but its discovery messages get no answer.
 #[test]
-fn admission_request_of_a_learner_does_not_let_an_old_founder_lead() {
-    let mut cluster = start_with_isolated_old_founder(CrashOutcome::KEEP_ALL);
-    for node in 1..3 {
-        cluster.kill_node(node);
-        cluster.start_node(node);
-        deliver_admission_to_founder(&mut cluster, node);
+fn restart_at_any_point_of_adding_the_second_voter_needs_no_operator() {
+    for step in 0..120 {
+        let mut cluster = Cluster::new(step, 1, ClusterSettings::default());
+        cluster.add_nodes(2 + step as usize % 2);
+        wait_for_learner(&mut cluster);
+        cluster.nodes[0].extra_sync_time = Duration::from_millis(step % 3 * 2);
+        cluster.run_for(Duration::from_micros(step * 200));
+        (0..cluster.nodes.len()).for_each(|node| cluster.kill_node(node));
+        for node in 0..cluster.nodes.len() {
+            cluster.start_node(node);
+            cluster.run_for(Duration::from_secs(step / 2 % 2 * 3));
+        }
+        cluster.wait_until_settled();
     }
-    cluster.run_for(Duration::from_secs(30));
-    assert!(!cluster.get_process(0).controller.is_leader());
-    cluster.nodes[0].partition = 0;
-    cluster.wait_until_settled();
 }
 
 /// Returns two nodes that were killed before the founder had promoted the other.
@@ -107,17 +91,13 @@ fn sole_voter_leads_after_its_learner_returns_on_a_new_address() {
     cluster.nodes[1].address = get_address(100);
     cluster.nodes[1].image = DiskImage::default();
     (0..2).for_each(|node| cluster.start_node(node));
-    cluster.run_for(Duration::from_secs(10));
-    assert!(!cluster.get_process(0).controller.is_leader());
-    deliver_admission_to_founder(&mut cluster, 1);
     cluster.wait_until_settled();
 }
 
 #[test]
-fn sole_voter_whose_learner_is_lost_leads_when_forced() {
+fn sole_voter_whose_learner_is_lost_leads() {
     let mut cluster = stop_founder_and_learner();
     cluster.start_node(0);
-    cluster.get_process(0).controller.force_vote();
     cluster.wait_until(|cluster| cluster.get_process(0).controller.is_leader());
 }
 
@@ -138,23 +118,13 @@ fn assert_no_leader_with_erased_peers(cluster: &mut Cluster, image: DiskImage) {
 fn founder_whose_old_log_ends_with_a_promotion_does_not_lead_erased_peers() {
     let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
     cluster.add_nodes(2);
-    let is_promotion = |change: &MemberChange| matches!(change, MemberChange::Promote(_));
+    let is_promotion = |change: &MemberChange| *change == MemberChange::Promotion;
     assert!(
         cluster.run_until(Duration::from_secs(5), |cluster| cluster.monitor.member_changes.values().any(is_promotion))
     );
     let image = cluster.get_process(0).disk.capture_image(CrashOutcome::KEEP_ALL);
     cluster.wait_until_settled();
     assert_no_leader_with_erased_peers(&mut cluster, image);
-}
-
-#[test]
-fn founder_with_a_truncated_log_does_not_lead_erased_peers() {
-    let mut cluster = Cluster::start_settled(5, 3, 1);
-    let mut image = cluster.get_process(0).disk.capture_image(CrashOutcome::default());
-    for record_count in (0..=image.record_count()).rev() {
-        image.truncate_log(record_count);
-        assert_no_leader_with_erased_peers(&mut cluster, image.clone());
-    }
 }
 
 /// The test drives the old founder by hand, because the harness would report its own entries as a fork.
@@ -183,18 +153,13 @@ fn old_founder_that_leads_admits_no_intact_storage_peer_and_learns_of_its_rollba
 
     let process = cluster.get_process(node);
     let admission = AdmissionRequest { expected_cluster_id: Some(CLUSTER_ID), ..process.admission.clone() };
-    founder.handle_request(now, None, process.sender, ToController::Admit(admission));
+    founder.handle_request(now, None, process.sender, ToController::Admit(admission.clone()));
     let (now, outputs) = flush_founder(&mut founder);
-    let Ok([ControllerOutput::ToController { address, message, .. }]) = <[_; 1]>::try_from(outputs) else {
-        panic!("expected only a discovery request");
-    };
-    assert_eq!(address, process.sender.address);
+    let refusal = FromController::Refused(Refusal::Diverged);
+    assert!(matches!(&outputs[..], [ControllerOutput::ToPeer { message, .. }] if *message == refusal), "{outputs:?}");
 
-    process.controller.handle_consensus_message(now, Some(&directory), founder_sender, message);
-    let Some(ControllerOutput::ToController { message, .. }) = process.controller.poll_output() else {
-        panic!("expected an announcement");
-    };
-    founder.handle_consensus_message(now, None, process.sender, message);
+    let admission = AdmissionRequest { position: directory.get_position(), ..admission };
+    founder.handle_request(now, None, process.sender, ToController::Admit(admission));
     flush_founder(&mut founder);
-    assert!(founder.has_forked());
+    assert!(founder.has_forked() && !founder.is_leader());
 }

@@ -15,7 +15,7 @@ pub use body::{
 };
 pub use decode::{DEFAULT_PAGE_MEMBERS, decode_command, parse_peer, parse_timeout};
 pub use encode::{encode_event, encode_server_item, write_message};
-pub use operator::{PeerBody, PeerPageBody, SecretBody};
+pub use operator::{PeerBody, PeerPageBody, SecretBody, SettingsBody};
 pub use pages::{GroupPageBody, GroupSummaryBody, MessageBody, MessagePageBody, ReceiptsBody, StatePageBody};
 pub use trace::{TraceBody, TraceHopBody};
 

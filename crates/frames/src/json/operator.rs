@@ -41,3 +41,19 @@ pub struct SecretBody {
     /// The second secret that it accepts during a rotation.
     pub accepted_fingerprint: Option<String>,
 }
+
+/// The settings of a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct SettingsBody {
+    /// How long a member may make no progress before it gets a gap notice, unless its group sets that.
+    pub retention_ms: u64,
+    /// The number of replicas that each shard should have.
+    pub replica_count: u8,
+    /// The number of fsyncs that a write needs.
+    pub write_quorum: u8,
+    /// The current number of shards.
+    pub shard_count: usize,
+    /// The largest payload that a send may carry.
+    pub max_payload_bytes: u32,
+}

@@ -76,6 +76,7 @@ impl Peer {
             is_storage: self.cluster.admission_request().is_storage,
             is_controller: self.controller.is_controller(),
             is_controller_leader: self.controller.is_leader(),
+            reports_cluster_status: self.controller.reports_status(),
             is_draining: self.drain_phase != DrainPhase::Serving,
         }
     }

@@ -173,11 +173,6 @@ impl Peer {
         self.shards.set_multicast_source(source);
     }
 
-    /// Lets this peer vote for a controller leader although its log is lost, which may lose saved messages.
-    pub fn force_controller_vote(&mut self) {
-        self.controller.force_vote();
-    }
-
     /// Returns whether the driver should resolve the seeds' names again and call [`Self::set_seeds`].
     pub fn needs_seeds(&self) -> bool {
         self.cluster.needs_seeds()

@@ -203,14 +203,15 @@ impl Network {
     pub fn wait_until_settled(&mut self) {
         self.wait_until("the directories converge", 30, |network| network.is_converged());
         let index = self.iter_connected_peers().next().unwrap().0;
-        let min_voter_count = if self.iter_connected_peers().count() < 3 { 1 } else { 3 };
+        let peer_count = self.iter_connected_peers().count();
         let deadline = self.now + Duration::from_secs(60);
         loop {
             let status = self.query_status(index);
             if let Ok(status) = &status
-                && status.unavailable_shard_count + status.under_replicated_shard_count + status.moving_shard_count == 0
-                && status.controllers.len() >= min_voter_count
-                && status.controllers.iter().all(|controller| controller.is_voter)
+                && status.unavailable_shard_count + status.moving_shard_count == 0
+                && (status.under_replicated_shard_count == 0) == (peer_count >= status.replica_target)
+                && status.controllers.iter().filter(|controller| controller.is_voter).count() >= peer_count.min(5)
+                && status.controllers.iter().all(|controller| controller.is_voter == controller.is_live)
             {
                 return;
             }

@@ -1,5 +1,7 @@
 //! Peers that have missed directory versions, and that no later multicast reaches.
 
+use std::ops::Range;
+
 use listcast_sim::{Fault, Partition, RunConfiguration, Simulation};
 
 use crate::support::*;
@@ -7,20 +9,19 @@ use crate::support::*;
 /// Starts the stopped storage peers in a partition without the relays, and heals it once all relays are marked down.
 fn restart_storage_peers_in_partition(
     mut simulation: Simulation,
-    storage_count: usize,
-    relay_count: usize,
+    storage_peers: &[usize],
+    relays: Range<usize>,
 ) -> TestResult {
-    let (sources, destinations) =
-        ((0..storage_count).collect(), (storage_count..storage_count + relay_count).collect());
+    let (sources, destinations) = (storage_peers.iter().copied().collect(), relays.collect());
     simulation.apply_fault(Fault::AddPartition(Partition { sources, destinations, is_symmetric: true }))?;
-    apply_faults(&mut simulation, (0..storage_count).map(Fault::Start))?;
+    apply_faults(&mut simulation, storage_peers.iter().copied().map(Fault::Start))?;
     simulation.advance_time(SECOND * 120)?;
-    assert_eq!(simulation.find_newest_directory().unwrap().live_peer_count(), storage_count);
+    assert_eq!(simulation.find_newest_directory().unwrap().live_peer_count(), storage_peers.len());
     simulation.check_convergence()
 }
 
 fn rejoin_after_every_controller_exits(relay_count: usize) -> TestResult {
-    const STORAGE_COUNT: usize = 2;
+    const STORAGE_COUNT: usize = 1;
     let mut configuration = RunConfiguration::new(1, STORAGE_COUNT, relay_count);
     (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1);
     let mut simulation = Simulation::start(configuration)?;
@@ -30,7 +31,10 @@ fn rejoin_after_every_controller_exits(relay_count: usize) -> TestResult {
         simulation.advance_time(SECOND * 10)?;
     }
     assert_eq!(simulation.find_newest_directory().unwrap().live_peer_count(), relay_count);
-    restart_storage_peers_in_partition(simulation, STORAGE_COUNT, relay_count)
+    // Marking the relays down takes a witness.
+    let witness = simulation.add_peer(true)?;
+    simulation.apply_fault(Fault::Kill(witness))?;
+    restart_storage_peers_in_partition(simulation, &[0, witness], STORAGE_COUNT..witness)
 }
 
 #[test]
@@ -50,7 +54,7 @@ fn many_relays_that_know_only_replaced_controller_processes_rejoin() -> TestResu
     let mut simulation = Simulation::start(RunConfiguration::new(1, STORAGE_COUNT, RELAY_COUNT))?;
     simulation.wait_until_healthy()?;
     apply_faults(&mut simulation, (0..STORAGE_COUNT).map(Fault::Kill))?;
-    restart_storage_peers_in_partition(simulation, STORAGE_COUNT, RELAY_COUNT)
+    restart_storage_peers_in_partition(simulation, &[0, 1, 2], STORAGE_COUNT..STORAGE_COUNT + RELAY_COUNT)
 }
 
 /// A relay forwards a batch before it applies it, so the peers that the batch admits miss its later deltas.

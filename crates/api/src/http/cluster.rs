@@ -1,0 +1,62 @@
+//! The routes with which an operator changes the cluster's settings and recovers it.
+
+use super::{
+    ApiError, SharedState,
+    extract::{parse_query, read_json_body},
+};
+use axum::{Json, body::Body, http::Uri};
+use listcast_frames::json::{ErrorBody, SettingsBody};
+use listcast_node::ClusterStatus;
+use serde::Deserialize;
+use std::time::Duration;
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct SettingsUpdate {
+    /// How long a member may make no progress before it gets a gap notice.
+    retention_ms: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct RecoveryQuery {
+    /// Whether to go on even if acknowledged operations may be lost. Default: false.
+    #[serde(default)]
+    accept_data_loss: bool,
+}
+
+/// Asks the controllers for the cluster's settings.
+#[utoipa::path(get, path = "/v1/cluster/settings",
+    responses((status = OK, body = SettingsBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn get_settings(state: SharedState) -> Result<Json<SettingsBody>, ApiError> {
+    let ClusterStatus { settings, shard_count, .. } = state.node.get_cluster_status().await?;
+    Ok(Json(SettingsBody {
+        replica_count: settings.replica_count,
+        write_quorum: settings.write_quorum,
+        retention_ms: settings.retention.as_millis().try_into().unwrap_or(u64::MAX),
+        max_payload_bytes: settings.max_payload_bytes,
+        shard_count,
+    }))
+}
+
+/// Changes the cluster's settings, and returns all of them.
+#[utoipa::path(patch, path = "/v1/cluster/settings", request_body = SettingsUpdate,
+    responses((status = OK, body = SettingsBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn update_settings(state: SharedState, body: Body) -> Result<Json<SettingsBody>, ApiError> {
+    let SettingsUpdate { retention_ms } = read_json_body(body).await?;
+    if let Some(retention) = retention_ms.map(Duration::from_millis) {
+        state.node.set_retention(retention).await?;
+        tracing::warn!(?retention, "changed the cluster's retention");
+    }
+    get_settings(state).await
+}
+
+/// Makes the controllers and all shards continue from the running nodes' disks, and returns the cluster's status.
+#[utoipa::path(post, path = "/v1/cluster/recover", params(RecoveryQuery),
+    responses((status = OK, body = Object), (status = "default", body = ErrorBody)))]
+pub(super) async fn recover_cluster(state: SharedState, uri: Uri) -> Result<Json<ClusterStatus>, ApiError> {
+    let RecoveryQuery { accept_data_loss } = parse_query(&uri)?;
+    tracing::warn!(accept_data_loss, "an operator is recovering the cluster");
+    Ok(Json(state.node.recover_cluster(accept_data_loss).await?))
+}

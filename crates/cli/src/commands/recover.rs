@@ -1,0 +1,39 @@
+//! `listcast cluster recover`.
+
+use crate::{
+    connection::ConnectionArguments,
+    output::{Output, escape_text},
+};
+use listcast_node::ClusterStatus;
+use reqwest::Method;
+use std::time::Duration;
+
+/// The node ends a recovery that makes no progress much sooner.
+const MIN_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(clap::Args)]
+pub struct RecoverArguments {
+    /// Go on even if acknowledged operations may be lost, and their sequences assigned again
+    #[arg(long)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_recover(arguments: RecoverArguments, output: Output) -> anyhow::Result<()> {
+    let RecoverArguments { accept_data_loss, mut connection } = arguments;
+    // Nodes that have just started cannot describe the outage yet.
+    if let Ok(status) = connection.call_route::<ClusterStatus>(Method::GET, "/v1/cluster").await {
+        status.describe_waits().iter().try_for_each(|line| output.print_progress(escape_text(line)))?;
+    }
+    output.print_progress(format!("risk: {}", ClusterStatus::describe_recovery_risk(accept_data_loss)))?;
+    connection.timeout = connection.timeout.max(MIN_TIMEOUT);
+    let path = format!("/v1/cluster/recover?accept_data_loss={accept_data_loss}");
+    let status: ClusterStatus = connection.call_route(Method::POST, &path).await?;
+    let text = format!(
+        "the cluster serves, and {} of {} shards are under-replicated; run `listcast peer decommission` for each peer \
+         that is gone for good",
+        status.under_replicated_shard_count, status.shard_count
+    );
+    Ok(output.print_result(&status, text)?)
+}

@@ -1,0 +1,36 @@
+//! A replicated log for the controllers: unmodified Raft among *processes*, and a recovery for when too few remain.
+//!
+//! Raft assumes that a voter never forgets. A disk may be lost or rolled back, but the memory of a running process is
+//! not, so **a voter is one process**. A restarted process rejoins as a learner under a new Raft ID. When a majority
+//! of the voters has ended, a recovery reads the members' logs and starts the next *generation* of Raft from the best.
+//! "Rule N" refers to `testing/model/rules.md`, which is model-checked.
+//!
+//! Invariants:
+//! - A Raft ID runs at most one Raft instance, once. Terms and votes are therefore never stored.
+//! - A log is replaced only by a snapshot that names the process's current Raft ID, and so is newer than that ID.
+//! - With any number of empty disks and one rolled-back disk, no committed entry is lost, unless an operator accepts it.
+//! - Nothing of a generation is published before its first entry commits.
+
+mod configuration;
+mod consensus;
+mod contacts;
+mod disk;
+mod instance;
+mod joining;
+mod log;
+mod message;
+mod quorum;
+mod raft_message;
+mod recovery;
+mod state_machine;
+mod survey;
+
+pub use configuration::{FinalId, Generation};
+pub use consensus::{Consensus, ConsensusOptions, LocalView, Output};
+pub use contacts::Origin;
+pub use disk::create_group;
+pub use instance::{Member, MemberHealth};
+pub use message::ConsensusMessage;
+pub use recovery::RecoveryMode;
+pub use state_machine::{ConsensusError, ImportedLog, StateMachine};
+pub use survey::{MemberSurvey, Outage};

@@ -1,0 +1,229 @@
+//! Starts a generation when a majority of the voters has ended: fence, read, start (rules 5 to 11).
+//!
+//! The member with the best log coordinates. The fence is its election, and Raft's snapshots carry the start entry.
+
+use crate::configuration::{Configuration, Processes};
+use crate::log::Log;
+use crate::message::{Fence, FenceState, Report};
+use crate::quorum::{Reports, has_read_quorum, has_running_majority};
+use crate::survey::find_coordinator;
+use crate::{Consensus, ConsensusError, Generation, StateMachine};
+use listcast_wire::{PeerId, Time};
+use rand::RngExt;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+/// What a recovery may assume. Each mode can do what the earlier ones can.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RecoveryMode {
+    /// At most one disk was rolled back.
+    Automatic,
+    /// An operator asserts that no disk was rolled back.
+    TrustDisks,
+    /// An operator accepts the loss of committed entries. The members that do not answer are dropped.
+    AcceptDataLoss,
+}
+
+/// This process has promised a generation, and has run no Raft instance since.
+#[derive(Clone, Copy)]
+pub(crate) struct Fenced {
+    /// The record count at which the promise, and the whole log, are durable.
+    pub record_count: u64,
+    /// The coordinator that has yet to be told of that, and the time by which it will have asked again.
+    pub pending_reply: Option<(SocketAddr, Time)>,
+}
+
+/// The coordinator's state of one attempt.
+pub(crate) struct Recovery {
+    generation: Generation,
+    mode: RecoveryMode,
+    /// The processes whose fence replies have arrived.
+    fenced_processes: Processes,
+    /// Queries with this number are sent after all those replies arrived.
+    read_round: u64,
+    /// The members to which the query of `read_round` has been sent.
+    queried_members: BTreeSet<PeerId>,
+    /// The answers to it from the same processes, still fenced (rule 6).
+    answers: Reports,
+}
+
+impl Recovery {
+    pub fn record_report(&mut self, peer_id: PeerId, round: u64, report: Report) {
+        if report.fence != FenceState::Durable || report.promise != self.generation {
+            return;
+        }
+        if self.fenced_processes.insert(peer_id, report.raft_id) != Some(report.raft_id) {
+            self.read_round += 1;
+            (self.queried_members, self.answers) = (BTreeSet::new(), Reports::new());
+        } else if round == self.read_round {
+            self.answers.insert(peer_id, report);
+        }
+    }
+}
+
+impl<M: StateMachine> Consensus<M> {
+    pub(crate) fn handle_fence(&mut self, pending_reply: Option<(SocketAddr, Time)>, fence: Fence) {
+        if fence.member == self.environment.options.peer_id && fence.generation > self.environment.disk.promise() {
+            self.end_instance();
+            self.is_trusted |= fence.is_trusted && self.has_log();
+            self.environment.disk.write_promise(fence.generation);
+            self.fenced = Some(Fenced { record_count: self.environment.disk.synced_count, pending_reply });
+        }
+    }
+
+    /// Sends the fence reply once the promise is durable.
+    pub(crate) fn confirm_fence(&mut self, now: Time) {
+        let Some(Fenced { record_count, pending_reply }) = &mut self.fenced else { return };
+        let is_durable = *record_count <= self.environment.disk.get_durable_count();
+        if let Some((address, _)) = pending_reply.take_if(|(_, deadline)| is_durable || now >= *deadline) {
+            self.send_report(now, address, 0);
+        }
+    }
+
+    /// Every published version is committed, so a log that lacks one is old, whatever a quorum says.
+    pub(crate) fn find_lost_version(&self, log: &Log<M>) -> Option<u64> {
+        let [provisional_version, final_version] = self.announced_versions;
+        let is_final = log.get_last_configuration().is_final;
+        let version = if is_final { final_version } else { final_version.max(provisional_version) };
+        (version > log.get_last_version()).then_some(version)
+    }
+
+    /// Returns the least mode in which `reports` let `log` start a generation.
+    pub(crate) fn find_required_mode(&self, log: &Log<M>, reports: &Reports) -> RecoveryMode {
+        let (sets, is_complete) = (log.list_voter_sets(), self.find_lost_version(log).is_none());
+        let is_sufficient = |mode: &RecoveryMode| {
+            let is_trust_asserted = *mode == RecoveryMode::TrustDisks;
+            is_complete
+                && sets.iter().all(|voters| has_read_quorum(voters, reports, log.get_position(), is_trust_asserted))
+        };
+        let mode = [RecoveryMode::Automatic, RecoveryMode::TrustDisks].into_iter().find(is_sufficient);
+        mode.unwrap_or(RecoveryMode::AcceptDataLoss)
+    }
+
+    /// Returns whether this node should coordinate a recovery in `mode`, as far as `reports` show.
+    fn can_coordinate(&self, reports: &Reports, mode: RecoveryMode) -> bool {
+        find_coordinator(reports) == Some(self.environment.options.peer_id)
+            && self.get_log().is_some_and(|log| self.find_required_mode(log, reports) <= mode)
+    }
+
+    /// Starts a recovery in `mode`, unless one is running. Returns false if that mode does not suffice, or if this node
+    /// is not the one that [`Self::get_outage`] answers on.
+    pub fn start_recovery(&mut self, now: Time, mode: RecoveryMode) -> bool {
+        let reports = self.collect_reports(now);
+        if !self.can_coordinate(&reports, mode) {
+            return false;
+        }
+        if self.recovery.as_ref().is_none_or(|recovery| recovery.mode < mode) {
+            let last_number = reports.values().map(|report| report.promise.number).max().unwrap_or(0);
+            let generation = Generation { number: last_number.saturating_add(1), id: self.environment.random.random() };
+            tracing::info!(generation = generation.number, ?mode, "starting a recovery of the controllers");
+            let (member, is_trusted) = (self.environment.options.peer_id, mode == RecoveryMode::TrustDisks);
+            self.handle_fence(None, Fence { member, generation, is_trusted });
+            self.recovery = Some(Box::new(Recovery {
+                generation,
+                mode,
+                fenced_processes: Processes::new(),
+                read_round: 1,
+                queried_members: BTreeSet::new(),
+                answers: Reports::new(),
+            }));
+            self.survey.iter_mut().for_each(|survey| survey.expedite_round(now));
+        }
+        true
+    }
+
+    /// A needless fence stops a healthy generation, so it waits for every member or for the end of the round.
+    fn is_recovery_due(&self, now: Time, reports: &Reports, is_round_over: bool) -> bool {
+        let (Some(log), Some(survey)) = (self.get_log(), &self.survey) else { return false };
+        let members = log.list_members();
+        // Only the seeds can show that the log of a sole member is old.
+        let has_answers = match members.len() {
+            1 => survey.is_conclusive(now),
+            _ => is_round_over || members.iter().all(|member| reports.contains_key(member)),
+        };
+        has_answers
+            && !survey.has_failed_recovery
+            && !log.list_voter_sets().iter().all(|voters| has_running_majority(voters, reports))
+    }
+
+    pub(crate) fn run_recovery(&mut self, now: Time, is_round_over: bool) -> Result<(), ConsensusError> {
+        let is_new = self.recovery.is_none();
+        if is_new && self.is_recovery_due(now, &self.collect_reports(now), is_round_over) {
+            self.start_recovery(now, RecoveryMode::Automatic);
+        }
+        let (Some(mut recovery), Some(log)) = (self.recovery.take(), self.get_log()) else { return Ok(()) };
+        let (local_id, reports, mut members) =
+            (self.environment.options.peer_id, self.collect_reports(now), log.list_members());
+        members.retain(|member| reports.contains_key(member));
+        // A process that has restarted since its promise, too, accepts only a later generation.
+        let is_preempted = members.iter().map(|member| &reports[member]).any(|report| {
+            report.promise > recovery.generation
+                || (report.promise == recovery.generation && report.fence == FenceState::None)
+        });
+        if is_preempted || !self.can_coordinate(&reports, recovery.mode) {
+            self.survey.iter_mut().for_each(|survey| survey.has_failed_recovery = true);
+            return Ok(());
+        }
+        // The first copy of the local report is its fence reply, and the second its answer to the read.
+        (0..2).for_each(|_| recovery.record_report(local_id, recovery.read_round, reports[&local_id]));
+        let has_timed_out = is_round_over && !is_new;
+        let is_read_over = members.iter().all(|member| recovery.answers.contains_key(member))
+            || (has_timed_out && recovery.mode != RecoveryMode::AcceptDataLoss);
+        if is_read_over && self.can_coordinate(&recovery.answers, recovery.mode) {
+            return self.start_generation(now, &recovery);
+        }
+        if has_timed_out {
+            recovery.queried_members.clear();
+        }
+        for member in members.into_iter().filter(|&member| member != local_id) {
+            let origin = self.environment.contacts.get_origin(&member);
+            if let Some(origin) = origin.filter(|_| recovery.queried_members.insert(member)) {
+                let (generation, is_trusted) = (recovery.generation, recovery.mode == RecoveryMode::TrustDisks);
+                self.send_query(origin.address, recovery.read_round, Some(Fence { member, generation, is_trusted }));
+            }
+        }
+        self.recovery = Some(recovery);
+        Ok(())
+    }
+
+    /// Keeps the member sets, with the answering processes as voters and unused IDs for the other members (rule 10).
+    fn start_generation(&mut self, now: Time, recovery: &Recovery) -> Result<(), ConsensusError> {
+        let Some(mut log) = self.idle_log.take() else { return Ok(()) };
+        let is_lossy = self.find_required_mode(&log, &recovery.answers) == RecoveryMode::AcceptDataLoss;
+        let mut processes = Processes::new();
+        for member in log.list_members() {
+            let raft_id = recovery.answers.get(&member).map(|answer| answer.raft_id);
+            let raft_id = raft_id.or_else(|| (!is_lossy).then(|| self.environment.generate_raft_id()));
+            processes.extend(raft_id.map(|raft_id| (member, raft_id)));
+        }
+        let mut sets = if is_lossy { vec![processes.clone()] } else { log.list_voter_sets() };
+        sets.iter_mut().flatten().for_each(|(member, raft_id)| *raft_id = processes[member]);
+        sets.dedup();
+        let (Some(voters), outgoing_voters, None) = (sets.pop(), sets.pop().unwrap_or_default(), sets.pop()) else {
+            return Err(ConsensusError::from_cause("the log has two uncommitted changes of the voters"));
+        };
+        let previous = log.get_last_configuration();
+        let configuration = Configuration {
+            generation: recovery.generation,
+            // Without a joint configuration to end, a pending ID would never become final.
+            is_final: previous.is_final || (previous.log_id.is_some() && outgoing_voters.is_empty()),
+            voters,
+            outgoing_voters,
+            learners: Processes::new(),
+            ..previous
+        };
+        // With that mode the operator has not asserted that no disk was rolled back.
+        let lost_version = (recovery.mode == RecoveryMode::AcceptDataLoss)
+            .then(|| self.find_lost_version(&log).unwrap_or(log.get_last_version()));
+        if lost_version.is_some() {
+            tracing::error!(
+                version = log.get_last_version(),
+                "the controllers continue from a log that may be incomplete"
+            );
+        }
+        log.append_start_entry(configuration, lost_version)?;
+        self.start_instance(now, log)?.assume_leadership(now);
+        self.survey = None;
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! What the log replicates.
+
+use crate::FinalId;
+use listcast_wire::{DecodeError, PeerId};
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+/// Replicated or stored bytes are unusable.
+#[derive(Debug, thiserror::Error)]
+pub enum ConsensusError {
+    /// The bytes cannot be decoded.
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    /// The decoded value breaks an invariant.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl ConsensusError {
+    /// Returns [`Self::Invalid`] with the text of `cause`.
+    pub fn from_cause(cause: impl ToString) -> Self {
+        Self::Invalid(cause.to_string())
+    }
+}
+
+/// A log of format 1, with all its entries applied.
+pub struct ImportedLog<M> {
+    /// The state after the last entry.
+    pub state: M,
+    /// The term of the last entry.
+    pub last_term: u64,
+    /// The index of the last entry.
+    pub last_index: u64,
+    /// The voters at the stored commit index.
+    pub committed_voters: BTreeSet<PeerId>,
+    /// The voters after the last entry.
+    pub last_voters: BTreeSet<PeerId>,
+    /// The final ID for a log with several voters. All members must derive the same one.
+    pub final_id: FinalId,
+}
+
+/// A deterministic function of a sequence of commands.
+pub trait StateMachine: Sized {
+    /// What applying a command publishes.
+    type Output;
+
+    /// Applies a non-empty `command`.
+    fn apply_command(&mut self, command: &[u8], outputs: &mut Vec<Self::Output>) -> Result<(), ConsensusError>;
+
+    /// Records the start of a generation. In a recovery that may lose commands, `lost_version` is the highest version
+    /// that is known to have existed.
+    fn start_generation(
+        &mut self,
+        generation_id: u64,
+        lost_version: Option<u64>,
+        outputs: &mut Vec<Self::Output>,
+    ) -> Result<(), ConsensusError>;
+
+    /// Returns the version that would be published after `commands`. It never decreases.
+    fn get_version_after<'a>(&self, commands: impl Iterator<Item = &'a [u8]>) -> u64;
+
+    /// Returns the last recorded address of `peer_id`.
+    fn find_address(&self, peer_id: &PeerId) -> Option<SocketAddr>;
+
+    /// Appends the encoding of the whole state to `buffer`.
+    fn encode_snapshot(&self, buffer: &mut Vec<u8>);
+
+    /// Decodes the result of [`Self::encode_snapshot`].
+    fn decode_snapshot(bytes: &[u8]) -> Result<Self, ConsensusError>;
+
+    /// Converts a checkpoint, which may be empty, and the records after it from format 1.
+    fn import_log(checkpoint: &[u8], records: &[Vec<u8>]) -> Result<Option<ImportedLog<Self>>, ConsensusError>;
+}

@@ -1,0 +1,169 @@
+//! When recoveries start, how they compete, and what operators can do.
+
+use crate::harness::{Cluster, LinkFault, get_peer_id};
+use listcast_directory::ClusterSettings;
+use listcast_directory::control::{OperatorCommand, ToController};
+use listcast_storage::CrashOutcome;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use std::time::Duration;
+
+/// Stops all nodes in a random order, and at a pace at which the group may or may not change in between.
+fn stop_nodes_gradually(seed: u64) -> (Cluster, Vec<usize>) {
+    let mut cluster = Cluster::start_settled(seed, 5 + seed as usize % 6, 1);
+    let mut nodes = Vec::from_iter(0..cluster.nodes.len());
+    nodes.shuffle(&mut cluster.random);
+    for &node in &nodes {
+        if seed.is_multiple_of(2) {
+            cluster.drain_node(node);
+        }
+        let max_delay_ms = [300, 5000][cluster.random.random_range(0..2)];
+        let delay = Duration::from_millis(cluster.random.random_range(0..max_delay_ms));
+        cluster.run_for(delay);
+        cluster.kill_node(node);
+    }
+    (cluster, nodes)
+}
+
+#[test]
+fn after_stops_in_any_order_the_cluster_starts_without_the_last_node() {
+    for seed in 0..24 {
+        let (mut cluster, mut nodes) = stop_nodes_gradually(seed);
+        nodes.pop();
+        nodes.into_iter().for_each(|node| cluster.start_node(node));
+        cluster.wait_until_settled();
+    }
+}
+
+#[test]
+fn after_stops_in_any_order_one_command_recovers_from_the_loss_of_the_last_two_nodes() {
+    for seed in 0..24 {
+        let (mut cluster, mut nodes) = stop_nodes_gradually(seed);
+        let lost_nodes = nodes.split_off(nodes.len() - 2);
+        nodes.into_iter().for_each(|node| cluster.start_node(node));
+        cluster.run_for(Duration::from_secs(5));
+        if let Some(status) = cluster.query_outage() {
+            let mut expected =
+                Vec::from_iter(lost_nodes.iter().map(|&node| (get_peer_id(node), format!("host{node}"))));
+            expected.sort();
+            assert_eq!(
+                Vec::from_iter(status.awaited_peers.into_iter().map(|peer| (peer.peer_id, peer.host))),
+                expected
+            );
+            cluster.recover_controllers(false);
+        }
+        cluster.wait_until_settled();
+    }
+}
+
+#[test]
+fn without_a_read_quorum_only_accepted_data_loss_recovers_and_the_lost_nodes_can_return() {
+    let mut cluster = Cluster::start_settled(1, 5, 1);
+    (0..5).for_each(|node| cluster.kill_node(node));
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(3));
+    cluster.recover_controllers(false);
+    cluster.run_for(Duration::from_secs(10));
+    assert!(cluster.query_outage().unwrap().outage.unwrap().may_lose_data);
+    cluster.recover_controllers(true);
+    cluster.wait_until(|cluster| cluster.query_status().is_some_and(|status| status.can_lower_replica_target()));
+    let command = OperatorCommand::Restore { version: cluster.directory.version() };
+    cluster.send_request(0, ToController::Command { token: 0, command });
+    cluster.wait_until_settled();
+    (2..5).for_each(|node| cluster.start_node(node));
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn backup_of_all_controllers_does_not_start_while_a_peer_has_seen_more() {
+    let mut cluster = Cluster::start_settled(1, 3, 1);
+    let images = [0, 1, 2].map(|node| cluster.get_process(node).disk.capture_image(CrashOutcome::KEEP_ALL));
+    cluster.add_nodes(1);
+    cluster.get_process(3).admission.is_storage = false;
+    cluster.run_for(Duration::from_secs(1));
+    cluster.seeds.push(3);
+    for (node, image) in images.into_iter().enumerate() {
+        cluster.kill_node(node);
+        cluster.nodes[node].image = image;
+    }
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(10));
+    assert!(cluster.query_outage().unwrap().outage.unwrap().reason.contains("a peer has seen"));
+    cluster.recover_controllers(true);
+    cluster.kill_node(3);
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn no_fence_stops_a_generation_that_has_a_majority() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::start_settled(seed, 3 + seed as usize % 6, 1 + seed as usize % 2 * 2);
+        for node in 0..cluster.nodes.len() {
+            cluster.kill_node(node);
+            cluster.start_node(node);
+            cluster.wait_until_settled();
+        }
+        assert_eq!(cluster.monitor.fences.len(), 0, "seed {seed}");
+    }
+}
+
+/// Nodes that cannot reach each other both take their logs for the best.
+#[test]
+fn competing_recoveries_end_with_one_generation() {
+    let mut competition_count = 0;
+    for seed in 0..30 {
+        let mut cluster = Cluster::start_settled(seed, 5 + seed as usize % 3, 1);
+        let last_node = cluster.nodes.len() - 1;
+        (0..=last_node).for_each(|node| cluster.kill_node(node));
+        cluster.link_faults =
+            [(last_node, last_node - 1), (last_node - 1, last_node)].map(|link| (link, LinkFault::Drop)).into();
+        cluster.sync_time = Duration::from_millis([2, 50, 400][seed as usize / 10]);
+        (0..=last_node).for_each(|node| cluster.start_node(node));
+        cluster.wait_until(|cluster| !cluster.find_nodes(|process| process.controller.is_leader()).is_empty());
+        competition_count +=
+            usize::from(cluster.monitor.fences.values().min() != cluster.monitor.fences.values().max());
+        cluster.link_faults.clear();
+        cluster.wait_until_settled();
+    }
+    assert!(competition_count >= 20, "only {competition_count} seeds had two coordinators");
+}
+
+#[test]
+fn recovery_survives_a_restart_or_rollback_at_each_of_its_steps() {
+    for step in 0..100 {
+        let mut cluster = Cluster::start_settled(step, 3 + step as usize % 3, 1);
+        let (nodes, victim) = (0..cluster.nodes.len(), cluster.random.random_range(0..cluster.nodes.len()));
+        nodes.clone().for_each(|node| cluster.kill_node(node));
+        let image = cluster.nodes[victim].image.clone();
+        nodes.for_each(|node| cluster.start_node(node));
+        cluster.run_for(Duration::from_micros(step * 150));
+        cluster.kill_node(victim);
+        if step.is_multiple_of(2) {
+            cluster.nodes[victim].image = image;
+        }
+        cluster.start_node(victim);
+        cluster.wait_until_settled();
+    }
+}
+
+#[test]
+fn no_site_holds_half_of_the_voters_if_the_hosts_allow_that() {
+    for (host_counts, expected_critical_sites) in [([3, 2, 1], 0), ([5, 2, 1], 0), ([2, 2, 1], 0), ([9, 1, 1], 1)] {
+        let mut cluster = Cluster::new(1, 3, ClusterSettings::default());
+        for (site, host_count) in host_counts.into_iter().enumerate() {
+            (0..host_count).for_each(|number| cluster.add_node(3 * number + site));
+            cluster.wait_until_settled();
+        }
+        cluster.run_for(Duration::from_secs(10));
+        assert_eq!(
+            cluster.query_status().unwrap().critical_sites,
+            ["site0"][..expected_critical_sites],
+            "{host_counts:?}"
+        );
+        if expected_critical_sites == 0 {
+            (0..host_counts[0]).for_each(|node| cluster.kill_node(node));
+            cluster.wait_until_settled();
+            assert_eq!(cluster.query_status().unwrap().tolerated_host_loss_count, 0);
+        }
+    }
+}

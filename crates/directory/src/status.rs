@@ -1,0 +1,156 @@
+//! The controllers' report on the cluster, for operators.
+
+use crate::{ClusterSettings, Epoch, ShardId};
+use listcast_wire::{DirectoryVersion, PeerId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+
+/// The view of the controllers' leader or, during an outage, of the controller with the best log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The committed directory version.
+    pub directory_version: DirectoryVersion,
+    /// The peers that are not marked down.
+    pub live_peer_count: usize,
+    /// The number of shards.
+    pub shard_count: usize,
+    /// The shards that are not activated in their epoch, lack a live primary, or lack a live write quorum.
+    pub unavailable_shard_count: usize,
+    /// The shards with fewer live, complete replicas than `replica_target`.
+    pub under_replicated_shard_count: usize,
+    /// The shards whose members or primary differ from their target.
+    pub moving_shard_count: usize,
+    /// The controllers, the leader first.
+    pub controllers: Vec<ControllerStatus>,
+    /// The number of live peers by site name.
+    pub live_peers_by_site: BTreeMap<String, usize>,
+    /// Up to [`ClusterStatus::MAX_LISTED_SHARDS`] unavailable shards, those with a `recoverable_epoch` first.
+    pub unavailable_shards: Vec<UnavailableShard>,
+    /// The replica count or, if that is less, the number of storage hosts that have not been decommissioned.
+    pub replica_target: usize,
+    /// The hosts with a storage peer that is up.
+    pub live_storage_host_count: usize,
+    /// How many more live storage hosts the shards need before they can change their configurations.
+    pub missing_host_count: usize,
+    /// How many more hosts, whichever they are, can fail at once while the cluster keeps serving.
+    pub tolerated_host_loss_count: usize,
+    /// The sites whose loss would stop the controllers or a shard.
+    pub critical_sites: Vec<String>,
+    /// Present while the controllers have no leader.
+    pub outage: Option<ControllerOutage>,
+    /// The peers that the controllers or the listed shards wait for.
+    pub awaited_peers: Vec<AwaitedPeer>,
+    /// Some of the peers that are refused because the controllers' directory does not descend from theirs.
+    pub diverged_peers: Vec<PeerId>,
+    /// The cluster's settings.
+    pub settings: ClusterSettings,
+}
+
+impl ClusterStatus {
+    /// The limit on the length of `unavailable_shards`.
+    pub const MAX_LISTED_SHARDS: usize = 64;
+
+    /// Returns one line for each cause that stops a part of the cluster, and then one for each awaited peer.
+    pub fn describe_waits(&self) -> Vec<String> {
+        let mut lines = Vec::from_iter(self.outage.iter().map(|outage| format!("no leader: {}", outage.reason)));
+        let shards = if self.outage.is_some() { &[][..] } else { &self.unavailable_shards };
+        for outages in shards.chunk_by(|first, second| first.reason == second.reason) {
+            let numbers = Vec::from_iter(outages.iter().map(|outage| outage.shard.to_string()));
+            lines.push(format!("shard {}: {}", numbers.join(", "), outages[0].reason));
+        }
+        let diverged_peers = self.diverged_peers.iter();
+        lines
+            .extend(diverged_peers.map(|peer_id| format!("{peer_id} has seen changes that the controllers have lost")));
+        let awaited_peers = if lines.is_empty() { &[][..] } else { &self.awaited_peers };
+        lines.extend(awaited_peers.iter().map(|peer| format!("waiting for {peer}")));
+        lines
+    }
+
+    /// Returns whether the shards wait for hosts that a lower replica target would not need.
+    pub fn can_lower_replica_target(&self) -> bool {
+        self.missing_host_count > 0 && self.replica_target > self.settings.get_min_replica_count()
+    }
+
+    /// Returns whether going on from the running nodes needs more than that none of their disks was rolled back.
+    pub fn may_recovery_lose_data(&self) -> bool {
+        let mut blocked_shards = self.unavailable_shards.iter().filter(|shard| shard.recoverable_epoch.is_some());
+        match &self.outage {
+            Some(outage) => outage.may_lose_data,
+            None => {
+                blocked_shards.any(|shard| shard.may_lose_data)
+                    || !self.diverged_peers.is_empty()
+                    || self.can_lower_replica_target()
+            }
+        }
+    }
+
+    /// Says what a recovery risks.
+    pub fn describe_recovery_risk(accepts_data_loss: bool) -> &'static str {
+        if accepts_data_loss {
+            "operations that are on none of the running nodes' disks are undone without a gap notice, and their \
+             sequences are assigned again"
+        } else {
+            "nothing is lost, unless a running node was restored from an old copy of its disk"
+        }
+    }
+}
+
+/// One controller in a [`ClusterStatus`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControllerStatus {
+    /// Its identity.
+    pub peer_id: PeerId,
+    /// Whether it is the leader.
+    pub is_leader: bool,
+    /// Whether its current process votes. Otherwise it is catching up, or is not live.
+    pub is_voter: bool,
+    /// Whether it answers.
+    pub is_live: bool,
+}
+
+/// Why the controllers have no leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControllerOutage {
+    /// The cause, for operators.
+    pub reason: String,
+    /// Whether going on without the awaited peers may lose committed changes even if no disk was rolled back.
+    pub may_lose_data: bool,
+}
+
+/// A peer whose return would end an outage or help to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitedPeer {
+    /// Its identity.
+    pub peer_id: PeerId,
+    /// The name of its host, or empty if that is not recorded.
+    pub host: String,
+    /// Its last address.
+    pub address: Option<SocketAddr>,
+}
+
+impl fmt::Display for AwaitedPeer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.peer_id)?;
+        if !self.host.is_empty() {
+            write!(formatter, " on host {:?}", self.host)?;
+        }
+        self.address.map_or(Ok(()), |address| write!(formatter, " at {address}"))
+    }
+}
+
+/// A shard that refuses operations.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnavailableShard {
+    /// The shard.
+    pub shard: ShardId,
+    /// The peers whose return would let it recover.
+    pub awaited_peers: Vec<PeerId>,
+    /// The cause, for operators.
+    pub reason: String,
+    /// The shard's epoch, if it has no safe recovery but an intact log on a live peer.
+    pub recoverable_epoch: Option<Epoch>,
+    /// Whether the awaited peers form a write quorum, and so may hold the only copies of saved operations.
+    pub may_lose_data: bool,
+}

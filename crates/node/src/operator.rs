@@ -1,0 +1,151 @@
+//! An operator's calls to the controllers.
+
+use crate::Node;
+use crate::inbox::Command;
+use listcast_directory::ShardId;
+use listcast_directory::control::{ClusterStatus, OperatorCommand};
+use listcast_group::{ErrorCode, OperationError};
+use listcast_wire::PeerId;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A recovery takes a step that may lose data, or ends, only after the status has not changed for this long. By then
+/// the running nodes are admitted, and blocked shards have reported.
+const STABLE_TIME: Duration = Duration::from_secs(2);
+/// A recovery fails once the status has not improved for this long.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+
+fn refuse_invalid(message: impl Into<String>) -> OperationError {
+    OperationError::refused(ErrorCode::InvalidRequest, message)
+}
+
+impl Node {
+    async fn submit_command(&self, command: OperatorCommand) -> Result<(), OperationError> {
+        self.call(|reply| Command::Operate(command, reply)).await
+    }
+
+    /// Bans the identity `peer_id` from the cluster. It is refused if that would lose a quorum.
+    pub async fn revoke_peer(&self, peer_id: PeerId) -> Result<(), OperationError> {
+        self.submit_command(OperatorCommand::Revoke { peer_id }).await
+    }
+
+    /// Declares that `peer_id` is gone for good. It no longer counts toward the replica target, and the shards remove
+    /// it from its groups in the background. For a live peer, it is refused if that would lose a quorum.
+    pub async fn decommission_peer(&self, peer_id: PeerId) -> Result<(), OperationError> {
+        self.submit_command(OperatorCommand::Decommission { peer_id }).await
+    }
+
+    /// Replaces the cluster's retention period.
+    pub async fn set_retention(&self, retention: Duration) -> Result<(), OperationError> {
+        if retention.is_zero() {
+            return Err(refuse_invalid("retention must be a positive duration, got 0"));
+        }
+        let expected_retention = self.get_cluster_status().await?.settings.retention;
+        self.submit_command(OperatorCommand::SetRetention { retention, expected_retention }).await
+    }
+
+    /// Makes a shard that has no safe recovery continue from its best intact log. **Acknowledged operations may be
+    /// lost.** It is refused unless the cluster status lists `shard` with a `recoverable_epoch`.
+    pub async fn force_recovery(&self, shard: ShardId) -> Result<(), OperationError> {
+        let outages = self.get_cluster_status().await?.unavailable_shards;
+        let outage = outages.iter().find(|outage| outage.shard == shard);
+        let outage =
+            outage.ok_or_else(|| refuse_invalid(format!("the status does not list shard {shard} as unavailable")))?;
+        let epoch = outage.recoverable_epoch.ok_or_else(|| {
+            refuse_invalid(format!(
+                "shard {shard} is not blocked, or has no intact log on a live peer: {}",
+                outage.reason
+            ))
+        })?;
+        self.submit_command(OperatorCommand::RecoverShard { shard, epoch }).await
+    }
+
+    /// Makes the controllers and all shards continue from the running nodes' disks, on the assertion that none of those
+    /// was rolled back. Without `accepts_data_loss`, it is refused at the first step that could lose anything else.
+    /// Returns the status once every shard serves.
+    pub async fn recover_cluster(&self, accepts_data_loss: bool) -> Result<ClusterStatus, OperationError> {
+        let (mut needs_restore, mut seen_summaries) = (accepts_data_loss, Vec::new());
+        let (mut last_summary, mut change_time, mut progress_time) = (None, Instant::now(), Instant::now());
+        loop {
+            let status = self.get_cluster_status().await;
+            let summary = status.as_ref().ok().map(summarize_status);
+            if summary != last_summary {
+                (last_summary, change_time) = (summary, Instant::now());
+            }
+            if !seen_summaries.contains(&summary) {
+                seen_summaries.push(summary);
+                progress_time = Instant::now();
+            }
+            if progress_time.elapsed() > PROGRESS_TIMEOUT {
+                let cause = status.map_or_else(|error| error.message, |status| status.describe_waits().join("; "));
+                return Err(OperationError::unknown(
+                    ErrorCode::Unavailable,
+                    format!("the cluster has not recovered: {cause}"),
+                ));
+            }
+            if let Ok(status) = status {
+                let is_stable = change_time.elapsed() >= STABLE_TIME;
+                if is_stable && status.describe_waits().is_empty() && !needs_restore {
+                    return Ok(status);
+                }
+                if is_stable && status.may_recovery_lose_data() && !accepts_data_loss {
+                    let (waits, risk) =
+                        (status.describe_waits().join("; "), ClusterStatus::describe_recovery_risk(true));
+                    return Err(refuse_invalid(format!("{waits}; going on needs --accept-data-loss: {risk}")));
+                }
+                for command in plan_commands(&status, accepts_data_loss, is_stable, needs_restore) {
+                    // The next status shows whether a command is still needed.
+                    if self.submit_command(command).await.is_ok() && matches!(command, OperatorCommand::Restore { .. })
+                    {
+                        (needs_restore, change_time) = (false, Instant::now());
+                    }
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn summarize_status(status: &ClusterStatus) -> [usize; 6] {
+    let blocked_shards = status.unavailable_shards.iter().filter(|shard| shard.recoverable_epoch.is_some());
+    [
+        usize::from(status.outage.is_some()),
+        status.live_peer_count,
+        status.awaited_peers.len(),
+        status.diverged_peers.len(),
+        status.unavailable_shard_count,
+        blocked_shards.count(),
+    ]
+}
+
+/// Returns the next step of a recovery. The steps that lose nothing come first.
+fn plan_commands(
+    status: &ClusterStatus,
+    accepts_data_loss: bool,
+    is_stable: bool,
+    needs_restore: bool,
+) -> Vec<OperatorCommand> {
+    let (version, may_lose_data) = (status.directory_version, accepts_data_loss && is_stable);
+    if status.outage.is_some() {
+        let is_allowed = may_lose_data || !accepts_data_loss;
+        return Vec::from_iter(
+            is_allowed.then_some(OperatorCommand::RecoverControllers { accepts_data_loss, version }),
+        );
+    }
+    if may_lose_data && (needs_restore || !status.diverged_peers.is_empty() || status.can_lower_replica_target()) {
+        return vec![OperatorCommand::Restore { version }];
+    }
+    let mut commands = Vec::new();
+    for outage in &status.unavailable_shards {
+        let command = match outage.recoverable_epoch {
+            Some(epoch) if may_lose_data && outage.may_lose_data => {
+                OperatorCommand::RecoverShard { shard: outage.shard, epoch }
+            }
+            Some(_) => OperatorCommand::TrustLogs { version },
+            None => continue,
+        };
+        commands.extend((!commands.contains(&command)).then_some(command));
+    }
+    commands
+}
