@@ -45,6 +45,17 @@ pub struct Report {
     pub is_stalled: bool,
 }
 
+/// When and on which path a member reports. A later variant overrides an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ReportMode {
+    /// Through the relay, within [`SizeClass::get_report_stride`] periods.
+    Regular,
+    /// Directly, because the last report did not arrive.
+    Direct,
+    /// Through the relay, in the next period.
+    Urgent,
+}
+
 /// Asks for a member's status, and for the messages that it is owed after `after` and up to `through`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fetch {
@@ -112,6 +123,8 @@ pub struct FanOut {
     pub destinations: DestinationSet,
     /// Those that may be behind.
     pub behind_mask: BehindMask,
+    /// Whether the primary multicasts the message itself unless it gets [`crate::protocol::ToShard::ConfirmFanOut`].
+    pub needs_confirmation: bool,
 }
 
 impl FanOut {
@@ -161,8 +174,8 @@ pub enum Broadcast<'a> {
         size_class: SizeClass,
         /// The group's newest message.
         sequence: Sequence,
-        /// Whether an earlier notification has brought no report.
-        is_repeat: bool,
+        /// How to report.
+        report_mode: ReportMode,
     },
     /// The status of every destination, after the creation or deletion of a large group.
     Status(Box<GroupStatus>, SizeClass),

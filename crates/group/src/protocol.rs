@@ -34,6 +34,8 @@ pub enum ToShard {
     Reports(Vec<Report>),
     /// Answered by [`ToMember::Answers`]. The groups may be of several shards.
     Fetches(Vec<Fetch>),
+    /// Says that the caller has multicast a message to a large group. Not answered.
+    ConfirmFanOut(GroupName, Sequence),
     /// Asks for the live members of the group. Answered by [`ToMember::Destinations`].
     GetDestinations {
         /// Returned in the answer.

@@ -75,7 +75,11 @@ fn sender_asks_the_primary_for_the_directory_that_its_destinations_need() {
     harness.deliver_message(ToMember::Reply {
         counter,
         result: Ok(Response::Sent { sequence: 1 }),
-        fan_out: destinations.map(|destinations| FanOut { destinations, behind_mask: Default::default() }),
+        fan_out: destinations.map(|destinations| FanOut {
+            destinations,
+            behind_mask: Default::default(),
+            needs_confirmation: false,
+        }),
         credit: Credit::INITIAL,
     });
     assert_eq!(harness.member.poll_needed_directory(), Some((PRIMARY, 5)));

@@ -125,7 +125,8 @@ impl ShardHost {
                 split_off_other_shards(&mut message, shard.unwrap_or_else(|| context.directory.find_shard(hash)));
             if let Some(mut server) = server {
                 server.handle_member_message((from, from_id), message);
-            } else if let Some(group) = get_routing_group(&message).filter(|_| !matches!(message, ToShard::Reports(_)))
+            } else if let Some(group) = get_routing_group(&message)
+                .filter(|_| !matches!(message, ToShard::Reports(_) | ToShard::ConfirmFanOut(..)))
             {
                 self.environment.send_redirect(context, from, group.clone(), self.replicas.find_appointee(hash));
             }
@@ -297,7 +298,7 @@ impl ShardHost {
 fn get_routing_group(message: &ToShard) -> Option<&GroupName> {
     match message {
         ToShard::Call(call) => Some(&call.group),
-        ToShard::GetDestinations { group, .. } => Some(group),
+        ToShard::GetDestinations { group, .. } | ToShard::ConfirmFanOut(group, _) => Some(group),
         ToShard::Reports(reports) => reports.first().map(|report| &report.group),
         ToShard::Fetches(fetches) => fetches.first().map(|fetch| &fetch.report.group),
     }

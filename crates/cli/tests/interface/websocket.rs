@@ -52,7 +52,9 @@ async fn subscriber_receives_exactly_its_membership_interval() {
         json!({"type": "left", "group": "room", "last_sequence": 2}),
         json!({"type": "joined", "group": "room", "first_sequence": 4}),
     ] {
-        assert_eq!(subscriber.read_frame().await, expected);
+        let mut frame = subscriber.read_frame().await;
+        let event_id = frame.as_object_mut().unwrap().remove("event_id");
+        assert_eq!((event_id.is_some_and(|id| id.is_u64()), &frame), (expected["type"] != "message", &expected));
     }
 }
 

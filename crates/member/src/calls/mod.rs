@@ -238,6 +238,9 @@ impl Calls {
         self.fill_window(context, outbox, shard);
         let result = result.map_err(|code| describe_error(code, &group, &operation));
         if let (&Ok(Response::Sent { sequence }), Some(send), Some(fan_out)) = (&result, operation.as_send(), fan_out) {
+            if let Some(primary) = fan_out.needs_confirmation.then(|| outbox.find_primary(context, &group)).flatten() {
+                outbox.send_to_shard(primary, Lane::Recoverable, ToShard::ConfirmFanOut(group.clone(), sequence));
+            }
             let body = fan_out.encode_message(&group, sequence, context.local_id, send);
             outbox.outputs.push_back(MemberOutput::Multicast {
                 destinations: fan_out.destinations,

@@ -1,5 +1,6 @@
 //! Takes the application's acks, refuses those beyond the last message, and has them confirmed on request.
 
+use super::membership::Membership;
 use super::table::Key;
 use super::{Inbox, Notice};
 use listcast_directory::Context;
@@ -22,8 +23,8 @@ struct UnverifiedAcks {
 /// Reports are not answered, so an ack is known to be saved only once a status shows it.
 #[derive(Default)]
 pub(super) struct UnsavedAcks {
-    /// The groups that have unverified acks, or whose `acknowledged` is ahead of `saved`.
-    groups: FxHashSet<Key>,
+    /// The number of memberships with `is_unsaved`.
+    group_count: usize,
     unverified: FxHashMap<Key, UnverifiedAcks>,
     /// The positions that the current round has yet to save. A flush waits for the first round that starts after it.
     targets: FxHashMap<Key, Position>,
@@ -36,6 +37,12 @@ pub(super) struct UnsavedAcks {
 }
 
 impl UnsavedAcks {
+    fn set_unsaved(&mut self, membership: &mut Membership, is_unsaved: bool) {
+        if std::mem::replace(&mut membership.is_unsaved, is_unsaved) != is_unsaved {
+            self.group_count = if is_unsaved { self.group_count + 1 } else { self.group_count - 1 };
+        }
+    }
+
     pub fn is_flushing(&self) -> bool {
         self.is_draining || !self.flushes.is_empty()
     }
@@ -64,7 +71,7 @@ impl Inbox {
     #[inline]
     pub fn ack(&mut self, context: &Context, subscriber: SubscriberId, group: &str, ack: (Sequence, EventId)) {
         match self.table.find_key(group) {
-            Some(key) if self.table.entries[key].has_status && ack.0 <= self.table.entries[key].head => {
+            Some(key) if self.table.entries[key].has_status() && ack.0 <= self.table.entries[key].head => {
                 self.apply_ack(context, key, ack);
             }
             _ => self.handle_unknown_ack(subscriber, group, ack),
@@ -73,15 +80,12 @@ impl Inbox {
 
     fn apply_ack(&mut self, context: &Context, key: Key, (sequence, event_id): (Sequence, EventId)) {
         let membership = &mut self.table.entries[key];
-        let was_saved = membership.saved == membership.acknowledged;
         if !membership.apply_ack(context.now, sequence, event_id) {
             return;
         }
         self.activity_time = Some(context.now);
         self.reports.queue_report(context, key, membership);
-        if was_saved {
-            self.acks.groups.insert(key);
-        }
+        self.acks.set_unsaved(membership, true);
         if membership.acknowledged > membership.delivered {
             self.mark_changed(key);
         }
@@ -94,7 +98,7 @@ impl Inbox {
         let Ok(group) = group.parse::<GroupName>() else { return };
         let error = match self.table.find_key(group.as_str()).map(|key| &self.table.entries[key]) {
             Some(membership) if membership.has_ended() => return,
-            Some(membership) if membership.has_status && !membership.is_outdated => {
+            Some(membership) if membership.has_status() && !membership.get_rare_fields().is_outdated => {
                 refuse_sequence("ack", &group, sequence, membership.head)
             }
             None if self.acks.unverified.len() >= MAX_UNVERIFIED_GROUP_COUNT => {
@@ -109,7 +113,7 @@ impl Inbox {
                     acks.sequences.sort_unstable();
                 }
                 (acks.subscriber, acks.event_id) = (subscriber, acks.event_id.max(event_id));
-                self.acks.groups.insert(key);
+                self.acks.set_unsaved(&mut self.table.entries[key], true);
                 return self.mark_changed(key);
             }
         };
@@ -125,12 +129,12 @@ impl Inbox {
     ) {
         let key = self.table.find_or_insert_key(group);
         let membership = &mut self.table.entries[key];
-        if membership.has_status && sequence <= membership.head {
+        if membership.has_status() && sequence <= membership.head {
             self.apply_ack(context, key, (sequence, event_id));
             self.table.entries[key].mark_ack_saved(sequence, event_id);
             self.verify_acks(context, key);
         } else {
-            membership.is_outdated = true;
+            membership.update_rare_fields(|fields| fields.is_outdated = true);
             self.fetches.cancel_fetch(key);
             self.mark_changed(key);
         }
@@ -138,7 +142,7 @@ impl Inbox {
 
     /// Applies or refuses the acks that have waited for a status, and notes those that are saved.
     pub(super) fn verify_acks(&mut self, context: &Context, key: Key) {
-        if !self.table.entries[key].has_status || self.table.entries[key].is_outdated {
+        if !self.table.entries[key].has_status() || self.table.entries[key].get_rare_fields().is_outdated {
             return;
         }
         if let Some(UnverifiedAcks { subscriber, sequences, event_id }) = self.acks.unverified.remove(&key) {
@@ -162,11 +166,8 @@ impl Inbox {
         {
             self.acks.ended_groups.remove(&key);
         }
-        if membership.saved < membership.acknowledged {
-            self.acks.groups.insert(key);
-        } else {
-            self.acks.groups.remove(&key);
-        }
+        let is_unsaved = membership.saved < membership.acknowledged;
+        self.acks.set_unsaved(&mut self.table.entries[key], is_unsaved);
     }
 
     pub fn flush_acks(&mut self, token: u64, deadline: Time) {
@@ -179,13 +180,13 @@ impl Inbox {
     }
 
     pub fn has_unsaved_acks(&self) -> bool {
-        !self.acks.groups.is_empty()
+        self.acks.group_count > 0
     }
 
     /// Ends the flushes whose round is complete or whose timeout has passed, and starts the next round.
     pub(super) fn advance_flushes(&mut self, context: &Context) {
         if self.acks.targets.is_empty() {
-            let is_all_saved = self.acks.groups.is_empty();
+            let is_all_saved = self.acks.group_count == 0;
             for (token, _) in self.acks.flushes.extract_if(|_, has_started| *has_started || is_all_saved) {
                 self.acks.deadlines.cancel(&token);
                 self.notices.push_back(Notice::AcksFlushed { token, result: Ok(()) });
@@ -209,9 +210,10 @@ impl Inbox {
         if self.acks.targets.is_empty() {
             self.acks.flushes.values_mut().for_each(|has_started| *has_started = true);
         }
-        if self.acks.targets.len() < self.acks.groups.len() {
-            let keys = self.acks.groups.iter().filter(|key| !self.acks.targets.contains_key(key));
-            for key in keys.copied().collect::<Vec<_>>() {
+        if self.acks.targets.len() < self.acks.group_count {
+            let unsaved =
+                self.table.entries.iter().filter(|(key, next)| next.is_unsaved && !self.acks.targets.contains_key(key));
+            for key in unsaved.map(|(key, _)| key).collect::<Vec<_>>() {
                 self.acks.targets.insert(key, self.table.entries[key].acknowledged);
                 self.mark_changed(key);
             }

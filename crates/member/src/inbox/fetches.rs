@@ -1,6 +1,7 @@
 //! Asks the shards for statuses, missing messages and confirmations, with a bound on the size of the answers in flight.
 
 use super::Inbox;
+use super::membership::CursorState;
 use super::table::Key;
 use crate::outbox::Outbox;
 use listcast_directory::{Context, DirectoryUpdate, SiteId};
@@ -139,7 +140,7 @@ impl Inbox {
 
     fn find_missing_range(&self, key: Key) -> Option<(Sequence, Sequence)> {
         let membership = &self.table.entries[key];
-        if !membership.has_status {
+        if !membership.has_status() {
             // The shard skips what is not owed, so the status and the messages take one round trip together.
             let last = membership.head.max(membership.announced_sequence);
             return self.buffers.find_missing_range(key, membership.delivered.sequence.checked_add(1)?, last);
@@ -157,9 +158,10 @@ impl Inbox {
     fn find_need(&self, key: Key) -> Option<Need> {
         let membership = &self.table.entries[key];
         let range = self.subscriber.and_then(|_| self.find_missing_range(key));
-        let is_awaited =
-            membership.has_unverified_cursor || membership.is_outdated || self.acks.needs_confirmation(key);
-        let lacks_status = !membership.has_status || membership.needs_status;
+        let is_awaited = membership.cursor_state == CursorState::Unverified
+            || membership.get_rare_fields().is_outdated
+            || self.acks.needs_confirmation(key);
+        let lacks_status = membership.lacks_status();
         let is_hole = !is_awaited
             && (!lacks_status || membership.size_class.is_large())
             && range.is_none_or(|(first, _)| first > membership.announced_sequence);
@@ -256,7 +258,7 @@ impl Inbox {
         let (after, through) = range.map_or((0, 0), |(first, last)| (first - 1, last));
         let queue = &mut self.fetches;
         // An answer has at least one message, whatever its limit.
-        let message_bytes = context.directory.settings().max_payload_bytes as usize;
+        let message_bytes = WINDOW_BYTES.min(context.directory.settings().max_payload_bytes as usize);
         let share_bytes =
             (WINDOW_BYTES / queue.pending.len()).clamp(MIN_SHARE_BYTES, MAX_SHARE_BYTES).max(message_bytes);
         let max_bytes = (through - after).saturating_mul((message_bytes + STATUS_BYTES) as u64).min(share_bytes as u64);
@@ -283,8 +285,8 @@ impl Inbox {
         let sample = (context.now - fetch.start_time).min(2 * self.fetches.round_trip.get_timeout());
         self.fetches.round_trip.add_sample(sample.min(MAX_RETRY_DELAY));
         let membership = &mut self.table.entries[key];
-        let previous_state = (membership.has_status, membership.saved);
-        membership.is_outdated = false;
+        let previous_state = (membership.has_status(), membership.saved);
+        membership.update_rare_fields(|fields| fields.is_outdated = false);
         membership.apply_status(status);
         // Multicasts of the messages after a hole may still be on their way.
         let through = requested.range.filter(|_| requested.is_hole).map_or(membership.head, |(_, last)| last);
@@ -293,7 +295,7 @@ impl Inbox {
         self.verify_inputs(context, key, requested.needs_commit);
         self.buffer_batch(key, batch);
         let membership = &self.table.entries[key];
-        if self.find_need(key) == Some(requested) && (membership.has_status, membership.saved) == previous_state {
+        if self.find_need(key) == Some(requested) && (membership.has_status(), membership.saved) == previous_state {
             self.back_off(context, key);
         } else {
             self.fetches.cancel_fetch(key);

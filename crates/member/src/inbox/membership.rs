@@ -1,6 +1,6 @@
 //! What this process knows of one group. The next event is a pure function of the intervals and the positions.
 
-use listcast_group::delivery::{GroupStatus, SizeClass};
+use listcast_group::delivery::{GroupStatus, ReportMode, SizeClass};
 use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{EventId, EventRef, GapReason, GroupName, Position, Sequence, get_head_position};
 use listcast_wire::Time;
@@ -14,49 +14,61 @@ pub(super) enum Step<'a> {
     CaughtUp,
 }
 
-/// An in-order delivery touches only the fields before `acknowledged`, which share a cache line.
-#[repr(C, align(64))]
+/// How the current subscription chose its start.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CursorState {
+    /// It resumes after the last ack.
+    Absent,
+    /// `delivered` is a cursor that has yet to be checked against a status.
+    Unverified,
+    /// Acknowledged messages after the cursor are a gap, and are not skipped silently.
+    Verified,
+}
+
+/// The fields that are seldom set. They share one allocation, which keeps an idle membership small.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct RareFields {
+    expired_through: Sequence,
+    purged_through: Sequence,
+    /// A membership event that the application has acknowledged ahead of the messages before it.
+    early_event_id: EventId,
+    /// Whether the shard has accepted an ack beyond `head`. Nothing is delivered until a later fetch is answered.
+    pub is_outdated: bool,
+    /// Whether a multicast has shown a membership that the status lacks.
+    pub needs_status: bool,
+}
+
+/// An in-order delivery touches only the 64 bytes before `acknowledged`.
+#[repr(C, align(32))]
 pub(super) struct Membership {
     pub name: GroupName,
     /// The highest sequence that is known to exist.
     pub head: Sequence,
     /// The last event that the current subscription has passed.
     pub delivered: Position,
-    /// Since when the application has had an event and acknowledged none. Valid while `is_awaiting_ack`.
+    /// Since when the application has had a message and acknowledged none. Valid while `is_awaiting_ack`.
     pub progress_time: Time,
     pub size_class: SizeClass,
     /// Whether the next event of the subscription is the message after `head`.
     pub is_streaming: bool,
     pub is_awaiting_ack: bool,
-    pub is_report_queued: bool,
-    /// Whether the intervals and `acknowledged` are known.
-    pub has_status: bool,
-    /// Whether the group is in the queue of changed groups, and in one of those that wait for the sink.
+    /// Whether the group has unverified acks, or `acknowledged` is ahead of `saved`.
+    pub is_unsaved: bool,
+    /// Set while the group is in the queue of reports, of changed groups, and of those that wait for the sink.
+    pub report_mode: Option<ReportMode>,
     pub is_changed: bool,
     pub is_blocked: bool,
-    /// Whether the subscriber gave a cursor. Then acknowledged messages after it are a gap, not skipped silently.
-    pub has_cursor: bool,
+    pub cursor_state: CursorState,
     /// The application's last ack, here or as replicated by the shard.
     pub acknowledged: Position,
+    intervals: Intervals,
+    rare_fields: Option<Box<RareFields>>,
     /// The part of `acknowledged` that is known to be replicated.
     pub saved: Position,
-    intervals: Intervals,
-    /// The last membership event that the application has acknowledged, perhaps ahead of the messages before it.
-    acknowledged_event_id: EventId,
     /// No multicast is expected to bring the messages up to this one.
     pub announced_sequence: Sequence,
     /// The log index of the newest status, or 0 if there is none or it was inferred from a multicast.
     pub status_index: u64,
-    expired_through: Sequence,
-    purged_through: Sequence,
-    /// Whether `delivered` is a cursor that has yet to be checked against a status.
-    pub has_unverified_cursor: bool,
-    /// Whether a multicast has shown a membership that the status lacks.
-    pub needs_status: bool,
-    /// Whether the shard has accepted an ack beyond `head`. Nothing is delivered until a later fetch is answered.
-    pub is_outdated: bool,
-    /// Whether the next report goes directly to the primary, because the last one did not arrive.
-    pub is_report_lost: bool,
 }
 
 impl Membership {
@@ -69,24 +81,35 @@ impl Membership {
             size_class: SizeClass::default(),
             is_streaming: false,
             is_awaiting_ack: false,
-            is_report_queued: false,
-            has_status: false,
+            is_unsaved: false,
+            report_mode: None,
             is_changed: false,
             is_blocked: false,
-            has_cursor: false,
+            cursor_state: CursorState::Absent,
             acknowledged: Position::default(),
-            saved: Position::default(),
             intervals: Intervals::new(),
-            acknowledged_event_id: 0,
+            rare_fields: None,
+            saved: Position::default(),
             announced_sequence: 0,
             status_index: 0,
-            expired_through: 0,
-            purged_through: 0,
-            has_unverified_cursor: false,
-            needs_status: false,
-            is_outdated: false,
-            is_report_lost: false,
         }
+    }
+
+    pub fn get_rare_fields(&self) -> RareFields {
+        self.rare_fields.as_deref().copied().unwrap_or_default()
+    }
+
+    pub fn update_rare_fields(&mut self, update: impl FnOnce(&mut RareFields)) {
+        let mut fields = self.get_rare_fields();
+        update(&mut fields);
+        if fields != self.get_rare_fields() {
+            self.rare_fields = (fields != RareFields::default()).then(|| Box::new(fields));
+        }
+    }
+
+    /// Returns whether the intervals and `acknowledged` are known.
+    pub fn has_status(&self) -> bool {
+        self.has_intervals() || self.status_index > 0
     }
 
     pub fn is_member(&self) -> bool {
@@ -99,12 +122,16 @@ impl Membership {
 
     /// Returns whether the subscription's position is known.
     pub fn can_deliver(&self) -> bool {
-        self.has_status && !self.has_unverified_cursor && !self.is_outdated
+        self.has_status() && self.cursor_state != CursorState::Unverified && !self.get_rare_fields().is_outdated
+    }
+
+    pub fn lacks_status(&self) -> bool {
+        !self.has_status() || self.get_rare_fields().needs_status
     }
 
     /// Returns whether the shard has confirmed that nothing is owed, or will be without a new join.
     pub fn has_ended(&self) -> bool {
-        self.can_deliver() && !self.needs_status && self.intervals.is_empty()
+        self.intervals.is_empty() && self.can_deliver() && !self.lacks_status()
     }
 
     /// Returns the position of the last event that this process knows of.
@@ -112,34 +139,46 @@ impl Membership {
         get_head_position(&self.intervals, self.head).max(self.acknowledged)
     }
 
+    /// Asks for a new status if the present one shows no current membership.
+    pub fn expect_membership(&mut self) {
+        if self.has_status() && !self.is_member() {
+            self.update_rare_fields(|fields| fields.needs_status = true);
+        }
+    }
+
     /// Records that this peer is a member at `sequence`.
     pub fn raise_head(&mut self, sequence: Sequence) {
-        self.needs_status |= sequence > self.head && !self.is_member();
-        self.head = self.head.max(sequence);
+        if sequence > self.head {
+            self.head = sequence;
+            self.expect_membership();
+        }
     }
 
     /// Adopts the status that a multicast implies: a member that has acknowledged everything before `sequence`.
     pub fn infer_status(&mut self, sequence: Sequence) {
-        debug_assert!(!self.has_status);
+        debug_assert!(!self.has_status());
         let interval = Interval::open(sequence, 0);
         (self.acknowledged, self.saved) = (interval.get_join_position(), interval.get_join_position());
-        (self.intervals, self.has_status, self.needs_status) = ([interval].into(), true, false);
+        self.intervals = [interval].into();
     }
 
     /// Adopts `status`, unless a newer one is known.
-    pub fn apply_status(&mut self, status: GroupStatus) {
+    pub fn apply_status(&mut self, mut status: GroupStatus) {
         let inferred = self.intervals.first().filter(|_| self.status_index == 0);
-        if status.log_index < self.status_index
+        if status.log_index < self.status_index.max(1)
             || inferred.is_some_and(|interval| status.last_sequence < interval.first_sequence)
         {
             return;
         }
-        (self.has_status, self.status_index, self.intervals) = (true, status.log_index, status.intervals);
-        (self.expired_through, self.purged_through) = (status.expired_through, status.purged_through);
-        self.needs_status = self.head > status.last_sequence && !self.is_member();
+        (self.status_index, self.intervals) = (status.log_index, std::mem::take(&mut status.intervals));
+        let needs_status = self.head > status.last_sequence && !self.is_member();
+        self.update_rare_fields(|fields| {
+            (fields.expired_through, fields.purged_through) = (status.expired_through, status.purged_through);
+            fields.needs_status = needs_status;
+        });
         self.head = self.head.max(status.last_sequence);
-        self.acknowledged =
-            self.acknowledged.max(status.acknowledged).advance(&self.intervals, 0, self.acknowledged_event_id);
+        let event_id = self.get_rare_fields().early_event_id;
+        self.acknowledged = self.acknowledged.max(status.acknowledged).advance(&self.intervals, 0, event_id);
         // Without an interval, the shard has nothing left that an ack could change.
         self.saved = self.saved.max(if self.intervals.is_empty() { self.acknowledged } else { status.acknowledged });
     }
@@ -147,7 +186,7 @@ impl Membership {
     /// Starts a subscription after `cursor`, or else after the last ack.
     pub fn rewind(&mut self, cursor: Option<Sequence>) {
         self.delivered = Position::from_sequence(cursor.unwrap_or(0));
-        (self.has_cursor, self.has_unverified_cursor) = (cursor.is_some(), cursor.is_some());
+        self.cursor_state = cursor.map_or(CursorState::Absent, |_| CursorState::Unverified);
         self.announced_sequence = self.head;
         self.verify_cursor(false);
     }
@@ -159,19 +198,22 @@ impl Membership {
         // An inferred status says nothing about the messages before it.
         let is_covered = cursor <= self.head && (self.status_index > 0 || cursor >= self.acknowledged.sequence);
         let is_obsolete = is_status_current && self.intervals.is_empty();
-        if self.has_unverified_cursor && self.has_status && !self.needs_status && (is_covered || is_obsolete) {
+        if self.cursor_state == CursorState::Unverified && !self.lacks_status() && (is_covered || is_obsolete) {
             self.delivered = Position::default().advance(&self.intervals, cursor, 0);
-            self.has_unverified_cursor = false;
+            self.cursor_state = CursorState::Verified;
         }
     }
 
     /// Applies an ack of a `sequence` up to `head`, and returns whether it has advanced `acknowledged`.
     pub fn apply_ack(&mut self, now: Time, sequence: Sequence, event_id: EventId) -> bool {
-        debug_assert!(self.has_status && sequence <= self.head);
+        debug_assert!(self.has_status() && sequence <= self.head);
         // An ack must not cover the events that have yet to happen.
-        let last_event_id = self.intervals.last().map_or(0, |last| last.join_index.max(last.leave_index));
-        self.acknowledged_event_id = self.acknowledged_event_id.max(event_id.min(last_event_id));
-        let position = self.acknowledged.advance(&self.intervals, sequence, self.acknowledged_event_id);
+        let last_event =
+            self.intervals.last().map(|last| last.get_leave_position().unwrap_or(last.get_join_position()));
+        let last_event = last_event.unwrap_or_default();
+        let event_id = self.get_rare_fields().early_event_id.max(event_id.min(last_event.event_id));
+        let position = self.acknowledged.advance(&self.intervals, sequence, event_id);
+        self.update_rare_fields(|fields| fields.early_event_id = if position < last_event { event_id } else { 0 });
         let has_advanced = position > self.acknowledged;
         if has_advanced {
             (self.acknowledged, self.progress_time) = (position, now);
@@ -198,7 +240,9 @@ impl Membership {
         let (group, position) = (self.name.as_str(), self.delivered.max(self.acknowledged));
         for interval in &self.intervals {
             let skipped = interval.get_overlap(self.delivered.sequence, self.acknowledged.sequence);
-            if let Some((first_sequence, last_sequence)) = skipped.filter(|_| self.has_cursor) {
+            if let Some((first_sequence, last_sequence)) =
+                skipped.filter(|_| self.cursor_state == CursorState::Verified)
+            {
                 let gap = EventRef::Gap { group, first_sequence, last_sequence, reason: GapReason::Acknowledged };
                 return Step::Event(gap, Position::from_sequence(last_sequence));
             }
@@ -219,9 +263,10 @@ impl Membership {
 
     /// Returns the gap at the start of the owed messages `first_sequence..=last`, and the position after it.
     pub fn find_gap(&self, first_sequence: Sequence, last: Sequence) -> Option<(EventRef<'_>, Position)> {
-        let last = last.min(self.expired_through);
-        let (last_sequence, reason) = if first_sequence <= self.purged_through {
-            (last.min(self.purged_through), GapReason::Purged)
+        let RareFields { expired_through, purged_through, .. } = self.get_rare_fields();
+        let last = last.min(expired_through);
+        let (last_sequence, reason) = if first_sequence <= purged_through {
+            (last.min(purged_through), GapReason::Purged)
         } else {
             (last, GapReason::Expired)
         };
@@ -231,9 +276,10 @@ impl Membership {
 
     /// Returns the first range after `after` that the subscription needs and the shard still has.
     pub fn find_owed_range(&self, after: Sequence) -> Option<(Sequence, Sequence)> {
-        let after = after.max(self.delivered.max(self.acknowledged).sequence).max(self.expired_through);
+        let after =
+            after.max(self.delivered.max(self.acknowledged).sequence).max(self.get_rare_fields().expired_through);
         self.intervals.iter().find_map(|interval| interval.get_overlap(after, self.head))
     }
 }
 
-const _: () = assert!(std::mem::offset_of!(Membership, acknowledged) <= 64 && size_of::<Membership>() <= 192);
+const _: () = assert!(std::mem::offset_of!(Membership, acknowledged) <= 64 && size_of::<Membership>() <= 160);

@@ -12,10 +12,11 @@ mod table;
 use crate::outbox::Outbox;
 use bytes::Bytes;
 use listcast_directory::Context;
-use listcast_group::delivery::{Broadcast, GroupStatus, MessageBatch, MulticastMessage};
+use listcast_group::delivery::{Broadcast, GroupStatus, MessageBatch, MulticastMessage, ReportMode};
 use listcast_group::protocol::Message;
 use listcast_group::{EventRef, EventSink, GroupName, OperationError, Position, Sequence, SubscriberId};
 use listcast_wire::Time;
+use membership::CursorState;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::collections::VecDeque;
@@ -194,11 +195,11 @@ impl Inbox {
                 let key = self.record_sequence(context, &group, batch.through);
                 self.buffer_multicast(key, batch);
             }
-            Broadcast::Head { group, size_class, sequence, is_repeat } => {
+            Broadcast::Head { group, size_class, sequence, report_mode } => {
                 let key = self.record_sequence(context, &group, sequence);
                 let membership = &mut self.table.entries[key];
-                membership.needs_status = !membership.is_member();
-                membership.is_report_lost |= is_repeat;
+                membership.expect_membership();
+                membership.report_mode = membership.report_mode.max(Some(report_mode));
                 membership.size_class = size_class;
             }
             Broadcast::Status(status, size_class) => {
@@ -214,7 +215,7 @@ impl Inbox {
         let (Ok(group), Some(after)) = (message.group.parse(), sequence.checked_sub(1)) else { return };
         let key = self.record_sequence(context, &group, sequence);
         self.table.entries[key].size_class = size_class;
-        if !self.table.entries[key].has_status
+        if !self.table.entries[key].has_status()
             && !behind_mask.contains(context.local.index)
             && sequence > self.table.get_watermark(key).sequence
         {
@@ -256,13 +257,15 @@ impl Inbox {
     pub fn handle_status(&mut self, context: &Context, status: GroupStatus) {
         let key = self.table.find_or_insert_key(&status.group);
         let (received, last_sequence) = (self.table.entries[key].get_received(), status.last_sequence);
-        if self.table.entries[key].has_status || status.log_index > self.table.get_watermark(key).log_index {
+        if self.table.entries[key].has_status() || status.log_index > self.table.get_watermark(key).log_index {
             self.table.entries[key].apply_status(status);
         }
         let membership = &mut self.table.entries[key];
         membership.announced_sequence = membership.announced_sequence.max(last_sequence);
-        membership.is_report_lost |= membership.has_status && membership.get_received() == received;
         self.reports.queue_report(context, key, membership);
+        if membership.has_status() && membership.get_received() == received {
+            membership.report_mode = membership.report_mode.max(Some(ReportMode::Direct));
+        }
         self.verify_inputs(context, key, false);
     }
 
@@ -274,7 +277,7 @@ impl Inbox {
         self.verify_acks(context, key);
         let membership = &self.table.entries[key];
         let (cursor, head) = (membership.delivered.sequence, membership.head);
-        let is_invalid = is_status_current && membership.has_unverified_cursor && cursor > head;
+        let is_invalid = is_status_current && membership.cursor_state == CursorState::Unverified && cursor > head;
         if let Some(subscriber) = self.subscriber.filter(|_| is_invalid) {
             let error = acks::refuse_sequence("cursor", &membership.name, cursor, head);
             self.notices.push_back(Notice::SubscriptionFailed { subscriber: subscriber.id, error });

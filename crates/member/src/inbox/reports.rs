@@ -5,7 +5,7 @@ use super::membership::Membership;
 use super::table::Key;
 use crate::outbox::{MemberOutput, Outbox};
 use listcast_directory::Context;
-use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, Report, get_report_period};
+use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, Report, ReportMode, get_report_period};
 use listcast_group::protocol::ToShard;
 use listcast_wire::{Endpoint, Lane, PeerIndex, Time, encode, get_encoded_length};
 use std::time::Duration;
@@ -36,7 +36,8 @@ impl ReportQueue {
 
     #[inline]
     pub fn queue_report(&mut self, context: &Context, key: Key, membership: &mut Membership) {
-        if !std::mem::replace(&mut membership.is_report_queued, true) {
+        if membership.report_mode.is_none() {
+            membership.report_mode = Some(ReportMode::Regular);
             self.keys.push(key);
             if self.due_times.is_none() {
                 self.start_period(context);
@@ -92,17 +93,17 @@ impl Inbox {
         let keys = Vec::with_capacity(self.reports.keys.len().min(1024));
         for key in std::mem::replace(&mut self.reports.keys, keys) {
             let Some(membership) = self.table.entries.get_mut(key) else { continue };
-            if !std::mem::take(&mut membership.is_report_queued) || !membership.has_intervals() {
-                continue;
-            }
-            if !period_count.is_multiple_of(membership.size_class.get_report_stride().into()) {
+            let Some(mode) = membership.report_mode.take().filter(|_| membership.has_intervals()) else { continue };
+            if mode != ReportMode::Urgent
+                && !period_count.is_multiple_of(membership.size_class.get_report_stride().into())
+            {
                 self.reports.queue_report(context, key, membership);
+                membership.report_mode = Some(mode);
             } else if !membership.is_member() && membership.acknowledged == membership.get_received() {
                 self.acks.confirm_end(key);
                 self.mark_changed(key);
             } else if let Some(primary) = outbox.find_primary(context, &membership.name) {
-                let is_direct = std::mem::take(&mut membership.is_report_lost);
-                reports.push(((primary, is_direct), self.create_report(context, key)));
+                reports.push(((primary, mode == ReportMode::Direct), self.create_report(context, key)));
             }
         }
         reports

@@ -64,6 +64,7 @@ impl Server<'_> {
             ToShard::Reports(reports) => {
                 return reports.iter().for_each(|report| self.record_report((from, from_id), report));
             }
+            ToShard::ConfirmFanOut(group, sequence) => return self.confirm_fan_out(&group, sequence),
             ToShard::GetDestinations { token, group } => return self.handle_get_destinations(from, token, &group),
         };
         self.check_read(result);

@@ -8,7 +8,7 @@ use crate::service::Server;
 use crate::state::entry::{Entry, GroupProgress};
 use crate::state::group::Group;
 use listcast_directory::Context;
-use listcast_group::delivery::SizeClass;
+use listcast_group::delivery::{ReportMode, SizeClass};
 use listcast_group::{GroupName, Position, get_head_position};
 use listcast_wire::PeerId;
 use std::time::Duration;
@@ -140,7 +140,11 @@ impl Server<'_> {
     fn remind_laggards(&mut self, name: &GroupName, Laggards { mut listed, unlisted, .. }: Laggards, is_repeat: bool) {
         self.environment.statistics.notification_count += (listed.len() + unlisted.len()) as u64;
         if SizeClass::from_member_count(listed.len()).is_large() {
-            self.multicast_head(name, listed.drain(..).map(|(endpoint, _)| endpoint).collect(), is_repeat);
+            self.multicast_head(
+                name,
+                listed.drain(..).map(|(endpoint, _)| endpoint).collect(),
+                if is_repeat { ReportMode::Direct } else { ReportMode::Regular },
+            );
         }
         for process in listed.into_iter().chain(unlisted) {
             self.service.reconciler.queue_status(process, name, true);

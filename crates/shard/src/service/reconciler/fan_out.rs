@@ -1,8 +1,9 @@
 //! Lists the destinations of a group's multicasts, and chooses the relays of a large one.
 
+use super::repairs::Task;
 use super::turn_queue::Process;
 use super::watch::{get_report_timeout, get_size_class, is_behind};
-use crate::outbox::ShardOutput;
+use crate::outbox::{MulticastSource, ShardOutput};
 use crate::service::Server;
 use crate::state::group::Recipient;
 use listcast_group::delivery::{BehindMask, FanOut, SizeClass};
@@ -91,7 +92,8 @@ impl Server<'_> {
         let found = cached.unwrap_or_else(|| self.list_destinations(name, group.iter_members(), (sequence, sequence)));
         let reconciler = &mut self.service.reconciler;
         found.unlisted.iter().for_each(|&process| reconciler.queue_status(process, name, false));
-        let mut fan_out = FanOut { destinations: found.listed, behind_mask: found.behind_mask };
+        let needs_confirmation = size_class.is_large() && self.environment.multicast_source == MulticastSource::Sender;
+        let mut fan_out = FanOut { destinations: found.listed, behind_mask: found.behind_mask, needs_confirmation };
         if size_class.is_large() {
             let large_group = reconciler.watches.groups.get_mut(name)?.large_group.get_or_insert_default();
             let listed = fan_out.destinations.clone();
@@ -101,7 +103,13 @@ impl Server<'_> {
             }
         }
         if size_class.get_report_stride() > 1 {
-            reconciler.idle_timers.set(name.clone(), now + get_report_timeout(self.context, SizeClass::default()) / 2);
+            reconciler.large_group_timers.set(
+                (Task::AnnounceHead, name.clone()),
+                now + get_report_timeout(self.context, SizeClass::default()) / 2,
+            );
+        }
+        if needs_confirmation {
+            self.await_fan_out(name, sequence);
         }
         (!fan_out.destinations.indexes().is_empty()).then_some(fan_out)
     }
@@ -111,8 +119,13 @@ impl Server<'_> {
         let recipients = self.state.groups.get(name).filter(|_| sequence > 0)?.recipients.iter();
         let destinations = self.list_destinations(name, recipients, (sequence, sequence)).listed;
         let destinations = share_relays(destinations, name, self.context.now);
+        let needs_confirmation = self.state.groups.get(name).map(get_size_class).is_some_and(SizeClass::is_large);
         // An earlier process of a destination may have delivered the message.
-        (!destinations.indexes().is_empty()).then_some(FanOut { destinations, behind_mask: BehindMask::ALL })
+        (!destinations.indexes().is_empty()).then_some(FanOut {
+            destinations,
+            behind_mask: BehindMask::ALL,
+            needs_confirmation,
+        })
     }
 
     pub(in crate::service) fn handle_get_destinations(&mut self, from: Endpoint, token: u64, name: &GroupName) {

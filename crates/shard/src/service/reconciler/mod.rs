@@ -39,9 +39,7 @@ pub(super) struct Reconciler {
     lag_index: LagIndex,
     statuses: TurnQueue<statuses::QueuedStatuses>,
     fetches: fetches::QueuedFetches,
-    /// The large groups that have collected fetches, and those whose newest message may not be followed by another.
-    repair_timers: Timers<GroupName>,
-    idle_timers: Timers<GroupName>,
+    large_group_timers: Timers<(repairs::Task, GroupName)>,
     budget: RateBudget,
     /// Set while work waits for the budget or for commits.
     resume_time: Option<Time>,
@@ -49,9 +47,7 @@ pub(super) struct Reconciler {
 
 impl Reconciler {
     pub fn poll_timeout(&self) -> Option<Time> {
-        let deadlines =
-            [self.watches.poll_timeout(), self.repair_timers.get_earliest(), self.idle_timers.get_earliest()];
-        self.resume_time.or(deadlines.into_iter().flatten().min())
+        self.resume_time.or(self.watches.poll_timeout().into_iter().chain(self.large_group_timers.get_earliest()).min())
     }
 }
 

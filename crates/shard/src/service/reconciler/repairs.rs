@@ -1,13 +1,13 @@
 //! Serves the members of a large group by multicast, when many of them lack the same messages.
 
 use super::fan_out::{Destinations, share_relays};
-use super::watch::get_size_class;
+use super::watch::{TRANSIT_ALLOWANCE, get_report_timeout, get_size_class};
 use super::{FRAME_COST_BYTES, RECIPIENT_COST_BYTES};
 use crate::outbox::ShardOutput;
 use crate::service::Server;
-use listcast_group::delivery::{Broadcast, Fetch};
+use listcast_group::delivery::{Broadcast, Fetch, MessageBatch, ReportMode, SizeClass};
 use listcast_group::{GroupName, Sequence};
-use listcast_wire::{DestinationSet, Lane, PeerId, RateBudget, encode};
+use listcast_wire::{DestinationSet, Lane, PeerId, RateBudget, Time, encode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ const COLLECTION_DELAY: Duration = Duration::from_millis(25);
 /// Members spread their fetches, so this many in one collection show that a quarter of the group lacks the message.
 const WHOLE_GROUP_FETCH_COUNT: usize = 128;
 const MAX_REPAIR_BYTES: usize = 32 << 10;
+/// The time in which a relay with 100 Mbit/s forwards the copies of one batch, twice over.
+const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// The copies that the source of a multicast sends.
 const BRANCH_COUNT: usize = 16;
 
@@ -27,7 +29,30 @@ struct Hole {
     /// The collected members, and the last sequence that all of them ask for.
     peers: BTreeSet<PeerId>,
     through: Sequence,
+    is_due_for_all: bool,
     was_sent_to_all: bool,
+}
+
+impl Hole {
+    fn is_due(&self) -> bool {
+        self.is_due_for_all || !self.peers.is_empty()
+    }
+}
+
+/// Who gets the messages of a hole.
+pub(super) struct Repair {
+    /// `None` for all members.
+    peers: Option<BTreeSet<PeerId>>,
+    through: Sequence,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Task {
+    RepairHoles,
+    RepeatFanOuts,
+    /// The members of a very large group report too seldom for a check to notice the loss of its last message in time.
+    AnnounceHead,
+    SolicitReports,
 }
 
 #[derive(Default)]
@@ -38,11 +63,17 @@ pub(super) struct LargeGroup {
     pub relay_budget: RateBudget,
     /// By the sequence before the hole.
     holes: BTreeMap<Sequence, Hole>,
+    /// The log index of each message whose multicast is not confirmed, and the commit index at the last look at them.
+    unconfirmed: BTreeMap<Sequence, u64>,
+    answered_index: u64,
+    /// The highest message whose receipts somebody waits for.
+    solicited_sequence: Sequence,
+    next_solicitation_time: Time,
 }
 
 impl LargeGroup {
     pub fn forget_holes(&mut self) {
-        self.holes.retain(|_, hole| !hole.peers.is_empty());
+        self.holes.retain(|_, hole| hole.is_due());
     }
 }
 
@@ -64,57 +95,152 @@ impl Server<'_> {
         }
         hole.through = if hole.peers.is_empty() { through } else { hole.through.min(through) };
         hole.peers.insert(peer);
-        if !reconciler.repair_timers.contains(name) {
-            reconciler.repair_timers.set(name.clone(), self.context.now + COLLECTION_DELAY);
-        }
+        self.schedule_task(Task::RepairHoles, name, COLLECTION_DELAY);
         true
     }
 
-    /// Sends one multicast that is due, and returns whether there was one.
+    fn find_large_group(&mut self, name: &GroupName) -> Option<&mut LargeGroup> {
+        self.service.reconciler.watches.groups.get_mut(name)?.large_group.as_deref_mut()
+    }
+
+    /// Makes `task` due after `delay`, unless it is scheduled.
+    fn schedule_task(&mut self, task: Task, name: &GroupName, delay: Duration) {
+        let (timers, key) = (&mut self.service.reconciler.large_group_timers, (task, name.clone()));
+        if !timers.contains(&key) {
+            timers.set(key, self.context.now + delay);
+        }
+    }
+
+    /// Expects the sender of the newest entry's message to confirm its multicast. If it dies first, one multicast of
+    /// the primary replaces a fetch by every member.
+    pub(super) fn await_fan_out(&mut self, name: &GroupName, sequence: Sequence) {
+        let log_index = self.log.get_last_index();
+        self.find_large_group(name).map(|large_group| large_group.unconfirmed.insert(sequence, log_index));
+        self.schedule_task(Task::RepeatFanOuts, name, self.get_confirmation_timeout());
+    }
+
+    fn get_confirmation_timeout(&self) -> Duration {
+        TRANSIT_ALLOWANCE + 2 * self.context.network.queueing_delay
+    }
+
+    pub(in crate::service) fn confirm_fan_out(&mut self, name: &GroupName, sequence: Sequence) {
+        self.find_large_group(name).map(|large_group| large_group.unconfirmed.remove(&sequence));
+    }
+
+    /// Has the acks of the group `name` logged without the usual delays, for a caller that waits for receipts.
+    #[allow(dead_code)]
+    pub(in crate::service) fn solicit_reports(&mut self, name: &GroupName, sequence: Sequence) {
+        self.service.reconciler.watches.schedule_check(name, self.context.now);
+        if self.state.groups.get(name).is_some_and(|group| get_size_class(group).get_report_stride() > 1)
+            && let Some(watch) = self.service.reconciler.watches.groups.get_mut(name)
+        {
+            let large_group = watch.large_group.get_or_insert_default();
+            large_group.solicited_sequence = large_group.solicited_sequence.max(sequence);
+            let delay = large_group.next_solicitation_time - self.context.now;
+            self.schedule_task(Task::SolicitReports, name, delay);
+        }
+    }
+
+    /// Runs one task that is due, and returns whether there was one.
     pub(super) fn repair_large_group(&mut self) -> bool {
-        if let Some(name) = self.service.reconciler.repair_timers.pop_due(self.context.now) {
-            self.repair_largest_hole(&name);
-            return true;
-        }
-        // The members of such a group report too seldom for a check to notice the loss of its last message in time.
-        let Some(name) = self.service.reconciler.idle_timers.pop_due(self.context.now) else { return false };
-        if let Some(group) = self.state.groups.get(&name) {
-            let range = (group.last_sequence, group.last_sequence);
-            let destinations = self.list_destinations(&name, group.iter_members(), range).listed;
-            self.multicast_head(&name, destinations, false);
-        }
+        let Some((task, name)) = self.service.reconciler.large_group_timers.pop_due(self.context.now) else {
+            return false;
+        };
+        match task {
+            Task::RepairHoles => self.repair_largest_hole(&name),
+            Task::RepeatFanOuts => self.repeat_overdue_fan_outs(&name),
+            Task::AnnounceHead => self.announce_head(&name, Sequence::MAX, ReportMode::Regular),
+            Task::SolicitReports => {
+                let next_time = self.context.now + get_report_timeout(self.context, SizeClass::default());
+                let sequence = self.find_large_group(&name).map_or(0, |large_group| {
+                    large_group.next_solicitation_time = next_time;
+                    std::mem::take(&mut large_group.solicited_sequence)
+                });
+                self.announce_head(&name, sequence, ReportMode::Urgent)
+            }
+        };
         true
     }
 
-    fn repair_largest_hole(&mut self, name: &GroupName) -> Option<()> {
-        let reconciler = &mut self.service.reconciler;
-        let holes = &mut reconciler.watches.groups.get_mut(name)?.large_group.as_mut()?.holes;
-        let (&after, hole) =
-            holes.iter_mut().filter(|(_, hole)| !hole.peers.is_empty()).max_by_key(|(_, hole)| hole.peers.len())?;
-        let (peers, through) = (std::mem::take(&mut hole.peers), hole.through);
-        let is_for_all = peers.len() >= WHOLE_GROUP_FETCH_COUNT && !std::mem::replace(&mut hole.was_sent_to_all, true);
-        if holes.values().any(|hole| !hole.peers.is_empty()) {
-            reconciler.repair_timers.set(name.clone(), self.context.now);
-        }
-        // The messages are retained only while one of the members is still owed them.
-        let group = self.state.groups.get(name)?;
-        peers.iter().filter_map(|&peer| group.find_recipient(peer)).find(|recipient| recipient.is_owed(after + 1))?;
-        let batch = self.read_batch(name, (after + 1, through), MAX_REPAIR_BYTES)?;
-        let (group, range) = (self.state.groups.get(name)?, (after + 1, batch.through));
-        let destinations = if is_for_all {
-            self.list_destinations(name, group.recipients.iter(), range)
-        } else {
-            self.list_destinations(name, peers.iter().filter_map(|&peer| group.find_recipient(peer)), range)
-        };
-        self.environment.statistics.repair_multicast_count += 1;
-        self.multicast_to_group(name, destinations.listed, &Broadcast::Repair(name.clone(), batch));
+    /// Multicasts the head to the members that have not acknowledged `sequence`, or the newest message.
+    fn announce_head(&mut self, name: &GroupName, sequence: Sequence, report_mode: ReportMode) -> Option<()> {
+        let group = self.state.groups.get(name).filter(|group| group.last_sequence > 0)?;
+        let members = group.iter_members().filter(|member| member.acknowledged.sequence < sequence);
+        let destinations = self.list_destinations(name, members, (group.last_sequence, group.last_sequence)).listed;
+        self.multicast_head(name, destinations, report_mode);
         Some(())
     }
 
-    pub(super) fn multicast_head(&mut self, name: &GroupName, destinations: DestinationSet, is_repeat: bool) {
+    fn repeat_overdue_fan_outs(&mut self, name: &GroupName) -> Option<()> {
+        let (commit_index, timeout) = (self.log.get_commit_index(), self.get_confirmation_timeout());
+        let LargeGroup { unconfirmed, answered_index, holes, .. } = self.find_large_group(name)?;
+        let mut run_start = None;
+        while let Some(entry) = unconfirmed.first_entry().filter(|entry| entry.get() <= answered_index) {
+            let sequence = entry.remove_entry().0;
+            let after = run_start.filter(|after| holes[after].through + 1 == sequence).unwrap_or(sequence - 1);
+            let hole = holes.entry(after).or_default();
+            (hole.through, hole.is_due_for_all, run_start) = (sequence, true, Some(after));
+        }
+        *answered_index = commit_index;
+        if !unconfirmed.is_empty() {
+            self.schedule_task(Task::RepeatFanOuts, name, timeout);
+        }
+        run_start.map(|_| self.schedule_task(Task::RepairHoles, name, Duration::ZERO))
+    }
+
+    fn repair_largest_hole(&mut self, name: &GroupName) -> Option<()> {
+        let holes = self.find_large_group(name)?.holes.iter_mut().filter(|(_, hole)| hole.is_due());
+        let (&after, hole) = holes.rev().max_by_key(|(_, hole)| (hole.is_due_for_all, hole.peers.len()))?;
+        let (peers, through) = (std::mem::take(&mut hole.peers), hole.through);
+        let is_for_all = std::mem::take(&mut hole.is_due_for_all)
+            || (peers.len() >= WHOLE_GROUP_FETCH_COUNT && !hole.was_sent_to_all);
+        hole.was_sent_to_all |= is_for_all;
+        self.schedule_task(Task::RepairHoles, name, Duration::ZERO);
+        let repair = Repair { peers: (!is_for_all).then_some(peers), through };
+        // A message is retained only while somebody is owed it.
+        if !self.list_repaired_members(name, &repair, (after + 1, through))?.indexes().is_empty() {
+            let batch = self.read_batch(name, (after + 1, through), MAX_REPAIR_BYTES)?;
+            self.multicast_repair(name, repair, batch);
+        }
+        Some(())
+    }
+
+    fn list_repaired_members(
+        &self,
+        name: &GroupName,
+        repair: &Repair,
+        range: (Sequence, Sequence),
+    ) -> Option<DestinationSet> {
+        let group = self.state.groups.get(name)?;
+        Some(match &repair.peers {
+            Some(peers) => {
+                self.list_destinations(name, peers.iter().filter_map(|&peer| group.find_recipient(peer)), range).listed
+            }
+            None => self.list_destinations(name, group.iter_members(), range).listed,
+        })
+    }
+
+    /// Sends `batch`, and queues the rest of a `repair` for all members.
+    pub(super) fn multicast_repair(&mut self, name: &GroupName, repair: Repair, batch: MessageBatch) -> Option<()> {
+        let (destinations, after) =
+            (self.list_repaired_members(name, &repair, (batch.after + 1, batch.through))?, batch.through);
+        self.environment.statistics.repair_multicast_count += 1;
+        self.multicast_to_group(name, destinations, &Broadcast::Repair(name.clone(), batch));
+        if repair.peers.is_none() && after < repair.through {
+            let hole = self.find_large_group(name)?.holes.entry(after).or_default();
+            (hole.through, hole.is_due_for_all) = (repair.through, true);
+            self.service
+                .reconciler
+                .large_group_timers
+                .set((Task::RepairHoles, name.clone()), self.context.now + BATCH_INTERVAL);
+        }
+        Some(())
+    }
+
+    pub(super) fn multicast_head(&mut self, name: &GroupName, destinations: DestinationSet, report_mode: ReportMode) {
         if let Some(group) = self.state.groups.get(name) {
             let (size_class, sequence) = (get_size_class(group), group.last_sequence);
-            let head = Broadcast::Head { group: name.clone(), size_class, sequence, is_repeat };
+            let head = Broadcast::Head { group: name.clone(), size_class, sequence, report_mode };
             self.multicast_to_group(name, destinations, &head);
         }
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 /// The checks within this time share a wake-up and a log entry. After a takeover, the senders' retries arrive in it.
 const CHECK_SLACK: Duration = Duration::from_millis(100);
 /// The time that a check allows for a message's commit and multicast, and for the hops of its reports.
-const TRANSIT_ALLOWANCE: Duration = Duration::from_millis(350);
+pub(super) const TRANSIT_ALLOWANCE: Duration = Duration::from_millis(350);
 
 /// What is known of whether a member's application has stalled.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
