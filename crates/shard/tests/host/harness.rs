@@ -164,6 +164,7 @@ impl Harness {
         let mut harness = Self::new(DAY);
         LARGE_GROUP_PEERS.for_each(|number| harness.add_member(number));
         (0..20).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
+        (1..=20).for_each(|sequence| harness.send_message(ToShard::ConfirmFanOut(get_group(), sequence)));
         harness.advance_time(Duration::from_millis(100));
         harness.outputs.clear();
         harness

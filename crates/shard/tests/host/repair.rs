@@ -39,6 +39,7 @@ fn burst_of_fetches_repairs_every_member_once_but_not_a_later_joiner() {
     let mut harness = Harness::new(DAY);
     (10..200).for_each(|number| harness.add_member(number));
     harness.run_call(create_send(), None).unwrap();
+    harness.send_message(ToShard::ConfirmFanOut(get_group(), 1));
     harness.add_member(200);
     for _ in 0..2 {
         (10..150).for_each(|number| harness.fetch_range(number, 0, 1));
@@ -47,6 +48,15 @@ fn burst_of_fetches_repairs_every_member_once_but_not_a_later_joiner() {
     let expected =
         (10..200).chain([CALLER]).map(|number| (number, vec![1; 1 + usize::from((10..150).contains(&number))]));
     assert_eq!(harness.collect_repairs(), (2, expected.collect()));
+}
+
+#[test]
+fn primary_multicasts_only_the_messages_whose_senders_do_not_confirm_it() {
+    let mut harness = Harness::create_large_group();
+    (21..=33).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
+    harness.send_message(ToShard::ConfirmFanOut(get_group(), 32));
+    let expected = LARGE_GROUP_PEERS.chain([CALLER]).map(|number| (number, (21..=31).chain([33]).collect()));
+    assert_eq!(harness.collect_repairs(), (3, expected.collect()));
 }
 
 #[test]
