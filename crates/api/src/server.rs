@@ -2,10 +2,12 @@
 
 use crate::{http::build_router, listener::Listener, state::ApiState, stream::create_hooks};
 use axum::Router;
-use listcast_node::{Node, NodeError};
+use listcast_frames::NodeAddresses;
+use listcast_node::{Node, NodeError, load_tokens};
 use listcast_unix_socket::bind_listener;
 use std::{
-    io,
+    fs, io,
+    path::Path,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -21,20 +23,26 @@ pub struct ApiServer {
 }
 
 impl ApiServer {
-    /// Serves the API of `node` on `listener`, in tasks of the current runtime.
-    pub fn start(listener: TcpListener, node: Node, tokens: listcast_auth::Tokens) -> Self {
+    /// Serves the API of `node` on `listener` and on an abstract Unix socket, in tasks of the current runtime. It writes
+    /// the tokens and the addresses to the node's data directory, where clients and commands find them.
+    pub fn start(listener: TcpListener, node: Node) -> io::Result<Self> {
+        let tokens = load_tokens(node.data_directory()).map_err(io::Error::other)?;
+        let socket_name = format!("listcast-{}-{}", node.peer_id(), std::process::id());
+        let unix_listener =
+            bind_listener(&socket_name).inspect_err(|error| tracing::warn!(%error, "the API has no Unix socket"));
+        let api_socket = unix_listener.is_ok().then_some(socket_name);
+        let addresses = NodeAddresses { listen: node.local_address(), api: listener.local_addr()?, api_socket };
+        if let Err(error) = write_addresses(node.data_directory(), &addresses) {
+            // A node on a full disk still has data to serve.
+            tracing::warn!(%error, "cannot write {}; commands need --api", NodeAddresses::FILE_NAME);
+        }
+        tracing::info!(peer_id = %node.peer_id(), listen = %addresses.listen, api = %addresses.api, "serving the API");
         let state = Arc::new(ApiState::new(node, tokens));
         let server = Self { router: build_router(state.clone()), state };
         server.state.node.set_connection_hooks(create_hooks(&server.state));
         server.serve_listener(Listener::Tcp(listener));
-        server
-    }
-
-    /// Also serves the API on an abstract Unix socket, and returns its name. Fails outside Linux.
-    pub fn add_unix_socket(&self) -> io::Result<String> {
-        let name = format!("listcast-{}-{}", self.state.node.peer_id(), std::process::id());
-        self.serve_listener(Listener::Unix(bind_listener(&name)?));
-        Ok(name)
+        unix_listener.into_iter().for_each(|listener| server.serve_listener(Listener::Unix(listener)));
+        Ok(server)
     }
 
     fn serve_listener(&self, listener: Listener) {
@@ -52,6 +60,15 @@ impl ApiServer {
         if tokio::time::timeout(FLUSH_TIMEOUT, self.state.tasks.wait()).await.is_err() {
             tracing::debug!("an API client did not read its last results");
         }
-        result
+        // The log and the close frames report it, and the stop itself has succeeded.
+        result.or_else(|error| matches!(error, NodeError::UnsavedAcks).then_some(()).ok_or(error))
     }
+}
+
+/// Renames a complete file into position, so that no reader sees a partial one.
+fn write_addresses(data_directory: &Path, addresses: &NodeAddresses) -> std::io::Result<()> {
+    let path = data_directory.join(NodeAddresses::FILE_NAME);
+    let temporary_path = path.with_extension("tmp");
+    fs::write(&temporary_path, serde_json::to_vec(addresses)?)?;
+    fs::rename(temporary_path, path)
 }

@@ -12,7 +12,6 @@ mod expected_settings;
 mod log_queue;
 mod member_list;
 mod output;
-#[cfg(target_os = "linux")]
 mod scheduling;
 mod signal;
 mod unread_output;

@@ -92,6 +92,7 @@ impl<S: Stream> Dispatcher<S> {
                 check_cluster_id(peer, cluster_id)?;
                 let subscriber = Subscriber::for_connection(id, command_id.clone(), subscriber_id, credit);
                 self.subscribe(peer, now, subscriber, options)?;
+                return Ok(Progress::Applied);
             }
             Command::Unsubscribe => self.unsubscribe(peer, id),
             Command::Heartbeat { timeout } => {

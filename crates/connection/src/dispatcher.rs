@@ -152,9 +152,14 @@ impl<S: Stream> Dispatcher<S> {
     }
 
     /// Ends everything that waits for a peer which has stopped. The connections may go on with its replacement.
-    pub fn handle_peer_stopped(&mut self, now: Time) {
+    pub fn handle_peer_stopped(&mut self, peer: &Peer, now: Time) {
         self.end_all_subscriptions();
         self.interrupt_requests(now);
+        for id in self.find_connections(|connection| connection.has_unflushed_acks && peer.has_unsaved_acks()) {
+            if let Some(connection) = self.modify_connection(id) {
+                connection.begin_close(now, CloseCode::Error, "acks may be unsaved: the node stops or restarts");
+            }
+        }
         self.close_connections(now, |connection| connection.is_interrupted);
         self.write_streams(now);
     }
@@ -164,11 +169,6 @@ impl<S: Stream> Dispatcher<S> {
         self.close_connections(now, |_| true);
         self.write_streams(now);
         self.connections.values().all(|connection| connection.writer.get_pending_bytes() == 0)
-    }
-
-    /// Returns whether a connection may have commands that have not been read.
-    pub fn has_unread_input(&self) -> bool {
-        !self.input_queue.is_empty()
     }
 
     /// Returns the counters.

@@ -2,7 +2,7 @@
 
 use crate::writer::CommandId;
 use crate::{ConnectionId, Dispatcher, Stream};
-use listcast_frames::{MessageItem, ServerItem, compute_event_cost, get_event_cost};
+use listcast_frames::{MessageItem, Reply, ServerItem, compute_event_cost, get_event_cost};
 use listcast_group::{ErrorCode, Event, EventRef, EventSink, OperationError, SubscribeOptions};
 use listcast_peer::Peer;
 use listcast_wire::Time;
@@ -51,6 +51,7 @@ impl Subscriber {
 pub(crate) struct Subscribers {
     pub list: SmallVec<[Subscriber; 1]>,
     pub event_count: u64,
+    is_absence_long: bool,
 }
 
 impl Subscribers {
@@ -84,6 +85,26 @@ impl<S: Stream> Dispatcher<S> {
         self.subscribe(peer, now, subscriber, options)
     }
 
+    /// Sets whether subscribers get [`Event::LongAbsence`]: the current ones at once, and later ones as their first event.
+    pub fn set_long_absence(&mut self, is_long: bool) {
+        if !std::mem::replace(&mut self.subscribers.is_absence_long, is_long) {
+            (0..self.subscribers.list.len()).for_each(|index| self.write_absence_notice(index));
+        }
+    }
+
+    fn write_absence_notice(&mut self, index: usize) {
+        if !self.subscribers.is_absence_long {
+            return;
+        }
+        let Subscriber { id, ref mut queue, ref mut credit, .. } = self.subscribers.list[index];
+        *credit -= get_event_cost(&Event::LongAbsence) as i64;
+        if let Some(queue) = queue {
+            queue.push_event(Event::LongAbsence);
+        } else if let Some(connection) = self.modify_connection(id) {
+            connection.writer.push_item(ServerItem::Event(Event::LongAbsence));
+        }
+    }
+
     /// Ends the subscription of `id`, if it has one. Events that were not acknowledged come again in the next one.
     pub fn unsubscribe(&mut self, peer: &mut Peer, id: ConnectionId) {
         if let Some(index) = self.subscribers.find_index(id) {
@@ -92,6 +113,7 @@ impl<S: Stream> Dispatcher<S> {
         }
     }
 
+    /// Also answers the command of a connection, if it succeeds.
     pub(crate) fn subscribe(
         &mut self,
         peer: &mut Peer,
@@ -110,7 +132,11 @@ impl<S: Stream> Dispatcher<S> {
                 OperationError::refused(ErrorCode::TakenOver, "another subscriber took over"),
             );
         }
+        if let Some(connection) = self.modify_connection(subscriber.id) {
+            connection.writer.push_answer(subscriber.command_id.clone(), Ok(Reply::Done));
+        }
         self.subscribers.list.push(subscriber);
+        self.write_absence_notice(self.subscribers.list.len() - 1);
         Ok(())
     }
 

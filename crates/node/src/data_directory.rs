@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,6 +15,7 @@ pub(crate) const SHARD_STORE: &str = "shards";
 pub(crate) const CONTROLLER_STORE: &str = "controller";
 const IDENTITY_FILE: &str = "identity.key";
 const CLUSTER_ID_FILE: &str = "cluster.id";
+const CAUGHT_UP_FILE: &str = "caught-up.time";
 const PEERS_FILE: &str = "peers.txt";
 
 /// A data directory that no other node can use until this value is dropped.
@@ -43,7 +45,10 @@ impl DataDirectory {
     /// Returns the seed of the identity key, and generates it first if the file is absent.
     pub(crate) fn load_identity(&self) -> Result<[u8; 32], NodeError> {
         let path = self.path.join(IDENTITY_FILE);
-        create_file_if_absent(&path, &format_checked_hex(&generate_random_bytes::<32>()?))?;
+        if create_file_if_absent(&path, &format_checked_hex(&generate_random_bytes::<32>()?))? {
+            // A new peer has missed nothing.
+            self.write_caught_up_time(SystemTime::now())?;
+        }
         parse_checked_hex(&read_trimmed_file(&path)?).ok_or(NodeError::InvalidIdentity(path))
     }
 
@@ -59,6 +64,17 @@ impl DataDirectory {
 
     pub(crate) fn write_cluster_id(&self, cluster_id: [u8; 16]) -> Result<(), NodeError> {
         replace_file(&self.path.join(CLUSTER_ID_FILE), &format_checked_hex(&cluster_id))
+    }
+
+    /// Returns when the application was last caught up, or `None` if the file is absent or damaged.
+    pub(crate) fn read_caught_up_time(&self) -> Option<SystemTime> {
+        let bytes = parse_checked_hex(&read_trimmed_file(&self.path.join(CAUGHT_UP_FILE)).ok()?)?;
+        UNIX_EPOCH.checked_add(Duration::from_millis(u64::from_be_bytes(bytes)))
+    }
+
+    pub(crate) fn write_caught_up_time(&self, time: SystemTime) -> Result<(), NodeError> {
+        let milliseconds = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        replace_file(&self.path.join(CAUGHT_UP_FILE), &format_checked_hex(&milliseconds.to_be_bytes()))
     }
 
     /// Returns the remembered addresses of other peers. They are only hints, so a damaged line is skipped.

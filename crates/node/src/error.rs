@@ -42,6 +42,8 @@ pub enum NodeError {
     Fatal(#[from] FatalError),
     #[error("the node has stopped")]
     Stopped,
+    #[error("no shard has confirmed the last acks, so their messages may be delivered again")]
+    UnsavedAcks,
     #[error("the node's task panicked or its runtime shut down")]
     TaskFailed,
 }

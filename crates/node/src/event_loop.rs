@@ -3,6 +3,7 @@
 //! A delivery is three system calls: `epoll_wait`, `recvmmsg` and `send`. See `journal/data-thread.md`.
 
 use crate::NodeError;
+use crate::absence::AbsenceTracker;
 use crate::commands::Callers;
 use crate::counters::Counters;
 use crate::handle::Lifecycle;
@@ -25,6 +26,8 @@ const SEED_RESOLVE_INTERVAL: Duration = Duration::from_secs(2);
 /// Why the event loop returned.
 pub(crate) enum Exit {
     Stopped,
+    /// The drain has ended with acks that no shard has confirmed.
+    UnsavedAcks,
     Fatal(FatalError),
     /// The directory has removed this process.
     Removed,
@@ -38,6 +41,7 @@ pub(crate) struct EventLoop<'a> {
     pub(crate) counters: Counters,
     pub(crate) is_resolving_seeds: bool,
     hint_writer: HintWriter,
+    absence: AbsenceTracker,
     command_batch: Vec<Command>,
     drain_deadline: Option<Time>,
     /// Until this time, an ack does not wake the loop.
@@ -54,6 +58,7 @@ impl<'a> EventLoop<'a> {
     pub(crate) fn new(supervisor: &'a mut Supervisor, instance: &'a mut PeerInstance) -> Self {
         Self {
             hint_writer: HintWriter::new(supervisor.data_directory.clone()),
+            absence: AbsenceTracker::new(supervisor.data_directory.clone()),
             counters: Counters { restart_count: supervisor.restart_count, ..Counters::default() },
             supervisor,
             instance,
@@ -72,9 +77,10 @@ impl<'a> EventLoop<'a> {
     pub(crate) async fn run(mut self) -> Result<Exit, NodeError> {
         let exit = if self.supervisor.has_own_thread { self.run_blocking() } else { self.run_as_task().await };
         self.supervisor.lifecycle.send_replace(Lifecycle::NotReady);
-        self.supervisor.dispatcher.handle_peer_stopped(self.supervisor.poller.get_time());
+        self.supervisor.dispatcher.handle_peer_stopped(&self.instance.peer, self.supervisor.poller.get_time());
         drop(self.callers);
         self.hint_writer.finish(&mut self.instance.peer).await;
+        self.absence.finish().await;
         exit.map_err(NodeError::for_system("wait for events"))
     }
 
@@ -119,6 +125,9 @@ impl<'a> EventLoop<'a> {
 
     fn run_iteration(&mut self, may_block: bool) -> Option<Exit> {
         let now = self.read_sockets(may_block);
+        if let Some(is_absent) = self.absence.check_if_due(&self.instance.peer, now) {
+            self.supervisor.dispatcher.set_long_absence(is_absent);
+        }
         let is_woken = self.supervisor.inbox.is_woken();
         if is_woken || self.ack_deadline.is_some_and(|deadline| deadline - now < ACK_DEFERRAL / 2) {
             match self.apply_commands(now) {
@@ -141,6 +150,7 @@ impl<'a> EventLoop<'a> {
             self.drain_deadline,
             self.ack_deadline,
             hint_deadline,
+            self.absence.check_time,
         ];
         let deadline = deadlines.into_iter().flatten().min();
         self.has_more_work |= socket.is_readable || deadline.is_some_and(|deadline| deadline <= now);
@@ -222,6 +232,7 @@ impl<'a> EventLoop<'a> {
         if is_drain_expired {
             tracing::warn!(timeout = ?DRAIN_TIMEOUT, "stopping before all roles are handed over");
         }
-        (is_drain_expired || (peer.is_drained() && !self.has_more_work)).then_some(Exit::Stopped)
+        let exit = if peer.has_unsaved_acks() { Exit::UnsavedAcks } else { Exit::Stopped };
+        (is_drain_expired || (peer.is_drained() && !self.has_more_work)).then_some(exit)
     }
 }

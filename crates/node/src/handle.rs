@@ -24,6 +24,7 @@ struct SharedHandle {
     peer_id: PeerId,
     local_address: SocketAddr,
     advertised_address: SocketAddr,
+    data_directory: PathBuf,
     secret_file: PathBuf,
     inbox: Arc<Inbox>,
     lifecycle: watch::Receiver<Lifecycle>,
@@ -72,6 +73,7 @@ impl Node {
             peer_id: instance.peer.peer_id(),
             local_address: supervisor.socket.local_address,
             advertised_address: supervisor.peer_options.advertised_address,
+            data_directory: supervisor.data_directory.path.clone(),
             secret_file,
             inbox: supervisor.inbox.clone(),
             lifecycle: supervisor.lifecycle.subscribe(),
@@ -100,6 +102,11 @@ impl Node {
     /// Returns the address at which other peers reach this one.
     pub fn advertised_address(&self) -> SocketAddr {
         self.0.advertised_address
+    }
+
+    /// Returns the path of the data directory.
+    pub fn data_directory(&self) -> &std::path::Path {
+        &self.0.data_directory
     }
 
     /// Returns whether the peer is admitted and can serve.

@@ -32,6 +32,7 @@
 //! - At most one node uses a data directory, and its lock is released only after the last write.
 //! - Every queue is bounded. A slow subscriber holds events back in the peer and loses none.
 
+mod absence;
 mod address;
 mod commands;
 mod counters;

@@ -173,6 +173,7 @@ impl Supervisor {
             match exit? {
                 Exit::Fatal(error) => return Err(error.into()),
                 Exit::Stopped => return Ok(()),
+                Exit::UnsavedAcks => return Err(NodeError::UnsavedAcks),
                 _ if self.inbox.is_stop_requested() => return Ok(()),
                 Exit::Removed => tracing::warn!("the cluster has removed this process; joining again"),
                 Exit::StorageFailed(cause) => {

@@ -108,6 +108,10 @@ async fn node_with_only_its_identity_or_a_damaged_log_catches_up() {
     send_messages(&cluster.nodes[1], &group, 21..=30).await;
     for (index, sequences) in [(1, 11..=30), (2, 1..=30)] {
         let mut subscription = cluster.nodes[index].subscribe(SubscribeOptions::default()).await.unwrap();
+        // Without its disk, the node cannot tell how long it was away.
+        if index == 1 {
+            assert_eq!(run_with_timeout(subscription.recv()).await, Ok(Event::LongAbsence));
+        }
         expect_messages(&mut subscription, &group, sequences).await;
     }
     cluster.abort_nodes().await;

@@ -5,12 +5,10 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
 use listcast_api::ApiServer;
-use listcast_frames::NodeAddresses;
-use listcast_node::{MulticastSource, Node, NodeOptions, load_tokens};
+use listcast_node::{MulticastSource, Node, NodeOptions};
 use std::{
-    fs,
     net::{Ipv4Addr, SocketAddr},
-    path::{Path, PathBuf},
+    path::PathBuf,
     time::Duration,
 };
 use tokio::net::TcpListener;
@@ -66,24 +64,13 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let data_directory = arguments.data_directory.clone();
     let expected_settings = arguments.expected_settings.clone();
     let node = Node::start_on_thread(arguments.into_node_options()).await?;
-    #[cfg(target_os = "linux")]
     tokio::spawn(crate::scheduling::select_scheduling_policy(node.clone()));
-    let api = listener.local_addr()?;
-    let server = ApiServer::start(listener, node.clone(), load_tokens(&data_directory)?);
-    let api_socket =
-        server.add_unix_socket().inspect_err(|error| tracing::debug!(%error, "the API has no Unix socket"));
-    let addresses = NodeAddresses { listen: node.local_address(), api, api_socket: api_socket.ok() };
-    if let Err(error) = write_addresses(&data_directory, &addresses) {
-        // A node on a full disk still has data to serve.
-        tracing::warn!(%error, "cannot write {}; commands need --api", NodeAddresses::FILE_NAME);
-    }
-    tracing::info!(peer_id = %node.peer_id(), listen = %addresses.listen, api = %addresses.api, "serving the API");
+    let server = ApiServer::start(listener, node.clone())?;
     // This does not wait for admission, which may need nodes that the operator starts only after this one.
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot notify the service manager at NOTIFY_SOCKET");
     }
-    // With a timer in the runtime, each of the event loop's waits would start and cancel a kernel timer.
-    std::thread::Builder::new().name("listcast-trim".into()).spawn(release_free_memory)?;
+    tokio::spawn(release_free_memory());
     tokio::select! {
         _ = node.wait_until_stopped() => {}
         () = log_admission_delay(&node) => {}
@@ -109,9 +96,9 @@ async fn log_admission_delay(node: &Node) {
 ///
 /// glibc does that only at the top of the heap, so a node would stay as large as after its last snapshot or backlog.
 #[allow(unsafe_code, reason = "the standard library has no interface to the allocator's free pages")]
-fn release_free_memory() {
+async fn release_free_memory() {
     loop {
-        std::thread::sleep(MEMORY_RELEASE_INTERVAL);
+        tokio::time::sleep(MEMORY_RELEASE_INTERVAL).await;
         // SAFETY: The call takes no pointer, and locks each arena while it works on it.
         #[cfg(all(target_os = "linux", target_env = "gnu"))]
         unsafe {
@@ -137,12 +124,4 @@ impl NodeArguments {
             multicast_source: if self.primary_multicast { MulticastSource::Primary } else { MulticastSource::Sender },
         }
     }
-}
-
-/// Renames a complete file into position, so that no reader sees a partial one.
-fn write_addresses(data_directory: &Path, addresses: &NodeAddresses) -> std::io::Result<()> {
-    let path = data_directory.join(NodeAddresses::FILE_NAME);
-    let temporary_path = path.with_extension("tmp");
-    fs::write(&temporary_path, serde_json::to_vec(addresses)?)?;
-    fs::rename(temporary_path, path)
 }

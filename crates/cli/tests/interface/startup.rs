@@ -4,6 +4,7 @@ use crate::support::{
     HttpClient, assert_failure, await_in_time, create_command, run_command, start_cluster, wait_until,
 };
 use listcast_local_cluster::LocalCluster;
+use listcast_node::{Event, Node, NodeOptions};
 use serde_json::Value;
 use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Stdio};
 use tokio::{net::UnixDatagram, process::Command};
@@ -106,4 +107,25 @@ async fn directory_of_another_cluster_is_refused() {
         assert_failure(&output, 78, "cluster");
     }
     assert_eq!(cluster.get_json(0, "/v1/cluster").await.unwrap()["live_peer_count"], 1);
+}
+
+#[tokio::test]
+async fn commands_reach_an_embedded_node_that_serves_the_api() {
+    let cluster = start_cluster(1).await;
+    let directory = cluster.directory().join("embedded");
+    let mut options = NodeOptions::new(&directory, cluster.get_secret_file(), "127.0.0.1:0".parse().unwrap());
+    (options.seeds, options.is_storage) = (vec![cluster.get_node(0).unwrap().listen_address.to_string()], false);
+    let node = Node::start(options).await.unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let server = listcast_api::ApiServer::start(listener, node.clone()).unwrap();
+    wait_until(async || read_status(&directory).await["is_ready"] == true).await;
+    node.create_group(&"room".parse().unwrap(), vec![node.peer_id()], false).await.unwrap();
+    let mut subscription = node.subscribe(Default::default()).await.unwrap();
+    for arguments in [&["secret", "reload"][..], &["send", "room", "hi"]] {
+        let output = run_command(create_command(arguments).arg("--data-dir").arg(&directory)).await;
+        assert!(output.status.success(), "{output:?}");
+    }
+    assert!(matches!(await_in_time(subscription.recv()).await, Ok(Event::Joined { .. })));
+    assert!(matches!(await_in_time(subscription.recv()).await, Ok(Event::Message { payload, .. }) if payload == "hi"));
+    await_in_time(server.shutdown()).await.unwrap();
 }
