@@ -114,8 +114,9 @@ fn write_sample(text: &mut String, is_gauge: bool, (name, value, help): Sample) 
     let _ = writeln!(text, "# TYPE {name} {metric_type}\n{name} {value}");
 }
 
-fn list_cluster_gauges(cluster: &ClusterStatus) -> [Sample<'static>; 4] {
+fn list_cluster_gauges(cluster: &ClusterStatus) -> [Sample<'static>; 5] {
     [
+        ("tolerated_host_losses", cluster.tolerated_host_loss_count as u64, "Further hosts that can fail at once."),
         ("shard_count", cluster.shard_count as u64, "Shards in the cluster."),
         ("unavailable_shard_count", cluster.unavailable_shard_count as u64, "Shards that cannot serve."),
         ("under_replicated_shard_count", cluster.under_replicated_shard_count as u64, "Shards with too few replicas."),

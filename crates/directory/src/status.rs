@@ -44,6 +44,8 @@ pub struct ClusterStatus {
     pub awaited_peers: Vec<AwaitedPeer>,
     /// Some of the peers that are refused because the controllers' directory does not descend from theirs.
     pub diverged_peers: Vec<PeerId>,
+    /// Up to [`ClusterStatus::MAX_LISTED_SHARDS`] peers that are at their disk quota or have a full disk.
+    pub storage_full_peers: Vec<PeerId>,
     /// The cluster's settings.
     pub settings: ClusterSettings,
 }

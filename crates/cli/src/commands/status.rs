@@ -27,6 +27,8 @@ pub async fn run_status(arguments: StatusArguments, output: Output) -> anyhow::R
         .await
         .context("cannot get the cluster's status");
     let (mut rows, mut outage) = (list_peer_rows(&peer), None);
+    rows.push(("version", document["version"].as_str().unwrap_or_default().into()));
+    rows.push(("subscriber", if document["has_subscriber"] == true { "attached" } else { "none" }.into()));
     if let Ok(cluster) = &cluster {
         let cluster = ClusterStatus::deserialize(cluster).context("cannot read the cluster's status")?;
         rows.extend(list_cluster_rows(&cluster));
@@ -79,6 +81,7 @@ fn list_cluster_rows(cluster: &ClusterStatus) -> Vec<(&'static str, String)> {
         ("replica target", cluster.replica_target.to_string()),
         ("can lose", tolerance),
     ];
+    rows.extend(cluster.storage_full_peers.iter().map(|peer_id| ("storage full", peer_id.to_string())));
     rows.extend(cluster.controllers.iter().map(|controller| {
         let role = match (controller.is_leader, controller.is_voter) {
             (true, _) => "leader",

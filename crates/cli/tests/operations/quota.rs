@@ -38,6 +38,10 @@ async fn sends_are_refused_at_the_quota_until_the_backlog_is_consumed() {
         metrics += &cluster.get_text(index, "/metrics").await.unwrap();
     }
     assert!(metrics.contains("\nlistcast_storage_full 1\n"));
+    crate::support::wait_until(async || {
+        cluster.get_json(0, "/v1/cluster").await.unwrap()["storage_full_peers"][0].is_string()
+    })
+    .await;
 
     let mut subscription = client.subscribe(SubscribeOptions::default()).await.unwrap();
     let mut received_count = 0;

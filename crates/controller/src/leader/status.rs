@@ -44,7 +44,11 @@ pub(super) fn create_leader_status(
         ControllerStatus { peer_id, is_leader: peer_id == local_id, is_voter: is_voting && is_live, is_live }
     });
     let (directory, shards, awaited_peers) = (&state.directory, Some(shards), BTreeSet::new());
-    StatusBuilder { now, state, directory, shards, awaited_peers }.build_status(controllers.collect())
+    let full_peers = state.tables.full_peers.iter().filter_map(|&index| Some(directory.get_peer(index)?.peer_id));
+    ClusterStatus {
+        storage_full_peers: full_peers.take(ClusterStatus::MAX_LISTED_SHARDS).collect(),
+        ..StatusBuilder { now, state, directory, shards, awaited_peers }.build_status(controllers.collect())
+    }
 }
 
 /// `local_key` is the exchange key of the local process.
