@@ -1,15 +1,15 @@
-//! Log records and rows that pass their checksums, with arbitrary changes, at the start of a peer.
+//! Log records and state records that pass their checksums, with arbitrary changes, at the start of a peer.
 #![no_main]
 
 use listcast_fuzz::harness::{Harness, create_peer_options};
 use listcast_fuzz::iter_steps;
 use listcast_peer::Peer;
-use listcast_storage::{CrashOutcome, DiskImage, MemoryStorage, Row, Storage};
+use listcast_storage::{CrashOutcome, DiskImage, LogItem, MemoryStorage, StateItem, Storage};
 use listcast_wire::Time;
 use std::sync::LazyLock;
 
-/// The rows and the log records of one storage.
-type Contents = (Vec<Row>, Vec<Vec<u8>>);
+/// The state and the log records of one storage.
+type Contents = (Vec<(Vec<u8>, Vec<u8>)>, Vec<Vec<u8>>);
 
 /// The contents of the shard storage and of the controller storage of a peer that has served.
 static CONTENTS: LazyLock<[Contents; 2]> = LazyLock::new(|| {
@@ -17,14 +17,25 @@ static CONTENTS: LazyLock<[Contents; 2]> = LazyLock::new(|| {
 });
 
 fn read_contents(image: DiskImage) -> Contents {
-    let (mut storage, mut records) = (MemoryStorage::open(image), Vec::new());
-    storage.replay_log(&mut |_, record| records.push(record.to_vec())).unwrap();
-    (storage.scan_rows(&[], &[0xff; 64], usize::MAX).unwrap(), records)
+    let (mut storage, mut state, mut records) = (MemoryStorage::open(image), Vec::new(), Vec::new());
+    let mut collect_state = |item: StateItem| {
+        if let StateItem::Record(key, value) = item {
+            state.push((key.to_vec(), value.to_vec()));
+        }
+    };
+    storage.load_state(&mut collect_state).unwrap();
+    let mut collect_record = |_: &mut dyn Storage, item: LogItem| {
+        if let LogItem::Record(record) = item {
+            records.push(record.to_vec());
+        }
+    };
+    storage.replay_log(&mut collect_record).unwrap();
+    (state, records)
 }
 
 fn create_storage((rows, records): Contents) -> Box<MemoryStorage> {
     let mut storage = MemoryStorage::new();
-    rows.into_iter().for_each(|(key, value)| storage.put_row(&key, value));
+    rows.into_iter().for_each(|(key, value)| storage.put_state(&key, &value));
     storage.start_checkpoint();
     records.iter().for_each(|record| _ = storage.append_record(record));
     Box::new(MemoryStorage::open_automatic(storage.get_disk().capture_image(CrashOutcome::KEEP_ALL)))
@@ -45,9 +56,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         if action & 2 == 0 {
             records.get_mut(index).into_iter().for_each(|record| apply_edit(record, edit));
         } else if let Some((_, row)) = rows.get_mut(index) {
-            let mut value = row.to_vec();
-            apply_edit(&mut value, edit);
-            *row = value.into();
+            apply_edit(row, edit);
         }
     }
     let storages = contents.map(create_storage);

@@ -122,7 +122,7 @@ async fn primary_whose_rows_are_damaged_while_it_runs_is_repaired_and_serves_not
     const MESSAGE_COUNT: u64 = 2000;
     let cluster = TestCluster::start(3).await;
     let group = cluster.create_group("room").await;
-    // The backlog is large enough to move to the row store.
+    // The backlog is large enough to move to segments.
     let payload = vec![0xa5; 4000];
     for _ in 0..MESSAGE_COUNT / 100 {
         for send in Vec::from_iter((0..100).map(|_| cluster.nodes[0].send(&group, payload.clone()))) {

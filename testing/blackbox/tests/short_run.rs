@@ -23,7 +23,7 @@ fn keeps_every_promise_through_process_and_disk_faults() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_listcast-blackbox"));
     command.args(["run", "--nodes", "6", "--rate", "25", "--duration", "1s", "--recovery-timeout", "120s"]);
-    command.args(["--faults", "kill,terminate,pause,restart-all,empty-disk"]);
+    command.args(["--faults", "kill,terminate,pause,restart-all,empty-disk,bit-rot"]);
     let output =
         command.arg("--binary").arg(locate_binary()).arg("--output-directory").arg(directory.path()).output().unwrap();
     let (report, faults) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));

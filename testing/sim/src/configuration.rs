@@ -33,14 +33,16 @@ pub enum FaultKind {
     DegradedDisk,
     /// New peers join, which moves and splits shards.
     Growth,
+    /// Flipped bits in the files of every peer, running or not.
+    FlippedBits,
     /// A restart on an empty disk.
     EmptyDisk,
     /// A restart on an older image of the disk.
     RolledBackDisk,
     /// A restart on a disk whose logs have lost durable records.
     TruncatedDisk,
-    /// Reads fail until the next restart.
-    UnreadableDisk,
+    /// Lost and misdirected writes in one peer's files and log.
+    LostWrites,
     /// A new peer joins and an old one leaves permanently.
     Replacement,
     /// Every peer is replaced, one after another.
@@ -49,7 +51,7 @@ pub enum FaultKind {
 
 impl FaultKind {
     /// Each kind, and the probability that a run uses it.
-    const PROBABILITIES: [(Self, f64); 17] = [
+    const PROBABILITIES: [(Self, f64); 18] = [
         (Self::Kill, 0.7),
         (Self::Drain, 0.4),
         (Self::Pause, 0.5),
@@ -64,9 +66,10 @@ impl FaultKind {
         (Self::EmptyDisk, 0.2),
         (Self::RolledBackDisk, 0.2),
         (Self::TruncatedDisk, 0.15),
-        (Self::UnreadableDisk, 0.05),
+        (Self::LostWrites, 0.3),
         (Self::Replacement, 0.2),
         (Self::FleetReplacement, 0.04),
+        (Self::FlippedBits, 0.3),
     ];
 
     /// Returns whether this kind destroys a copy of durable data.

@@ -1,6 +1,6 @@
 //! One storage directory of a simulated machine, across the runs of its process.
 
-use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage};
+use listcast_storage::{CrashOutcome, DiskImage, FileFault, MemoryDisk, MemoryStorage};
 use rand::RngExt;
 
 use crate::Random;
@@ -29,13 +29,19 @@ pub enum DiskDamage {
     RollBack,
     /// Each log loses a random suffix, durable records included.
     Truncate,
+    /// A random record of each log is unreadable.
+    LoseRecord,
 }
 
-/// A write that completes later.
+/// Disk work that completes later.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Write {
-    Sync { record_count: u64 },
+    Sync {
+        record_count: u64,
+    },
     Checkpoint,
+    /// The started reads, and a step of a compaction.
+    Reads,
 }
 
 #[derive(Default)]
@@ -46,6 +52,7 @@ pub(crate) struct Volume {
     handle: Option<MemoryDisk>,
     is_syncing: bool,
     is_checkpointing: bool,
+    is_reading: bool,
 }
 
 impl Volume {
@@ -53,6 +60,7 @@ impl Volume {
         let storage = MemoryStorage::open(std::mem::take(&mut self.image));
         storage.get_disk().set_size_shift(size_shift);
         (self.handle, self.is_syncing, self.is_checkpointing) = (Some(storage.get_disk()), false, false);
+        self.is_reading = false;
         self.set_condition(condition);
         Box::new(storage)
     }
@@ -72,11 +80,15 @@ impl Volume {
         }
     }
 
-    /// Makes every read of the current run fail.
-    pub fn fail_reads(&self) {
-        if let Some(handle) = &self.handle {
-            handle.set_read_errors(true);
+    pub fn damage_file(&mut self, random: &mut Random, fault: FileFault) {
+        match &self.handle {
+            Some(handle) => handle.inject_fault(fault, random.random()),
+            None => self.image.inject_fault(fault, random.random()),
         }
+    }
+
+    pub fn scrub_files(&self) {
+        self.handle.iter().for_each(MemoryDisk::scrub_files);
     }
 
     pub fn save_backup(&mut self) {
@@ -90,6 +102,7 @@ impl Volume {
         match damage {
             DiskDamage::Erase => self.image = DiskImage::default(),
             DiskDamage::RollBack => self.image = self.backup.clone(),
+            DiskDamage::LoseRecord => self.image.damage_record(random.random_range(0..=self.image.record_count())),
             DiskDamage::Truncate => {
                 let record_count = self.image.record_count();
                 let max_lost_count = if random.random() { record_count } else { record_count.min(4) };
@@ -107,6 +120,10 @@ impl Volume {
             self.is_syncing = true;
             return Some(Write::Sync { record_count });
         }
+        if !self.is_reading && handle.has_pending_reads() {
+            self.is_reading = true;
+            return Some(Write::Reads);
+        }
         let starts_checkpoint = !self.is_checkpointing && handle.is_checkpoint_running();
         self.is_checkpointing |= starts_checkpoint;
         starts_checkpoint.then_some(Write::Checkpoint)
@@ -118,6 +135,10 @@ impl Volume {
             Write::Sync { record_count } => {
                 self.is_syncing = false;
                 handle.complete_sync(record_count);
+            }
+            Write::Reads => {
+                self.is_reading = false;
+                handle.complete_reads();
             }
             Write::Checkpoint => {
                 self.is_checkpointing = false;

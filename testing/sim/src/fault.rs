@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use listcast_storage::CrashOutcome;
+use listcast_storage::{CrashOutcome, FileFault};
 
 use crate::check::Violation;
 use crate::history::PeerNumber;
@@ -32,8 +32,10 @@ pub enum Fault {
     BackUpDisk(PeerNumber),
     /// Kills the peer and damages its disk.
     DamageDisk(PeerNumber, DiskDamage),
-    /// Makes every read of the running process fail.
-    FailReads(PeerNumber),
+    /// Silently damages a file of each storage, also under a running process.
+    DamageFiles(PeerNumber, FileFault),
+    /// Makes the running process verify all its files.
+    Scrub(PeerNumber),
     /// Changes the speed or free space of the disk.
     SetDiskCondition(PeerNumber, DiskCondition),
     /// Adds a partition to the existing ones.
@@ -74,7 +76,14 @@ impl Simulation {
                 self.cluster.machines[peer].volumes.iter_mut().for_each(|volume| volume.save_backup())
             }
             Fault::DamageDisk(peer, damage) => self.damage_disk(peer, damage),
-            Fault::FailReads(peer) => self.cluster.machines[peer].volumes.iter().for_each(|volume| volume.fail_reads()),
+            Fault::DamageFiles(peer, fault) => {
+                let volumes = self.cluster.machines[peer].volumes.iter_mut();
+                volumes.for_each(|volume| volume.damage_file(&mut self.cluster.random, fault));
+            }
+            Fault::Scrub(peer) => {
+                self.cluster.machines[peer].volumes.iter().for_each(|volume| volume.scrub_files());
+                self.cluster.request_flush(peer);
+            }
             Fault::SetDiskCondition(peer, condition) => self.set_disk_condition(peer, condition),
             Fault::AddPartition(partition) => self.cluster.network.partitions.push(partition),
             Fault::RemovePartition(partition) => self.cluster.network.partitions.retain(|other| *other != partition),

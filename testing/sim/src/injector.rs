@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use listcast_storage::FileFault;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -112,6 +113,7 @@ impl<'a> Injector<'a> {
             FaultKind::DegradedNetwork => self.degrade_network(),
             FaultKind::DegradedDisk => self.degrade_disks(peer),
             FaultKind::Growth => self.add_peers(),
+            FaultKind::FlippedBits => self.flip_bits(),
             _ => self.apply_temporarily(Fault::Kill(peer), Fault::Start(peer)),
         }
     }
@@ -240,7 +242,7 @@ impl<'a> Injector<'a> {
         let peer = target.unwrap_or(self.prepare_target()?);
         match kind {
             FaultKind::Replacement => self.replace_peer(peer)?,
-            FaultKind::UnreadableDisk => self.simulation.apply_fault(Fault::FailReads(peer))?,
+            FaultKind::LostWrites => self.lose_writes(peer)?,
             FaultKind::RolledBackDisk => self.damage_disk(peer, DiskDamage::RollBack)?,
             FaultKind::TruncatedDisk => self.damage_disk(peer, DiskDamage::Truncate)?,
             _ => self.damage_disk(peer, DiskDamage::Erase)?,
@@ -251,9 +253,11 @@ impl<'a> Injector<'a> {
             _ => self.draw_milliseconds(100, 3000),
         };
         self.simulation.advance_time(duration)?;
-        if kind == FaultKind::UnreadableDisk {
-            self.simulation.apply_fault(Fault::Kill(peer))?;
+        if kind == FaultKind::LostWrites {
+            // Damage that nobody has found would not show in the cluster's health.
             self.simulation.apply_fault(Fault::Start(peer))?;
+            self.simulation.apply_fault(Fault::Scrub(peer))?;
+            self.simulation.advance_time(RECENT_IMAGE_AGE)?;
         }
         if overlaps { Ok(()) } else { self.restore_health() }
     }
@@ -262,6 +266,27 @@ impl<'a> Injector<'a> {
         let downtime = self.draw_milliseconds(5, 3000);
         self.simulation.schedule_fault(downtime, Fault::Start(peer));
         self.simulation.apply_fault(Fault::DamageDisk(peer, damage))
+    }
+
+    fn flip_bits(&mut self) -> Result<(), Violation> {
+        // Two bits in one block would be a lost block, so a run flips one per storage.
+        self.kinds.retain(|kind| *kind != FaultKind::FlippedBits);
+        for peer in self.list_peers() {
+            self.apply_temporarily(Fault::DamageFiles(peer, FileFault::FlippedBit), Fault::Scrub(peer))?;
+        }
+        Ok(())
+    }
+
+    fn lose_writes(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        for _ in 0..self.simulation.cluster.random.random_range(1..=4) {
+            let fault = if self.draw_bool(0.5) { FileFault::LostWrite } else { FileFault::MisdirectedWrite };
+            self.simulation.apply_fault(Fault::DamageFiles(peer, fault))?;
+        }
+        match self.simulation.cluster.random.random_range(0..4) {
+            0 => self.damage_disk(peer, DiskDamage::LoseRecord),
+            1 => self.apply_temporarily(Fault::Kill(peer), Fault::Start(peer)),
+            _ => Ok(()),
+        }
     }
 
     /// Pauses a random minority, so that a recovery may hear only from the damaged replica.

@@ -17,6 +17,7 @@ use std::{
 };
 use tokio::process::Command;
 
+const RELEASES: [&str; 1] = ["0.1.0"];
 const PEER_COUNT: usize = 3;
 /// The data directories remember these ports, which are outside the ephemeral range.
 const BASE_PORT: u16 = 17_400;
@@ -27,7 +28,7 @@ const ACKED_SEQUENCE: Sequence = 4;
 /// Two backlogs of this many messages of 4 KiB cause a checkpoint.
 const BACKLOG_COUNT: Sequence = 1100;
 
-fn get_fixture_directory() -> PathBuf {
+pub fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
 }
 
@@ -69,7 +70,7 @@ async fn write_groups([sender, member, admin]: &[Client; PEER_COUNT], phase: &st
     send_range(sender, &left, MESSAGE_COUNT + 1..=MESSAGE_COUNT + 1).await;
 }
 
-async fn read_counters(cluster: &LocalCluster, name: &str) -> Vec<u64> {
+pub async fn read_counters(cluster: &LocalCluster, name: &str) -> Vec<u64> {
     let statuses = try_join_all((0..PEER_COUNT).map(|index| cluster.get_json(index, "/v1/status"))).await.unwrap();
     statuses.iter().map(|status| status["counters"][name].as_u64().unwrap()).collect()
 }
@@ -78,7 +79,6 @@ async fn read_counters(cluster: &LocalCluster, name: &str) -> Vec<u64> {
 #[ignore = "writes the fixture of a new release"]
 async fn write_fixture() {
     let archive = get_fixture_directory().join(format!("{}.tar.xz", env!("CARGO_PKG_VERSION")));
-    assert!(!archive.exists(), "{archive:?} exists, and the fixture of a release must not change");
     let options = LocalClusterOptions { base_port: Some(BASE_PORT), ..create_options(PEER_COUNT as u8) };
     let cluster = LocalCluster::start(options).await.unwrap();
     let clients = connect_clients(&cluster).await;
@@ -92,7 +92,11 @@ async fn write_fixture() {
     let checkpoint_counts = read_counters(&cluster, "shard_checkpoint_count").await;
     write_groups(&clients, PHASES[1]).await;
     assert_eq!(read_counters(&cluster, "shard_checkpoint_count").await, checkpoint_counts);
+    write_archive(&cluster, &archive).await;
+}
 
+pub async fn write_archive(cluster: &LocalCluster, archive: &Path) {
+    assert!(!archive.exists(), "{archive:?} exists, and the fixture of a release must not change");
     // All nodes stop at once, as in a power failure, so that none reacts to the end of another.
     (0..PEER_COUNT).for_each(|index| cluster.pause_node(index).unwrap());
     try_join_all((0..PEER_COUNT).map(|index| cluster.kill_node(index))).await.unwrap();
@@ -102,29 +106,31 @@ async fn write_fixture() {
     assert!(run_command(&mut command).await.status.success());
 }
 
-#[tokio::test]
-async fn data_directories_of_each_release_are_read() {
+pub async fn start_archive(archive: &Path, base_port: u16) -> (LocalCluster, impl Sized + use<>) {
     // The nodes start on new ports. Holding the old ones keeps their datagrams away from other programs.
     let mut old_sockets = Vec::new();
-    for port in (BASE_PORT..).step_by(2).take(PEER_COUNT) {
+    for port in (base_port..).step_by(2).take(PEER_COUNT) {
         let bind_socket = || UdpSocket::bind((Ipv4Addr::LOCALHOST, port));
         wait_until(async || bind_socket().map(|socket| old_sockets.push(socket)).is_ok()).await;
     }
-    let paths = fs::read_dir(get_fixture_directory()).unwrap().map(|entry| entry.unwrap().path());
-    let archives: Vec<_> = paths.filter(|path| path.extension().is_some_and(|extension| extension == "xz")).collect();
-    assert!(!archives.is_empty());
-    for archive in archives {
-        println!("verifying {archive:?}; the README.md beside it says what to do after a change of format");
-        let directory = tempfile::tempdir().unwrap();
-        let mut command = Command::new("tar");
-        assert!(run_command(command.arg("-xJf").arg(archive).current_dir(&directory)).await.status.success());
-        let options = LocalClusterOptions {
-            directory: Some(directory.path().into()),
-            should_create: false,
-            ..create_options(PEER_COUNT as u8)
-        };
-        let cluster = LocalCluster::start(options).await.unwrap();
-        assert_no_storage_was_discarded(&cluster);
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new("tar");
+    assert!(run_command(command.arg("-xJf").arg(archive).current_dir(&directory)).await.status.success());
+    let options = LocalClusterOptions {
+        directory: Some(directory.path().into()),
+        should_create: false,
+        ..create_options(PEER_COUNT as u8)
+    };
+    let cluster = LocalCluster::start(options).await.unwrap();
+    assert_no_storage_was_discarded(&cluster);
+    (cluster, (directory, old_sockets))
+}
+
+#[tokio::test]
+async fn data_directories_of_each_release_are_read() {
+    for release in RELEASES {
+        let (cluster, _resources) =
+            start_archive(&get_fixture_directory().join(format!("{release}.tar.xz")), BASE_PORT).await;
         let clients = connect_clients(&cluster).await;
         assert_owed_messages(&clients[1], clients[0].peer_id()).await;
         for phase in PHASES {

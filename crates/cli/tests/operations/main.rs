@@ -1,6 +1,7 @@
 //! The procedures of docs/operations.md, on real node processes.
 
 mod configuration;
+mod damage;
 mod extra_replica;
 mod fixture;
 mod load;
@@ -10,6 +11,7 @@ mod peers;
 mod quota;
 mod recovery;
 mod secret;
+mod split_fixture;
 #[path = "../interface/support.rs"]
 #[allow(dead_code, reason = "the interface tests use the rest")]
 mod support;

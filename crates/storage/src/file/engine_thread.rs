@@ -16,7 +16,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The scrub reads this much per check, or more if a pass would take longer than `MAX_PASS_DURATION`.
 const MIN_SCRUB_BYTES: u64 = 512 << 10;
 const MAX_PASS_DURATION: Duration = Duration::from_secs(20 * 3600);
-/// A small storage waits for its next pass.
+/// A small storage waits for its next pass, unless it has new segments.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
@@ -165,6 +165,7 @@ impl EngineThread {
         let is_log_old = now - self.last_checkpoint.1 >= MAX_PASS_DURATION;
         if is_log_old || self.last_checkpoint.0 != statistics.checkpoint_count {
             self.last_checkpoint = (statistics.checkpoint_count, now);
+            self.pass_start_time = self.pass_start_time.min(now);
             self.engine.events.extend(is_log_old.then_some(Event::Maintenance(MaintenanceRequest::StartCheckpoint)));
         }
         Some(())

@@ -70,6 +70,45 @@ impl Injector<'_> {
         Ok(())
     }
 
+    pub(super) async fn flip_bits_everywhere(&mut self) -> Result<()> {
+        let nodes = self.cluster.get_nodes();
+        self.report_step("flip a bit in each storage file of", &nodes);
+        for node in &nodes {
+            self.overwrite_storage_files(&node.data_directory, |offset, byte| (offset, vec![byte ^ 1 << (offset % 8)]));
+        }
+        self.sleep_randomly(500, 3_000).await;
+        if self.random.random_bool(0.5) { self.restart_all_nodes().await } else { Ok(()) }
+    }
+
+    pub(super) async fn lose_writes(&mut self) -> Result<()> {
+        let nodes = self.choose_nodes(1);
+        let (directory, removed) = (&nodes[0].data_directory, nodes[0].data_directory.with_extension("removed"));
+        if self.random.random_bool(0.3) && fs::rename(directory.join("shards"), &removed).is_ok() {
+            self.report_step("delete the shards of", &nodes);
+            fs::remove_dir_all(removed)?;
+        } else {
+            self.report_step("zero a sector in each storage file of", &nodes);
+            self.overwrite_storage_files(directory, |offset, _| (offset / 512 * 512, vec![0; offset % 512 + 1]));
+        }
+        self.sleep_randomly(4_000, 6_000).await;
+        // Damage to a log shows only at a start, and must not add to that of the next fault.
+        self.stop_nodes(&nodes, false).await;
+        self.start_nodes(&nodes)
+    }
+
+    /// Passes a random non-zero byte of each file and its offset to `create_write`, which returns what to write where.
+    /// The node runs, so a file may vanish meanwhile.
+    fn overwrite_storage_files(&mut self, directory: &Path, create_write: fn(usize, u8) -> (usize, Vec<u8>)) {
+        for path in ["shards", "controller"].iter().flat_map(|name| list_data_files(&directory.join(name))).flatten() {
+            if let (Ok(content), Ok(file)) = (fs::read(&path), OpenOptions::new().write(true).open(&path))
+                && let Some(offset) = (0..content.len()).filter(|offset| content[*offset] != 0).choose(&mut self.random)
+            {
+                let (offset, bytes) = create_write(offset, content[offset]);
+                file.write_all_at(&bytes, offset as u64).expect("overwriting an open file needs no space");
+            }
+        }
+    }
+
     /// Moves a node to a tmpfs, fills that, restarts the node while it is full, frees it, and moves the node back.
     pub(super) async fn fill_disk(&mut self) -> Result<()> {
         let nodes = self.choose_nodes(1);

@@ -41,6 +41,10 @@ pub enum Fault {
     Truncate,
     /// A return with flipped bits
     BitFlip,
+    /// A flipped bit in every storage file of every running node, sometimes followed by a restart of all
+    BitRot,
+    /// Zeroed sectors in the storage files of one running node, or their deletion
+    LostWrites,
     /// Permanent replacement of the oldest node
     Replace,
     /// Permanent replacement of every node, one at a time
@@ -76,7 +80,13 @@ impl Fault {
     fn destroys_data(self) -> bool {
         matches!(
             self,
-            Self::EmptyDisk | Self::Rollback | Self::Truncate | Self::BitFlip | Self::Replace | Self::FullDisk
+            Self::EmptyDisk
+                | Self::Rollback
+                | Self::Truncate
+                | Self::BitFlip
+                | Self::LostWrites
+                | Self::Replace
+                | Self::FullDisk
         )
     }
 }
@@ -152,6 +162,8 @@ impl<'a> Injector<'a> {
             Fault::Offline => self.approach_retention().await,
             Fault::Backlog => self.build_backlog().await,
             Fault::EmptyDisk | Fault::Rollback | Fault::Truncate | Fault::BitFlip => self.damage_disk(fault).await,
+            Fault::BitRot => self.flip_bits_everywhere().await,
+            Fault::LostWrites => self.lose_writes().await,
             Fault::FullDisk => self.fill_disk().await,
             Fault::Partition | Fault::OneWayPartition | Fault::PartialPartition | Fault::Loss => {
                 self.disturb_network(fault).await

@@ -2,6 +2,7 @@
 
 mod damage;
 mod faults;
+mod import;
 
 use super::{FileStorage, FileStorageOptions};
 use crate::{KeyRange, Liveness, LogItem, MaintenanceRequest, Read, Region, Row, Storage};

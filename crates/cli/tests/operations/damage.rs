@@ -1,0 +1,186 @@
+//! Damaged and deleted files, and lagging checkpoints. `LISTCAST_BINARY` selects another release's executable.
+
+use crate::support::{HttpClient, JsonSocket, create_options, wait_until};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use futures_util::future::try_join_all;
+use listcast_local_cluster::LocalCluster;
+use serde_json::{Value, json};
+use std::{collections::BTreeMap, fs, ops::Range, os::unix::fs::FileExt};
+
+const NODE_COUNT: usize = 3;
+const GROUP_COUNT: u64 = 16;
+/// This many messages of 4,000 bytes cause a checkpoint at once.
+const MESSAGE_COUNT: u64 = 6400;
+
+/// Starts a cluster with groups whose only member is node 1.
+async fn start_cluster() -> (LocalCluster, JsonSocket) {
+    let mut options = create_options(NODE_COUNT as u8);
+    options.executable = std::env::var_os("LISTCAST_BINARY").map_or(options.executable, Into::into);
+    let cluster = LocalCluster::start(options).await.unwrap();
+    let (mut socket, members) = (JsonSocket::connect(&cluster, 0).await, [cluster.get_peer_id(1).await.unwrap()]);
+    for number in 0..GROUP_COUNT {
+        socket.call_ok(json!({"op": "create", "group": number.to_string(), "members": members})).await;
+    }
+    (cluster, socket)
+}
+
+fn create_marker(number: u64) -> String {
+    format!("<message {number}>")
+}
+
+fn create_send(number: u64) -> Value {
+    let (group, payload) =
+        ((number % GROUP_COUNT).to_string(), STANDARD.encode(format!("{:4000}", create_marker(number))));
+    json!({"op": "send", "id": number, "group": group, "payload": payload, "timeout_ms": 60_000})
+}
+
+async fn send_messages(socket: &mut JsonSocket, numbers: Range<u64>) {
+    for window in Vec::from_iter(numbers).chunks(200) {
+        for &number in window {
+            socket.write_frame(create_send(number)).await;
+        }
+        for _ in window {
+            let result = socket.read_frame().await;
+            assert_eq!(result["sequence"], result["id"].as_u64().unwrap() / GROUP_COUNT + 1, "{result}");
+        }
+    }
+}
+
+async fn expect_messages(cluster: &LocalCluster, message_count: u64) {
+    let (mut socket, mut cursors) = (JsonSocket::connect(cluster, 1).await, BTreeMap::new());
+    socket.call_ok(json!({"op": "subscribe"})).await;
+    for _ in 0..message_count {
+        let message = socket.read_message().await;
+        let group_number: u64 = message["group"].as_str().unwrap().parse().unwrap();
+        let cursor = cursors.entry(group_number).or_insert(0);
+        assert!(message["payload"] == create_send(*cursor * GROUP_COUNT + group_number)["payload"]);
+        *cursor += 1;
+    }
+}
+
+async fn read_counter(cluster: &LocalCluster, index: usize, name: &str) -> u64 {
+    cluster.get_json(index, "/v1/status").await.ok().and_then(|status| status["counters"][name].as_u64()).unwrap_or(0)
+}
+
+async fn store_backlog(cluster: &LocalCluster, socket: &mut JsonSocket, first_number: u64) {
+    send_messages(socket, first_number..MESSAGE_COUNT).await;
+    for index in 0..NODE_COUNT {
+        wait_until(async || read_counter(cluster, index, "storage_row_bytes").await > 2 << 20).await;
+    }
+}
+
+/// Overwrites the start of each occurrence of `pattern` in the node's shard files.
+fn replace_bytes(cluster: &LocalCluster, index: usize, pattern: &str, replacement: &[u8]) {
+    let mut replaced_count = 0;
+    for path in
+        fs::read_dir(cluster.get_data_directory(index).join("shards")).unwrap().map(|entry| entry.unwrap().path())
+    {
+        let (Ok(file), Ok(bytes)) = (fs::File::options().write(true).open(&path), fs::read(&path)) else { continue };
+        for offset in
+            (0..bytes.len()).filter(|&offset| bytes[offset] == b'<' && bytes[offset..].starts_with(pattern.as_bytes()))
+        {
+            file.write_all_at(replacement, offset as u64).unwrap();
+            replaced_count += 1;
+        }
+    }
+    assert!(replaced_count > 0, "node {index} has not stored {pattern}");
+}
+
+async fn restart_cluster(cluster: &LocalCluster) {
+    try_join_all((0..NODE_COUNT).map(|index| cluster.kill_node(index))).await.unwrap();
+    try_join_all((0..NODE_COUNT).map(|index| cluster.restart_node(index))).await.unwrap();
+}
+
+#[tokio::test]
+async fn flipped_bit_in_a_stored_key_hides_no_idempotency_key() {
+    let (cluster, mut socket) = start_cluster().await;
+    let mut send = create_send(0);
+    send["idempotency_key"] = json!("<idempotency key>");
+    socket.call_ok(send.clone()).await;
+    store_backlog(&cluster, &mut socket, 1).await;
+    (0..NODE_COUNT).for_each(|index| replace_bytes(&cluster, index, "<idempotency key>", &[b'<' ^ 1]));
+    expect_messages(&cluster, MESSAGE_COUNT).await;
+    assert_eq!(socket.call_ok(send).await["sequence"], 1);
+}
+
+#[tokio::test]
+async fn flipped_bit_on_every_replica_loses_nothing() {
+    let (cluster, mut socket) = start_cluster().await;
+    store_backlog(&cluster, &mut socket, 0).await;
+    // The first messages are in segments, and the last ones usually only in the log.
+    for (index, number) in (0..NODE_COUNT).zip(0..).chain((0..NODE_COUNT).zip(MESSAGE_COUNT - 300..)) {
+        replace_bytes(&cluster, index, &create_marker(number), &[b'<' ^ 1]);
+    }
+    restart_cluster(&cluster).await;
+    expect_messages(&cluster, MESSAGE_COUNT).await;
+}
+
+#[tokio::test]
+async fn lost_sector_on_every_replica_is_found_and_repaired_without_a_reader() {
+    let (cluster, mut socket) = start_cluster().await;
+    send_messages(&mut socket, 0..1500).await;
+    for index in 0..NODE_COUNT {
+        wait_until(async || read_counter(&cluster, index, "storage_row_bytes").await > 2 << 20).await;
+    }
+    (0..NODE_COUNT).for_each(|index| replace_bytes(&cluster, index, &create_marker(300 + index as u64), &[0; 512]));
+    for index in 0..NODE_COUNT {
+        wait_until(async || read_counter(&cluster, index, "storage_lost_block_count").await > 0).await;
+        assert_eq!(read_counter(&cluster, index, "node_restart_count").await, 0);
+    }
+    expect_messages(&cluster, 1500).await;
+}
+
+#[tokio::test]
+async fn storage_that_is_deleted_under_each_node_in_turn_is_rebuilt() {
+    let (cluster, mut socket) = start_cluster().await;
+    send_messages(&mut socket, 0..320).await;
+    for index in 0..NODE_COUNT {
+        fs::remove_dir_all(cluster.get_data_directory(index).join("shards")).unwrap();
+        wait_until(async || read_counter(&cluster, index, "node_restart_count").await > 0).await;
+        wait_until(async || read_counter(&cluster, index, "storage_row_bytes").await > 320 * 4000).await;
+        cluster.wait_until_settled().await.unwrap();
+    }
+    restart_cluster(&cluster).await;
+    expect_messages(&cluster, 320).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn memory_is_bounded_while_checkpoints_stall_and_in_the_replay() {
+    const MAX_MEMORY_KIB: u64 = 250 << 10;
+    let (cluster, mut socket) = start_cluster().await;
+    let assert_memory_bounded = || {
+        for process_id in (0..NODE_COUNT).map(|index| cluster.get_process_id(index).unwrap()) {
+            let status = fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+            let peak_kib: u64 =
+                status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap();
+            assert!(peak_kib < MAX_MEMORY_KIB, "a node has used {peak_kib} KiB");
+        }
+    };
+    // Opening a FIFO blocks, so every checkpoint stalls at its manifest, with no error.
+    let manifests =
+        Vec::from_iter((0..NODE_COUNT).map(|index| cluster.get_data_directory(index).join("shards/manifest-0")));
+    for manifest in &manifests {
+        assert!(std::process::Command::new("mkfifo").arg(manifest.with_extension("fifo")).status().unwrap().success());
+        fs::rename(manifest.with_extension("fifo"), manifest).unwrap();
+    }
+    let (mut sent_count, mut saved_count) = (0, 0);
+    while saved_count == sent_count {
+        for _ in 0..GROUP_COUNT * 8 {
+            let mut send = create_send(sent_count);
+            (send["timeout_ms"], sent_count) = (json!(5000), sent_count + 1);
+            socket.write_frame(send).await;
+        }
+        for _ in 0..GROUP_COUNT * 8 {
+            saved_count += u64::from(socket.read_frame().await["type"] == "result");
+        }
+        assert_memory_bounded();
+    }
+    assert!(saved_count > MESSAGE_COUNT, "only {saved_count} sends were saved");
+    (0..NODE_COUNT).for_each(|index| cluster.pause_node(index).unwrap());
+    manifests.iter().for_each(|manifest| fs::remove_file(manifest).unwrap());
+    restart_cluster(&cluster).await;
+    expect_messages(&cluster, saved_count).await;
+    HttpClient::new(&cluster, 0).call_ok("POST /v1/groups/0/messages?timeout_ms=60000", "next").await;
+    assert_memory_bounded();
+}
