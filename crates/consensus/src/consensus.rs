@@ -215,13 +215,15 @@ impl<M: StateMachine> Consensus<M> {
         let announced_version = &mut self.announced_versions[usize::from(final_id.is_some())];
         *announced_version = version.max(*announced_version);
         let lacks_final_id = |log: &&Log<M>| {
-            log.configuration.log_id != final_id && !log.is_obsolete && log.get_last_configuration().log_id != final_id
+            log.configuration.log_id != final_id
+                && log.superseding_id.is_none()
+                && log.get_last_configuration().log_id != final_id
         };
         if final_id.is_some() && self.get_log().filter(lacks_final_id).is_some() {
             tracing::warn!("this controller's log is from before the cluster's second voter, and is not used");
             self.has_forked |= self.environment.view.final_id.is_none() && self.is_trusted;
             self.end_instance();
-            self.idle_log.iter_mut().for_each(|log| log.is_obsolete = true);
+            self.idle_log.iter_mut().for_each(|log| log.superseding_id = final_id);
             self.environment.disk.write_image(self.idle_log.as_deref());
         }
     }

@@ -3,7 +3,7 @@
 use crate::configuration::Configuration;
 use crate::log::Log;
 use crate::raft_message::LogEntry;
-use crate::{ConsensusError, Generation, StateMachine};
+use crate::{ConsensusError, FinalId, Generation, StateMachine};
 use bytes::Bytes;
 use listcast_storage::{KeyRange, LogItem, StateItem, Storage, StorageError};
 use listcast_wire::{PeerId, encode, take_decoded};
@@ -30,7 +30,7 @@ struct ImageHeader {
 struct LogHeader {
     applied_index: u64,
     applied_term: u64,
-    is_obsolete: bool,
+    superseding_id: Option<FinalId>,
     tail: LogUpdate,
 }
 
@@ -134,7 +134,7 @@ impl Disk {
         self.promise = self.promise.max(promise);
         let Some(header) = log else { return Ok(None) };
         let mut log = Log::decode_snapshot(bytes, header.applied_index, header.applied_term)?;
-        log.is_obsolete = header.is_obsolete;
+        log.superseding_id = header.superseding_id;
         header.tail.apply_to_log(&mut log)?;
         Ok(Some(log))
     }
@@ -210,7 +210,7 @@ fn encode_image<M: StateMachine>(promise: Generation, log: Option<&Log<M>>) -> V
     let log_header = log.map(|log| LogHeader {
         applied_index: log.applied_index,
         applied_term: log.get_applied_term(),
-        is_obsolete: log.is_obsolete,
+        superseding_id: log.superseding_id,
         tail: LogUpdate::new(log.commit_index, log.get_unapplied_entries()),
     });
     let header = encode(&(FORMAT_VERSION, ImageHeader { promise, log: log_header }));

@@ -2,7 +2,7 @@
 
 use crate::configuration::{Configuration, Processes, RaftId};
 use crate::raft_message::get_payload;
-use crate::{ConsensusError, Generation, ImportedLog, StateMachine};
+use crate::{ConsensusError, FinalId, Generation, ImportedLog, StateMachine};
 use bytes::Bytes;
 use listcast_wire::PeerId;
 use raft::eraftpb::{Entry, EntryType, HardState, Snapshot};
@@ -27,8 +27,8 @@ pub(crate) struct Log<M: StateMachine> {
     pub configuration: Configuration,
     pub applied_index: u64,
     pub commit_index: u64,
-    /// Whether the group has got a final ID that this log lacks (rule 12).
-    pub is_obsolete: bool,
+    /// The group's final ID, if this log is known to be from before it (rule 12).
+    pub superseding_id: Option<FinalId>,
     /// The outputs of the applied entries that have not been published.
     pub outputs: Vec<M::Output>,
     /// The index and term of the entry before `entries`.
@@ -50,7 +50,7 @@ impl<M: StateMachine> Log<M> {
             configuration,
             applied_index: index,
             commit_index: index,
-            is_obsolete: false,
+            superseding_id: None,
             outputs: Vec::new(),
             base: (index, term),
             entries: Vec::new(),

@@ -23,8 +23,7 @@ pub(crate) fn has_read_quorum(
     let answers = voters.keys().filter_map(|peer_id| reports.get(peer_id));
     // A better log, whose node cannot coordinate, says nothing about `best`.
     let logs = answers.clone().filter_map(|report| report.log).filter(|log| log.position <= best);
-    // A provisional log has no position. It is known to be rolled back, whatever an operator asserts.
-    let trusted_logs = logs.clone().filter(|log| (log.is_trusted || is_trust_asserted) && log.position.index > 0);
+    let trusted_logs = logs.clone().filter(|log| log.is_trusted || is_trust_asserted);
     let overlap_count = voters.len().div_ceil(2);
     is_majority(answers.count(), voters)
         && (trusted_logs.count() >= overlap_count || logs.count() >= voters.len().min(overlap_count + 1))

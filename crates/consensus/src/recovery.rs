@@ -90,7 +90,8 @@ impl<M: StateMachine> Consensus<M> {
 
     /// Returns the least mode in which `reports` let `log` start a generation.
     pub(crate) fn find_required_mode(&self, log: &Log<M>, reports: &Reports) -> RecoveryMode {
-        let (sets, is_complete) = (log.list_voter_sets(), self.find_lost_version(log).is_none());
+        let (sets, is_complete) =
+            (log.list_voter_sets(), log.superseding_id.is_none() && self.find_lost_version(log).is_none());
         let is_sufficient = |mode: &RecoveryMode| {
             let is_trust_asserted = *mode == RecoveryMode::TrustDisks;
             is_complete
@@ -203,10 +204,12 @@ impl<M: StateMachine> Consensus<M> {
             return Err(ConsensusError::from_cause("the log has two uncommitted changes of the voters"));
         };
         let previous = log.get_last_configuration();
+        let log_id = log.superseding_id.or(previous.log_id);
         let configuration = Configuration {
             generation: recovery.generation,
+            log_id,
             // Without a joint configuration to end, a pending ID would never become final.
-            is_final: previous.is_final || (previous.log_id.is_some() && outgoing_voters.is_empty()),
+            is_final: previous.is_final || (log_id.is_some() && outgoing_voters.is_empty()),
             voters,
             outgoing_voters,
             learners: Processes::new(),

@@ -1,7 +1,7 @@
 //! A node with a log and no leader asks the other nodes for their reports, in rounds. That finds a leader, members on
 //! new addresses, and the logs for a recovery.
 
-use crate::log::Log;
+use crate::log::{Log, LogPosition};
 use crate::message::{Body, Fence, FenceState, LogSummary, Report};
 use crate::quorum::Reports;
 use crate::{Consensus, ConsensusError, Origin, RecoveryMode, StateMachine};
@@ -65,9 +65,9 @@ impl<M: StateMachine> Consensus<M> {
         let environment = &self.environment;
         let summarize_log = |log: &Log<M>| LogSummary {
             log_id: log.get_last_configuration().log_id,
-            position: log.get_position(),
+            position: if log.superseding_id.is_some() { LogPosition::default() } else { log.get_position() },
             is_trusted: self.is_trusted,
-            is_candidate: !log.is_obsolete && log.list_members().contains(&environment.options.peer_id),
+            is_candidate: log.list_members().contains(&environment.options.peer_id),
         };
         Report {
             raft_id: self.raft_id,

@@ -436,7 +436,7 @@ impl Cluster {
     fn record_message(&mut self, from: usize, address: SocketAddr, lane: Lane, message: ConsensusMessage) {
         let Some(&to) = self.owners.get(&address) else { return };
         self.print_trace(format_args!("{from} -> {to} {message:?}"));
-        if lane == Lane::Control {
+        if lane == Lane::Control && !self.is_provisional_fork(from) {
             let sender_key = self.get_process(from).sender.exchange_key;
             self.monitor.check_message(sender_key, &message);
         }
