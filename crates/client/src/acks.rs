@@ -2,7 +2,8 @@
 
 use listcast_frames::{Command, binary};
 use listcast_group::{DEFAULT_TIMEOUT, ErrorCode, GroupName, Operation, OperationError, Request, Sequence};
-use std::collections::{BTreeMap, HashMap};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 
 const MAX_ACK_REQUESTS: usize = 1024;
 
@@ -15,7 +16,7 @@ pub(crate) struct AckTable {
     /// The first refusal of an ack.
     pub error: Option<OperationError>,
     pub is_flush_due: bool,
-    acks: HashMap<GroupName, Ack>,
+    acks: FxHashMap<GroupName, Ack>,
     unsent_groups: Vec<GroupName>,
     unsent_requests: BTreeMap<GroupName, Sequence>,
     requests: BTreeMap<u64, (GroupName, Sequence)>,

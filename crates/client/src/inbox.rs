@@ -3,8 +3,9 @@
 use crate::{acks::AckTable, progress::GroupProgress};
 use listcast_frames::{Command, binary, get_event_cost};
 use listcast_group::{ErrorCode, Event, GroupName, OperationError, SubscribeOptions};
+use rustc_hash::FxHashMap;
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::VecDeque,
     task::{Poll, Waker},
 };
 
@@ -30,7 +31,7 @@ pub(crate) struct Inbox {
     subscriber_id: u64,
     /// Bounded by `window_bytes` plus one batch of the node.
     events: VecDeque<InboxItem>,
-    pub groups: HashMap<GroupName, GroupProgress>,
+    pub groups: FxHashMap<GroupName, GroupProgress>,
     window_bytes: u64,
     consumed_bytes: u64,
     waker: Option<Waker>,

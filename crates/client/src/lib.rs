@@ -49,5 +49,5 @@ pub use listcast_group::{
 };
 pub use listcast_wire::PeerId;
 pub use options::{ClientOptions, Credentials};
-pub use state::ConnectionState;
+pub use state::{ConnectionState, State};
 pub use subscription::Subscription;

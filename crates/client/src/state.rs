@@ -41,7 +41,9 @@ enum Admission {
     Admitted,
 }
 
-pub(crate) struct State {
+/// Public only for the simulator.
+#[doc(hidden)]
+pub struct State {
     pub driver_waker: Waker,
     pub connection_state: watch::Sender<ConnectionState>,
     pub cluster_id: Option<String>,
@@ -141,7 +143,7 @@ impl State {
         }
     }
 
-    pub fn get_inbox(&mut self, id: u64) -> Option<&mut Inbox> {
+    pub(crate) fn get_inbox(&mut self, id: u64) -> Option<&mut Inbox> {
         self.inbox.as_mut().filter(|inbox| inbox.id == id)
     }
 

@@ -122,11 +122,20 @@ impl Outcome {
 pub enum Event {
     Message { sequence: u64, sender: Name, message: u64, digest: u32 },
     Gap { first_sequence: u64, last_sequence: u64, reason: Name },
-    Joined { first_sequence: u64 },
-    Left { last_sequence: u64 },
+    Joined { first_sequence: u64, event_id: u64 },
+    Left { last_sequence: u64, event_id: u64 },
 }
 
 impl Event {
+    /// Returns a pair that sorts the events of a group in their order. Its second part is the ID of a membership event.
+    pub fn get_position(&self) -> (u64, Option<u64>) {
+        match *self {
+            Self::Message { sequence, .. } | Self::Gap { last_sequence: sequence, .. } => (sequence, None),
+            Self::Joined { first_sequence, event_id } => (first_sequence.saturating_sub(1), Some(event_id)),
+            Self::Left { last_sequence, event_id } => (last_sequence, Some(event_id)),
+        }
+    }
+
     /// Returns the first and last sequence that a message or a gap notice covers.
     pub fn get_range(&self) -> Option<(u64, u64)> {
         match *self {

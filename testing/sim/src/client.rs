@@ -110,7 +110,7 @@ impl Client {
         open_call.is_in_flight = true;
         call.attempts.push(Attempt { start, deadline: now + open_call.request.timeout, end: None });
         tracing::debug!(index, group = call.group, action = ?call.action, session = ?open_call.request.session, "call");
-        process.peer.submit_request(process.read_clock(now), index as u64, open_call.request.clone());
+        process.submit_request(now, index as u64, open_call.request.clone());
     }
 
     /// Resubmits the unknown calls of the session in order, and returns whether there were any.

@@ -148,7 +148,7 @@ impl Cluster {
         process.wake_time = None;
         trace::set_context(self.now, Some(peer));
         for (from, mut bytes) in std::mem::take(&mut process.socket_buffer) {
-            process.peer.handle_datagram(process.read_clock(self.now), from, &mut bytes, &mut process.events);
+            process.peer.handle_datagram(process.read_clock(self.now), from, &mut bytes, &mut process.dispatcher);
         }
         self.request_flush(peer);
     }
@@ -196,7 +196,7 @@ impl Cluster {
         let machine = &mut self.machines[peer];
         let Some(process) = machine.process.as_deref_mut().filter(|_| machine.address == to) else { return };
         if !process.is_paused {
-            process.peer.handle_datagram(process.read_clock(self.now), from, &mut bytes, &mut process.events);
+            process.peer.handle_datagram(process.read_clock(self.now), from, &mut bytes, &mut process.dispatcher);
             self.request_flush(peer);
         } else if process.socket_buffer.len() < SOCKET_BUFFER_DATAGRAMS {
             process.socket_buffer.push((from, bytes));

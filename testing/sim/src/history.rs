@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use listcast_group::{ErrorCode, GapReason, Response, Sequence};
+use listcast_group::{ErrorCode, EventId, GapReason, Response, Sequence};
 use listcast_wire::Time;
 
 /// A peer's position in the order of creation.
@@ -131,8 +131,10 @@ pub fn format_time(time: Time) -> String {
 pub enum Observation {
     /// The node's process ended, which may lose the acks that were not confirmed.
     ProcessEnded,
-    /// A new subscription replaced the previous one.
+    /// A new subscription replaced the previous one. It lasts across reconnects and restarts of the node.
     Subscribed { cursors: Vec<(GroupNumber, Sequence)> },
+    /// The application closed its client, which confirmed that these acks are saved.
+    Closed { acks: Vec<(GroupNumber, Sequence)> },
     /// The application acknowledged without asking for a confirmation.
     Acked { group: GroupNumber, sequence: Sequence },
     /// A message arrived. `message` is `None` if no application sent these bytes as this sender.
@@ -140,9 +142,9 @@ pub enum Observation {
     /// A gap notice arrived.
     Gap { group: GroupNumber, first_sequence: Sequence, last_sequence: Sequence, reason: GapReason },
     /// The start of a membership was announced.
-    Joined { group: GroupNumber, first_sequence: Sequence },
+    Joined { group: GroupNumber, first_sequence: Sequence, event_id: EventId },
     /// The end of a membership was announced.
-    Left { group: GroupNumber, last_sequence: Sequence },
+    Left { group: GroupNumber, last_sequence: Sequence, event_id: EventId },
 }
 
 /// An [`Observation`] with its peer and stamp.

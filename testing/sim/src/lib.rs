@@ -20,6 +20,7 @@ mod network;
 mod queue;
 mod run;
 mod simulation;
+mod socket;
 mod subscriber;
 pub mod trace;
 mod workload;
@@ -41,3 +42,4 @@ fn draw_duration(random: &mut Random, min: std::time::Duration, max: std::time::
     let lower_bound = min << random.random_range(0..=(max / min).ilog2());
     std::time::Duration::from_micros(random.random_range(lower_bound..=max.min(lower_bound * 2)))
 }
+pub use subscriber::Interruption;

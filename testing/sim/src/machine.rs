@@ -1,13 +1,21 @@
 //! One peer's identity and disks, and the process that currently runs on them.
 
 use std::net::SocketAddr;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
+use listcast_client::Role;
+use listcast_connection::{ConnectionId, Dispatcher, Protocol};
+use listcast_frames::Reply;
+use listcast_group::{OperationError, Request, Response};
 use listcast_peer::Peer;
 use listcast_wire::{PeerId, Time};
 
 use crate::DiskCondition;
 use crate::disk::Volume;
+use crate::socket::Socket;
+
+type Completion = (u64, Result<Response, OperationError>);
 
 /// The position of the shard storage in [`Machine::volumes`].
 pub const SHARD_VOLUME: usize = 0;
@@ -41,8 +49,9 @@ pub struct Machine {
 
 pub struct Process {
     pub peer: Peer,
-    /// The events that the application has yet to read.
-    pub events: Vec<listcast_group::Event>,
+    pub dispatcher: Dispatcher<Socket>,
+    /// The tokens and results of the calls that have ended.
+    completions: (Sender<Completion>, Receiver<Completion>),
     /// The difference between the process's monotonic clock and the simulated time.
     pub clock_offset: Duration,
     /// The time of the one wake-up event that is valid.
@@ -59,7 +68,8 @@ impl Process {
     pub fn new(peer: Peer, clock_offset: Duration) -> Self {
         Self {
             peer,
-            events: Vec::new(),
+            dispatcher: Dispatcher::default(),
+            completions: channel(),
             clock_offset,
             wake_time: None,
             spin_count: 0,
@@ -69,6 +79,38 @@ impl Process {
         }
     }
 
+    /// Returns a new connection of the application.
+    pub fn open_connection(&mut self, now: Time) -> ConnectionId {
+        let id = self.dispatcher.allocate_id();
+        self.dispatcher.add_connection(
+            self.read_clock(now),
+            id,
+            Socket::default(),
+            Protocol::Binary,
+            Role::Application,
+            &[],
+        );
+        id
+    }
+
+    pub fn submit_request(&mut self, now: Time, token: u64, request: Request) {
+        let (now, sender) = (self.read_clock(now), self.completions.0.clone());
+        let get_response = |reply| if let Reply::Response(response) = reply { response } else { panic!("{reply:?}") };
+        let callback = move |result: Result<Reply, _>| drop(sender.send((token, result.map(get_response))));
+        self.dispatcher.submit_locally(&mut self.peer, now, request, Box::new(callback));
+    }
+
+    pub fn poll_completion(&mut self) -> Option<Completion> {
+        self.completions.1.try_recv().ok()
+    }
+
+    /// Runs one iteration of the node's event loop, but for its UDP socket.
+    pub fn flush(&mut self, now: Time) {
+        let now = self.read_clock(now);
+        self.dispatcher.flush(&mut self.peer, now);
+        self.dispatcher.write_streams(now);
+    }
+
     /// Converts the simulated time to this process's clock.
     pub fn read_clock(&self, now: Time) -> Time {
         now + self.clock_offset
@@ -76,6 +118,7 @@ impl Process {
 
     /// Returns the peer's next deadline in simulated time.
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.peer.poll_timeout().map(|deadline| Time(deadline.0.saturating_sub(self.clock_offset.as_micros() as u64)))
+        let deadline = self.peer.poll_timeout().into_iter().chain(self.dispatcher.poll_timeout()).min();
+        deadline.map(|deadline| Time(deadline.0.saturating_sub(self.clock_offset.as_micros() as u64)))
     }
 }

@@ -14,7 +14,7 @@ use crate::client::{Client, MessageTable, format_group_name};
 use crate::cluster::Cluster;
 use crate::history::{Action, CallResult, GroupNumber, History, Observation, PeerNumber};
 use crate::queue::EventQueue;
-use crate::subscriber::Subscriber;
+use crate::subscriber::{Interruption, Subscriber};
 use crate::workload::Workload;
 use crate::{Fault, RunConfiguration, trace};
 
@@ -141,8 +141,8 @@ impl Simulation {
         let Some(process) = self.cluster.get_active_process(peer) else { return Ok(()) };
         let Application { client, subscriber } = &mut self.applications[peer];
         loop {
-            process.peer.flush(process.read_clock(now), &mut process.events);
-            while let Some((token, result)) = process.peer.poll_completion() {
+            process.flush(now);
+            while let Some((token, result)) = process.poll_completion() {
                 let index = token as usize;
                 client.handle_completion(now, &mut self.history, index, result);
                 let call = &self.history.calls[index];
@@ -183,7 +183,7 @@ impl Simulation {
             application.client.handle_pause_end(now, &mut self.history);
         }
         application.client.handle_disconnection(now, &mut self.history);
-        application.subscriber.end_subscription();
+        application.subscriber.handle_process_end(now);
         self.history.record_observation(now, peer, Observation::ProcessEnded);
         self.cluster.stop_process(peer, outcome);
     }
@@ -265,6 +265,12 @@ impl Simulation {
     /// Makes the later subscriptions of `peer` pass no cursors, so that they resume after its acks.
     pub fn discard_cursors(&mut self, peer: PeerNumber) {
         self.applications[peer].subscriber.loses_cursors = true;
+    }
+
+    /// Disturbs the subscription of `peer`.
+    pub fn interrupt_subscriber(&mut self, peer: PeerNumber, interruption: Interruption) {
+        self.applications[peer].subscriber.interruption = Some(interruption);
+        self.cluster.request_flush(peer);
     }
 
     /// Makes the subscriber of `peer` stop or resume reading.

@@ -10,6 +10,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use crate::history::{Action, Call, CallResult, GroupNumber, PeerNumber};
+use crate::subscriber::Interruption;
 use crate::{RunConfiguration, Simulation, draw_duration, trace};
 
 /// After this many calls the steps become rarer, which bounds the cost of a long run.
@@ -197,9 +198,10 @@ impl Simulation {
         subscriber.is_stalled = random.random_bool(0.2);
         subscriber.delays_acks = random.random_bool(0.5);
         subscriber.loses_cursors = random.random_bool(0.4);
-        if random.random_bool(0.4) {
-            subscriber.end_subscription();
-        }
+        subscriber.has_small_window = random.random_bool(0.4);
+        subscriber.ignores_event_ids = random.random_bool(0.2);
+        let interruptions = [Interruption::Disconnect, Interruption::Crash, Interruption::Close];
+        subscriber.interruption = interruptions.get(random.random_range(0..5)).copied();
         if random.random_bool(0.1) {
             application.client.abandon_session();
         }

@@ -136,6 +136,7 @@ impl<'a> Membership<'a> {
             check_denials(model, group, peer, &member, report);
             check_permissions(model, group, &changes, peer, &member, report);
             check_membership_events(model, group, order, peer, &member, report);
+            super::events::check_events(model, group, peer, (&member.setters, &member.clearers), report);
             entitlements.insert(peer, entitlement);
         }
         let membership = Self(entitlements);
@@ -245,8 +246,8 @@ fn check_membership_events(
 ) {
     for (time, event) in group.streams.get(peer).into_iter().flatten().flat_map(|stream| &stream.events) {
         let (causes, sequence) = match event {
-            Event::Joined { first_sequence } => (&member.setters, *first_sequence),
-            Event::Left { last_sequence } => (&member.clearers, *last_sequence),
+            Event::Joined { first_sequence, .. } => (&member.setters, *first_sequence),
+            Event::Left { last_sequence, .. } => (&member.clearers, *last_sequence),
             Event::Message { .. } | Event::Gap { .. } => continue,
         };
         let is_cause = |call: &&Call| {

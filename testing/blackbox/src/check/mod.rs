@@ -1,6 +1,7 @@
 //! Checks merged histories against the promises listed in the crate's documentation.
 
 mod delivery;
+mod events;
 mod liveness;
 mod membership;
 mod model;
@@ -31,6 +32,7 @@ pub enum Promise {
     RealTime,
     SendOrder,
     Membership,
+    MembershipEvents,
     Denial,
     Permission,
     Delivery,

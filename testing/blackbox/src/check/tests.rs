@@ -1,5 +1,7 @@
 //! Each test plants one violation in a correct history, and expects exactly the promise that it breaks.
 
+use std::collections::BTreeSet;
+
 use super::{Promise, check_history};
 use crate::history::{Entry, Event, Microseconds, Name, Operation, Outcome, Record};
 
@@ -11,15 +13,18 @@ const GROUP: Name = Name::const_new("room");
 struct History {
     records: Vec<Record>,
     time: Microseconds,
+    /// The peers whose last event was `joined`. With `None`, calls add no events.
+    announced_members: Option<BTreeSet<Name>>,
 }
 
 impl History {
     /// Returns a history in which message 1 has sequence 1 and is delivered.
     fn new() -> Self {
-        let mut history = Self { records: Vec::new(), time: 0 };
+        let mut history = Self { records: Vec::new(), time: 0, announced_members: Some(BTreeSet::new()) };
         history.add("", Entry::Anchor { version: 1, monotonic_time: 0, retention: RETENTION });
-        history.call("a", Operation::Create { members: vec!["b".into()], open: true }, Outcome::Acknowledged(1));
+        history.add("a", Entry::Subscribe { cursors: Default::default() });
         history.subscribe(None);
+        history.call("a", Operation::Create { members: vec!["b".into()], open: true }, Outcome::Acknowledged(1));
         history.send_and_deliver(1);
         history
     }
@@ -36,8 +41,26 @@ impl History {
     }
 
     fn call(&mut self, peer: &str, operation: Operation, outcome: Outcome) {
-        let id = self.begin_call(peer, None, GROUP, operation);
-        self.add(peer, Entry::Return { id, outcome });
+        let id = self.begin_call(peer, None, GROUP, operation.clone());
+        self.add(peer, Entry::Return { id, outcome: outcome.clone() });
+        let Outcome::Acknowledged(sequence) = outcome else { return };
+        let (peers, is_join) = match operation {
+            Operation::Create { members, .. } => (members, true),
+            Operation::Join { peer } => (vec![peer], true),
+            Operation::Leave { peer } => (vec![peer], false),
+            Operation::Delete => (vec!["a".into(), "b".into()], false),
+            _ => return,
+        };
+        for peer in peers {
+            let Some(members) = &mut self.announced_members else { return };
+            let event = match is_join {
+                true if members.insert(peer.clone()) => Event::Joined { first_sequence: sequence, event_id: id },
+                // A leave that has forgotten the membership answers 0.
+                false if members.remove(&peer) => Event::Left { last_sequence: sequence.max(1), event_id: id },
+                _ => continue,
+            };
+            self.add(&peer, Entry::Event { group: GROUP, event });
+        }
     }
 
     fn send(&mut self, message: u64, outcome: Outcome) {
@@ -258,8 +281,30 @@ fn catches_a_send_by_a_former_member() {
 #[test]
 fn catches_an_unexplained_membership_event() {
     let mut history = History::new();
-    history.add_event(Event::Left { last_sequence: 1 });
+    history.add_event(Event::Left { last_sequence: 1, event_id: 9 });
     history.recover_and_assert(&[Promise::Membership]);
+}
+
+#[test]
+fn catches_missing_repeated_and_late_membership_events() {
+    let (left, joined) =
+        (Event::Left { last_sequence: 1, event_id: 8 }, Event::Joined { first_sequence: 2, event_id: 9 });
+    let message = Event::Message { sequence: 2, sender: "a".into(), message: 2, digest: 7 };
+    let orders = [
+        vec![&left, &joined, &message],
+        vec![&message],
+        vec![&joined, &message],
+        vec![&message, &left, &joined],
+        vec![&left, &left, &joined, &message],
+    ];
+    for (index, events) in orders.into_iter().enumerate() {
+        let mut history = History { announced_members: None, ..History::new() };
+        history.leave(Outcome::Acknowledged(1));
+        history.join(2);
+        history.send(2, Outcome::Acknowledged(2));
+        events.into_iter().for_each(|event| history.add_event(event.clone()));
+        history.recover_and_assert(&[Promise::MembershipEvents][..index.min(1)]);
+    }
 }
 
 #[test]

@@ -99,11 +99,20 @@ impl Subscriber {
     async fn read_events(&mut self, socket: &mut Socket) -> Result<()> {
         let deadline = Instant::now() + Duration::from_millis(self.random.random_range(200..10_000));
         let is_acknowledging = self.random.random_bool(0.85);
+        let is_acknowledging_events = self.random.random_bool(0.7);
         let mut ticks = interval(ACK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                frame = read_frame(socket) => self.handle_frame(&frame.context("the connection ended")?)?,
+                frame = read_frame(socket) => {
+                    let frame = frame.context("the connection ended")?;
+                    if frame["type"] != "left_confirmed" && frame["type"] != "long_absence" {
+                        self.handle_frame(&frame)?;
+                        if let Some(event_id) = frame.get("event_id").filter(|_| is_acknowledging_events) {
+                            write_frame(socket, &json!({"op": "ack", "group": frame["group"], "event_id": event_id})).await?;
+                        }
+                    }
+                }
                 _ = ticks.tick() => {
                     let has_workload_ended = self.client.has_workload_ended();
                     if is_acknowledging || has_workload_ended {
@@ -139,7 +148,11 @@ impl Subscriber {
             *cursor = last_sequence.max(*cursor);
             self.pending_acks.insert(group.clone(), last_sequence);
         }
+        let is_membership_event = event.get_range().is_none();
         self.client.record(Entry::Event { group, event });
+        if is_membership_event {
+            self.client.history.flush();
+        }
         Ok(())
     }
 
@@ -159,8 +172,8 @@ impl Subscriber {
                 let reason = frame["reason"].as_str()?.into();
                 Event::Gap { first_sequence: first_sequence?, last_sequence: last_sequence?, reason }
             }
-            "joined" => Event::Joined { first_sequence: first_sequence? },
-            "left" => Event::Left { last_sequence: last_sequence? },
+            "joined" => Event::Joined { first_sequence: first_sequence?, event_id: frame["event_id"].as_u64()? },
+            "left" => Event::Left { last_sequence: last_sequence?, event_id: frame["event_id"].as_u64()? },
             _ => return None,
         })
     }

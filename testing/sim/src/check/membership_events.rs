@@ -1,8 +1,9 @@
 //! The promises about `Joined` and `Left` events: each has a cause, and each change of membership is announced.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use listcast_group::Sequence;
+use listcast_group::{EventId, Sequence};
 
 use super::membership::{get_added_peers, get_first_sequence, get_last_sequence, is_before, is_removal};
 use super::{Promise, Violation};
@@ -15,10 +16,10 @@ pub(super) fn check_event_causes(history: &History) -> Result<(), Violation> {
             history.iter_group_calls(group).filter(|call| !call.is_refused() && call.get_start() < record.stamp)
         };
         let has_cause = match record.observation {
-            Observation::Joined { group, first_sequence } => iter_earlier_calls(group)
+            Observation::Joined { group, first_sequence, .. } => iter_earlier_calls(group)
                 .filter(|call| get_added_peers(call).contains(&record.peer))
                 .any(|call| get_first_sequence(call).is_none_or(|sequence| sequence == first_sequence)),
-            Observation::Left { group, last_sequence } => iter_earlier_calls(group)
+            Observation::Left { group, last_sequence, .. } => iter_earlier_calls(group)
                 .filter(|call| is_removal(call, record.peer))
                 .any(|call| get_last_sequence(call).is_none_or(|sequence| sequence == last_sequence)),
             _ => true,
@@ -42,9 +43,12 @@ pub(super) fn check_event_arrival(history: &History, group: GroupNumber, peer: P
         let last_sequence = (removals.filter_map(|call| get_last_sequence(call)))
             .map(|sequence| if sequence == 0 { Sequence::MAX } else { sequence })
             .min();
-        let joined = Observation::Joined { group, first_sequence };
-        let Some(index) = records.iter().position(|record| record.observation == joined) else {
-            return Promise::MembershipEvents.fail(format!("peer {peer} lacks {joined:?}, after {join}"));
+        let is_joined = |record: &&SubscriberRecord| {
+            matches!(record.observation, Observation::Joined { group: other, first_sequence: first, .. }
+                if (other, first) == (group, first_sequence))
+        };
+        let Some(index) = records.iter().position(is_joined) else {
+            return Promise::MembershipEvents.fail(format!("peer {peer} lacks the Joined of {join}"));
         };
         if let Some(last_sequence) = last_sequence
             && !records[index..].iter().any(|record| is_left(record, group, first_sequence - 1..=last_sequence))
@@ -55,27 +59,79 @@ pub(super) fn check_event_arrival(history: &History, group: GroupNumber, peer: P
     Ok(())
 }
 
-/// Fails if the last event of `peer`, which is complete, is a `Joined` although a removal follows all of its joins.
-pub(super) fn check_last_event(history: &History, group: GroupNumber, peer: PeerNumber) -> Result<(), Violation> {
-    let iter_joins =
-        || history.iter_group_calls(group).filter(|call| !call.is_refused() && get_added_peers(call).contains(&peer));
-    let is_removed = history.iter_group_calls(group).any(|call| {
-        is_removal(call, peer) && call.get_response().is_some() && iter_joins().all(|join| is_before(join, call))
-    });
-    let last_event = history.records.iter().rfind(|record| {
-        record.peer == peer
-            && matches!(record.observation, Observation::Joined { group: other, .. }
-                | Observation::Left { group: other, .. } if other == group)
-    });
-    match last_event {
-        Some(record @ SubscriberRecord { observation: Observation::Joined { .. }, .. }) if is_removed => {
-            Promise::MembershipEvents.fail(format!("the last event of a former member is {record:?}"))
+/// Fails if `peer`, which is complete, has fewer events than the changes of its membership that certainly happened:
+/// the longest series of acknowledged calls that alternately add and remove it.
+pub(super) fn check_event_count(history: &History, group: GroupNumber, peer: PeerNumber) -> Result<(), Violation> {
+    let mut calls: Vec<&Call> = history.iter_group_calls(group).filter(|call| call.get_response().is_some()).collect();
+    calls.sort_by_key(|call| call.get_end());
+    let mut changes: Vec<&Call> = Vec::new();
+    for call in calls {
+        let is_change = if changes.len().is_multiple_of(2) {
+            get_added_peers(call).contains(&peer)
+        } else {
+            is_removal(call, peer)
+        };
+        if is_change && changes.last().is_none_or(|previous| is_before(previous, call)) {
+            changes.push(call);
         }
-        _ => Ok(()),
+    }
+    let positions = history.records.iter().filter(|record| record.peer == peer).filter_map(get_position);
+    let events: BTreeSet<_> = positions.filter(|&(other, (_, event_id))| other == group && event_id > 0).collect();
+    match changes.last().filter(|_| events.len() < changes.len()) {
+        Some(call) => Promise::MembershipEvents.fail(format!(
+            "peer {peer} has {} events for {} changes, up to {call}",
+            events.len(),
+            changes.len()
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Fails on an event that its subscription has had before, that first arrives after something later, or that does not
+/// change the membership which the earlier events describe.
+pub(super) fn check_event_order(history: &History) -> Result<(), Violation> {
+    #[derive(Default)]
+    struct Stream {
+        highest_position: (Sequence, EventId),
+        /// The subscription that last received each event.
+        subscription_numbers: BTreeMap<(Sequence, EventId), usize>,
+    }
+    let (mut streams, mut subscription_counts) = (BTreeMap::<_, Stream>::new(), BTreeMap::<_, usize>::new());
+    for record in &history.records {
+        let number = subscription_counts.entry(record.peer).or_default();
+        *number += usize::from(matches!(record.observation, Observation::Subscribed { .. }));
+        let Some((group, position @ (_, event_id))) = get_position(record) else { continue };
+        let stream = streams.entry((record.peer, group)).or_default();
+        let is_member = stream.subscription_numbers.len() % 2 == 1;
+        let problem = match (event_id > 0).then(|| stream.subscription_numbers.insert(position, *number)) {
+            Some(Some(previous_number)) if previous_number == *number => "a subscription repeated",
+            Some(None) if position < stream.highest_position => "something later preceded",
+            Some(None) if is_member == matches!(record.observation, Observation::Joined { .. }) => {
+                "an event is missing before"
+            }
+            _ => "",
+        };
+        if !problem.is_empty() {
+            return Promise::MembershipEvents.fail(format!("{problem} {record:?}"));
+        }
+        stream.highest_position = stream.highest_position.max(position);
+    }
+    Ok(())
+}
+
+/// Returns the group of what `record` has received, and a pair that sorts it in that group's order.
+fn get_position(record: &SubscriberRecord) -> Option<(GroupNumber, (Sequence, EventId))> {
+    match record.observation {
+        Observation::Message { group, sequence, .. } | Observation::Gap { group, last_sequence: sequence, .. } => {
+            Some((group, (sequence, 0)))
+        }
+        Observation::Joined { group, first_sequence, event_id } => Some((group, (first_sequence - 1, event_id))),
+        Observation::Left { group, last_sequence, event_id } => Some((group, (last_sequence, event_id))),
+        _ => None,
     }
 }
 
 fn is_left(record: &SubscriberRecord, group: GroupNumber, sequences: RangeInclusive<Sequence>) -> bool {
-    matches!(record.observation, Observation::Left { group: other, last_sequence }
+    matches!(record.observation, Observation::Left { group: other, last_sequence, .. }
         if other == group && sequences.contains(&last_sequence))
 }

@@ -39,7 +39,8 @@ pub enum Promise {
     SavedIsDelivered,
     /// A peer receives nothing from before its join or after its leave.
     MembershipBoundaries,
-    /// Each `Joined` and `Left` event has a call that causes it, and each change of membership is announced.
+    /// Each `Joined` and `Left` event has a call that causes it. Each change of membership is announced in the group's
+    /// order, and once per subscription.
     MembershipEvents,
     /// One order of each group's calls explains all results and deliveries: denials and reads are not stale, and an
     /// unknown send reaches every member or none.
@@ -91,8 +92,9 @@ pub fn check_history(history: &History, complete_peers: &[PeerNumber]) -> Result
         linearizability::check_group(history, group, log, &coverage)?;
         for &peer in complete_peers {
             membership_events::check_event_arrival(history, group, peer)?;
-            membership_events::check_last_event(history, group, peer)?;
+            membership_events::check_event_count(history, group, peer)?;
         }
     }
+    membership_events::check_event_order(history)?;
     membership_events::check_event_causes(history)
 }

@@ -20,6 +20,8 @@ struct Stream {
     declared_sequence: Sequence,
     /// The highest ack that the current process has been given.
     local_ack: Sequence,
+    /// The highest ack that was confirmed before the current subscription.
+    saved_ack: Sequence,
     /// The current subscription must deliver only above this sequence, by its cursor or by its own deliveries.
     position: Sequence,
     /// The current subscription must deliver only above this sequence, because it was acknowledged.
@@ -50,7 +52,8 @@ impl Stream {
     fn start_subscription(&mut self, cursor: Option<Sequence>, confirmed_ack: Sequence) {
         self.declared_sequence = self.declared_sequence.max(cursor.unwrap_or(0));
         self.position = cursor.unwrap_or(0);
-        self.ack_floor = if cursor.is_some() { 0 } else { confirmed_ack.max(self.local_ack) };
+        self.saved_ack = self.saved_ack.max(confirmed_ack);
+        self.ack_floor = if cursor.is_some() { 0 } else { self.saved_ack.max(self.local_ack) };
         self.retained.split_off(&(self.declared_sequence + 1));
     }
 
@@ -98,7 +101,16 @@ pub(super) fn check_subscriptions(history: &History, complete_peers: &[PeerNumbe
         let peer = record.peer;
         match &record.observation {
             Observation::ProcessEnded => {
-                groups.iter().for_each(|group| streams.entry((*group, peer)).or_default().local_ack = 0);
+                for &group in &groups {
+                    let stream = streams.entry((group, peer)).or_default();
+                    (stream.local_ack, stream.ack_floor) = (0, stream.ack_floor.min(stream.saved_ack));
+                }
+            }
+            Observation::Closed { acks } => {
+                for &(group, sequence) in acks {
+                    let stream = streams.entry((group, peer)).or_default();
+                    stream.saved_ack = stream.saved_ack.max(sequence);
+                }
             }
             Observation::Subscribed { cursors } => {
                 for &group in &groups {

@@ -73,13 +73,19 @@ impl Builder {
 
     fn announce_join(&mut self, peers: &[PeerNumber], first_sequence: Sequence) -> &mut Self {
         for &peer in peers {
-            self.record_observation(peer, Observation::Joined { group: 0, first_sequence });
+            self.record_observation(
+                peer,
+                Observation::Joined { group: 0, first_sequence, event_id: self.history.last_stamp.order },
+            );
         }
         self
     }
 
     fn announce_leave(&mut self, peer: PeerNumber, last_sequence: Sequence) -> &mut Self {
-        self.record_observation(peer, Observation::Left { group: 0, last_sequence })
+        self.record_observation(
+            peer,
+            Observation::Left { group: 0, last_sequence, event_id: self.history.last_stamp.order },
+        )
     }
 
     fn restart_subscriber(&mut self, peer: PeerNumber, cursor: Option<Sequence>) -> &mut Self {
@@ -217,12 +223,42 @@ fn missing_membership_event_is_rejected() {
     let mut builder = Builder::new();
     builder.acknowledge_call(2, Action::Join { peer: 2 }, Response::Joined { first_sequence: 1 });
     builder.assert_broken(Promise::MembershipEvents);
-    builder.save_message(7, 1).deliver_message(&[0, 1, 2], 7, 1).assert_broken(Promise::MembershipEvents);
-    builder.announce_join(&[2], 1).assert_valid();
+    builder.save_message(7, 1).deliver_message(&[0, 1], 7, 1);
+    builder.clone().deliver_message(&[2], 7, 1).assert_broken(Promise::MembershipEvents);
+    builder.clone().deliver_message(&[2], 7, 1).announce_join(&[2], 1).assert_broken(Promise::MembershipEvents);
+    builder.announce_join(&[2], 1).deliver_message(&[2], 7, 1).assert_valid();
     builder.acknowledge_call(0, Action::Delete, Response::Deleted { last_sequence: 1 });
     builder.announce_leave(0, 1).announce_leave(1, 1).assert_broken(Promise::MembershipEvents);
     builder.announce_leave(2, 1).assert_valid();
     builder.announce_join(&[2], 1).assert_broken(Promise::MembershipEvents);
+}
+
+#[test]
+fn lost_empty_membership_is_rejected() {
+    let mut builder = Builder::new();
+    for _ in 0..2 {
+        builder.acknowledge_call(2, Action::Join { peer: 2 }, Response::Joined { first_sequence: 1 });
+        builder.acknowledge_call(2, Action::Leave { peer: 2 }, Response::Left { last_sequence: 0 });
+    }
+    builder.announce_join(&[2], 1).announce_leave(2, 0).assert_broken(Promise::MembershipEvents);
+    builder.announce_join(&[2], 1).announce_leave(2, 0).assert_valid();
+}
+
+#[test]
+fn membership_event_may_repeat_only_in_another_subscription() {
+    let mut builder = Builder::new();
+    let joined = builder.history.records[1].observation.clone();
+    builder.clone().record_observation(1, joined.clone()).assert_broken(Promise::MembershipEvents);
+    builder.restart_subscriber(1, None).record_observation(1, joined).assert_valid();
+}
+
+#[test]
+fn message_that_a_closed_client_had_acknowledged_is_rejected() {
+    let mut builder = Builder::new();
+    builder.save_message(7, 1).deliver_message(&[0, 1], 7, 1);
+    builder.clone().restart_subscriber(1, None).deliver_message(&[1], 7, 1).assert_valid();
+    builder.record_observation(1, Observation::Closed { acks: vec![(0, 1)] });
+    builder.restart_subscriber(1, None).deliver_message(&[1], 7, 1).assert_broken(Promise::AcksHold);
 }
 
 #[test]

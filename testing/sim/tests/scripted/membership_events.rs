@@ -1,7 +1,7 @@
-//! Losses of the status of a join, in a group that never gets a message.
+//! Ways to lose a `Joined` or a `Left`. The checkers demand each.
 
-use listcast_sim::Fault;
 use listcast_sim::history::Action;
+use listcast_sim::{Fault, Interruption};
 
 use crate::support::*;
 
@@ -31,4 +31,40 @@ fn joined_event_survives_a_crash_of_the_primary() -> TestResult {
 #[test]
 fn joined_event_survives_an_undelivered_status() -> TestResult {
     join_unreachable_member(false)
+}
+
+#[test]
+fn unread_events_survive_a_restart_a_disconnect_and_a_takeover() -> TestResult {
+    for interruption in [None, Some(Interruption::Disconnect), Some(Interruption::Crash), Some(Interruption::Close)] {
+        let mut simulation = start_cluster(1, 2, |_| {})?;
+        simulation.advance_time(SECOND)?;
+        simulation.set_subscriber_stalled(RECEIVER, true);
+        for action in [Action::Leave { peer: RECEIVER }, Action::Join { peer: RECEIVER }, Action::Delete] {
+            acknowledge_call(&mut simulation, SENDER, action)?;
+        }
+        simulation.advance_time(SECOND * 5)?;
+        match interruption {
+            Some(interruption) => simulation.interrupt_subscriber(RECEIVER, interruption),
+            None => simulation.apply_fault(Fault::Kill(RECEIVER))?,
+        }
+        simulation.advance_time(SECOND)?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn empty_membership_survives_a_new_subscription_and_a_crash_after_the_previous_left() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    simulation.discard_cursors(RECEIVER);
+    save_message(&mut simulation)?;
+    acknowledge_call(&mut simulation, SENDER, Action::Leave { peer: RECEIVER })?;
+    simulation.advance_time(MILLISECOND * 5)?;
+    simulation.set_subscriber_stalled(RECEIVER, true);
+    acknowledge_call(&mut simulation, SENDER, Action::Join { peer: RECEIVER })?;
+    acknowledge_call(&mut simulation, SENDER, Action::Leave { peer: RECEIVER })?;
+    simulation.interrupt_subscriber(RECEIVER, Interruption::Crash);
+    simulation.advance_time(SECOND * 2)?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    simulation.check_convergence()
 }
