@@ -11,7 +11,7 @@ use std::{fs, path::PathBuf, time::Duration};
 /// Long enough for a node that was started a moment ago.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Node")]
 pub struct ConnectionArguments {
     /// The data directory of a node on this machine, which holds its API address and tokens
@@ -32,6 +32,10 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
+    pub fn without_timeout(&self) -> Self {
+        Self { timeout: Duration::MAX, ..self.clone() }
+    }
+
     /// Connects as the node's peer.
     pub async fn connect(&self) -> anyhow::Result<Client> {
         self.connect_as(Role::Application).await

@@ -71,6 +71,7 @@ impl EventLoop<'_> {
                 peer.set_seeds(seeds);
             }
             Command::CreateSession(reply) => drop(reply.send(peer.create_session(now))),
+            Command::Evacuate(reply) => drop(reply.send(Ok(peer.evacuate_roles(now)))),
             Command::GetStatus(reply) => drop(reply.send(Ok(self.get_status()))),
             Command::GetDirectory(reply) => {
                 let create_error = || OperationError::refused(ErrorCode::Unavailable, "this peer is not admitted yet");

@@ -37,6 +37,7 @@ mod address;
 mod commands;
 mod counters;
 mod data_directory;
+mod drain;
 mod error;
 mod event_loop;
 mod handle;
@@ -64,7 +65,9 @@ pub use listcast_group::{
     ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError,
     OperationFuture, Outcome, Request, Response, Sequence, SessionId, SubscribeOptions,
 };
-pub use listcast_peer::{ClusterStatus, FatalError, MulticastSource, PeerRoles, PeerStatus, Trace, TraceHop};
+pub use listcast_peer::{
+    ClusterStatus, DrainProgress, FatalError, MulticastSource, PeerRoles, PeerStatus, Trace, TraceHop,
+};
 pub use listcast_wire::PeerId;
 pub use moderation::MIN_MODERATED_PEER_COUNT;
 pub use options::{DEFAULT_SITE, InitOptions, NodeOptions};

@@ -24,5 +24,6 @@ pub use listcast_member::Notice;
 pub use listcast_shard::{MulticastSource, ShardActivity};
 pub use listcast_transport::{ClusterSecret, Transmit};
 pub use options::PeerOptions;
+pub use peer::evacuation::DrainProgress;
 pub use peer::{Peer, create_cluster};
 pub use status::{PeerRoles, PeerStatus};

@@ -30,6 +30,8 @@ pub struct PeerStatus {
     pub directory_version: DirectoryVersion,
     /// What the peer does besides forwarding and membership.
     pub roles: PeerRoles,
+    /// What a drain of this peer waits for.
+    pub drain: Option<crate::DrainProgress>,
     /// The statistics of every role, named `<role>_<statistic>`.
     pub counters: BTreeMap<String, u64>,
 }

@@ -50,6 +50,7 @@ pub(crate) struct Volume {
     pub image: DiskImage,
     backup: DiskImage,
     handle: Option<MemoryDisk>,
+    quota_bytes: Option<u64>,
     is_syncing: bool,
     is_checkpointing: bool,
     is_reading: bool,
@@ -58,6 +59,7 @@ pub(crate) struct Volume {
 impl Volume {
     pub fn open_storage(&mut self, condition: DiskCondition, size_shift: u32) -> Box<MemoryStorage> {
         let storage = MemoryStorage::open(std::mem::take(&mut self.image));
+        storage.get_disk().set_quota(self.quota_bytes);
         storage.get_disk().set_size_shift(size_shift);
         (self.handle, self.is_syncing, self.is_checkpointing) = (Some(storage.get_disk()), false, false);
         self.is_reading = false;
@@ -72,6 +74,11 @@ impl Volume {
             kept_unsynced_count: random.random_range(0..=handle.get_unsynced_count()),
             is_checkpoint_applied: random.random(),
         }));
+    }
+
+    pub fn set_quota(&mut self, quota_bytes: u64) {
+        self.quota_bytes = Some(quota_bytes);
+        self.handle.iter().for_each(|handle| handle.set_quota(self.quota_bytes));
     }
 
     pub fn set_condition(&self, condition: DiskCondition) {

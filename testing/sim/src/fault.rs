@@ -6,7 +6,7 @@ use listcast_storage::{CrashOutcome, FileFault};
 
 use crate::check::Violation;
 use crate::history::PeerNumber;
-use crate::machine::ClusterFile;
+use crate::machine::{ClusterFile, SHARD_VOLUME};
 use crate::network::create_address;
 use crate::queue::EventQueue;
 use crate::{DiskCondition, DiskDamage, LinkQuality, Partition, Simulation, trace};
@@ -38,6 +38,8 @@ pub enum Fault {
     Scrub(PeerNumber),
     /// Changes the speed or free space of the disk.
     SetDiskCondition(PeerNumber, DiskCondition),
+    /// Limits the bytes in the shard storage, also for later processes.
+    SetQuota(PeerNumber, u64),
     /// Adds a partition to the existing ones.
     AddPartition(Partition),
     /// Removes the partitions that equal this one.
@@ -85,6 +87,7 @@ impl Simulation {
                 self.cluster.request_flush(peer);
             }
             Fault::SetDiskCondition(peer, condition) => self.set_disk_condition(peer, condition),
+            Fault::SetQuota(peer, bytes) => self.cluster.machines[peer].volumes[SHARD_VOLUME].set_quota(bytes),
             Fault::AddPartition(partition) => self.cluster.network.partitions.push(partition),
             Fault::RemovePartition(partition) => self.cluster.network.partitions.retain(|other| *other != partition),
             Fault::SetLinkQuality(quality) => self.cluster.network.quality = quality,

@@ -14,7 +14,6 @@ use listcast_group::{ErrorCode, OperationError};
 use listcast_node::{Directory, PeerRecord, PeerState};
 use listcast_wire::{PeerId, PeerIndex};
 use serde::Deserialize;
-use std::sync::atomic::Ordering;
 use utoipa::IntoParams;
 
 const DEFAULT_PAGE_PEERS: usize = 1000;
@@ -102,12 +101,12 @@ pub(super) async fn revoke_peer(
     Ok(Json(EmptyBody {}))
 }
 
-/// Hands over this node's roles and stops it, like SIGTERM. The answer comes when it has stopped.
+/// Moves this node's data and roles to other hosts, and stops it. The answer comes when it has stopped.
 #[utoipa::path(post, path = "/v1/drain",
     responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn drain_node(state: SharedState) -> Result<Json<EmptyBody>, ApiError> {
-    state.is_draining.store(true, Ordering::Relaxed);
-    let result = state.node.shutdown().await;
-    result.map_err(|error| OperationError::unknown(ErrorCode::Unavailable, error.to_string()))?;
+    // The drain goes on if the client disconnects.
+    let result = tokio::spawn(async move { state.node.drain().await }).await;
+    result.map_err(|error| OperationError::unknown(ErrorCode::Unavailable, error.to_string()))??;
     Ok(Json(EmptyBody {}))
 }

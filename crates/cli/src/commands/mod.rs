@@ -3,6 +3,7 @@
 pub mod cluster;
 pub mod dashboard;
 pub mod demo;
+mod drain;
 pub mod group;
 pub mod init;
 pub mod listen;

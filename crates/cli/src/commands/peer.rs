@@ -10,7 +10,7 @@ use serde_json::Value;
 pub enum PeerCommand {
     /// List the peers in the node's directory
     List(ConnectionArguments),
-    /// Hand over the node's roles and stop it, like SIGTERM
+    /// Move the node's data and roles to other hosts, then stop it
     Drain(ConnectionArguments),
     /// Declare that another peer is gone for good: it leaves its groups, and its backlogs are freed
     Decommission {
@@ -31,7 +31,7 @@ pub enum PeerCommand {
 pub async fn run_peer(command: PeerCommand, output: Output) -> anyhow::Result<()> {
     let (connection, path, text) = match command {
         PeerCommand::List(connection) => return list_peers(&connection, output).await,
-        PeerCommand::Drain(connection) => (connection, "/v1/drain".to_owned(), "the node has stopped".to_owned()),
+        PeerCommand::Drain(connection) => return super::drain::run_drain(&connection, output).await,
         PeerCommand::Decommission { peer, connection } => {
             (connection, format!("/v1/peers/{peer}/decommission"), format!("decommissioned {peer}"))
         }

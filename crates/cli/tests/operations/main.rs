@@ -2,6 +2,7 @@
 
 mod configuration;
 mod damage;
+mod drain;
 mod extra_replica;
 mod fixture;
 mod load;

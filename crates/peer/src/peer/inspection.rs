@@ -65,6 +65,7 @@ impl Peer {
             host: request.host.clone(),
             live_peer_count: directory.map_or(0, Directory::live_peer_count),
             directory_version: directory.map_or(0, Directory::version),
+            drain: self.is_evacuating.then(|| self.get_drain_progress()).flatten(),
             roles: self.get_roles(),
             counters: self.collect_counters(),
         }
@@ -77,7 +78,7 @@ impl Peer {
             is_controller: self.controller.is_controller(),
             is_controller_leader: self.controller.is_leader(),
             reports_cluster_status: self.controller.reports_status(),
-            is_draining: self.drain_phase != DrainPhase::Serving,
+            is_draining: self.is_evacuating || self.drain_phase != DrainPhase::Serving,
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod application;
 mod drain;
+pub(crate) mod evacuation;
 mod inspection;
 mod receive;
 mod reports;
@@ -60,6 +61,7 @@ pub struct Peer {
     shards_idle_until: Time,
     /// Set if the last flush stopped at its round limit.
     resume_time: Option<Time>,
+    is_evacuating: bool,
     drain_phase: DrainPhase,
     /// Requests and acks that never reached the member.
     rejections: VecDeque<(u64, OperationError)>,
@@ -124,6 +126,7 @@ impl Peer {
             controller_timeout: None,
             shards_idle_until: Time::default(),
             resume_time: None,
+            is_evacuating: false,
             drain_phase: DrainPhase::Serving,
             rejections: VecDeque::new(),
             traces: Traces::default(),

@@ -6,6 +6,8 @@
 
 mod receiver;
 mod sender;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use receiver::SnapshotReceiver;
 pub(crate) use sender::SnapshotSender;

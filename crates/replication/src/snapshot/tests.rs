@@ -1,0 +1,171 @@
+//! Snapshots of a key-value state that changes during the transfer.
+
+use super::{SnapshotReceiver, SnapshotSender};
+use crate::StateMachine;
+use crate::copy::ShardCopy;
+use crate::environment::{Environment, HostState};
+use crate::log::{Batch, LogHistory};
+use crate::message::{RequiredSpace, SnapshotPart, ToPrimary};
+use bytes::Bytes;
+use listcast_directory::{ClusterSettings, Context, Directory, NetworkConditions, ShardId};
+use listcast_storage::{KeyRange, MemoryStorage, Partition, Read, Region, Storage, StorageError};
+use listcast_wire::encode;
+use proptest::prelude::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// An entry is a key's number and a value's, which is 0 for a removal. Each entry also puts a row.
+#[derive(Default)]
+struct KeyValueState {
+    records: BTreeMap<Bytes, Bytes>,
+    dirty_keys: BTreeSet<Bytes>,
+}
+
+impl StateMachine for KeyValueState {
+    fn new(_: ShardId) -> Self {
+        Self::default()
+    }
+
+    fn apply_encoded_entry(
+        &mut self,
+        storage: &mut dyn Storage,
+        index: u64,
+        entry: &Bytes,
+    ) -> Result<(), StorageError> {
+        let key = Bytes::from(vec![entry[0]; 9]);
+        storage.put_row(&key, index, entry);
+        self.dirty_keys.insert(key.clone());
+        self.restore_record(&key, &vec![entry[1]; 40_000 * usize::from(entry[1])])
+    }
+
+    fn split_off(&mut self, _: [ShardId; 2]) -> Self {
+        unreachable!("a snapshot ends with its epoch")
+    }
+
+    fn encode_header(&self) -> Bytes {
+        Bytes::new()
+    }
+
+    fn restore_header(&mut self, _: &[u8]) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    fn list_record_keys(&self) -> Vec<Bytes> {
+        self.records.keys().cloned().collect()
+    }
+
+    fn encode_record(&self, key: &[u8]) -> Bytes {
+        self.records.get(key).cloned().unwrap_or_default()
+    }
+
+    fn restore_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        self.records.remove(key);
+        self.records.extend((!value.is_empty()).then(|| (key.to_vec().into(), value.to_vec().into())));
+        Ok(())
+    }
+
+    fn get_dirty_count(&self) -> usize {
+        self.dirty_keys.len()
+    }
+
+    fn pop_dirty_record(&mut self, _: &mut dyn Storage) -> Option<Bytes> {
+        self.dirty_keys.pop_first()
+    }
+
+    fn mark_all_dirty(&mut self) {
+        self.dirty_keys.extend(self.list_record_keys());
+    }
+
+    fn get_unstaged_bytes(&self) -> u64 {
+        0
+    }
+
+    fn estimate_stored_bytes(&self) -> u64 {
+        0
+    }
+
+    fn is_row_live(&self, _: &[u8], _: u64) -> bool {
+        true
+    }
+}
+
+struct TestReplica {
+    copy: Option<ShardCopy<KeyValueState>>,
+    storage: MemoryStorage,
+}
+
+impl TestReplica {
+    fn new(entries: &[[u8; 2]]) -> Self {
+        let copy = Some(ShardCopy::new(ShardId::ROOT, KeyValueState::default(), LogHistory::default()));
+        let mut replica = Self { copy, storage: MemoryStorage::new() };
+        replica.append_entries(1, entries);
+        replica
+    }
+
+    fn append_entries(&mut self, epoch: u64, entries: &[[u8; 2]]) {
+        let copy = self.copy.as_mut().unwrap();
+        for entry in entries {
+            let batch = Batch { previous: copy.log.get_last_position(), epoch, entries: encode(&entry[..]) };
+            copy.apply_batch(&mut self.storage, batch);
+        }
+    }
+
+    fn receive_part(&mut self, receiver: &mut SnapshotReceiver<KeyValueState>, part: SnapshotPart) -> Option<()> {
+        let directory = &Directory::new(Default::default(), ClusterSettings::default());
+        let (now, local, local_id) = Default::default();
+        let context = &Context { now, directory, local, local_id, network: &NetworkConditions::UNMEASURED };
+        let environment = &mut Environment { context, storage: &mut self.storage, host: &mut HostState::default() };
+        receiver.handle_part(environment, &mut self.copy, part)
+    }
+}
+
+fn generate_entries() -> impl Strategy<Value = Vec<[u8; 2]>> {
+    prop::collection::vec([1..12u8, 0..3u8], 0..24)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn snapshot_has_the_state_of_its_position_and_every_row_outside_its_hole(
+        [common, diverged, missed, concurrent] in [(); 4].map(|()| generate_entries()),
+    ) {
+        let [mut primary, mut backup] = [(); 2].map(|()| TestReplica::new(&common));
+        backup.append_entries(1, &diverged[diverged.len().min(12)..]);
+        primary.append_entries(2, &missed);
+        let commit_index = (common.len() + missed.len()) as u64;
+        primary.copy.as_mut().unwrap().advance_commit(commit_index);
+        let mut sender = SnapshotSender::new(primary.copy.as_mut().unwrap(), 1, RequiredSpace::default());
+        let mut receiver = SnapshotReceiver::new(ShardId::ROOT, backup.copy.as_ref());
+        let mut concurrent_chunks = concurrent.chunks(2);
+        while !sender.is_installed() {
+            primary.append_entries(2, concurrent_chunks.next().unwrap_or_default());
+            let copy = primary.copy.as_mut().unwrap();
+            // A checkpoint stages records during the transfer too.
+            copy.stage_change(&mut primary.storage);
+            primary.storage.poll_read().into_iter().for_each(|(_, result)| sender.handle_read(result));
+            let (_, part) = match sender.poll_part(&mut primary.storage, copy) { Some(part) => part, None => continue };
+            backup.receive_part(&mut receiver, part).unwrap();
+            let ToPrimary::SnapshotAck { part_count, digests, has_more_digests } = receiver.create_ack() else { panic!() };
+            prop_assert!(sender.handle_ack(part_count, digests, has_more_digests));
+        }
+        let installed = backup.copy.unwrap();
+        let entries = &[common, missed, concurrent].concat()[..installed.get_last_index() as usize];
+        prop_assert!(installed.state.records == TestReplica::new(entries).copy.unwrap().state.records);
+        for index in 1..100 {
+            backup.storage.start_read(Read::Scan(Region { keys: KeyRange::all(), indexes: index..=index }), usize::MAX);
+            let (_, result) = backup.storage.poll_read().unwrap();
+            prop_assert!(result.is_complete || index <= commit_index);
+            let expected_value = entries.get(index as usize - 1).filter(|_| result.is_complete);
+            let values: Vec<_> = result.rows.iter().map(|row| &row.value[..]).collect();
+            prop_assert_eq!(values, Vec::from_iter(expected_value));
+        }
+    }
+
+    #[test]
+    fn arbitrary_items_cause_no_panic(numbers in prop::collection::vec(prop_oneof![4 => 0..4u64, 1 => Just(u64::MAX)], 0..12)) {
+        let bytes = numbers.iter().flat_map(encode).collect();
+        let mut backup = TestReplica::new(&[[1, 1]]);
+        let mut receiver = SnapshotReceiver::new(ShardId::ROOT, backup.copy.as_ref());
+        backup.receive_part(&mut receiver, SnapshotPart::Items { bytes, is_aligned: true });
+    }
+}
