@@ -110,10 +110,7 @@ impl Subscriber {
             instance.disconnect(now, None);
             // An application without cursors shows which acks have survived the process.
             self.interruption = self.interruption.or(self.loses_cursors.then_some(Interruption::Crash));
-            instance
-                .initial_cursors
-                .iter()
-                .for_each(|(&group, &cursor)| raise_sequence(&mut self.pending_acks, group, cursor));
+            self.pending_acks = self.cursors.clone();
         }
     }
 

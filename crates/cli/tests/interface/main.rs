@@ -4,6 +4,7 @@ mod client;
 mod commands;
 mod connections;
 mod http;
+mod positions;
 mod startup;
 mod support;
 mod tokens;

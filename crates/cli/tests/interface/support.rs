@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use std::{process::Output, time::Duration};
 use tokio::{net::TcpStream, process::Command, time};
 use tokio_tungstenite::{
-    MaybeTlsStream, WebSocketStream, connect_async,
+    MaybeTlsStream, WebSocketStream, connect_async_with_config,
     tungstenite::{ClientRequestBuilder, Message},
 };
 
@@ -112,7 +112,7 @@ impl JsonSocket {
         let node = cluster.get_node(index).unwrap();
         let request = ClientRequestBuilder::new(format!("ws://{}/v1/stream", node.api_address).parse().unwrap())
             .with_header("Authorization", format!("Bearer {}", node.api_token));
-        Self(connect_async(request).await.unwrap().0)
+        Self(connect_async_with_config(request, None, true).await.unwrap().0)
     }
 
     pub async fn write_frame(&mut self, frame: impl ToString) {
