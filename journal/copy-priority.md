@@ -1,5 +1,7 @@
 # The priority of a copy over new calls
 
+Replaced by [holes that any holder fills](replication.md).
+
 ## Problem
 
 [Black-box run 71508](blackbox-checks.md#sustained-overload) left a shard under-replicated for over 60 s. Temporary log lines

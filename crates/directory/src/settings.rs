@@ -28,7 +28,7 @@ impl Default for ClusterSettings {
             write_quorum: 4,
             retention: Duration::from_secs(24 * 3600),
             initial_shard_count: 8,
-            peers_per_shard: 64,
+            peers_per_shard: 500,
             max_payload_bytes: 4096,
         }
     }

@@ -18,6 +18,9 @@ pub struct FleetOptions {
     /// The seed of all randomness.
     #[arg(long, global = true, default_value_t = 1)]
     pub seed: u64,
+    /// Shards split until there is one for this many peers.
+    #[arg(long, global = true, default_value_t = listcast_directory::ClusterSettings::default().peers_per_shard)]
+    pub peers_per_shard: u32,
 }
 
 impl FleetOptions {

@@ -33,8 +33,7 @@ impl LoadIndex {
     pub fn set_candidate(&mut self, index: PeerIndex, location: Option<Location>) {
         self.candidates.resize(self.candidates.len().max(index.0 as usize + 1), None);
         let old_location = std::mem::replace(&mut self.candidates[index.0 as usize], location);
-        let get_failure_domains = |location: Location| (location.site, location.host);
-        if old_location.map(get_failure_domains) == location.map(get_failure_domains) {
+        if old_location == location {
             return;
         }
         if let Some(old_location) = old_location {

@@ -2,9 +2,10 @@
 //!
 //! The imbalance is the sum of `load² / peer_count` over all peers, hosts and sites. It is least when each of them has a
 //! share in proportion to its peers. A *marginal cost* is the part of the imbalance that one unit of load accounts for.
+//! Among equal recipients the oldest process comes first, because it is the least likely to leave.
 
 use listcast_directory::{HostId, Location, SiteId};
-use listcast_wire::PeerIndex;
+use listcast_wire::{Incarnation, PeerIndex};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The fixed-point unit of marginal costs.
@@ -21,7 +22,7 @@ fn get_unit_cost(load: u32, peer_count: usize) -> i64 {
 
 #[derive(Default)]
 struct Host {
-    peers: BTreeSet<(u32, PeerIndex)>,
+    peers: BTreeSet<(u32, Incarnation, PeerIndex)>,
     load: u32,
 }
 
@@ -31,16 +32,19 @@ impl Host {
     }
 
     /// Returns the marginal costs, without the site's term, of the cheapest addition and of the dearest present unit.
-    fn get_sort_keys(&self) -> Option<(i64, i64)> {
-        let (&(min_load, _), &(max_load, _)) = self.peers.first().zip(self.peers.last())?;
-        Some((get_unit_cost(min_load + 1, 1) + self.get_cost(1), get_unit_cost(max_load, 1) + self.get_cost(0)))
+    fn get_sort_keys(&self) -> Option<((i64, Incarnation), i64)> {
+        let (&(min_load, incarnation, _), &(max_load, ..)) = self.peers.first().zip(self.peers.last())?;
+        Some((
+            (get_unit_cost(min_load + 1, 1) + self.get_cost(1), incarnation),
+            get_unit_cost(max_load, 1) + self.get_cost(0),
+        ))
     }
 }
 
 #[derive(Default)]
 struct Site {
     hosts: BTreeMap<HostId, Host>,
-    hosts_by_addition_cost: BTreeSet<(i64, HostId)>,
+    hosts_by_addition_cost: BTreeSet<((i64, Incarnation), HostId)>,
     hosts_by_removal_cost: BTreeSet<(i64, HostId)>,
     peer_count: usize,
     load: u32,
@@ -52,7 +56,7 @@ impl Site {
     }
 
     fn get_min_addition_cost(&self) -> i64 {
-        self.hosts_by_addition_cost.first().map_or(i64::MAX, |&(cost, _)| cost)
+        self.hosts_by_addition_cost.first().map_or(i64::MAX, |&((cost, _), _)| cost)
     }
 }
 
@@ -95,11 +99,11 @@ impl LoadTree {
             site.hosts_by_removal_cost.remove(&(removal_cost, location.host));
         }
         if let Some(load) = old_load {
-            host.peers.remove(&(load, location.endpoint.index));
+            host.peers.remove(&(load, location.endpoint.incarnation, location.endpoint.index));
             (host.load, site.load, site.peer_count) = (host.load - load, site.load - load, site.peer_count - 1);
         }
         if let Some(load) = new_load {
-            host.peers.insert((load, location.endpoint.index));
+            host.peers.insert((load, location.endpoint.incarnation, location.endpoint.index));
             (host.load, site.load, site.peer_count) = (host.load + load, site.load + load, site.peer_count + 1);
         }
         if let Some((addition_cost, removal_cost)) = host.get_sort_keys() {
@@ -162,7 +166,7 @@ impl LoadTree {
     pub fn iter_recipients(&self, site: SiteId, excluded_hosts: &[HostId]) -> impl Iterator<Item = PeerIndex> {
         self.sites.get(&site).into_iter().flat_map(move |site| {
             let hosts = site.hosts_by_addition_cost.iter().filter(|(_, host)| !excluded_hosts.contains(host));
-            hosts.flat_map(|(_, host)| site.hosts[host].peers.iter().map(|&(_, index)| index))
+            hosts.flat_map(|(_, host)| site.hosts[host].peers.iter().map(|&(.., index)| index))
         })
     }
 
@@ -176,10 +180,10 @@ impl LoadTree {
             let donors = hosts.take(limit).map(|(_, host)| &site.hosts[host]).flat_map(move |host| {
                 let min_peer_cost = (min_cost - host.get_cost(0)).max(0);
                 let peers = host.peers.iter().rev().take(MAX_HOST_DONOR_COUNT);
-                peers.take_while(move |&&(load, _)| get_unit_cost(load, 1) > min_peer_cost)
+                peers.take_while(move |&&(load, ..)| get_unit_cost(load, 1) > min_peer_cost)
             });
             donors.take(limit)
         });
-        donors.map(|&(_, index)| index).collect()
+        donors.map(|&(.., index)| index).collect()
     }
 }

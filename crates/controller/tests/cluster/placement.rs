@@ -101,6 +101,40 @@ fn three_sites_get_two_replicas_at_home_and_two_in_the_nearest() {
 }
 
 #[test]
+fn uneven_sites_hold_at_most_two_replicas_of_a_shard() {
+    for host_counts in [[3, 2, 1], [5, 2, 1]] {
+        let mut cluster = Cluster::new(1, 3, ClusterSettings::default());
+        for (site, host_count) in host_counts.into_iter().enumerate() {
+            (0..host_count).for_each(|ordinal| cluster.add_node(site + 3 * ordinal));
+            cluster.run_for(Duration::from_secs(5));
+        }
+        cluster.wait_until_settled();
+        for assignment in cluster.iter_assignments() {
+            let mut counts = [0; 3];
+            for member in assignment.get_members() {
+                counts[usize::from(cluster.directory.get_peer(member.index).unwrap().site.0)] += 1;
+            }
+            assert_eq!(counts, [2, 2, 1], "{host_counts:?}");
+        }
+    }
+}
+
+#[test]
+fn lost_replica_goes_to_the_oldest_idle_process() {
+    let mut cluster = Cluster::new(1, 1, ClusterSettings { initial_shard_count: 1, ..Default::default() });
+    for host in 0..20 {
+        cluster.add_node(host);
+        cluster.run_for(Duration::from_secs(1));
+    }
+    for oldest_idle_node in 5..10 {
+        assert_eq!(count_replicas(&cluster, oldest_idle_node), 0);
+        cluster.kill_node(oldest_idle_node - 1);
+        cluster.wait_until_settled();
+        assert_eq!(count_replicas(&cluster, oldest_idle_node), 1);
+    }
+}
+
+#[test]
 fn an_extra_replica_is_near_the_primary_and_outlives_the_leader_and_a_backup() {
     let mut cluster = Cluster::start_settled(3, 60, 3);
     cluster.run_for(Duration::from_secs(10));

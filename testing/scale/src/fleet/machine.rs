@@ -53,9 +53,14 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn create_cluster(&mut self, identity_seed: [u8; 32]) {
+    pub fn create_cluster(&mut self, identity_seed: [u8; 32], peers_per_shard: u32) {
         let mut storage = MemoryStorage::new();
-        create_cluster(&mut storage, identity_seed, CLUSTER_ID, ClusterSettings::default());
+        create_cluster(
+            &mut storage,
+            identity_seed,
+            CLUSTER_ID,
+            ClusterSettings { peers_per_shard, ..ClusterSettings::default() },
+        );
         self.images[1] = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
     }
 

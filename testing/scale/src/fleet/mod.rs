@@ -74,7 +74,7 @@ impl Fleet {
         for partition in &mut partitions {
             partition.machines.resize_with(machine_count.div_ceil(PARTITION_COUNT) as usize, Machine::default);
         }
-        partitions[0].machines[0].create_cluster(derive_seed(options.seed, 0, 0));
+        partitions[0].machines[0].create_cluster(derive_seed(options.seed, 0, 0), options.peers_per_shard);
         let environment = Environment {
             options: options.clone(),
             machine_count,

@@ -107,8 +107,9 @@ fn measure_join_cost(
         experiment.run_for(SAMPLE_INTERVAL * experiment.options.site_count.pow(2))?;
         costs.push(experiment.fleet.get_machine(primary).usage - start_usage);
     }
-    // The minimum leaves out the cursor reports and the pings that happen to arrive meanwhile.
-    let sent_bytes = costs.iter().map(|usage| usage.sent_bytes as f64).fold(f64::NAN, f64::min);
+    // The median leaves out the pings that happen to arrive meanwhile, and the replies that share a backup's datagram.
+    costs.sort_by_key(|usage| usage.sent_bytes);
+    let sent_bytes = costs.get(costs.len() / 2).map_or(f64::NAN, |usage| usage.sent_bytes as f64);
     let cpu_micros = costs.iter().map(|usage| usage.cpu_time.as_secs_f64() * 1e6).fold(f64::NAN, f64::min);
     report.add_figure(format!("join of the {label}: bytes from the primary"), sent_bytes);
     report.add_figure(format!("join of the {label}: CPU of the primary, us"), cpu_micros);
