@@ -1,5 +1,7 @@
 # Controllers that restart on an old or empty disk
 
+These rules were those of release 0.1.0. [A voter is one process](process-voters.md) replaced them.
+
 ## Problem
 
 Raft assumes that a disk keeps what it confirmed. A voter restored from a backup can vote twice in a term, acknowledge a

@@ -37,3 +37,19 @@ or the disk reach the protobuf parser.
 - Clearing the leader ID at a timeout made `has_ready` true, and the check for pending writes then skipped the first
   campaign. Killing the leader cost 750 to 850 ms until its shards were activated again; with the fix, 450 to 540 ms
   (simulated, 20 seeds, 3 to 10 peers, 2 ms fsync, model shards that activate at once).
+
+## Weighed again, when voters became processes
+
+The rewrite was the cheapest time to change libraries. These facts are from reading, in January 2027.
+
+| library | kept | cost of using it |
+|---|---|---|
+| **raft-rs 0.7.0** | Released in March 2023; eight commits in the last year. Only the unreleased branch makes protobuf optional, and fxhash stays | None new |
+| openraft 0.10.2 | Best: 1,349 commits, mostly by one author, and Jepsen tests. It fixed a reuse of log IDs in October 2026 | Its engine is private, so three simulators would need an async executor |
+| raft-io, simraft-core, crafty-core | Sans-I/O, but new | Unproven |
+
+raft-rs stays. It is not well kept, but the case against it shrank. Before, we withheld votes from it and edited its terms and its log, so
+its maturity proved little. Now it runs as published, in a fault model milder than its own, and only `crates/consensus` names it. We still
+set `leader_id` at a timeout, and make a generation's coordinator its first leader through `become_leader`. Its joint consensus and its start from a
+snapshot had not been tried, and needed no workaround. The two advisories remain: protobuf parses nothing from outside, and fxhash hashes only Raft IDs.
+Change if a safety bug in it goes unfixed, or if openraft exposes its engine.

@@ -1,5 +1,7 @@
 # Elections during a change of the controller group
 
+These rules were those of release 0.1.0. [A voter is one process](process-voters.md) replaced them.
+
 ## Problem
 
 Three independent checks in a row found a fork of the directory in one corner: a disk is rolled back while the controller group changes

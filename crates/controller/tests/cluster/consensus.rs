@@ -4,7 +4,7 @@ use crate::harness::{Cluster, get_address, get_peer_id};
 use crate::operator::get_tolerated_empty_count;
 use listcast_directory::control::{OperatorCommand, ToController};
 use listcast_directory::{ClusterSettings, PeerState};
-use listcast_storage::{CrashOutcome, DiskImage};
+use listcast_storage::{CrashOutcome, DiskImage, MemoryStorage, Storage};
 use rand::RngExt;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -227,4 +227,16 @@ fn random_faults_neither_fork_nor_stop_the_directory() {
 #[test]
 fn equal_seeds_give_equal_histories() {
     assert_eq!(run_random_faults(17).directory, run_random_faults(17).directory);
+}
+
+#[test]
+#[should_panic = "unknown format: expected format version 2, got 3"]
+fn data_of_a_newer_format_is_an_error_and_not_an_empty_disk() {
+    let mut cluster = Cluster::start_settled(1, 2, 1);
+    let mut storage = MemoryStorage::new();
+    storage.append_record(&[3, 0]);
+    storage.start_sync();
+    cluster.kill_node(1);
+    cluster.nodes[1].image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
+    cluster.start_node(1);
 }

@@ -401,7 +401,9 @@ impl Cluster {
         }
         for output in outputs {
             match output {
-                ControllerOutput::ToPeer { .. } if is_provisional_fork => {}
+                // With its snapshot, a node that has never seen the final ID would join it in a cluster of their own.
+                ControllerOutput::ToPeer { .. } | ControllerOutput::ToController { lane: Lane::Bulk, .. }
+                    if is_provisional_fork => {}
                 ControllerOutput::ToPeer { to, message } => {
                     if let FromController::Shards(directive) = &message {
                         directive.assignments.iter().for_each(|assignment| self.record_assignment(assignment));

@@ -1,5 +1,6 @@
 //! Tests of real controllers among model peers, on a seeded network.
 
+mod commands;
 mod consensus;
 mod disk_tracker;
 mod fault_injector;

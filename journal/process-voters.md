@@ -1,0 +1,51 @@
+# A voter is one process
+
+## Problem
+
+Release 0.1.0 let a restarted controller vote under its old Raft ID, and [added a rule](controller-amnesia.md) for each way in which
+a rolled-back disk then forked the directory. Every review found another. Its fault test accepted a stopped directory in 30% of its seeds.
+The group also shrank with every failure, so an orderly shutdown of seven nodes left the only logs on the last two.
+
+## Options
+
+| option | outcome |
+|---|---|
+| More election rules | Not tried again. They edit a protocol whose proof assumes the opposite |
+| Model-check those rules | Not done. Raft with rollbacks cannot be abstracted to leader completeness, which is what makes the model small |
+| **A new Raft ID per process, and a separate recovery** | Chosen. [12 rules](../testing/model/rules.md), checked on 222 million states of a model |
+
+## From the rules to code
+
+The model leaves out who recovers, when, and how logs move. Each choice below removed a mechanism.
+
+- **The member with the best log coordinates**, and the others defer. No log is fetched, and recoveries compete only while nodes see different
+  reports. A test cuts one link to force that, with syncs of up to 400 ms.
+- **The fence is the election.** The coordinator leads the first term without votes, and Raft's snapshots carry the start entry. Rules 2 and 10
+  became one check: a snapshot replaces a log only if it names the process's current Raft ID, which changes at every fence.
+- **Terms and votes are not stored**, since no voter outlives its memory. An election needs no fsync.
+- **A fence waits** until no node reports a leader, the running voters are no majority, and every member has answered or a round has ended.
+  Restarting the nodes one by one sends none.
+- **A removed member never stores the commit of its removal.** It may hold the best log, and only a member can lead. Found on paper.
+- **It erases its log** once an entry after the removal has committed. The model keeps logs for ever, which would leave 12 MB in the memory of every former
+  controller. Safety tolerates any number of empty disks, and by then a majority has stored that the old set is over.
+- **The same member answers `status`** during an outage, with silent members as down. Otherwise the floor of five would have made status fail after three failures.
+
+`--accept-data-loss` is outside the model. It drops the absent members, and [restores the directory](directory-lineage.md).
+
+## Wrong guesses
+
+- *A log from before the final ID counts as empty*, as rule 12 says. Then two nodes that restart while the second is being added block, with no disk
+  fault. Such a log counts as intact and is never the best, which spends the one tolerated rollback. Found on paper.
+- *It is at least known to be rolled back, so an operator cannot vouch for it.* A learner that merely missed the change has one too, and the command did nothing (1 of 1,500 seeds).
+- *It is useless.* If the others are erased, it is all that is left, and nobody reported the outage (2 of 1,500).
+- *The command line can ask through the client library.* That waits for a session, which a node without a leader cannot issue. Only real processes showed it.
+
+## Costs
+
+- A cluster of up to five hosts counts a lost host until an operator decommissions it. Five nodes no longer survive three failures that come slowly.
+- A restart of one controller takes four log entries and a snapshot. With two nodes, every restart is a recovery.
+- A sole voter's old image leads again at once, where 0.1.0 sometimes waited. The peers' [lineage check](directory-lineage.md) contains it.
+
+## Evidence
+
+Simulated. `reconfiguration_faults` now demands that every seed ends with a settled cluster, and allows a command only beyond the documented tolerance.
