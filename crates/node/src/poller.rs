@@ -82,7 +82,8 @@ impl Poller {
     pub(crate) fn poll_events(&mut self, may_block: bool, mut visit: impl FnMut(Readiness)) -> bool {
         let mut buffer = [MaybeUninit::uninit(); MAX_EVENT_COUNT];
         let events = match epoll::wait(&self.epoll, &mut buffer, (!may_block).then_some(&Timespec::default())) {
-            Err(rustix::io::Errno::INTR) => return true,
+            // After a pause of the process, its inputs must be read before its timeouts expire.
+            Err(rustix::io::Errno::INTR) => return self.poll_events(false, visit),
             result => result.expect("the descriptor and the buffer are valid").0,
         };
         for &epoll::Event { flags, data, .. } in &*events {
