@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 pub(crate) struct PeerStatistics {
     /// Frames from other peers that could not be decoded.
     pub malformed_frame_count: u64,
+    /// Frames of position reports sent, as a member or as a relay.
+    pub report_frame_count: u64,
 }
 
 #[derive(Serialize, DocumentedFields)]

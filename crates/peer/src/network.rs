@@ -5,6 +5,7 @@ use bytes::Bytes;
 use listcast_directory::control::{Recipient, Sender};
 use listcast_directory::{Context, Directory};
 use listcast_forward::Forwarder;
+use listcast_group::protocol::ToShard;
 use listcast_transport::{Destination, Source, Transport};
 use listcast_wire::{DestinationSet, Endpoint, Lane, Time};
 use serde::Serialize;
@@ -17,6 +18,7 @@ const MAX_RETAINED_BUFFER_BYTES: usize = 8 * 1024;
 /// The path between the local roles and those of any peer.
 pub(crate) struct Network {
     pub transport: Transport,
+    pub report_frame_count: u64,
     local_address: SocketAddr,
     /// Messages to the local process. Each flush empties it.
     loopback: VecDeque<Message>,
@@ -29,6 +31,7 @@ impl Network {
     pub fn new(transport: Transport, local_address: SocketAddr) -> Self {
         Self {
             transport,
+            report_frame_count: 0,
             local_address,
             loopback: VecDeque::new(),
             local_multicasts: VecDeque::new(),
@@ -52,6 +55,11 @@ impl Network {
             self.loopback.push_back(message);
             return true;
         }
+        let is_report = matches!(
+            message,
+            Message::ToShard(ToShard::Reports(_)) | Message::ReportsToRelay(_) | Message::MergedReports(_)
+        );
+        self.report_frame_count += u64::from(is_report);
         self.send_message(context.now, Some(context.directory), Destination::Admitted(to), lane, &message)
     }
 

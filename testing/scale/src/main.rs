@@ -29,6 +29,8 @@ struct Arguments {
 enum Scenario {
     /// A relay without storage as the only path, and the memory of a membership.
     Relay,
+    /// The datagrams, reports and log entries per send, and the repair of a lost last message.
+    Traffic,
     /// Sends to one very large group.
     LargeGroup(LargeGroupOptions),
     /// Sends to one very large group while its senders and members fail.
@@ -55,6 +57,7 @@ fn main() -> Result<()> {
     logger.with_writer(std::io::stderr).with_timer(tracing_subscriber::fmt::time::uptime()).with_target(false).init();
     let report = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(|| match &scenario {
         Scenario::Relay => run_relay(&fleet),
+        Scenario::Traffic => run_traffic(&fleet),
         Scenario::LargeGroup(options) => run_large_group(&fleet, options),
         Scenario::LargeFaults(options) => run_large_faults(&fleet, options),
         Scenario::Joins(options) => run_joins(&fleet, options),

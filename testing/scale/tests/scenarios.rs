@@ -25,6 +25,15 @@ fn relay_keeps_nothing_per_group_and_a_membership_is_small() {
 }
 
 #[test]
+fn reports_cost_under_one_datagram_per_send_and_a_lost_last_message_is_repaired_within_two_seconds() {
+    let report = run_traffic(&FleetOptions { group_count: 6000, send_rate: 1000.0, ..create_fleet(300, 1) }).unwrap();
+    assert_figure(&report, "report frames per send", 0.1..=0.9);
+    assert_figure(&report, "notifications per send", 0.0..=0.01);
+    assert_figure(&report, "log entries per send", 1.0..=1.2);
+    assert_figure(&report, "lost last message: p99.9, ms", 500.0..=2000.0);
+}
+
+#[test]
 fn large_group_gets_one_copy_per_receiver_and_remote_site() {
     let options = LargeGroupOptions { member_count: 250, send_count: 5, simultaneous_sender_count: 50 };
     let report = run_large_group(&create_fleet(300, 3), &options).unwrap();

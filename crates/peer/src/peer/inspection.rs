@@ -143,7 +143,14 @@ impl Peer {
         let mut counters = BTreeMap::new();
         let full = u64::from(self.shards.get_storage_health() == StorageHealth::Full);
         add_counters(&mut counters, "storage", StorageStatistics { full });
-        add_counters(&mut counters, "peer", PeerStatistics { malformed_frame_count: self.malformed_frame_count });
+        add_counters(
+            &mut counters,
+            "peer",
+            PeerStatistics {
+                report_frame_count: self.network.report_frame_count,
+                malformed_frame_count: self.malformed_frame_count,
+            },
+        );
         add_counters(&mut counters, "transport", self.network.transport.statistics());
         add_counters(&mut counters, "forward", self.forwarder.statistics());
         add_counters(&mut counters, "cluster", self.cluster.statistics());

@@ -3,10 +3,10 @@
 mod harness;
 
 use harness::{Harness, create_peer_options, get_group_name};
-use listcast_group::Position;
+use listcast_forward::Envelope;
 use listcast_group::delivery::{Fetch, Report};
 use listcast_group::protocol::{Call, ToMember, ToShard};
-use listcast_group::{ErrorCode, Event, Operation, Response};
+use listcast_group::{ErrorCode, Event, Operation, Position, Response};
 use listcast_peer::Peer;
 use listcast_storage::{CrashOutcome, MemoryDisk, MemoryStorage};
 use listcast_wire::{PeerId, decode, encode};
@@ -16,6 +16,7 @@ use std::time::Duration;
 
 const TO_SHARD_TAG: u8 = 4;
 const TO_MEMBER_TAG: u8 = 5;
+const MERGED_REPORTS_TAG: u8 = 8;
 const FORWARD_TAG: u8 = 0x7f;
 
 /// Sends `message` from neighbor `index`, and returns the last answer.
@@ -69,6 +70,41 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
     let answer = ask_shard(&mut harness, index, true, fetch);
     assert!(matches!(&answer, Some(ToMember::Answers(answers)) if answers[0].batch.messages.is_empty()), "{answer:?}");
     assert_eq!(harness.run_operation(list_members), members);
+}
+
+#[test]
+fn relay_can_neither_forge_nor_alter_a_report() {
+    let mut harness = Harness::start_cluster();
+    let (member, relay) = (harness.add_neighbor(), harness.add_neighbor());
+    let [member_endpoint, _] = [member, relay].map(|index| harness.admit_neighbor(index));
+    let member_id = harness.neighbors[member].transport.peer_id();
+    harness.run_operation(Operation::Join { peer: Some(member_id) }).unwrap();
+    harness.run_operation(create_send()).unwrap();
+    let encode_report = |sequence| {
+        encode(&vec![Report {
+            group: get_group_name(),
+            acknowledged: Position::from_sequence(sequence),
+            received: None,
+            is_stalled: false,
+        }])
+    };
+    for (author, authenticated_sequence, expected_cursor) in [(relay, 2, 1), (member, 1, 1), (member, 2, 2)] {
+        let directory = harness.peer.get_directory().unwrap();
+        let primary = directory.find_live_endpoint(&harness.peer.peer_id()).unwrap();
+        let mac = harness.neighbors[author].transport.compute_pair_mac(
+            directory,
+            primary,
+            &encode_report(authenticated_sequence),
+        );
+        let envelope = Envelope { peer: member_endpoint, payload: encode_report(2), mac: mac.unwrap() };
+        harness.send_frame(relay, true, &encode(&(MERGED_REPORTS_TAG, vec![envelope])));
+        harness.run_for(Duration::from_millis(700));
+        let Ok(Response::Members(page)) = harness.run_operation(Operation::ListMembers { after: None, limit: 10 })
+        else {
+            panic!("expected a page of members")
+        };
+        assert_eq!(page.members.iter().find(|next| next.peer_id == member_id).unwrap().cursor, expected_cursor);
+    }
 }
 
 #[test]

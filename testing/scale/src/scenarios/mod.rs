@@ -9,6 +9,7 @@ mod joins;
 mod large_faults;
 mod large_group;
 mod relay;
+mod traffic;
 
 pub use churn::{ChurnOptions, run_churn};
 pub use durability::{DurabilityOptions, run_durability};
@@ -19,6 +20,7 @@ pub use joins::{JoinOptions, run_joins};
 pub use large_faults::{LargeFault, LargeFaultOptions, run_large_faults};
 pub use large_group::{LargeGroupOptions, run_large_group};
 pub use relay::run_relay;
+pub use traffic::run_traffic;
 
 use crate::churn::Churn;
 use crate::experiment::Experiment;
