@@ -92,7 +92,7 @@ impl AckTable {
             && let Some((group, sequence)) = self.unsent_requests.pop_first()
         {
             *last_id += 1;
-            let request = Request::new(group.clone(), Operation::Ack { sequence });
+            let request = Request::new(group.clone(), Operation::Ack { sequence, event_id: 0 });
             binary::encode_command(*last_id, &Command::Request(request), frame);
             self.requests.insert(*last_id, (group, sequence));
         }

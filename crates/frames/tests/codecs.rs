@@ -27,7 +27,7 @@ fn ack_is_answered_only_with_an_id() {
     let command = decode_json(json!({"op": "ack", "group": "room", "sequence": 18}));
     assert_eq!(command, Command::Ack { group: "room".parse().unwrap(), sequence: 18, event_id: 0 });
     let command = decode_json(json!({"op": "ack", "id": 0, "group": "room", "sequence": 18}));
-    assert_eq!(command, create_request(Operation::Ack { sequence: 18 }));
+    assert_eq!(command, create_request(Operation::Ack { sequence: 18, event_id: 0 }));
 }
 
 #[test]

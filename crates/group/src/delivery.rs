@@ -20,7 +20,8 @@ pub struct GroupStatus {
     pub group: GroupName,
     /// The shard log index at which the status was taken.
     pub log_index: u64,
-    /// The group's newest message at that index.
+    /// The group's newest message at that index. If the group is deleted and has left memory, it is an upper bound
+    /// without `intervals`, and with them the highest sequence that the peer can have heard of.
     pub last_sequence: Sequence,
     /// The peer's replicated position.
     pub acknowledged: Position,

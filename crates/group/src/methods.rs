@@ -113,7 +113,7 @@ macro_rules! implement_operation_methods {
 
                 /// Acknowledges like [`Self::ack`], and completes once the cursor is replicated.
                 pub fn ack_durably(&self, group: &GroupName, sequence: Sequence) -> impl OperationFuture<()> + use<> {
-                    let response = self.$submit(group.clone(), Operation::Ack { sequence });
+                    let response = self.$submit(group.clone(), Operation::Ack { sequence, event_id: 0 });
                     methods!(@extract response, Response::Acked { .. } => ())
                 }
 
@@ -162,7 +162,7 @@ macro_rules! implement_operation_methods {
                     methods!(@extract self.$submit(group.clone(), Operation::Update(update)), Response::Updated => ())
                 }
 
-                /// Drops every retained message of a group, and returns the sequence of its last message.
+                /// Drops the backlog and the history of a group, and returns the sequence of its last message.
                 pub fn purge_group(&self, group: &GroupName) -> impl OperationFuture<Sequence> + use<> {
                     let response = self.$submit(group.clone(), Operation::Purge);
                     methods!(@extract response, Response::Purged { last_sequence } => last_sequence)

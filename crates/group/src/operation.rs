@@ -1,6 +1,6 @@
 //! Operations on a group.
 
-use crate::{CreateOptions, GroupName, GroupQuery, GroupUpdate, SendOptions, Sequence};
+use crate::{CreateOptions, EventId, GroupName, GroupQuery, GroupUpdate, SendOptions, Sequence};
 use bytes::Bytes;
 use listcast_wire::{Incarnation, PeerId};
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,8 @@ pub enum Operation {
     Ack {
         /// The highest processed sequence.
         sequence: Sequence,
+        /// The last processed membership event, or 0.
+        event_id: EventId,
     },
     /// Reads the group's summary.
     Describe,
@@ -75,7 +77,7 @@ pub enum Operation {
     },
     /// Changes the group's settings.
     Update(GroupUpdate),
-    /// Drops every retained message, also of a deleted group. Each peer that was owed one gets a gap.
+    /// Drops the backlog and the history, also of a deleted group. Each peer that was owed a message gets a gap.
     Purge,
     /// Replaces all admins in one step.
     ReplaceAdmins {

@@ -2,7 +2,7 @@
 
 use crate::credit::Credit;
 use crate::delivery::{FanOut, Fetch, FetchAnswer, GroupStatus, Report};
-use crate::{ErrorCode, GroupName, Operation, Response, Sequence, SessionTag};
+use crate::{GroupName, Operation, Refusal, Response, Sequence, SessionTag};
 use bytes::Bytes;
 use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, PeerId};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,8 @@ pub struct Call {
     pub floor: u64,
     /// The client library's numbering.
     pub session: Option<SessionTag>,
+    /// Whether the caller acts as an admin of any group.
+    pub is_operator: bool,
     /// The group.
     pub group: GroupName,
     /// What to do.
@@ -96,8 +98,7 @@ pub struct Message {
     pub sequence: Sequence,
     /// The peer that sent it.
     pub sender: PeerId,
-    /// Its key in a compact group. It is not encoded while the disk format embeds this type.
-    #[serde(skip)]
+    /// Its key in a compact group.
     pub key: Option<String>,
     /// The application's bytes.
     pub payload: Bytes,
@@ -118,7 +119,7 @@ pub enum ToMember {
         /// The call's counter.
         counter: u64,
         /// Its result.
-        result: Result<Response, ErrorCode>,
+        result: Result<Response, Refusal>,
         /// The live members that the caller must multicast a newly saved message to.
         fan_out: Option<FanOut>,
         /// What the caller may have in flight to this shard.
@@ -142,6 +143,6 @@ pub enum ToMember {
         /// The request's token.
         token: u64,
         /// The live members.
-        result: Result<DestinationSet, ErrorCode>,
+        result: Result<DestinationSet, Refusal>,
     },
 }

@@ -48,7 +48,7 @@ pub enum Response {
     Members(Box<MemberPage>),
     /// The settings are changed.
     Updated,
-    /// The group retains no message.
+    /// The backlog is dropped.
     Purged {
         /// The sequence of the group's newest message.
         last_sequence: Sequence,
@@ -212,6 +212,6 @@ pub struct GroupPage {
     pub groups: Vec<GroupSummary>,
     /// The `after` of the next page, if there is one.
     pub next_after: Option<String>,
-    /// In the page of one shard, the length of that shard's hash prefix. It is 0 in a page of the whole cluster.
-    pub shard_depth: u32,
+    /// The shard whose groups these are, or 0 in a page of the whole cluster.
+    pub shard_id: u32,
 }

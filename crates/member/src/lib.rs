@@ -12,6 +12,7 @@ mod calls;
 mod inbox;
 mod member;
 mod outbox;
+mod queries;
 
 pub use inbox::Notice;
 pub use member::{Member, MemberStatistics};

@@ -1,8 +1,9 @@
 //! The member state machine's inputs and outputs.
 
-use crate::calls::{Calls, describe_error};
+use crate::calls::Calls;
 use crate::inbox::{Inbox, Notice};
 use crate::outbox::{MemberOutput, Outbox};
+use crate::queries::Queries;
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::Broadcast;
@@ -43,6 +44,7 @@ pub struct MemberStatistics {
 /// [`Member::poll_timeout`]; then drain the `poll_*` methods.
 pub struct Member {
     calls: Calls,
+    queries: Queries,
     inbox: Inbox,
     outbox: Outbox,
     session_count: u64,
@@ -56,6 +58,7 @@ impl Member {
     pub fn new(random_seed: u64) -> Self {
         Self {
             calls: Calls::default(),
+            queries: Queries::default(),
             inbox: Inbox::new(random_seed),
             outbox: Outbox::default(),
             session_count: 0,
@@ -68,7 +71,9 @@ impl Member {
     /// Starts an operation. [`Member::poll_completion`] returns its result with `token`, within its timeout.
     pub fn submit_request(&mut self, context: &Context, token: u64, request: Request) {
         self.outbox.statistics.call_count += 1;
-        self.calls.submit_request(context, &mut self.outbox, token, request);
+        if let Some(request) = self.queries.submit_request(context.now, token, request) {
+            self.calls.submit_request(context, &mut self.outbox, token, request);
+        }
     }
 
     /// Starts the subscription of `subscriber` and ends the previous one. The caller enforces `options.takeover`.
@@ -142,8 +147,8 @@ impl Member {
                     fan_out.as_ref().map_or(0, |fan_out| fan_out.destinations.version()),
                 );
                 let call = self.calls.handle_reply(context, &mut self.outbox, counter, result, fan_out, credit);
-                if let Some((group, Operation::Ack { sequence })) = call.filter(|_| is_saved) {
-                    self.inbox.handle_saved_ack(context, &group, (sequence, 0));
+                if let Some((group, Operation::Ack { sequence, event_id })) = call.filter(|_| is_saved) {
+                    self.inbox.handle_saved_ack(context, &group, (sequence, event_id));
                 }
             }
             ToMember::Redirect { group, primary, directory_version } => {
@@ -161,7 +166,7 @@ impl Member {
             ToMember::Destinations { token, result } => {
                 let index = self.destination_requests.iter().position(|(_, requested, _)| *requested == token);
                 if let Some((_, _, group)) = index.and_then(|index| self.destination_requests.remove(index)) {
-                    let result = result.map_err(|code| describe_error(code, &group, &Operation::Describe));
+                    let result = result.map_err(|refusal| refusal.into_error(&group));
                     self.destination_results.push_back((token, result));
                 }
             }
@@ -184,6 +189,7 @@ impl Member {
     /// Runs due timers and the work that earlier inputs have made possible.
     pub fn flush(&mut self, context: &Context, sink: &mut dyn EventSink) {
         self.calls.run_timers(context, &mut self.outbox);
+        self.queries.flush(context, &mut self.outbox, &mut self.calls);
         self.inbox.flush(context, &mut self.outbox, sink);
         while let Some((_, token, group)) = self.destination_requests.pop_front_if(|request| request.0 <= context.now) {
             let message = format!("the shard of group {group:?} did not answer within {DESTINATIONS_TIMEOUT:?}");
@@ -198,7 +204,7 @@ impl Member {
 
     /// Returns the next finished operation.
     pub fn poll_completion(&mut self) -> Option<(u64, Result<Response, OperationError>)> {
-        self.calls.completions.pop_front()
+        self.queries.poll_completion(&mut self.calls)
     }
 
     /// Returns the next result of an ack or a subscription.
@@ -219,7 +225,10 @@ impl Member {
     /// Returns when [`Member::flush`] must run next.
     pub fn poll_timeout(&self) -> Option<Time> {
         let destinations_timeout = self.destination_requests.front().map(|request| request.0);
-        [self.calls.poll_timeout(), self.inbox.poll_timeout(), destinations_timeout].into_iter().flatten().min()
+        [self.calls.poll_timeout(), self.queries.poll_timeout(), self.inbox.poll_timeout(), destinations_timeout]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Prepares for exit: from the next flush on, acks are saved without delay.

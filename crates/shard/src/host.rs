@@ -3,7 +3,7 @@
 use crate::disk::Disk;
 use crate::outbox::{Environment, MulticastSource, ShardOutput};
 use crate::service::{Server, Service};
-use crate::state::copy::ShardCopy;
+use crate::state::ShardState;
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate, ShardDirective, ShardId};
 use listcast_group::GroupName;
@@ -60,12 +60,20 @@ pub struct ShardStatistics {
     pub groups: u64,
     /// Messages in the copies held now.
     pub retained_messages: u64,
+    /// Bytes of the messages in the copies held now.
+    pub retained_bytes: u64,
+    /// Current and former memberships that are in memory now.
+    pub recipients: u64,
+    /// Current and former memberships of absent peers that are only on disk now.
+    pub archived_recipients: u64,
+    /// Records of peers' recent calls, by which retries are recognized, that are in memory now.
+    pub callers: u64,
 }
 
 /// The shard replicas of one peer, and the services of those that it leads. Call [`ShardHost::flush`] after each batch
 /// of inputs, at [`ShardHost::poll_timeout`] and on storage progress; then drain [`ShardHost::poll_output`].
 pub struct ShardHost {
-    replicas: ReplicaHost<ShardCopy>,
+    replicas: ReplicaHost<ShardState>,
     /// By the first hash of the shard.
     services: BTreeMap<u64, Box<Service>>,
     environment: Environment,
@@ -177,7 +185,12 @@ impl ShardHost {
                         service.handle_deposition(context, &mut self.environment, successor);
                     }
                 }
-                Event::ReadFinished(..) => {}
+                Event::ReadFinished(id, result) => {
+                    let hash = result.covered.keys.start.first_chunk().map_or(0, |&bytes| u64::from_be_bytes(bytes));
+                    if let Some(mut server) = self.open_server(context, hash) {
+                        server.handle_read(id, result);
+                    }
+                }
             }
         }
     }
@@ -273,7 +286,7 @@ impl ShardHost {
         self.environment.disk.storage.get_health()
     }
 
-    /// Returns the counters. The sizes take a pass over all groups.
+    /// Returns the counters.
     pub fn statistics(&self) -> ShardStatistics {
         let replication = self.replicas.statistics();
         let mut statistics = ShardStatistics {
@@ -288,7 +301,11 @@ impl ShardHost {
             statistics.primaries += u64::from(is_primary);
             statistics.replicas += 1;
             statistics.groups += state.groups.len() as u64;
-            statistics.retained_messages += state.groups.values().map(|group| group.get_retained_count()).sum::<u64>();
+            statistics.retained_messages += state.sizes.message_count;
+            statistics.retained_bytes += state.sizes.retained_bytes;
+            statistics.recipients += state.sizes.recipient_count;
+            statistics.archived_recipients += state.archive.len() as u64;
+            statistics.callers += state.history.callers.len() as u64;
         }
         statistics
     }

@@ -210,7 +210,7 @@ impl Simulation {
                 payload: self.messages.get_payload(message),
                 idempotency_key: is_keyed.then(|| format!("key-{message}")),
             },
-            Action::Ack { sequence } => Operation::Ack { sequence },
+            Action::Ack { sequence } => Operation::Ack { sequence, event_id: 0 },
             Action::Describe => Operation::Describe,
         }
     }

@@ -75,7 +75,7 @@ impl From<Operation> for current::Operation {
             Operation::Leave { peer } => Self::Leave { peer },
             Operation::SetAdmin { peer, is_admin } => Self::SetAdmin { peer, is_admin },
             Operation::Send { payload, idempotency_key } => Self::Send { payload, idempotency_key },
-            Operation::Ack { sequence } => Self::Ack { sequence },
+            Operation::Ack { sequence } => Self::Ack { sequence, event_id: 0 },
             Operation::Describe => Self::Describe,
             Operation::ListMembers { after, limit } => Self::ListMembers { after, limit },
         }

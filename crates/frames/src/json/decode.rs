@@ -99,7 +99,7 @@ impl Fields<'_> {
                 if self.id.is_none() {
                     return Ok(Command::Ack { group: take_field(&mut self.group, "group")?, sequence, event_id });
                 }
-                Operation::Ack { sequence }
+                Operation::Ack { sequence, event_id }
             }
             OperationName::Send => self.take_send()?,
             OperationName::Create => {

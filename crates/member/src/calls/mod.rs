@@ -5,15 +5,13 @@ mod errors;
 mod tests;
 mod window;
 
-pub(crate) use errors::describe_error;
-
 use crate::outbox::{MemberOutput, Outbox};
-use errors::{check_limits, create_local_error, describe_timeout};
+use errors::{create_local_error, describe_timeout};
 use listcast_directory::{Context, ShardId};
 use listcast_group::credit::{CALL_OVERHEAD_BYTES, Credit};
 use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToShard};
-use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response};
+use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Refusal, Request, Response};
 use listcast_wire::{Backoff, Endpoint, Lane, RoundTripEstimator, Time, Timers};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -117,7 +115,7 @@ impl Calls {
     }
 
     fn check_request(&self, context: &Context, shard: ShardId, request: &Request) -> Result<(), OperationError> {
-        check_limits(context.directory.settings(), &request.operation)?;
+        request.operation.check_limits(context.directory.settings().max_payload_bytes)?;
         let (window, group) = (self.windows.get(&shard), &request.group);
         let group_bytes = self.queues.get(group).map_or(0, |queue| queue.pending_bytes);
         if group_bytes + window.map_or(0, |window| window.pending_bytes) + self.pending_bytes > MAX_PENDING_BYTES {
@@ -215,7 +213,7 @@ impl Calls {
         context: &Context,
         outbox: &mut Outbox,
         counter: u64,
-        result: Result<Response, ErrorCode>,
+        result: Result<Response, Refusal>,
         fan_out: Option<FanOut>,
         credit: Credit,
     ) -> Option<(GroupName, Operation)> {
@@ -236,7 +234,7 @@ impl Calls {
         }
         self.windows.entry(shard).or_default().set_credit(context.now, credit);
         self.fill_window(context, outbox, shard);
-        let result = result.map_err(|code| describe_error(code, &group, &operation));
+        let result = result.map_err(|refusal| refusal.into_error(&group));
         if let (&Ok(Response::Sent { sequence }), Some(send), Some(fan_out)) = (&result, operation.as_send(), fan_out) {
             if let Some(primary) = fan_out.needs_confirmation.then(|| outbox.find_primary(context, &group)).flatten() {
                 outbox.send_to_shard(primary, Lane::Recoverable, ToShard::ConfirmFanOut(group.clone(), sequence));
@@ -374,16 +372,16 @@ fn send_call(
     let (counter, previous) = (queue.counters[index], index.checked_sub(1).map(|index| queue.counters[index]));
     let floor = pending.first_key_value().map_or(counter, |(&first, _)| first);
     let request = &pending[&counter].request;
-    let Request { group, operation, session, .. } = request.clone();
-    let message = ToShard::Call(Call { counter, previous, floor, session, group, operation });
+    let Request { group, operation, session, is_operator, .. } = request.clone();
+    let message = ToShard::Call(Call { counter, previous, floor, session, is_operator, group, operation });
     outbox.send_to_shard(queue.primary.expect("only a queue with a primary transmits"), lane, message);
 }
 
 /// Returns whether overload may refuse `request`. Other operations are rare or reduce the load, and a retry could not be
 /// reported as refused.
 fn is_new_load(request: &Request) -> bool {
-    matches!(request.operation, Operation::Send { .. } | Operation::Create { .. })
-        && request.session.is_none_or(|tag| !tag.is_retry)
+    let is_create = matches!(request.operation, Operation::Create { .. } | Operation::CreateWithOptions { .. });
+    (is_create || request.operation.as_send().is_some()) && request.session.is_none_or(|tag| !tag.is_retry)
 }
 
 fn describe_overload(Request { group, .. }: &Request) -> String {
@@ -391,10 +389,5 @@ fn describe_overload(Request { group, .. }: &Request) -> String {
 }
 
 fn get_request_size(request: &Request) -> usize {
-    let body_bytes = match &request.operation {
-        Operation::Send { payload, .. } => payload.len(),
-        Operation::Create { members, .. } => size_of_val(members.as_slice()),
-        _ => 0,
-    };
-    CALL_OVERHEAD_BYTES + body_bytes
+    CALL_OVERHEAD_BYTES + request.operation.get_heap_bytes()
 }

@@ -176,7 +176,10 @@ impl Membership {
             (fields.expired_through, fields.purged_through) = (status.expired_through, status.purged_through);
             fields.needs_status = needs_status;
         });
-        self.head = self.head.max(status.last_sequence);
+        // Without an interval, `last_sequence` may be only an upper bound.
+        if self.has_intervals() {
+            self.head = self.head.max(status.last_sequence);
+        }
         let event_id = self.get_rare_fields().early_event_id;
         self.acknowledged = self.acknowledged.max(status.acknowledged).advance(&self.intervals, 0, event_id);
         // Without an interval, the shard has nothing left that an ack could change.

@@ -29,7 +29,15 @@ fn ask_shard(harness: &mut Harness, index: usize, is_admitted: bool, message: To
 }
 
 fn create_call(counter: u64, operation: Operation) -> ToShard {
-    ToShard::Call(Call { counter, previous: None, floor: counter, session: None, group: get_group_name(), operation })
+    ToShard::Call(Call {
+        counter,
+        previous: None,
+        floor: counter,
+        session: None,
+        is_operator: false,
+        group: get_group_name(),
+        operation,
+    })
 }
 
 fn create_send() -> Operation {
@@ -51,7 +59,7 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
     let members = harness.run_operation(list_members.clone());
     let attempts = [
         (create_send(), ErrorCode::NotMember),
-        (Operation::Ack { sequence: 1 }, ErrorCode::NotMember),
+        (Operation::Ack { sequence: 1, event_id: 0 }, ErrorCode::NotMember),
         (Operation::Join { peer: None }, ErrorCode::Forbidden),
         (Operation::Leave { peer: Some(admin) }, ErrorCode::Forbidden),
         (Operation::SetAdmin { peer: rogue, is_admin: true }, ErrorCode::Forbidden),
@@ -59,8 +67,10 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
     ];
     for ((operation, code), counter) in attempts.into_iter().zip(1..) {
         let answer = ask_shard(&mut harness, index, true, create_call(counter, operation));
-        let Some(ToMember::Reply { credit, .. }) = answer else { panic!("unexpected answer {answer:?}") };
-        assert_eq!(answer, Some(ToMember::Reply { counter, result: Err(code), fan_out: None, credit }));
+        let Some(ToMember::Reply { counter: answered, result: Err(refusal), fan_out: None, .. }) = answer else {
+            panic!("unexpected answer {answer:?}")
+        };
+        assert_eq!((answered, refusal.into_error(&get_group_name()).code), (counter, code));
     }
     let report =
         Report { group: get_group_name(), acknowledged: Position::from_sequence(1), received: None, is_stalled: false };

@@ -1,108 +1,215 @@
-//! Advances the shard's clock while anything can expire, and expires the messages of stalled members.
+//! Reviews each group when something in it is due: expires old messages, and archives the recipients of absent peers.
+//!
+//! The schedule is soft state. Only an activation looks at every group.
 
 use super::Server;
-use crate::state::entry::{ClockMillis, Entry, get_tick_interval};
-use crate::state::group::Group;
-use crate::state::rows::read_messages;
-use listcast_group::{GroupName, Sequence};
-use listcast_storage::StorageError;
-use listcast_wire::Time;
+use crate::state::archive::Locator;
+use crate::state::entry::{ClockMillis, Entry};
+use crate::state::group::{Group, Recipient, get_tick_millis};
+use itertools::Itertools;
+use listcast_group::{GroupName, Operation};
+use std::collections::BTreeMap;
 
-/// Expiry comes this many ticks after the retention period: two by which a clock stamp can be early, and two in
-/// which the progress of a member that has just come back is reported.
-const SLACK_TICK_COUNT: u64 = 4;
-/// However short the retention period is, a caller is remembered for twice the longest timeout of a client's retries.
-const MIN_CALLER_LIFETIME_MILLIS: u64 = 2 * 3600 * 1000;
+/// The delay of the review after a change, and of the next question to a live peer whether it has stalled.
+const SHORT_DELAY_MILLIS: u64 = 250;
+/// The recipients that the reviews of one tick look at, unless one group has more. A group counts as 16.
+const TICK_RECIPIENT_COUNT: u64 = 1 << 16;
+const MAX_ARCHIVED_COUNT: usize = 8192;
 
 #[derive(Default)]
-pub(super) struct TickTimer {
-    /// `None` while the shard holds nothing that can expire.
-    pub deadline: Option<Time>,
-    /// The log index of the last tick.
-    log_index: u64,
+pub(super) struct Reviews {
+    /// By the step of the clock that the groups need, and then by the clock at which they are due.
+    schedules: BTreeMap<u64, BTreeMap<ClockMillis, Vec<GroupName>>>,
+    /// The number of names, some of whose reviews have moved, and that number after the last removal of those.
+    name_count: usize,
+    swept_count: usize,
+}
+
+impl Reviews {
+    pub fn get_step_millis(&self) -> Option<u64> {
+        self.schedules.keys().next().copied()
+    }
+
+    pub fn get_next_clock(&self) -> Option<ClockMillis> {
+        self.schedules.values().filter_map(|schedule| schedule.keys().next()).min().copied()
+    }
+
+    fn pop_due(&mut self, clock: ClockMillis) -> Option<GroupName> {
+        let is_due = |(_, schedule): &(_, &mut BTreeMap<_, _>)| schedule.keys().next() <= Some(&clock);
+        let (&step_millis, schedule) = self.schedules.iter_mut().find(is_due)?;
+        let mut batch = schedule.first_entry()?;
+        let name = batch.get_mut().pop();
+        if batch.get().is_empty() {
+            batch.remove();
+        }
+        if schedule.is_empty() {
+            self.schedules.remove(&step_millis);
+        }
+        self.name_count -= 1;
+        name
+    }
+
+    /// Drops the reviews that have moved or whose group is gone, if the schedule has doubled since the last time.
+    fn sweep_names(&mut self, get_review_clock: impl Fn(&GroupName) -> Option<ClockMillis>) {
+        if self.name_count > 2 * self.swept_count + 1024 {
+            self.schedules.retain(|_, schedule| {
+                schedule.retain(|&clock, names| {
+                    names.retain(|name| get_review_clock(name) == Some(clock));
+                    !names.is_empty()
+                });
+                !schedule.is_empty()
+            });
+            self.name_count = self.schedules.values().flat_map(BTreeMap::values).map(Vec::len).sum();
+            self.swept_count = self.name_count;
+        }
+    }
+}
+
+/// Returns whether `recipient` will be archived once its peer is absent, or forgotten in time.
+fn is_owed_notice(recipient: &Recipient) -> bool {
+    !recipient.intervals.first().is_some_and(|first| first.is_open()) || recipient.has_gap()
 }
 
 impl Server<'_> {
-    pub(super) fn arm_tick(&mut self) {
-        let interval = get_tick_interval(self.context.directory.settings().retention);
-        self.service.tick.deadline.get_or_insert(self.context.now + interval);
-    }
-
-    pub(super) fn run_tick(&mut self) -> Result<(), StorageError> {
-        let now = self.context.now;
-        let Some(deadline) = self.service.tick.deadline.take_if(|deadline| *deadline <= now) else { return Ok(()) };
-        let retention = self.context.directory.settings().retention;
-        let interval = get_tick_interval(retention);
-        // The clock stands still while the shard cannot commit, because no member can make progress then.
-        if self.log.get_commit_index() < self.service.tick.log_index {
-            self.arm_tick();
-            return Ok(());
-        }
-        let retention_millis = retention.as_millis() as u64;
-        let clock = self.state.shared.clock + (interval + (now - deadline).min(interval)).as_millis() as u64;
-        let idle_before = clock.saturating_sub(retention_millis.max(MIN_CALLER_LIFETIME_MILLIS));
-        let idle_callers = self.state.shared.history.iter_idle_callers(idle_before);
-        let forgotten_callers = idle_callers.filter(|peer| self.context.directory.find_index(peer).is_none()).collect();
-        self.append_entry(Entry::Tick { clock, retention_millis, forgotten_callers });
-        self.service.tick.log_index = self.log.get_last_index();
-        self.expire_messages(clock.saturating_sub(retention_millis + SLACK_TICK_COUNT * interval.as_millis() as u64))?;
-        self.measure_size();
-        let shared = &self.state.shared;
-        let can_expire = |group: &Group| !group.retained.is_empty() || group.has_tombstone();
-        let has_keys = shared.key_generation < shared.key_expiry_generation;
-        if has_keys || self.has_extra_replica() || self.state.groups.values().any(can_expire) {
+    /// Makes the review of `group` due within about `delay_millis`. Until then the clock's steps suit `period_millis`.
+    fn schedule_review(&mut self, name: &GroupName, delay_millis: u64, period_millis: u64) {
+        let Some(group) = self.state.groups.get(name) else { return };
+        let step_millis = 1 << get_tick_millis(period_millis).ilog2();
+        let slack_millis = 1 << (delay_millis / 2).clamp(1, step_millis).ilog2();
+        let clock = (self.state.header.clock + delay_millis + 1).next_multiple_of(slack_millis);
+        if !(1..=clock).contains(&group.review_clock.get()) {
+            group.review_clock.set(clock);
+            let reviews = &mut self.service.reviews;
+            reviews.schedules.entry(step_millis).or_default().entry(clock).or_default().push(name.clone());
+            reviews.name_count += 1;
+            reviews.sweep_names(|name| Some(self.state.groups.get(name)?.review_clock.get()));
             self.arm_tick();
         }
-        Ok(())
     }
 
-    /// Expires the messages from before `stalled_before`, for the members that have made no progress since then.
-    fn expire_messages(&mut self, stalled_before: ClockMillis) -> Result<(), StorageError> {
-        let retaining = self.state.groups.iter().filter(|(_, group)| !group.retained.is_empty());
-        for name in retaining.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
-            self.state.trim_group(&name);
-            let group = &self.state.groups[&name];
-            let stalled = group.recipients.iter().filter(|recipient| recipient.progress_clock < stalled_before);
-            let first_ranges =
-                stalled.filter_map(|next| Some((next.iter_owed_ranges(0, group.last_sequence).next()?.0, next.peer)));
-            let mut stalled: Vec<_> = first_ranges.collect();
-            if let Some(&(first, _)) = stalled.iter().min()
-                && let Some(through) =
-                    Self::find_last_message_before(&mut self.environment.disk, (&name, group), first, stalled_before)?
-            {
-                stalled.retain(|&(first, peer)| first <= through && self.confirm_stall(&name, peer));
-                if !stalled.is_empty() {
-                    let peers = stalled.iter().map(|&(_, peer)| peer).collect();
-                    self.append_entry(Entry::ExpireForPeers { group: name, through, peers });
-                }
+    fn get_shortest_period(&self, name: &GroupName) -> u64 {
+        self.state.groups.get(name).map_or(0, |group| group.get_shortest_period(&self.state.header))
+    }
+
+    /// Must follow each send.
+    pub(super) fn schedule_expiry(&mut self, name: &GroupName) {
+        let Some(group) = self.state.groups.get(name) else { return };
+        let period_millis = group.get_shortest_period(&self.state.header);
+        if !(1..=self.state.header.clock + period_millis + period_millis / 8).contains(&group.review_clock.get()) {
+            self.schedule_review(name, period_millis, period_millis);
+        }
+    }
+
+    fn can_expire(&self, group: &Group) -> bool {
+        !group.backlog.get_spans_after(0).is_empty()
+            || group.get_former_member_count() > 0
+            || group.get_release_clock(&self.state.header).is_some()
+    }
+
+    /// Must follow each other call that has changed a group.
+    pub(super) fn review_changed_group(&mut self, name: &GroupName, operation: &Operation) {
+        let Some(group) = self.state.groups.get(name) else { return };
+        let needs_review = match operation {
+            Operation::Leave { .. } if group.is_archiving_due() => {
+                self.review_group(name);
+                return;
             }
-        }
-        Ok(())
-    }
-
-    /// Returns the last retained message, from `first_sequence` on, that was saved before `clock`.
-    fn find_last_message_before(
-        disk: &mut crate::disk::Disk,
-        (name, group): (&GroupName, &Group),
-        first_sequence: Sequence,
-        clock: ClockMillis,
-    ) -> Result<Option<Sequence>, StorageError> {
-        let mut is_old = |sequence: Sequence| {
-            let messages = read_messages(disk, (name, group), (sequence, sequence), 1)?;
-            Ok::<_, StorageError>(messages.iter().all(|stored| stored.clock < clock))
+            Operation::Leave { .. } | Operation::Delete | Operation::Purge => true,
+            Operation::Update(_) | Operation::CreateWithOptions { .. } => self.can_expire(group),
+            _ => group.needs_trim(),
         };
-        let mut found = None;
-        for &(first, last) in group.retained.iter().filter(|(_, last)| *last >= first_sequence) {
-            let (mut low, mut high) = (first.max(first_sequence), last);
-            if !is_old(low)? {
-                break;
-            }
-            while low < high {
-                let middle = (low + high).div_ceil(2);
-                (low, high) = if is_old(middle)? { (middle, high) } else { (low, middle - 1) };
-            }
-            found = Some(low);
+        if needs_review {
+            self.schedule_review(name, SHORT_DELAY_MILLIS, group.get_shortest_period(&self.state.header));
         }
-        Ok(found)
+    }
+
+    /// Leaves a reader of the group's members time for further pages before they are archived again.
+    pub(super) fn schedule_restored_review(&mut self, name: &GroupName) {
+        let period_millis = self.get_shortest_period(name);
+        self.schedule_review(name, get_tick_millis(period_millis).max(SHORT_DELAY_MILLIS), period_millis);
+    }
+
+    /// Must follow the activation, and a change of the cluster's retention period.
+    pub(super) fn schedule_all_reviews(&mut self) {
+        self.service.reviews = Reviews::default();
+        let groups = self.state.groups.iter().inspect(|(_, group)| group.review_clock.set(0));
+        let due = groups.filter(|(_, group)| self.can_expire(group) || group.iter_members().any(is_owed_notice));
+        for name in due.map(|(name, _)| name.clone()).collect_vec() {
+            self.schedule_restored_review(&name);
+        }
+    }
+
+    pub(super) fn run_reviews(&mut self) {
+        let (clock, mut recipient_count) = (self.state.header.clock, 0);
+        while recipient_count < TICK_RECIPIENT_COUNT
+            && let Some(name) = self.service.reviews.pop_due(clock)
+        {
+            let is_due =
+                self.state.groups.get(&name).is_some_and(|next| (1..=clock).contains(&next.review_clock.get()));
+            recipient_count += if is_due { 16 + self.review_group(&name) } else { 1 };
+        }
+    }
+
+    /// Returns the number of recipients that it has looked at.
+    fn review_group(&mut self, name: &GroupName) -> u64 {
+        let group = &self.state.groups[name];
+        group.review_clock.set(0);
+        let recipient_count = group.get_sizes().recipient_count;
+        self.expire_messages(name);
+        let is_archiving_unfinished = self.archive_recipients(name);
+        let (Some(group), header) = (self.state.groups.get(name), &self.state.header) else { return recipient_count };
+        let (period_millis, cluster_millis) = (group.get_shortest_period(header), header.retention_millis);
+        let expiry_clocks = group.iter_recipients().filter_map(|recipient| group.get_expiry_clock(recipient, header));
+        // What is overdue waits for the confirmation of a live peer.
+        let retry_millis = get_tick_millis(period_millis).max(SHORT_DELAY_MILLIS);
+        let delays = expiry_clocks.chain(group.get_release_clock(header)).map(|due| due.checked_sub(header.clock));
+        let delay_millis = delays.map(|delay| delay.unwrap_or(retry_millis)).min();
+        let has_notice = group.iter_recipients().any(is_owed_notice);
+        if let Some(delay_millis) = is_archiving_unfinished.then_some(SHORT_DELAY_MILLIS).or(delay_millis) {
+            let max_millis = if has_notice { cluster_millis / 4 } else { u64::MAX };
+            self.schedule_review(name, delay_millis.min(max_millis), period_millis);
+        } else if has_notice {
+            self.schedule_review(name, cluster_millis / 4, cluster_millis);
+        }
+        recipient_count
+    }
+
+    fn expire_messages(&mut self, name: &GroupName) {
+        let (group, header) = (&self.state.groups[name], &self.state.header);
+        let is_past = |clock: ClockMillis| clock < header.clock;
+        let list_peers = |is_listed: &dyn Fn(&Recipient) -> bool| {
+            group.iter_recipients().filter(|next| is_listed(next)).map(|next| next.peer).collect_vec()
+        };
+        let mut stalled_peers = list_peers(&|next| group.get_expiry_clock(next, header).is_some_and(is_past));
+        let outdated_peers = list_peers(&|next| group.is_outdated(next, header));
+        let can_release = group.needs_trim() || group.get_release_clock(header).is_some_and(is_past);
+        stalled_peers.retain(|&peer| self.confirm_stall(name, peer));
+        let changed_peers = [&stalled_peers[..], &outdated_peers].concat();
+        if can_release || !changed_peers.is_empty() {
+            self.append_untimed_entry(Entry::Expire { group: name.clone(), stalled_peers, outdated_peers });
+            changed_peers.into_iter().for_each(|peer| self.handle_recipient_change(name, Some(peer)));
+        }
+    }
+
+    /// Returns whether it has left recipients that could be archived.
+    fn archive_recipients(&mut self, name: &GroupName) -> bool {
+        let Some(group) = self.state.groups.get(name) else { return false };
+        let can_archive = |recipient: &&Recipient| {
+            group.can_archive(recipient, &self.state.header)
+                && (recipient.intervals.is_empty()
+                    || self.context.directory.find_live_endpoint(&recipient.peer).is_none())
+                && !self.state.archive.contains(Locator::new(name, recipient.peer))
+                && !self.iter_pending_decommissions().any(|(_, peer)| peer == recipient.peer)
+        };
+        let peers =
+            group.iter_recipients().filter(can_archive).map(|next| next.peer).take(MAX_ARCHIVED_COUNT).collect_vec();
+        let Some(&first_peer) = peers.first() else { return false };
+        if self.is_call_restoring() {
+            return true;
+        }
+        let is_unfinished = peers.len() == MAX_ARCHIVED_COUNT;
+        self.append_untimed_entry(Entry::Archive { group: name.clone(), peers });
+        self.handle_recipient_change(name, Some(first_peer));
+        is_unfinished
     }
 }

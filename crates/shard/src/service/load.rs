@@ -1,6 +1,7 @@
 //! Asks the controllers to split a shard that has grown too large or too busy, and for an extra replica.
 
 use super::Server;
+use crate::state::group::Group;
 use listcast_directory::ShardReport;
 use listcast_group::GroupName;
 use listcast_wire::Time;
@@ -10,11 +11,6 @@ const WINDOW: Duration = Duration::from_secs(2);
 /// A state of this size is copied in about 5 s at 100 Mbit/s. Smaller shards would batch less: see
 /// journal/many-groups.md.
 const MAX_STATE_BYTES: u64 = 64 << 20;
-/// The usual encoded sizes of a group without its name and recipients, and of a recipient.
-const GROUP_BYTES: usize = 32;
-const RECIPIENT_BYTES: usize = 28;
-/// Measuring the size takes a pass over the groups, so each call pays for at most this many.
-const MEASURED_GROUPS_PER_CALL: usize = 4;
 /// A backlog of this many messages of the usual size is copied within tens of seconds.
 const MAX_BACKLOG_COUNT: u64 = 500_000;
 /// A shard splits when each half would get this many calls per window.
@@ -41,21 +37,8 @@ pub(super) struct LoadMeter {
     batch_time: Time,
     /// The consecutive windows that have called for an early split.
     sparse_busy_window_count: usize,
-    /// The calls since the size was last measured.
-    unmeasured_call_count: usize,
-}
-
-/// The sum and the maximum of the groups' sizes.
-#[derive(Default)]
-struct Size {
-    total: u64,
-    largest: u64,
-}
-
-impl Size {
-    fn add_group(&mut self, size: u64) {
-        (self.total, self.largest) = (self.total + size, self.largest.max(size));
-    }
+    /// When the groups may next be scanned for the largest.
+    next_scan_time: Time,
 }
 
 impl Server<'_> {
@@ -63,7 +46,6 @@ impl Server<'_> {
         let half_index = self.get_half_index(name);
         let (meter, directory) = (&mut self.service.load, self.context.directory);
         meter.call_counts[half_index] += 1;
-        meter.unmeasured_call_count += 1;
         meter.batch_count += u32::from(std::mem::replace(&mut meter.batch_time, self.context.now) != self.context.now);
         if self.context.now >= meter.window_end {
             let is_sparse = MIN_SPARSE_PEERS_PER_SHARD * directory.shard_count() < directory.live_peer_count()
@@ -75,9 +57,7 @@ impl Server<'_> {
                 || meter.sparse_busy_window_count > self.state.groups.len() / GROUPS_PER_BUSY_WINDOW)
                 && directory.shard_count() < MAX_BUSY_SHARDS_PER_PEER * directory.live_peer_count();
             (meter.window_end, meter.call_counts, meter.batch_count) = (self.context.now + WINDOW, [0; 2], 0);
-            if meter.unmeasured_call_count * MEASURED_GROUPS_PER_CALL >= self.state.groups.len() {
-                self.measure_size();
-            }
+            self.measure_size();
             if is_busy {
                 self.report_oversized();
             }
@@ -102,16 +82,21 @@ impl Server<'_> {
 
     /// Asks for a split if the state or the backlog is large without its largest group, which no split could divide.
     pub(super) fn measure_size(&mut self) {
-        self.service.load.unmeasured_call_count = 0;
-        let (mut state, mut backlog) = (Size::default(), Size::default());
-        for (name, group) in &self.state.groups {
-            state.add_group((GROUP_BYTES + name.as_str().len() + RECIPIENT_BYTES * group.recipients.len()) as u64);
-            backlog.add_group(group.get_retained_count());
+        let message_count = self.state.sizes.message_count;
+        let state_bytes = self.state.sizes.estimate_record_bytes(self.state.groups.len());
+        if (state_bytes > MAX_STATE_BYTES || message_count > MAX_BACKLOG_COUNT)
+            && self.service.load.next_scan_time <= self.context.now
+        {
+            self.service.load.next_scan_time = self.context.now + WINDOW;
+            let (largest_bytes, largest_count) =
+                self.state.groups.values().map(Group::get_sizes).fold((0, 0), |largest, sizes| {
+                    (sizes.estimate_record_bytes(1).max(largest.0), sizes.message_count.max(largest.1))
+                });
+            if state_bytes - largest_bytes > MAX_STATE_BYTES || message_count - largest_count > MAX_BACKLOG_COUNT {
+                self.report_oversized();
+            }
         }
-        if state.total - state.largest > MAX_STATE_BYTES || backlog.total - backlog.largest > MAX_BACKLOG_COUNT {
-            self.report_oversized();
-        }
-        self.review_replica_count(backlog.total);
+        self.review_replica_count(message_count);
     }
 
     fn get_half_index(&self, name: &GroupName) -> usize {

@@ -1,19 +1,22 @@
 //! What an activated primary does for members: validates calls, serves fetches and notifies those that are behind.
 
 mod calls;
+mod clock;
+mod decommissions;
 mod expiry;
 mod load;
 mod outputs;
 mod reconciler;
+mod restores;
 
 use crate::outbox::{Environment, ShardOutput};
-use crate::state::copy::ShardCopy;
+use crate::state::ShardState;
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::GroupName;
 use listcast_group::credit::CreditController;
 use listcast_group::protocol::ToShard;
 use listcast_replication::LogHandle;
-use listcast_storage::StorageError;
+use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{Endpoint, PeerId, Time};
 use std::collections::VecDeque;
 
@@ -28,14 +31,18 @@ pub(crate) struct Service {
     held_destination_count: usize,
     credit: CreditController,
     reconciler: reconciler::Reconciler,
-    tick: expiry::TickTimer,
+    calls: calls::Calls,
+    clock: clock::Clock,
+    reviews: expiry::Reviews,
+    restores: restores::Restores,
+    decommissions: decommissions::Decommissions,
     load: load::LoadMeter,
 }
 
 /// A [`Service`] with all that it needs to handle one input.
 pub(crate) struct Server<'a> {
     pub service: &'a mut Service,
-    pub state: &'a mut ShardCopy,
+    pub state: &'a mut ShardState,
     pub log: LogHandle<'a>,
     pub context: &'a Context<'a>,
     pub environment: &'a mut Environment,
@@ -43,43 +50,56 @@ pub(crate) struct Server<'a> {
 
 impl Service {
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.reconciler.poll_timeout().into_iter().chain(self.tick.deadline).min()
+        let deadlines = [self.clock.deadline, self.restores.retry_time, self.decommissions.deadline];
+        deadlines.into_iter().flatten().chain(self.reconciler.poll_timeout()).min()
     }
 }
 
 impl Server<'_> {
     pub fn handle_activation(&mut self) {
         self.watch_all_groups();
-        self.arm_tick();
+        self.start_clock();
+        self.schedule_all_reviews();
+        self.restore_live_peers();
+        self.schedule_decommissions();
     }
 
     pub fn handle_directory_update(&mut self, update: &DirectoryUpdate) {
         self.notify_arrivals(update);
+        self.restore_arrivals(update);
+        self.schedule_decommissions();
+        if self.state.header.retention_millis != self.get_cluster_retention_millis() {
+            self.arm_tick();
+        }
     }
 
     pub fn handle_member_message(&mut self, (from, from_id): (Endpoint, PeerId), message: ToShard) {
-        let result = match message {
+        match message {
             ToShard::Call(call) => self.handle_call(from, from_id, call),
-            ToShard::Fetches(fetches) => return self.queue_fetches((from, from_id), fetches),
+            ToShard::Fetches(fetches) => self.queue_fetches((from, from_id), fetches),
             ToShard::Reports(reports) => {
-                return reports.iter().for_each(|report| self.record_report((from, from_id), report));
+                reports.iter().for_each(|report| self.record_report((from, from_id), report));
             }
-            ToShard::ConfirmFanOut(group, sequence) => return self.confirm_fan_out(&group, sequence),
-            ToShard::GetDestinations { token, group } => return self.handle_get_destinations(from, token, &group),
-        };
-        self.check_read(result);
+            ToShard::ConfirmFanOut(group, sequence) => self.confirm_fan_out(&group, sequence),
+            ToShard::GetDestinations { token, group } => self.handle_get_destinations(from, token, &group),
+        }
     }
 
     /// Does all work that is due.
     pub fn run_timers(&mut self) {
-        let result = self.run_tick();
-        self.check_read(result);
+        self.run_tick();
+        self.run_decommissions();
+        self.run_restores();
         self.run_reconciler();
+        self.run_restores();
     }
 
-    fn check_read(&mut self, result: Result<(), StorageError>) {
-        if let Err(error) = result {
-            tracing::debug!(%error, "a read must wait for a hole to be filled");
-        }
+    fn start_read(&mut self, read: Read, max_bytes: usize) -> ReadId {
+        self.environment.disk.storage.start_read(read, max_bytes)
+    }
+
+    /// Passes the result of [`Self::start_read`] to the part that waits for it.
+    pub fn handle_read(&mut self, id: ReadId, result: ReadResult) {
+        self.handle_call_read(id, result).and_then(|result| self.handle_restore_read(id, result));
     }
 }

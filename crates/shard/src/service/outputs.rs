@@ -2,11 +2,12 @@
 
 use super::{Server, Service};
 use crate::outbox::{Environment, ShardOutput};
-use crate::state::entry::{Entry, get_tick_interval};
+use crate::state::entry::Entry;
+use crate::state::group::get_tick_millis;
 use listcast_directory::Context;
 use listcast_group::GroupName;
 use listcast_group::protocol::{Message, ToMember};
-use listcast_wire::{Endpoint, Lane, Time, encode};
+use listcast_wire::{Endpoint, Lane, Time};
 use std::time::Duration;
 
 /// The longest that an entry which nobody waits for is kept back, to share the datagrams and syncs of a later one.
@@ -53,9 +54,15 @@ impl Service {
 impl Server<'_> {
     /// Appends and applies an entry that need not be replicated soon.
     pub(super) fn append_lazy_entry(&mut self, entry: Entry) {
-        let delay = MAX_LAZY_DELAY.min(get_tick_interval(self.context.directory.settings().retention));
+        self.refresh_clock();
+        self.append_untimed_entry(entry);
+    }
+
+    /// Like [`Self::append_lazy_entry`], but leaves the clock as it is.
+    pub(super) fn append_untimed_entry(&mut self, entry: Entry) {
+        let delay = MAX_LAZY_DELAY.min(Duration::from_millis(get_tick_millis(self.get_cluster_retention_millis())));
         let storage = &mut *self.environment.disk.storage;
-        let index = self.log.append_entry(storage, &encode(&entry), self.context.now + delay);
+        let index = self.log.append_entry(storage, &entry.encode(), self.context.now + delay);
         self.state.apply_entry(storage, index, entry);
         self.environment.statistics.entry_count += 1;
     }

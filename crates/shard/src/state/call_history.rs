@@ -2,11 +2,12 @@
 
 use super::entry::{CallEntry, ClockMillis, Verdict};
 use listcast_group::protocol::Call;
-use listcast_group::{ErrorCode, SessionId, SessionTag};
-use listcast_wire::{Incarnation, PeerId};
+use listcast_group::{Operation, Refusal, RefusalReason, SessionId, SessionTag};
+use listcast_wire::{Incarnation, PeerId, encode};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The sessions of one peer that a shard remembers. Past it, the one that has been idle longest is forgotten, and its
 /// retries end as unknown.
@@ -15,45 +16,95 @@ const MAX_SESSION_COUNT: usize = 64;
 /// and a repetition of the oldest call ends as unknown.
 const MAX_WINDOW_CALL_COUNT: usize = 1 << 17;
 
+/// Tells a retry from another operation that reuses its session counter. The default, which is the digest of a call that
+/// release 0.1.0 logged, matches every operation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RequestDigest([u8; 4]);
+
+impl RequestDigest {
+    pub fn new(operation: &Operation) -> Self {
+        let hash = match operation.as_send() {
+            Some(send) => {
+                let options = (send.idempotency_key, send.key, send.expected_sequence);
+                xxh3_64_with_seed(
+                    send.payload,
+                    if options == (None, None, None) { 0 } else { xxh3_64(&encode(&options)) },
+                )
+            }
+            None => xxh3_64_with_seed(&encode(operation), 1),
+        };
+        Self((hash as u32).max(1).to_le_bytes())
+    }
+}
+
+/// Takes 24 bytes, because a shard keeps two for every peer that has called it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct LoggedCall {
+pub(crate) struct LoggedCall {
     counter: u64,
-    group_hash: u64,
-    verdict: Verdict,
+    group_hash: [u8; 4],
+    digest: RequestDigest,
+    refusal_reason: Option<RefusalReason>,
+    /// The sequence, or the refusal's value.
+    value: [u8; 7],
 }
 
-/// The logged calls with a counter of at least `floor`, in counter order.
+/// The first bits of a hash are the same throughout a shard, so this keeps the last.
+fn truncate_hash(group_hash: u64) -> [u8; 4] {
+    (group_hash as u32).to_le_bytes()
+}
+
+impl LoggedCall {
+    pub fn new(counter: u64, group_hash: u64, verdict: Verdict) -> Self {
+        let [value @ .., _] = verdict.unwrap_or_else(|refusal| refusal.value).to_le_bytes();
+        let refusal_reason = verdict.err().map(|refusal| refusal.reason);
+        Self { counter, group_hash: truncate_hash(group_hash), digest: RequestDigest::default(), refusal_reason, value }
+    }
+
+    /// Returns the verdict for a repetition of this call's counter, which is a refusal unless it is the same request.
+    fn get_verdict(&self, group_hash: u64, digest: RequestDigest) -> Verdict {
+        if self.group_hash != truncate_hash(group_hash) || ![digest, RequestDigest::default()].contains(&self.digest) {
+            return Err(RefusalReason::CounterReused.into());
+        }
+        let value = self.value.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte));
+        self.refusal_reason.map_or(Ok(value), |reason| Err(Refusal { reason, value }))
+    }
+}
+
+/// The logged calls with a counter of at least `floor`, in counter order. Up to as many older ones precede them.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Window {
-    floor: u64,
-    calls: VecDeque<LoggedCall>,
+pub(crate) struct Window {
+    pub floor: u64,
+    pub calls: SmallVec<[LoggedCall; 1]>,
 }
 
-enum Lookup {
+enum Lookup<'a> {
     BelowFloor,
-    Logged(Verdict),
+    Logged(&'a LoggedCall),
     /// Not logged, but a later call for the same group is.
     Overtaken,
     New,
 }
 
 impl Window {
-    fn look_up(&self, counter: u64, group_hash: u64) -> Lookup {
+    fn look_up(&self, counter: u64, group_hash: u64) -> Lookup<'_> {
         if counter < self.floor {
             return Lookup::BelowFloor;
         }
+        let is_same_group = |call: &LoggedCall| call.group_hash == truncate_hash(group_hash);
         match self.calls.binary_search_by_key(&counter, |call| call.counter) {
-            Ok(index) => Lookup::Logged(self.calls[index].verdict),
-            Err(index) if self.calls.range(index..).any(|call| call.group_hash == group_hash) => Lookup::Overtaken,
+            Ok(index) => Lookup::Logged(&self.calls[index]),
+            Err(index) if self.calls[index..].iter().any(is_same_group) => Lookup::Overtaken,
             Err(_) => Lookup::New,
         }
     }
 
     fn insert_call(&mut self, floor: u64, call: LoggedCall) {
-        let oldest = self.calls.front().filter(|_| self.calls.len() >= MAX_WINDOW_CALL_COUNT);
-        self.floor = self.floor.max(floor).max(oldest.map_or(0, |oldest| oldest.counter.saturating_add(1)));
-        while self.calls.pop_front_if(|first| first.counter < self.floor).is_some() {}
-        self.calls.shrink_to(2 * self.calls.len() + 4);
+        let excess = self.calls.len().checked_sub(MAX_WINDOW_CALL_COUNT).map(|index| self.calls[index].counter);
+        self.floor = self.floor.max(floor.min(call.counter)).max(excess.map_or(0, |counter| counter.saturating_add(1)));
+        let obsolete_count = self.calls.partition_point(|logged| logged.counter < self.floor);
+        if 2 * obsolete_count > self.calls.len() {
+            self.calls = SmallVec::from_slice(&self.calls[obsolete_count..]);
+        }
         if call.counter >= self.floor
             && let Err(index) = self.calls.binary_search_by_key(&call.counter, |logged| logged.counter)
         {
@@ -62,119 +113,144 @@ impl Window {
     }
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Session {
+    pub id: SessionId,
+    /// The counter with which this record began. An earlier record of the session may have been forgotten.
+    pub first_counter: u64,
+    pub window: Window,
+}
+
+/// Needs no allocation while the peer has one session and no pipeline.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Caller {
-    incarnation: Incarnation,
-    last_call_clock: ClockMillis,
-    window: Window,
+pub(crate) struct Caller {
+    pub incarnation: Incarnation,
+    pub last_call_seconds: u32,
+    pub window: Window,
     /// Least recently used first.
-    sessions: Vec<(SessionId, Window)>,
-    highest_forgotten_session: SessionId,
+    pub sessions: SmallVec<[Session; 1]>,
+    pub highest_forgotten_session: Option<Box<SessionId>>,
+    #[serde(skip)]
+    pub is_dirty: bool,
 }
 
 impl Caller {
-    fn find_session_verdict(&self, tag: SessionTag, group_hash: u64) -> Option<Verdict> {
-        let window = self.sessions.iter().rev().find(|(id, _)| *id == tag.id).map(|(_, window)| window);
-        match window.map_or(Lookup::New, |window| window.look_up(tag.counter, group_hash)) {
-            Lookup::Logged(verdict) => Some(verdict),
-            Lookup::BelowFloor => Some(Err(ErrorCode::SessionExpired)),
-            // A window that exists may have been created again after its predecessor was forgotten.
-            _ if tag.is_retry && tag.id <= self.highest_forgotten_session && !was_complete(window, tag) => {
-                Some(Err(ErrorCode::SessionExpired))
-            }
-            Lookup::Overtaken => Some(Err(ErrorCode::Superseded)),
-            Lookup::New => None,
-        }
-    }
-
-    fn use_session(&mut self, id: SessionId) -> &mut Window {
-        match self.sessions.iter().rposition(|(known, _)| *known == id) {
+    fn use_session(&mut self, tag: SessionTag) -> &mut Window {
+        match self.sessions.iter().rposition(|session| session.id == tag.id) {
             Some(index) => self.sessions[index..].rotate_left(1),
             None => {
-                if self.sessions.len() == MAX_SESSION_COUNT {
-                    self.highest_forgotten_session = self.highest_forgotten_session.max(self.sessions.remove(0).0);
+                if self.sessions.len() >= MAX_SESSION_COUNT {
+                    let highest = self.highest_forgotten_session.get_or_insert_default();
+                    **highest = self.sessions.remove(0).id.max(**highest);
                 }
                 self.sessions.reserve_exact(1);
-                self.sessions.push((id, Window::default()));
+                self.sessions.push(Session { id: tag.id, first_counter: tag.counter, window: Window::default() });
             }
         }
         let last_index = self.sessions.len() - 1;
-        &mut self.sessions[last_index].1
+        &mut self.sessions[last_index].window
     }
 }
 
-/// Returns whether `window` has been kept since before the first attempt of `tag`.
-fn was_complete(window: Option<&Window>, tag: SessionTag) -> bool {
-    let is_earlier = |call: &LoggedCall| call.counter < tag.counter && call.verdict != Err(ErrorCode::SessionExpired);
-    window.is_some_and(|window| window.calls.iter().any(is_earlier))
-}
-
-/// What the primary must do with a call.
+/// What the history says about a call.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Admission {
+pub(crate) enum CallStatus {
     /// Its sender has abandoned it.
-    Ignore,
+    Abandoned,
     /// Its predecessor is missing.
     OutOfOrder,
     /// It is in the log.
     Duplicate(Verdict),
     /// It is new, but its session decides its verdict.
     Retry(Verdict),
-    Execute,
+    New,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct CallHistory {
-    callers: FxHashMap<PeerId, Caller>,
+    pub callers: FxHashMap<PeerId, Caller>,
+    /// No session of a later incarnation has been forgotten together with its caller.
+    pub(super) forgotten_incarnation: Incarnation,
 }
 
 impl CallHistory {
-    pub fn admit_call(&self, peer: PeerId, incarnation: Incarnation, call: &Call) -> Admission {
-        let group_hash = call.group.get_hash();
-        let caller = self.callers.get(&peer);
+    /// `digest` matters only if the call has a session.
+    pub fn classify_call(
+        &self,
+        peer: PeerId,
+        incarnation: Incarnation,
+        call: &Call,
+        digest: RequestDigest,
+    ) -> CallStatus {
+        let (group_hash, caller) = (call.group.get_hash(), self.callers.get(&peer));
         if caller.is_some_and(|caller| caller.incarnation > incarnation) {
-            return Admission::Ignore;
+            return CallStatus::Abandoned;
         }
         let window = caller.filter(|caller| caller.incarnation == incarnation).map(|caller| &caller.window);
         let look_up = |counter: u64| window.map_or(Lookup::New, |window| window.look_up(counter, group_hash));
         match look_up(call.counter) {
-            Lookup::BelowFloor | Lookup::Overtaken => Admission::Ignore,
-            Lookup::Logged(verdict) => Admission::Duplicate(verdict),
-            Lookup::New if matches!(call.previous.map(look_up), Some(Lookup::New)) => Admission::OutOfOrder,
-            Lookup::New => caller
-                .zip(call.session)
-                .and_then(|(caller, tag)| caller.find_session_verdict(tag, group_hash))
-                .map_or(Admission::Execute, Admission::Retry),
+            Lookup::BelowFloor | Lookup::Overtaken => CallStatus::Abandoned,
+            Lookup::Logged(logged) => CallStatus::Duplicate(logged.get_verdict(group_hash, digest)),
+            Lookup::New if matches!(call.previous.map(look_up), Some(Lookup::New)) => CallStatus::OutOfOrder,
+            Lookup::New => (call.session)
+                .and_then(|tag| self.find_session_verdict(caller, tag, group_hash, digest))
+                .map_or(CallStatus::New, CallStatus::Retry),
         }
     }
 
-    pub fn record_call(&mut self, entry: &CallEntry, group_hash: u64, clock: ClockMillis) {
+    fn find_session_verdict(
+        &self,
+        caller: Option<&Caller>,
+        tag: SessionTag,
+        group_hash: u64,
+        digest: RequestDigest,
+    ) -> Option<Verdict> {
+        let session = caller.and_then(|caller| caller.sessions.iter().rev().find(|session| session.id == tag.id));
+        let highest_forgotten = caller.and_then(|caller| caller.highest_forgotten_session.as_deref());
+        let may_be_forgotten = session.is_none_or(|session| tag.counter < session.first_counter)
+            && (tag.id.incarnation <= self.forgotten_incarnation || Some(&tag.id) <= highest_forgotten);
+        match session.map_or(Lookup::New, |session| session.window.look_up(tag.counter, group_hash)) {
+            Lookup::Logged(logged) => Some(logged.get_verdict(group_hash, digest)),
+            Lookup::BelowFloor => Some(Err(RefusalReason::SessionExpired.into())),
+            _ if tag.is_retry && may_be_forgotten => Some(Err(RefusalReason::SessionExpired.into())),
+            Lookup::Overtaken => Some(Err(RefusalReason::Superseded.into())),
+            Lookup::New => None,
+        }
+    }
+
+    /// Returns whether the caller's record has become dirty.
+    pub(super) fn record_call(&mut self, entry: &CallEntry, group_hash: u64, clock: ClockMillis) -> bool {
         let caller = self.callers.entry(entry.caller).or_default();
         if caller.incarnation != entry.incarnation {
             (caller.incarnation, caller.window) = (entry.incarnation, Window::default());
         }
-        caller.last_call_clock = clock;
-        let call = LoggedCall { counter: entry.counter, group_hash, verdict: entry.verdict };
+        caller.last_call_seconds = u32::try_from(clock / 1000).unwrap_or(u32::MAX);
+        let call = LoggedCall::new(entry.counter, group_hash, entry.verdict);
         caller.window.insert_call(entry.floor, call);
-        if let Some(tag) = entry.session {
-            caller.use_session(tag.id).insert_call(tag.floor, LoggedCall { counter: tag.counter, ..call });
+        if let Some((tag, digest)) = entry.session {
+            caller.use_session(tag).insert_call(tag.floor, LoggedCall { counter: tag.counter, digest, ..call });
         }
+        !std::mem::replace(&mut caller.is_dirty, true)
     }
 
     /// Returns the callers whose last call was before `clock`.
     pub fn iter_idle_callers(&self, clock: ClockMillis) -> impl Iterator<Item = PeerId> {
-        self.callers.iter().filter(move |(_, caller)| caller.last_call_clock < clock).map(|(peer, _)| *peer)
+        let idle_callers =
+            self.callers.iter().filter(move |(_, next)| u64::from(next.last_call_seconds) < clock / 1000);
+        idle_callers.map(|(peer, _)| *peer)
     }
 
-    pub fn forget_caller(&mut self, peer: &PeerId) {
-        self.callers.remove(peer);
+    pub(super) fn forget_caller(&mut self, peer: PeerId) {
+        if let Some(caller) = self.callers.remove(&peer).filter(|caller| !caller.sessions.is_empty()) {
+            self.forgotten_incarnation = self.forgotten_incarnation.max(caller.incarnation);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use listcast_group::Operation;
+    use RefusalReason::{SessionExpired, Superseded};
 
     const PEER: PeerId = PeerId([7; 16]);
 
@@ -185,56 +261,80 @@ mod tests {
             floor: 1,
             is_retry,
         });
-        Call { counter, previous, floor: 1, session, group: "room".parse().unwrap(), operation: Operation::Delete }
+        let (group, operation) = ("room".parse().unwrap(), Operation::Delete);
+        Call { counter, previous, floor: 1, session, is_operator: false, group, operation }
     }
 
     fn record_call(history: &mut CallHistory, incarnation: Incarnation, call: Call, verdict: Verdict) {
-        let Call { counter, floor, session, group, .. } = call;
+        let Call { counter, floor, session, group, operation, .. } = call;
+        let session = session.map(|tag| (tag, RequestDigest::new(&operation)));
         let entry = CallEntry { caller: PEER, incarnation, counter, floor, session, group, verdict, effect: None };
         history.record_call(&entry, entry.group.get_hash(), 0);
+    }
+
+    fn classify_call(history: &CallHistory, incarnation: Incarnation, call: Call) -> CallStatus {
+        history.classify_call(PEER, incarnation, &call, RequestDigest::new(&call.operation))
     }
 
     #[test]
     fn calls_take_effect_once_and_in_order() {
         let mut history = CallHistory::default();
-        assert_eq!(history.admit_call(PEER, 1, &create_call(2, Some(1), None)), Admission::OutOfOrder);
-        record_call(&mut history, 1, create_call(2, None, None), Ok(5));
-        assert_eq!(history.admit_call(PEER, 1, &create_call(2, None, None)), Admission::Duplicate(Ok(5)));
-        assert_eq!(history.admit_call(PEER, 1, &create_call(1, None, None)), Admission::Ignore);
-        assert_eq!(history.admit_call(PEER, 1, &create_call(3, Some(2), None)), Admission::Execute);
+        assert_eq!(classify_call(&history, 1, create_call(2, Some(1), None)), CallStatus::OutOfOrder);
+        record_call(&mut history, 1, create_call(2, None, None), Ok(5 << 48));
+        assert_eq!(classify_call(&history, 1, create_call(2, None, None)), CallStatus::Duplicate(Ok(5 << 48)));
+        assert_eq!(classify_call(&history, 1, create_call(1, None, None)), CallStatus::Abandoned);
+        assert_eq!(classify_call(&history, 1, create_call(3, Some(2), None)), CallStatus::New);
         record_call(&mut history, 2, create_call(1, None, None), Ok(6));
-        assert_eq!(history.admit_call(PEER, 1, &create_call(3, None, None)), Admission::Ignore);
+        assert_eq!(classify_call(&history, 1, create_call(3, None, None)), CallStatus::Abandoned);
     }
 
     #[test]
     fn session_retry_is_recognized_through_a_restart() {
         let mut history = CallHistory::default();
         record_call(&mut history, 1, create_call(9, None, Some((1, 2, false))), Ok(5));
-        let admit_retry = |counter| history.admit_call(PEER, 2, &create_call(1, None, Some((1, counter, true))));
-        assert_eq!(admit_retry(1), Admission::Retry(Err(ErrorCode::Superseded)));
-        assert_eq!(admit_retry(2), Admission::Retry(Ok(5)));
-        assert_eq!(admit_retry(3), Admission::Execute);
+        let classify_retry = |counter| classify_call(&history, 2, create_call(1, None, Some((1, counter, true))));
+        assert_eq!(classify_retry(1), CallStatus::Retry(Err(Superseded.into())));
+        assert_eq!(classify_retry(2), CallStatus::Retry(Ok(5)));
+        assert_eq!(classify_retry(3), CallStatus::New);
     }
 
     #[test]
     fn session_whose_floor_never_rises_keeps_a_bounded_window() {
-        let mut history = CallHistory::default();
-        for counter in 1..=MAX_WINDOW_CALL_COUNT as u64 + 1 {
+        let (mut history, call_count) = (CallHistory::default(), 3 * MAX_WINDOW_CALL_COUNT as u64);
+        for counter in 1..=call_count {
             record_call(&mut history, 1, create_call(counter, None, Some((1, counter, false))), Ok(counter));
         }
-        let admit_retry = |counter| history.admit_call(PEER, 2, &create_call(1, None, Some((1, counter, true))));
-        assert_eq!(admit_retry(1), Admission::Retry(Err(ErrorCode::SessionExpired)));
-        assert_eq!(admit_retry(2), Admission::Retry(Ok(2)));
+        let classify_retry = |counter| classify_call(&history, 2, create_call(1, None, Some((1, counter, true))));
+        let oldest_counter = call_count - MAX_WINDOW_CALL_COUNT as u64 + 1;
+        assert_eq!(classify_retry(oldest_counter - 1), CallStatus::Retry(Err(SessionExpired.into())));
+        assert_eq!(classify_retry(oldest_counter), CallStatus::Retry(Ok(oldest_counter)));
+        assert!(history.callers[&PEER].window.calls.len() <= 2 * MAX_WINDOW_CALL_COUNT + 1);
     }
 
     #[test]
-    fn retry_of_a_forgotten_session_is_not_executed() {
+    fn retry_of_a_forgotten_session_or_caller_is_not_executed() {
         let mut history = CallHistory::default();
         for number in 1..=MAX_SESSION_COUNT as u64 + 1 {
             record_call(&mut history, 1, create_call(number, None, Some((number, 1, false))), Ok(number));
         }
-        let retry = create_call(1, None, Some((1, 1, true)));
-        assert_eq!(history.admit_call(PEER, 2, &retry), Admission::Retry(Err(ErrorCode::SessionExpired)));
-        assert_eq!(history.admit_call(PEER, 2, &create_call(1, None, Some((1, 2, false)))), Admission::Execute);
+        for number in [1, 2] {
+            let retry = create_call(1, None, Some((number, 1, true)));
+            assert_eq!(classify_call(&history, 2, retry), CallStatus::Retry(Err(SessionExpired.into())));
+            assert_eq!(classify_call(&history, 2, create_call(1, None, Some((number, 2, false)))), CallStatus::New);
+            history.forget_caller(PEER);
+        }
+    }
+
+    #[test]
+    fn caller_without_a_pipeline_has_a_small_record_and_no_allocation() {
+        let mut history = CallHistory::default();
+        for counter in 1..100 {
+            let floor = if counter < 90 { 1 } else { counter };
+            record_call(&mut history, 1, Call { floor, ..create_call(counter, None, None) }, Ok(counter));
+        }
+        record_call(&mut history, 1, Call { floor: 100, ..create_call(100, None, Some((1, 1, false))) }, Ok(100));
+        let caller = &history.callers[&PEER];
+        assert!(!caller.window.calls.spilled() && !caller.sessions.spilled());
+        assert!(size_of::<Caller>() <= 136 && encode(caller).len() <= 48);
     }
 }

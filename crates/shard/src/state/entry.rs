@@ -1,68 +1,67 @@
-//! Log entries. The primary validates; every replica applies an entry without reading its disk or the directory.
+//! Log entries. The primary decides; every replica applies an entry without reading its disk or the directory.
 
-use listcast_group::{ErrorCode, GroupName, Operation, Position, Sequence, SessionTag};
-use listcast_wire::{Incarnation, PeerId};
+use super::archive::ArchivedRecipient;
+use super::call_history::RequestDigest;
+use bytes::Bytes;
+use listcast_group::{CreateOptions, EventId, GroupName, GroupSettings, Position, Refusal, Sequence, SessionTag};
+use listcast_wire::{DecodeError, DirectoryVersion, Incarnation, PeerId, encode_into, take_decoded};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 
 /// The shard's clock: the time for which it has been able to commit. Only [`Entry::Tick`] advances it, so neither a
 /// step of a wall clock nor an outage makes anything expire.
 pub(crate) type ClockMillis = u64;
 
-/// No log index, sequence or clock reaches this. A decoded value that does is rejected, so no sum of them overflows.
-pub(crate) const MAX_COUNTER: u64 = 1 << 62;
+/// No sequence, size or clock reaches this. A decoded value that does is rejected, so no sum of them overflows.
+pub(crate) const MAX_COUNTER: u64 = 1 << 54;
 
-/// Returns the interval between ticks of a shard that holds something that can expire.
-pub(crate) fn get_tick_interval(retention: Duration) -> Duration {
-    (retention / 16).clamp(Duration::from_millis(10), Duration::from_secs(60))
-}
-
-/// The sequence in a call's response (0 if it has none), or the reason for its refusal.
-pub(crate) type Verdict = Result<Sequence, ErrorCode>;
+/// The sequence in a call's response (0 if it has none), or its refusal.
+pub(crate) type Verdict = Result<Sequence, Refusal>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
     Call(CallEntry),
-    Cursors {
-        peer: PeerId,
-        reports: Vec<CursorReport>,
-    },
-    /// Advances the clock, and forgets what is older than the retention period.
+    /// Members' acknowledged positions. An unchanged position still counts as progress.
+    Progress(Vec<GroupProgress>),
+    /// Advances the clock, and drops the rows that have outlived their generation.
     Tick {
         clock: ClockMillis,
         retention_millis: u64,
-        /// Callers that have left the directory.
-        forgotten_callers: Vec<PeerId>,
     },
-    /// The messages up to `through` expire for the members whose last progress was before `stalled_before`.
+    /// Releases what has become too old in one group.
     Expire {
         group: GroupName,
-        through: Sequence,
-        stalled_before: ClockMillis,
+        /// The recipients whose messages expire if they are older than the retention period.
+        stalled_peers: Vec<PeerId>,
+        /// The recipients that have an ended membership to forget.
+        outdated_peers: Vec<PeerId>,
     },
-    Progress(Vec<GroupProgress>),
-    /// The messages up to `through` expire for `peers`.
-    ExpireForPeers {
+    /// Ends the history up to `through` early, to make room.
+    ReleaseHistory {
         group: GroupName,
         through: Sequence,
+    },
+    /// Moves recipients from memory to rows.
+    Archive {
+        group: GroupName,
         peers: Vec<PeerId>,
     },
+    /// Moves recipients back to memory.
+    Restore(Vec<ArchivedRecipient>),
+    /// Removes the peers that were decommissioned up to `version` from these groups, with all that they are owed.
+    RemovePeers {
+        version: DirectoryVersion,
+        groups: Vec<(GroupName, Vec<PeerId>)>,
+    },
+    /// Forgets the calls of peers that have left the directory.
+    ForgetCallers(Vec<PeerId>),
+    /// Folds every deleted name into the sequence floor early, to make room.
+    FoldNames,
 }
 
-/// The recipients of one group that have made progress, with their acknowledged positions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct GroupProgress {
     pub group: GroupName,
     pub recipients: Vec<(PeerId, Position)>,
-}
-
-/// A report in a log of release 0.1.0.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct CursorReport {
-    pub group: GroupName,
-    pub cursor: Sequence,
-    pub confirmed_leave_index: u64,
-    pub is_progressing: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,9 +70,62 @@ pub(crate) struct CallEntry {
     pub incarnation: Incarnation,
     pub counter: u64,
     pub floor: u64,
-    pub session: Option<SessionTag>,
+    pub session: Option<(SessionTag, RequestDigest)>,
     pub group: GroupName,
     pub verdict: Verdict,
-    /// The operation, unless it was refused, is a read or a retry, or changes nothing.
-    pub effect: Option<Operation>,
+    /// `None` if the call was refused, is a read or a retry, or changes nothing.
+    pub effect: Option<Effect>,
+}
+
+/// What a call does to its group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Effect {
+    Send {
+        /// It follows the entry's other fields, so that decoding shares it instead of copying it.
+        #[serde(skip)]
+        payload: Bytes,
+        key: Option<String>,
+        idempotency_key: Option<String>,
+    },
+    Ack {
+        event_id: EventId,
+    },
+    Create {
+        members: Vec<PeerId>,
+        options: Box<CreateOptions>,
+    },
+    Delete,
+    Join(PeerId),
+    Leave(PeerId),
+    SetAdmin {
+        peer: PeerId,
+        is_admin: bool,
+    },
+    ReplaceAdmins(Vec<PeerId>),
+    Configure(GroupSettings),
+    Purge,
+}
+
+impl Entry {
+    pub fn encode(&self) -> Bytes {
+        let (name_length, payload) = match self {
+            Self::Call(CallEntry { group, effect: Some(Effect::Send { payload, .. }), .. }) => {
+                (group.as_str().len(), &payload[..])
+            }
+            _ => (0, &[][..]),
+        };
+        let mut buffer = Vec::with_capacity(80 + name_length + payload.len());
+        encode_into(self, &mut buffer);
+        buffer.extend_from_slice(payload);
+        buffer.into()
+    }
+
+    pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
+        let mut rest = &bytes[..];
+        let mut entry = take_decoded(&mut rest)?;
+        if let Self::Call(CallEntry { effect: Some(Effect::Send { payload, .. }), .. }) = &mut entry {
+            *payload = bytes.slice_ref(rest);
+        }
+        Ok(entry)
+    }
 }

@@ -1,9 +1,91 @@
 //! The replicated state of a shard, the entries that change it, and its layout on disk.
+//!
+//! Memory holds what a send or a live peer can need. The rest is in rows: backlogs, idempotency keys, deleted names, and
+//! the *archived* recipients of absent peers. The primary reads a row and puts what it needs into an entry, so applying
+//! an entry reads neither the disk nor the directory. See `journal/bounded-state.md`.
 
+mod apply;
+pub(crate) mod archive;
 pub(crate) mod call_history;
-pub(crate) mod copy;
 pub(crate) mod entry;
+mod generations;
 pub(crate) mod group;
-pub(crate) mod persistence;
-pub(crate) mod recipients;
+mod records;
 pub(crate) mod rows;
+mod sorted_set;
+
+use archive::{Archive, Locator};
+use call_history::CallHistory;
+use entry::ClockMillis;
+use generations::Generations;
+use group::{Group, Lifecycle, Sizes};
+use listcast_directory::ShardId;
+use listcast_group::{GroupName, Sequence};
+use listcast_wire::{DirectoryVersion, PeerId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// The replicated state that belongs to no record.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub clock: ClockMillis,
+    /// The cluster's retention period at the last tick.
+    pub retention_millis: u64,
+    /// The peers that were decommissioned up to this version are in no group.
+    pub decommission_version: DirectoryVersion,
+    pub generations: Generations,
+}
+
+/// Names a part of the state that is stored and copied as a whole.
+enum RecordKey {
+    Group(GroupName),
+    Caller(PeerId),
+    Locator(Locator),
+}
+
+pub(crate) struct ShardState {
+    pub shard: ShardId,
+    pub header: Header,
+    /// Only the methods of this module change a group.
+    pub groups: FxHashMap<GroupName, Group>,
+    pub history: CallHistory,
+    pub archive: Archive,
+    /// The sum over `groups`.
+    pub sizes: Sizes,
+    /// The records that were changed or removed since they were last stored.
+    dirty_keys: VecDeque<RecordKey>,
+}
+
+impl ShardState {
+    /// Returns the group unless it is deleted.
+    pub fn find_live_group(&self, name: &GroupName) -> Option<&Group> {
+        self.groups.get(name).filter(|group| group.lifecycle == Lifecycle::Live)
+    }
+
+    /// Returns the last sequence of `name`, unless only the row of a deleted name can tell.
+    pub fn find_last_sequence(&self, name: &GroupName) -> Option<Sequence> {
+        self.groups.get(name).filter(|group| group.lifecycle != Lifecycle::Retired).map(|group| group.last_sequence)
+    }
+
+    /// Returns an upper bound of the sequences that `name` has had, which is exact for a live group.
+    pub fn get_sequence_bound(&self, name: &GroupName) -> Sequence {
+        self.find_last_sequence(name).unwrap_or_else(|| self.header.generations.get_max_retired_sequence())
+    }
+
+    /// Returns the locator of the row that may hold the recipient `peer` of `name`. Without one, memory has the truth.
+    pub fn find_archived(&self, name: &GroupName, peer: PeerId) -> Option<Locator> {
+        let is_in_memory = || self.groups.get(name).is_some_and(|group| group.find_recipient(peer).is_some());
+        let locator = (self.archive.len() > 0 && !is_in_memory()).then(|| Locator::new(name, peer));
+        locator.filter(|&locator| self.archive.contains(locator))
+    }
+
+    /// Returns the locators of the archived members of `name`, and of its former members that may be owed `sequence`.
+    pub fn list_archived(&self, name: &GroupName, sequence: Sequence) -> Vec<Locator> {
+        match self.find_live_group(name) {
+            Some(group) if group.has_archived_former_members(sequence) => self.archive.list_group_locators(name, true),
+            Some(group) if group.get_archived_member_count() > 0 => self.archive.list_group_locators(name, false),
+            _ => Vec::new(),
+        }
+    }
+}

@@ -1,89 +1,126 @@
-//! The keys of a shard's records and rows, and the rows of messages.
+//! The keys of a shard's records and rows, the values of its rows, and which rows are live.
 //!
-//! A key is the group's hash, a kind byte, the name with a length byte, and a suffix. A shard is therefore one key
-//! range, and a split moves nothing.
+//! A key is a big-endian hash, a kind byte and a suffix. A shard is therefore one key range, and a split moves nothing.
 
-use super::group::{Group, StoredMessage};
-use crate::disk::Disk;
+use super::ShardState;
+use super::archive::Locator;
+use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Sequence};
-use listcast_storage::{Read, ReadResult, StorageError};
-use listcast_wire::{PeerId, decode};
-use serde::de::DeserializeOwned;
+use listcast_storage::{Read, Row, Storage};
+use listcast_wire::{PeerId, encode, encode_into, take_decoded};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 /// The ninth byte of a key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Kind(pub u8);
+pub(super) mod kind {
+    /// A record. The suffix is the name.
+    pub const GROUP: u8 = b'g';
+    /// A record at the shard's first hash. The suffix is the peer ID.
+    pub const CALLER: u8 = b'c';
+    /// A row with a recipient, and a record with its generation. The suffix is a hash of the peer.
+    pub const ARCHIVE: u8 = b'a';
+    /// A row. The suffix is the name's length, the name and the sequence.
+    pub const MESSAGE: u8 = b'm';
+    /// A row with the last sequence of a name whose group has left memory. The suffix is the name and its length.
+    pub const DELETED_NAME: u8 = b'd';
+    /// A row. The suffix is a 128-bit hash of the name, the sender and the idempotency key.
+    pub const IDEMPOTENCY_KEY: u8 = b'k';
+}
 
-impl Kind {
-    /// A record with no suffix.
-    pub const GROUP: Self = Self(b'g');
-    /// A row whose suffix is the sequence.
-    pub const MESSAGE: Self = Self(b'm');
-    /// A row with the last sequence of a deleted group that is no longer in memory.
-    pub const TOMBSTONE: Self = Self(b't');
-    /// A row whose suffix is the generation, the sender and the key.
-    pub const IDEMPOTENCY_KEY: Self = Self(b'k');
+/// The value of an idempotency key's row.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct KeyedSend {
+    pub sequence: Sequence,
+    /// The result of [`hash_message`]. Release 0.1.0 stored none, so its keys match every payload.
+    pub digest: Option<u64>,
+}
 
-    pub fn get_key(self, group: &GroupName, suffix: &[u8]) -> Vec<u8> {
-        let name = group.as_str().as_bytes();
-        [&group.get_hash().to_be_bytes()[..], &[self.0, name.len() as u8], name, suffix].concat()
+pub(crate) fn hash_message(key: Option<&str>, payload: &[u8]) -> u64 {
+    xxh3_64_with_seed(payload, key.map_or(0, |key| xxh3_64(key.as_bytes())))
+}
+
+pub(super) fn create_key(hash: u64, kind: u8, suffix_parts: &[&[u8]]) -> Vec<u8> {
+    let mut key = Vec::with_capacity(9 + suffix_parts.iter().map(|part| part.len()).sum::<usize>());
+    key.extend(hash.to_be_bytes());
+    key.push(kind);
+    suffix_parts.iter().for_each(|part| key.extend_from_slice(part));
+    key
+}
+
+/// Returns the hash, the kind and the suffix.
+pub(super) fn parse_key(key: &[u8]) -> Option<(u64, u8, &[u8])> {
+    let (&[hash @ .., kind], suffix) = key.split_first_chunk::<9>()?;
+    Some((u64::from_be_bytes(hash), kind, suffix))
+}
+
+pub(super) fn parse_name(bytes: &[u8]) -> Option<GroupName> {
+    str::from_utf8(bytes).ok()?.parse().ok()
+}
+
+pub(super) fn parse_locator(hash: u64, suffix: &[u8]) -> Option<Locator> {
+    Some(Locator::from_hashes(hash, u32::from_be_bytes(suffix.try_into().ok()?)))
+}
+
+pub(crate) fn get_archive_key(locator: Locator) -> Vec<u8> {
+    create_key(locator.get_group_hash(), kind::ARCHIVE, &[&locator.get_peer_hash().to_be_bytes()])
+}
+
+pub(crate) fn get_deleted_name_key(name: &GroupName) -> Vec<u8> {
+    create_key(name.get_hash(), kind::DELETED_NAME, &[name.as_str().as_bytes(), &[name.as_str().len() as u8]])
+}
+
+pub(crate) fn get_idempotency_key(name: &GroupName, sender: PeerId, idempotency_key: &str) -> Vec<u8> {
+    let suffix = xxh3_128(&encode(&(name, sender, idempotency_key))).to_be_bytes();
+    create_key(name.get_hash(), kind::IDEMPOTENCY_KEY, &[&suffix])
+}
+
+fn get_message_key(name: &GroupName, sequence: Sequence) -> Vec<u8> {
+    let text = name.as_str().as_bytes();
+    create_key(name.get_hash(), kind::MESSAGE, &[&[text.len() as u8], text, &sequence.to_be_bytes()])
+}
+
+/// Puts the row of the message that the entry at `index` saved.
+pub(crate) fn put_message(storage: &mut dyn Storage, name: &GroupName, index: u64, message: &Message) {
+    let mut value = Vec::with_capacity(32 + message.payload.len());
+    encode_into(&(message.sender, &message.key), &mut value);
+    value.extend_from_slice(&message.payload);
+    storage.put_row(&get_message_key(name, message.sequence), index, &value);
+}
+
+pub(crate) fn decode_message(row: &Row) -> Option<Message> {
+    let mut rest = &row.value[..];
+    let (sender, key) = take_decoded(&mut rest).ok()?;
+    Some(Message {
+        sequence: u64::from_be_bytes(*row.key.last_chunk()?),
+        sender,
+        key,
+        payload: row.value.slice_ref(rest),
+    })
+}
+
+/// Returns the last message that one read from `first` on can return.
+pub(crate) fn get_last_readable(first: Sequence) -> Sequence {
+    first | 0xff
+}
+
+/// Returns the read of the messages from `first` to `last`, or to [`get_last_readable`].
+pub(crate) fn get_message_read(name: &GroupName, first: Sequence, last: Sequence) -> Read {
+    Read::Lookup { first_key: get_message_key(name, first).into(), last_byte: last.min(get_last_readable(first)) as u8 }
+}
+
+impl ShardState {
+    /// Returns whether the row with `key`, which the entry at `index` put, can still be needed.
+    pub fn is_row_live(&self, key: &[u8], index: u64) -> bool {
+        let is_retained = |suffix: &[u8]| {
+            let (name, &sequence) = suffix.get(1..)?.split_last_chunk()?;
+            Some(self.groups.get(&parse_name(name)?)?.is_retained(u64::from_be_bytes(sequence)))
+        };
+        parse_key(key).is_some_and(|(hash, kind, suffix)| match kind {
+            kind::MESSAGE => is_retained(suffix) == Some(true),
+            kind::IDEMPOTENCY_KEY => index >= self.header.generations.first_key_index,
+            kind::DELETED_NAME => index >= self.header.generations.first_name_index,
+            kind::ARCHIVE => parse_locator(hash, suffix).is_some_and(|locator| self.archive.contains(locator)),
+            _ => false,
+        })
     }
-}
-
-/// Returns the kind, the group and the suffix of `key`.
-pub(crate) fn parse_key(key: &[u8]) -> Option<(Kind, GroupName, &[u8])> {
-    let (&[kind, name_length], rest) = key.get(8..)?.split_first_chunk()?;
-    let (name, suffix) = rest.split_at_checked(name_length.into())?;
-    Some((Kind(kind), str::from_utf8(name).ok()?.parse().ok()?, suffix))
-}
-
-pub(crate) fn get_message_key(group: &GroupName, sequence: Sequence) -> Vec<u8> {
-    Kind::MESSAGE.get_key(group, &sequence.to_be_bytes())
-}
-
-pub(crate) fn get_idempotency_key(group: &GroupName, generation: u64, sender: PeerId, key: &str) -> Vec<u8> {
-    Kind::IDEMPOTENCY_KEY.get_key(group, &[&generation.to_be_bytes()[..], &sender.0, key.as_bytes()].concat())
-}
-
-pub(crate) fn decode_row<T: DeserializeOwned>(value: &[u8]) -> Result<T, StorageError> {
-    decode(value).map_err(|error| StorageError(error.to_string()))
-}
-
-/// Returns the read of the messages from `first` to `last`, or to the end of their aligned span of 256 sequences.
-pub(crate) fn get_message_read(group: &GroupName, first: Sequence, last: Sequence) -> Read {
-    Read::Lookup { first_key: get_message_key(group, first).into(), last_byte: last.min(first | 0xff) as u8 }
-}
-
-/// Returns the consecutive messages from `first` on that `result` has.
-pub(crate) fn decode_messages(first: Sequence, result: &ReadResult) -> Vec<StoredMessage> {
-    let messages = result.rows.iter().map_while(|row| decode::<StoredMessage>(&row.value).ok());
-    messages
-        .zip(first..)
-        .map_while(|(stored, expected)| (stored.message.sequence == expected).then_some(stored))
-        .collect()
-}
-
-/// Returns a non-empty prefix of the retained messages `first..=last`, of about `max_bytes`. It waits for the disk.
-pub(crate) fn read_messages(
-    disk: &mut Disk,
-    (name, group): (&GroupName, &Group),
-    (first, last): (Sequence, Sequence),
-    max_bytes: usize,
-) -> Result<Vec<StoredMessage>, StorageError> {
-    let mut total_bytes = 0;
-    let mut has_room = |StoredMessage { message, .. }: &StoredMessage| {
-        total_bytes += message.get_size();
-        total_bytes - message.get_size() < max_bytes && message.sequence <= last
-    };
-    let messages: Vec<_> = if group.unstored.front().is_none_or(|stored| first < stored.message.sequence) {
-        let result = disk.read_blocking(get_message_read(name, first, last), max_bytes);
-        decode_messages(first, &result).into_iter().take_while(has_room).collect()
-    } else {
-        group.unstored.range(group.search_unstored(first)..).take_while(|stored| has_room(stored)).cloned().collect()
-    };
-    if messages.is_empty() || messages.iter().zip(first..).any(|(stored, expected)| stored.message.sequence != expected)
-    {
-        return Err(StorageError(format!("a message in {first}..={last} of group {name:?} is missing")));
-    }
-    Ok(messages)
 }

@@ -146,9 +146,19 @@ impl Harness {
         self.call_count += 1;
         let (counter, group) = (self.call_count, get_group());
         self.outputs.clear();
-        self.send_message(ToShard::Call(Call { counter, previous: None, floor: counter, session, group, operation }));
+        self.send_message(ToShard::Call(Call {
+            counter,
+            previous: None,
+            is_operator: false,
+            floor: counter,
+            session,
+            group,
+            operation,
+        }));
         let get_result = |output: &ShardOutput| match output {
-            ShardOutput::ToMember { message: ToMember::Reply { result, .. }, .. } => Some(result.clone()),
+            ShardOutput::ToMember { message: ToMember::Reply { result, .. }, .. } => {
+                Some(result.clone().map_err(|refusal| refusal.into_error(&get_group()).code))
+            }
             _ => None,
         };
         self.outputs.iter().find_map(get_result).unwrap_or(Err(ErrorCode::Unavailable))
@@ -216,6 +226,7 @@ impl Harness {
         self.send_message(ToShard::Call(Call {
             counter,
             previous: None,
+            is_operator: false,
             floor: counter,
             session: None,
             group,

@@ -1,8 +1,13 @@
 //! The only replica of a shard against scripted members and controllers.
 
+mod calls;
 mod harness;
+mod lifetime;
 mod memberships;
+mod operations;
 mod primary;
+mod quotas;
+mod reads;
 mod reconciler;
 mod repair;
 mod storage;

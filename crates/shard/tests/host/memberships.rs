@@ -8,14 +8,17 @@ use std::time::Duration;
 fn ack_frees_the_messages_after_those_of_an_offline_former_member() {
     let mut harness = Harness::new(DAY);
     let peer = Some(OFFLINE_PEER);
-    for operation in
-        [Operation::Join { peer }, create_send(), Operation::Ack { sequence: 1 }, Operation::Leave { peer }]
-    {
+    for operation in [
+        Operation::Join { peer },
+        create_send(),
+        Operation::Ack { sequence: 1, event_id: 0 },
+        Operation::Leave { peer },
+    ] {
         harness.run_call(operation, None).unwrap();
     }
     for sequence in 2..5 {
         harness.run_call(create_send(), None).unwrap();
-        harness.run_call(Operation::Ack { sequence }, None).unwrap();
+        harness.run_call(Operation::Ack { sequence, event_id: 0 }, None).unwrap();
         assert_eq!(harness.host.statistics().retained_messages, 1);
     }
 }

@@ -115,7 +115,8 @@ fn reports_of_all_members_share_one_entry() {
     }
     harness.advance_time(SECOND * 10);
     let statistics = harness.host.statistics();
-    assert_eq!((statistics.entry_count - entry_count, statistics.notification_count), (1, 0));
+    // The other entry is the tick that gives it its time.
+    assert_eq!((statistics.entry_count - entry_count, statistics.notification_count), (2, 0));
 }
 
 #[test]

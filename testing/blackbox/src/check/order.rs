@@ -47,7 +47,7 @@ impl<'a> Order<'a> {
         let observations = PrefixMaximum::new(results.chain(events));
         let order = Self { sends, observations, later_sends, clock_error: model.clock_error };
         report.add_count("messages saved", order.sends.len() as u64);
-        order.check_consecutive_sequences(group, &messages, report);
+        order.check_consecutive_sequences(model, group, &messages, report);
         order.check_real_time(model, group, report);
         check_send_order(model, &messages, report);
         check_retries(model, &messages, report);
@@ -69,11 +69,17 @@ impl<'a> Order<'a> {
         self.observations.find_maximum_below(NEVER).unwrap_or(0)
     }
 
-    fn check_consecutive_sequences(&self, group: &Group, messages: &BTreeMap<MessageId, Message>, report: &mut Report) {
+    fn check_consecutive_sequences(
+        &self,
+        model: &Model,
+        group: &Group,
+        messages: &BTreeMap<MessageId, Message>,
+        report: &mut Report,
+    ) {
         let possible_count =
             messages.values().filter(|message| message.attempts.iter().any(|call| !call.is_refused())).count();
         let last_sequence = self.get_last_sequence();
-        if last_sequence > possible_count as u64 {
+        if last_sequence > possible_count as u64 + compute_floor_bound(model, group) {
             let name = group.name;
             let description =
                 format!("{name:?} reached sequence {last_sequence} with {possible_count} unrefused messages");
@@ -102,6 +108,29 @@ impl<'a> Order<'a> {
             }
         }
     }
+}
+
+/// Returns an upper bound of the sequences that `group` may have skipped: a create starts above those of the groups that
+/// were deleted seven retention periods earlier.
+fn compute_floor_bound(model: &Model, group: &Group) -> u64 {
+    let creates =
+        group.calls.iter().filter(|call| matches!(call.operation, Operation::Create { .. }) && !call.is_refused());
+    let Some(create_time) = creates
+        .map(|call| call.effect_deadline)
+        .max()
+        .min(model.peers.values().map(|peer| peer.last_record_time).max())
+    else {
+        return 0;
+    };
+    let is_old_deletion = |call: &Call| {
+        matches!(call.operation, Operation::Delete)
+            && !call.is_refused()
+            && call.call_time + 7 * model.retention - model.clock_error <= create_time
+    };
+    let folded_groups =
+        model.groups.values().filter(|other| other.name != group.name && other.calls.iter().any(is_old_deletion));
+    let calls = folded_groups.flat_map(|other| &other.calls);
+    calls.filter(|call| matches!(call.operation, Operation::Send { .. }) && !call.is_refused()).count() as u64
 }
 
 /// Returns a sequence that the group had reached when `call` returned.

@@ -104,6 +104,11 @@ impl GroupModel {
         response.is_none_or(|response| *response == expected)
     }
 
+    /// Returns the model of a deleted group whose name continues after `last_sequence`.
+    pub fn skip_sequences(&self, last_sequence: Sequence) -> Self {
+        Self { last_sequence, ..self.clone() }
+    }
+
     /// Erases the first and last sequences that are not in `observed`. They can explain no response, so models that
     /// differ only in them accept the same calls.
     pub fn erase_unobserved_boundaries(&mut self, observed: &ObservedBoundaries) {

@@ -3,6 +3,7 @@
 //! Known sequences fix the order of most sends, and reads and denials are taken as soon as they fit, so the search
 //! branches only on membership changes and unknown outcomes.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use fixedbitset::FixedBitSet;
@@ -10,6 +11,7 @@ use listcast_group::{ErrorCode, Response, Sequence};
 use rustc_hash::FxHashMap;
 
 use super::group_model::{GroupModel, ObservedBoundaries};
+use super::membership::{get_first_sequence, get_last_sequence};
 use super::messages::GroupLog;
 use super::subscriptions::Coverage;
 use super::{Promise, Violation};
@@ -27,6 +29,8 @@ struct Step<'a> {
     min_sequence: Sequence,
     /// The highest last sequence of the group that the call's response allows.
     max_sequence: Sequence,
+    /// The sequence floors that a create may start above.
+    floors: BTreeSet<Sequence>,
     /// The calls with a definite result that come first.
     predecessors: FixedBitSet,
     /// The calls with an unknown result that cannot take effect after this one.
@@ -98,7 +102,20 @@ fn is_call_ordered(earlier: &Call, later: &Call) -> bool {
     earlier.peer == later.peer && (are_both_writes || is_evaluated_once)
 }
 
-fn build_step<'a>(calls: &[&'a Call], index: usize, log: &GroupLog) -> Step<'a> {
+/// Returns the last sequences that groups may have had when they were deleted, seven retention periods before `call`.
+fn list_floors(history: &History, call: &Call) -> BTreeSet<Sequence> {
+    if !matches!(call.action, Action::Create { .. }) || call.is_refused() {
+        return BTreeSet::new();
+    }
+    let end_time = call.get_end().unwrap_or(history.last_stamp).time;
+    let old_calls = history.calls.iter().take_while(|old| old.get_start().time + history.retention * 7 <= end_time);
+    let floors = old_calls.filter(|old| old.action == Action::Delete && !old.is_refused()).flat_map(|deletion| {
+        get_last_sequence(deletion).map_or(0..=history.calls.len() as Sequence, |sequence| sequence..=sequence)
+    });
+    floors.filter(|floor| get_first_sequence(call).is_none_or(|first| first == floor + 1)).collect()
+}
+
+fn build_step<'a>(history: &History, calls: &[&'a Call], index: usize, log: &GroupLog) -> Step<'a> {
     let call = calls[index];
     let mut predecessors = FixedBitSet::with_capacity(calls.len());
     let mut superseded = predecessors.clone();
@@ -114,7 +131,15 @@ fn build_step<'a>(calls: &[&'a Call], index: usize, log: &GroupLog) -> Step<'a> 
         Some(Response::Deleted { last_sequence }) => *last_sequence,
         _ => Sequence::MAX,
     };
-    Step { call, sequence: log.find_sequence(call), min_sequence, max_sequence, predecessors, superseded }
+    Step {
+        call,
+        sequence: log.find_sequence(call),
+        min_sequence,
+        max_sequence,
+        floors: list_floors(history, call),
+        predecessors,
+        superseded,
+    }
 }
 
 impl Search<'_> {
@@ -176,8 +201,19 @@ impl Search<'_> {
             return Vec::new();
         }
         let mut successors = Vec::new();
-        for (index, step) in self.iter_enabled_steps(state) {
-            let Ok(model) = self.apply_step(&state.model, step) else { continue };
+        let outcomes = self.iter_enabled_steps(state).flat_map(|(index, step)| {
+            let floors = step
+                .floors
+                .range(state.model.last_sequence + 1..)
+                .filter(|_| state.model.find_denial(step.call).is_none());
+            let jumps = floors.map(|&floor| self.apply_step(&state.model.skip_sequences(floor), step));
+            [self.apply_step(&state.model, step)]
+                .into_iter()
+                .chain(jumps)
+                .flatten()
+                .map(move |model| (index, step, model))
+        });
+        for (index, step, model) in outcomes {
             if !self.required[index] && model == state.model {
                 continue;
             }
@@ -234,7 +270,7 @@ pub(super) fn check_group(
     coverage: &Coverage,
 ) -> Result<(), Violation> {
     let calls: Vec<&Call> = history.iter_group_calls(group).filter(|call| is_relevant(call)).collect();
-    let steps = (0..calls.len()).map(|index| build_step(&calls, index, log)).collect();
+    let steps = (0..calls.len()).map(|index| build_step(history, &calls, index, log)).collect();
     let mut required = FixedBitSet::with_capacity(calls.len());
     required.extend((0..calls.len()).filter(|index| calls[*index].get_end().is_some()));
     let last_received = coverage.iter_receivers(group).filter_map(|(_, received)| received.last());

@@ -136,7 +136,7 @@ fn encode_call(id: usize, (group, operation): Call) -> Result<String> {
         Operation::Delete => json!({"op": "delete"}),
         Operation::Join { peer } => json!({"op": "join", "peer": peer}),
         Operation::Leave { peer } => json!({"op": "leave", "peer": peer}),
-        Operation::Ack { sequence } => json!({"op": "ack", "sequence": sequence}),
+        Operation::Ack { sequence, .. } => json!({"op": "ack", "sequence": sequence}),
         Operation::Describe => json!({"op": "show"}),
         Operation::ListMembers { after, limit } => json!({"op": "members", "after": after, "limit": limit}),
         other => bail!("{other:?} is not measured"),

@@ -81,7 +81,7 @@ async fn measure_catch_up(
     fixture.record_time(&format!("catch up, {group_count} × {message_count} × {byte_count} B"), start.elapsed());
     fixture.interface.unsubscribe().await?;
     let sequence = message_count as Sequence;
-    let acks = build_calls(&groups, &Operation::Ack { sequence });
+    let acks = build_calls(&groups, &Operation::Ack { sequence, event_id: 0 });
     let answers = match group_count {
         1 => fixture.setup.run_calls(acks).await?,
         _ => fixture.measure_pipeline(&format!("ack with id, {group_count} groups"), acks).await?,
@@ -101,7 +101,7 @@ async fn measure_round_trip(fixture: &mut Fixture<'_>, byte_count: usize) -> Res
         checker.receive_messages(fixture, 1).await?;
         times.push(start.elapsed());
         check_sequences(&answers, sequence)?;
-        acks.push((groups[0].clone(), Operation::Ack { sequence }));
+        acks.push((groups[0].clone(), Operation::Ack { sequence, event_id: 0 }));
     }
     fixture.record_median(&format!("send and receive {byte_count} B"), times)?;
     fixture.interface.unsubscribe().await?;
@@ -124,7 +124,7 @@ async fn measure_subscribe(fixture: &mut Fixture<'_>, label: &str) -> Result<()>
         DeliveryChecker::new(&groups, 0).receive_messages(fixture, 1).await?;
         times.push(start.elapsed());
         fixture.interface.unsubscribe().await?;
-        fixture.setup.run_calls(build_calls(&groups, &Operation::Ack { sequence: 1 })).await?;
+        fixture.setup.run_calls(build_calls(&groups, &Operation::Ack { sequence: 1, event_id: 0 })).await?;
     }
     fixture.record_median(&format!("subscribe, {label}"), times)
 }

@@ -32,7 +32,7 @@ pub async fn measure_restarts(fixture: &mut Fixture<'_>) -> Result<()> {
 async fn create_acknowledged_groups(fixture: &Fixture<'_>, groups: &[GroupName]) -> Result<()> {
     create_backlogs(fixture, groups, 1, 0).await?;
     groups.iter().for_each(|group| fixture.setup.ack_message(group, 1));
-    fixture.setup.run_calls(build_calls(groups, &Operation::Ack { sequence: 1 })).await.map(drop)
+    fixture.setup.run_calls(build_calls(groups, &Operation::Ack { sequence: 1, event_id: 0 })).await.map(drop)
 }
 
 async fn measure_state(fixture: &mut Fixture<'_>, probes: &[GroupName], label: &str) -> Result<()> {

@@ -38,7 +38,7 @@ fn review_recipients(
     lag_index: &mut LagIndex,
 ) -> (Vec<(PeerId, Position)>, Laggards) {
     let (mut progress, mut laggards) = (Vec::with_capacity(watch.reports.len()), Laggards::default());
-    for recipient in group.recipients.iter() {
+    for recipient in group.iter_recipients() {
         let (peer, intervals) = (recipient.peer, &recipient.intervals[..]);
         let (head, mut acknowledged) = (get_head_position(intervals, group.last_sequence), recipient.acknowledged);
         let mut reported = watch.reports.get_mut(&peer);
@@ -129,7 +129,7 @@ impl Server<'_> {
                 reconciler.watches.schedule_check(&name, time);
             }
         }
-        let recipient_count = group.recipients.len();
+        let recipient_count = group.get_sizes().recipient_count as usize;
         if is_reminder_due {
             self.remind_laggards(&name, laggards, is_repeat);
         }

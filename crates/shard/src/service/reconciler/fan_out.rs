@@ -116,7 +116,7 @@ impl Server<'_> {
 
     /// Returns what the multicast of the saved message `sequence` needs, for a sender that has repeated its call.
     pub(in crate::service) fn repeat_fan_out(&self, name: &GroupName, sequence: Sequence) -> Option<FanOut> {
-        let recipients = self.state.groups.get(name).filter(|_| sequence > 0)?.recipients.iter();
+        let recipients = self.state.groups.get(name).filter(|_| sequence > 0)?.iter_recipients();
         let destinations = self.list_destinations(name, recipients, (sequence, sequence)).listed;
         let destinations = share_relays(destinations, name, self.context.now);
         let needs_confirmation = self.state.groups.get(name).map(get_size_class).is_some_and(SizeClass::is_large);

@@ -4,7 +4,7 @@ use super::turn_queue::{Process, TurnQueue};
 use super::{FRAME_COST_BYTES, GROUP_COST_BYTES};
 use crate::service::Server;
 use crate::state::entry::{Entry, GroupProgress};
-use crate::state::rows::read_messages;
+use crate::state::rows;
 use listcast_group::delivery::{Fetch, FetchAnswer, MessageBatch};
 use listcast_group::protocol::{Message, ToMember};
 use listcast_group::{GroupName, Sequence};
@@ -76,7 +76,6 @@ impl Server<'_> {
         let progress: Vec<_> = progress.collect();
         if !progress.is_empty() {
             self.append_entry(Entry::Progress(progress));
-            self.arm_tick();
         } else if reports.count() > 0 {
             self.append_barrier();
         }
@@ -104,18 +103,24 @@ impl Server<'_> {
     ) -> Option<MessageBatch> {
         let (mut batch, mut byte_count) =
             (MessageBatch { after: first - 1, through: first - 1, messages: Vec::new() }, 0);
-        while batch.through < last && byte_count < max_bytes {
-            let group = self.state.groups.get(name)?;
-            let stored = read_messages(
-                &mut self.environment.disk,
-                (name, group),
-                (batch.through + 1, last),
-                max_bytes - byte_count,
-            );
-            for stored in stored.ok()? {
-                (batch.through, byte_count) = (stored.message.sequence, byte_count + stored.message.get_size());
-                batch.messages.push(stored.message);
+        let group = self.state.groups.get(name)?;
+        while byte_count < max_bytes {
+            let Some((first, last_consecutive)) = group.iter_retained(batch.through, last).next() else {
+                return Some(MessageBatch { through: last, ..batch });
+            };
+            let old_count = batch.messages.len();
+            if let Some(message) = group.find_unstored(first) {
+                batch.messages.push(message.clone());
+            } else {
+                let read = rows::get_message_read(name, first, last_consecutive);
+                let result = self.environment.disk.read_blocking(read, max_bytes - byte_count);
+                let messages = result.rows.iter().map_while(rows::decode_message).zip(first..);
+                batch
+                    .messages
+                    .extend(messages.map_while(|(next, expected)| (next.sequence == expected).then_some(next)));
             }
+            batch.through = batch.messages[old_count..].last()?.sequence;
+            byte_count += batch.messages[old_count..].iter().map(Message::get_size).sum::<usize>();
         }
         Some(batch)
     }

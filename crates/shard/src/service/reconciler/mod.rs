@@ -61,7 +61,7 @@ impl Server<'_> {
     /// events may have been missed.
     pub(super) fn watch_all_groups(&mut self) {
         for (name, group) in &self.state.groups {
-            if group.recipients.iter().any(|recipient| watch::is_behind(recipient, group.last_sequence)) {
+            if group.iter_recipients().any(|recipient| watch::is_behind(recipient, group.last_sequence)) {
                 self.service.reconciler.watches.expedite_check(self.context, name, group, self.log.get_last_index());
             }
         }

@@ -35,21 +35,22 @@ impl Server<'_> {
         GroupStatus {
             group: name.clone(),
             log_index: self.log.get_last_index(),
-            last_sequence: group.map_or(0, |group| group.last_sequence),
+            last_sequence: group
+                .filter(|_| recipient.is_some())
+                .map_or_else(|| self.state.get_sequence_bound(name), |group| group.last_sequence),
             acknowledged: recipient.map_or(Position::default(), |recipient| recipient.acknowledged),
             expired_through: recipient.map_or(0, |recipient| recipient.expired_through),
-            purged_through: 0,
+            purged_through: group.map_or(0, Group::get_purged_through),
             intervals: recipient.map(|recipient| recipient.intervals.clone()).unwrap_or_default(),
         }
     }
 
     /// Returns the status of `peer`, unless the disk has yet to show that it has no record.
     pub(super) fn find_status(&mut self, name: &GroupName, peer: PeerId) -> Option<GroupStatus> {
-        let last_sequence = self.state.read_last_sequence(&mut self.environment.disk, name);
-        let last_sequence = last_sequence.ok()?.unwrap_or(0);
-        let group = self.state.groups.get(name);
-        let status = self.create_status(name, group, group.and_then(|group| group.find_recipient(peer)));
-        Some(GroupStatus { last_sequence, ..status })
+        self.require_record(name, peer).then(|| {
+            let group = self.state.groups.get(name);
+            self.create_status(name, group, group.and_then(|group| group.find_recipient(peer)))
+        })
     }
 
     /// Must follow each entry that changes the intervals or the gap of `peer`, or else of any recipient.
@@ -62,7 +63,7 @@ impl Server<'_> {
         }
         let recipients: Vec<&Recipient> = match peer {
             Some(peer) => group.find_recipient(peer).into_iter().collect(),
-            None => group.recipients.iter().collect(),
+            None => group.iter_recipients().collect(),
         };
         // The members of a group that was created with all of them have the same status.
         let size_class = SizeClass::from_member_count(recipients.len());

@@ -84,7 +84,7 @@ pub(super) fn get_report_timeout(context: &Context, size_class: SizeClass) -> Du
 }
 
 pub(super) fn get_size_class(group: &Group) -> SizeClass {
-    SizeClass::from_member_count(group.member_count)
+    SizeClass::from_member_count(group.get_member_count())
 }
 
 impl Watch {
@@ -123,7 +123,7 @@ impl Watches {
             // The backoff of a member that does not answer must not delay the repair of a new message.
             _ => {
                 let watch = self.groups.entry(name.clone()).or_default();
-                watch.reports.reserve(group.member_count.min(64).saturating_sub(watch.reports.len()));
+                watch.reports.reserve(group.get_member_count().min(64).saturating_sub(watch.reports.len()));
                 watch.expect_reports(context, group, log_index, context.now);
                 let time = watch.reminder_time;
                 self.schedule_check(name, time);

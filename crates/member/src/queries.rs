@@ -1,0 +1,192 @@
+//! The reads that take several calls: a list of groups asks every shard, and a wait for receipts asks repeatedly.
+
+use crate::calls::Calls;
+use crate::outbox::Outbox;
+use listcast_directory::{Context, Directory, ShardId};
+use listcast_group::{ErrorCode, GroupName, GroupOrder, GroupPage, Operation, OperationError, Request, Response};
+use listcast_wire::{Backoff, Time, Timers};
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// Further queries are refused as `overloaded`.
+const MAX_QUERY_COUNT: usize = 4096;
+/// The shards that one list asks at a time.
+const MAX_CALL_COUNT: usize = 64;
+/// The time between the two rounds of a list by rate, the first of which makes each shard take a sample.
+const RATE_DURATION: Duration = Duration::from_secs(1);
+const MIN_ROUND_DELAY: Duration = Duration::from_millis(25);
+const MAX_ROUND_DELAY: Duration = Duration::from_millis(400);
+
+type Completion = (u64, Result<Response, OperationError>);
+
+struct Query {
+    request: Request,
+    start_time: Time,
+    backoff: Backoff,
+    has_sampled_rates: bool,
+    round: Round,
+}
+
+/// One call to each shard concerned.
+#[derive(Default)]
+struct Round {
+    /// A name in each shard that has yet to be asked.
+    names: Vec<GroupName>,
+    call_count: usize,
+    /// A shard that stays in this set has been split, and one of its halves has answered instead.
+    unanswered_shards: BTreeSet<u32>,
+    result: Option<Result<Response, OperationError>>,
+}
+
+/// All calls of a query have the query's token.
+#[derive(Default)]
+pub(crate) struct Queries {
+    queries: FxHashMap<u64, Query>,
+    round_timers: Timers<u64>,
+    completions: VecDeque<Completion>,
+}
+
+/// Returns a name in each shard, because calls are routed by name.
+fn find_routing_names(directory: &Directory) -> BTreeMap<ShardId, GroupName> {
+    let mut names = BTreeMap::new();
+    let mut candidates = (0u64..).filter_map(|number| format!("*{number}").parse::<GroupName>().ok());
+    while names.len() < directory.shard_count()
+        && let Some(name) = candidates.next()
+    {
+        names.entry(directory.find_shard(name.get_hash())).or_insert(name);
+    }
+    names
+}
+
+impl Query {
+    fn start_round(&mut self, directory: &Directory) {
+        self.round = Round { names: vec![self.request.group.clone()], ..Round::default() };
+        if matches!(self.request.operation, Operation::ListGroups(_)) {
+            let names = find_routing_names(directory).into_iter();
+            (self.round.unanswered_shards, self.round.names) =
+                names.map(|(shard, name)| (u32::from(shard), name)).unzip();
+        }
+    }
+
+    fn get_deadline(&self) -> Time {
+        let wait = if let Operation::GetReceipts { wait, .. } = self.request.operation { wait } else { Duration::ZERO };
+        self.start_time + self.request.timeout + wait
+    }
+
+    fn merge_result(&mut self, result: Result<Response, OperationError>) {
+        let round = &mut self.round;
+        round.call_count -= 1;
+        if let Ok(Response::Groups(page)) = &result {
+            round.unanswered_shards.remove(&page.shard_id);
+        }
+        round.result = Some(match (round.result.take(), result, &self.request.operation) {
+            (Some(Err(error)), ..) | (_, Err(error), _) => {
+                round.names.clear();
+                Err(error)
+            }
+            (earlier, Ok(Response::Groups(page)), Operation::ListGroups(query)) => {
+                let earlier = if let Some(Ok(Response::Groups(page))) = earlier { *page } else { GroupPage::default() };
+                let (mut groups, limit) = (earlier.groups, query.limit as usize);
+                groups.extend(page.groups);
+                groups.sort_by(|first, second| first.get_sort_key(query.order).cmp(&second.get_sort_key(query.order)));
+                let has_more = groups.len() > limit || earlier.next_after.is_some() || page.next_after.is_some();
+                groups.truncate(limit);
+                let last_key = groups.last().filter(|_| has_more).map(|last| last.get_sort_key(query.order));
+                let next_after = last_key.map(|key| query.format_after(key));
+                Ok(Response::Groups(Box::new(GroupPage { groups, next_after, shard_id: 0 })))
+            }
+            (_, result, _) => result,
+        });
+    }
+
+    /// Returns when the round after the finished one starts, unless the query has its answer.
+    fn plan_next_round(&mut self, now: Time) -> Option<Time> {
+        let retry_time = now + self.backoff.next_delay(MIN_ROUND_DELAY, MAX_ROUND_DELAY);
+        match (self.round.result.as_ref()?.as_ref().ok()?, &self.request.operation) {
+            (Response::Receipts(receipts), &Operation::GetReceipts { wait, .. }) => {
+                let end_time = self.start_time + wait;
+                (receipts.acknowledged_count < receipts.owed_count && now < end_time)
+                    .then_some(retry_time.min(end_time))
+            }
+            _ if !self.round.unanswered_shards.is_empty() => Some(retry_time.min(self.get_deadline())),
+            (_, Operation::ListGroups(query)) if query.order == GroupOrder::Rate && !self.has_sampled_rates => {
+                self.has_sampled_rates = true;
+                Some(now + RATE_DURATION.min((self.get_deadline() - now) / 2))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Queries {
+    /// Returns `request` unless it needs several calls.
+    pub fn submit_request(&mut self, now: Time, token: u64, request: Request) -> Option<Request> {
+        if !matches!(request.operation, Operation::ListGroups(_) | Operation::GetReceipts { .. }) {
+            return Some(request);
+        }
+        if self.queries.len() >= MAX_QUERY_COUNT {
+            let message =
+                format!("this peer has {MAX_QUERY_COUNT} unanswered requests for receipts and lists of groups");
+            self.completions.push_back((token, Err(OperationError::refused(ErrorCode::Overloaded, message))));
+            return None;
+        }
+        let (backoff, round) = Default::default();
+        self.queries.insert(token, Query { request, start_time: now, backoff, has_sampled_rates: false, round });
+        self.round_timers.set(token, now);
+        None
+    }
+
+    /// Starts the rounds that are due, and takes the results of their calls.
+    pub fn flush(&mut self, context: &Context, outbox: &mut Outbox, calls: &mut Calls) {
+        if self.queries.is_empty() {
+            return;
+        }
+        while let Some(token) = self.round_timers.pop_due(context.now) {
+            self.queries.get_mut(&token).into_iter().for_each(|query| query.start_round(context.directory));
+            self.continue_round(context, outbox, calls, token);
+        }
+        let mut index = 0;
+        while let Some((token, _)) = calls.completions.get(index) {
+            if let Some(query) = self.queries.get_mut(token)
+                && let Some((token, result)) = calls.completions.remove(index)
+            {
+                query.merge_result(result);
+                self.continue_round(context, outbox, calls, token);
+            } else {
+                index += 1;
+            }
+        }
+    }
+
+    fn continue_round(&mut self, context: &Context, outbox: &mut Outbox, calls: &mut Calls, token: u64) {
+        let Some(query) = self.queries.get_mut(&token) else { return };
+        while query.round.call_count < MAX_CALL_COUNT
+            && let Some(group) = query.round.names.pop()
+        {
+            query.round.call_count += 1;
+            let request = Request { group, timeout: query.get_deadline() - context.now, ..query.request.clone() };
+            calls.submit_request(context, outbox, token, request);
+        }
+        if query.round.call_count > 0 {
+            return;
+        }
+        match query.plan_next_round(context.now) {
+            Some(time) => self.round_timers.set(token, time),
+            None => self
+                .completions
+                .extend(self.queries.remove(&token).and_then(|query| Some((token, query.round.result?)))),
+        }
+    }
+
+    /// Returns the next result of a query or of a single call. Those of a query's calls stay for [`Self::flush`].
+    pub fn poll_completion(&mut self, calls: &mut Calls) -> Option<Completion> {
+        self.completions
+            .pop_front()
+            .or_else(|| calls.completions.pop_front_if(|(token, _)| !self.queries.contains_key(token)))
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.round_timers.get_earliest()
+    }
+}

@@ -1,0 +1,161 @@
+//! Validates a new call, and decides its effect.
+
+use super::require;
+use super::waiting::StoredRow;
+use crate::service::Server;
+use crate::state::entry::Effect;
+use crate::state::group::{Admins, Group, Lifecycle, Recipient};
+use crate::state::rows::hash_message;
+use listcast_group::RefusalReason::*;
+use listcast_group::protocol::Call;
+use listcast_group::{
+    CreateOptions, ErrorCode, EventId, GroupName, MAX_GROUP_MEMBERS, Operation, Refusal, SendRef, Sequence,
+};
+use listcast_wire::PeerId;
+
+/// The sequence of the response and the change of the group, or the refusal.
+type Decision = Result<(Sequence, Option<Effect>), Refusal>;
+
+pub(super) fn is_admin(group: &Group, caller: PeerId, call: &Call) -> bool {
+    call.is_operator || group.admins.contains(caller)
+}
+
+impl Server<'_> {
+    /// The recipients that the call concerns must be in memory.
+    pub(super) fn decide_call(&mut self, caller: PeerId, call: &Call, row: StoredRow) -> Decision {
+        if let Err(error) = call.operation.check_limits(self.context.directory.settings().max_payload_bytes) {
+            return Err(if error.code == ErrorCode::PayloadTooLarge { PayloadTooLarge } else { OutsideLimits }.into());
+        }
+        if let Some(send) = call.operation.as_send() {
+            return self.decide_send(caller, call, send, row);
+        }
+        let name = &call.group;
+        match &call.operation {
+            // A read is logged for its place in the order, and evaluated with each answer.
+            operation if operation.is_read() => Ok((0, None)),
+            &Operation::Create { ref members, is_open } => {
+                self.decide_create(name, members, CreateOptions { is_open, ..CreateOptions::default() }.into(), row)
+            }
+            Operation::CreateWithOptions { members, options } => {
+                self.decide_create(name, members, options.clone(), row)
+            }
+            &Operation::Ack { sequence, event_id } => self.decide_ack(name, caller, (sequence, event_id), row),
+            operation => {
+                let is_target = |group: &&Group| match group.lifecycle {
+                    Lifecycle::Live => true,
+                    _ => *operation == Operation::Purge && group.get_sizes().message_count > 0,
+                };
+                self.decide_change(caller, call, self.state.groups.get(name).filter(is_target).ok_or(GroupNotFound)?)
+            }
+        }
+    }
+
+    fn decide_send(&mut self, caller: PeerId, call: &Call, send: SendRef, row: StoredRow) -> Decision {
+        if let StoredRow::KeyedSend(earlier) = row {
+            return match earlier.digest.is_none_or(|digest| digest == hash_message(send.key, send.payload)) {
+                true => Ok((earlier.sequence, None)),
+                false => Err(Refusal { reason: IdempotencyConflict, value: earlier.sequence }),
+            };
+        }
+        let group = self.state.find_live_group(&call.group).ok_or(GroupNotFound)?;
+        require(is_admin(group, caller, call) || group.find_member(caller).is_some(), NotMember)?;
+        require(group.is_compact == send.key.is_some(), if group.is_compact { KeyRequired } else { NotCompact })?;
+        let sequence = group.last_sequence + 1;
+        if send.expected_sequence.is_some_and(|expected| expected != sequence) {
+            return Err(Refusal { reason: SequenceConflict, value: group.last_sequence });
+        }
+        if !self.has_ample_room(group, send) {
+            self.make_room(&call.group, send)?;
+        }
+        let (key, idempotency_key) = (send.key.map(String::from), send.idempotency_key.map(String::from));
+        Ok((sequence, Some(Effect::Send { payload: send.payload.clone(), key, idempotency_key })))
+    }
+
+    /// Returns the sequence after which `name` continues.
+    fn get_last_sequence(&self, name: &GroupName, row: StoredRow) -> Sequence {
+        let stored_sequence = if let StoredRow::DeletedName(last_sequence) = row { last_sequence } else { 0 };
+        self.state.find_last_sequence(name).unwrap_or(stored_sequence.max(self.state.header.generations.sequence_floor))
+    }
+
+    fn decide_create(
+        &mut self,
+        name: &GroupName,
+        members: &[PeerId],
+        options: Box<CreateOptions>,
+        row: StoredRow,
+    ) -> Decision {
+        self.reclaim_space();
+        if let Some(group) = self.state.groups.get(name) {
+            require(group.lifecycle != Lifecycle::Live, GroupExists)?;
+            let mut former_members = members.iter().filter_map(|&peer| group.find_recipient(peer));
+            require(former_members.all(Recipient::can_rejoin), TooManyMemberships)?;
+        }
+        require(self.get_free_bytes() > 0, DiskFull)?;
+        Ok((self.get_last_sequence(name, row) + 1, Some(Effect::Create { members: members.to_vec(), options })))
+    }
+
+    /// An ack is valid after a leave or a deletion too, and so is its repetition once the membership is forgotten.
+    fn decide_ack(&self, name: &GroupName, caller: PeerId, ack: (Sequence, EventId), row: StoredRow) -> Decision {
+        let ((sequence, event_id), last_sequence) = (ack, self.get_last_sequence(name, row));
+        let group = self.state.groups.get(name);
+        let is_recipient = group.is_some_and(|group| group.find_recipient(caller).is_some());
+        let is_name_known = group.is_some() || matches!(row, StoredRow::DeletedName(_));
+        require(is_name_known || (ack != (0, 0) && sequence <= last_sequence), GroupNotFound)?;
+        if sequence > last_sequence {
+            return Err(Refusal { reason: SequenceNotFound, value: last_sequence });
+        }
+        require(is_recipient || event_id > 0 || self.state.find_live_group(name).is_none(), NotMember)?;
+        Ok((sequence, is_recipient.then_some(Effect::Ack { event_id })))
+    }
+
+    fn decide_change(&self, caller: PeerId, call: &Call, group: &Group) -> Decision {
+        let is_admin = is_admin(group, caller, call);
+        let (sequence, effect) = match call.operation {
+            Operation::Join { peer } => return self.decide_join(group, peer.unwrap_or(caller), caller, is_admin),
+            Operation::Leave { peer } => {
+                let peer = peer.unwrap_or(caller);
+                require(peer == caller || is_admin, NotAdmin)?;
+                return Ok(match group.find_recipient(peer) {
+                    Some(member) if member.get_open_interval().is_some() => {
+                        (group.last_sequence, Some(Effect::Leave(peer)))
+                    }
+                    Some(former) if !group.is_forgotten(former, &self.state.header) => {
+                        (former.get_last_sequence(), None)
+                    }
+                    _ => (0, None),
+                });
+            }
+            Operation::Delete => (group.last_sequence, Effect::Delete),
+            Operation::Purge => (group.last_sequence, Effect::Purge),
+            Operation::Update(ref update) => (0, Effect::Configure(group.get_settings().apply_update(update))),
+            Operation::SetAdmin { peer, is_admin: becomes_admin } => {
+                let count = group.admins.len() - usize::from(group.admins.contains(peer)) + usize::from(becomes_admin);
+                require(!is_admin || (1..=MAX_GROUP_MEMBERS).contains(&count), InvalidAdminCount)?;
+                (0, Effect::SetAdmin { peer, is_admin: becomes_admin })
+            }
+            // The condition comes first, so that a contender that the winner has deposed learns that it has lost.
+            Operation::ReplaceAdmins { ref admins, ref expected_admins } => {
+                if let Some(expected) = expected_admins.as_ref().map(|peers| Admins::from_iter(peers.iter().copied())) {
+                    let is_subset = expected.iter().all(|peer| group.admins.contains(peer));
+                    require(is_subset && expected.len() == group.admins.len(), AdminsConflict)?;
+                }
+                (0, Effect::ReplaceAdmins(admins.clone()))
+            }
+            _ => unreachable!("decide_call handles the other operations"),
+        };
+        require(is_admin, NotAdmin).map(|()| (sequence, Some(effect)))
+    }
+
+    fn decide_join(&self, group: &Group, peer: PeerId, caller: PeerId, is_admin: bool) -> Decision {
+        let recipient = group.find_recipient(peer);
+        let interval = recipient.and_then(Recipient::get_open_interval);
+        require(is_admin || (peer == caller && (group.is_open || interval.is_some())), NotAdmin)?;
+        if let Some(interval) = interval {
+            return Ok((interval.first_sequence, None));
+        }
+        require(recipient.is_none_or(Recipient::can_rejoin), TooManyMemberships)?;
+        require(group.get_member_count() < MAX_GROUP_MEMBERS, TooManyMembers)?;
+        require(self.get_free_bytes() > 0, DiskFull)?;
+        Ok((group.last_sequence + 1, Some(Effect::Join(peer))))
+    }
+}

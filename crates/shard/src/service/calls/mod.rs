@@ -1,0 +1,187 @@
+//! Executes each call of a member once and in order, logs its verdict and answers it.
+
+mod decisions;
+mod listing;
+mod pages;
+mod queries;
+mod quota;
+mod waiting;
+
+use super::Server;
+use crate::outbox::{MulticastSource, ShardOutput};
+use crate::state::call_history::{CallStatus, RequestDigest};
+use crate::state::entry::{CallEntry, Effect, Entry, Verdict};
+use listcast_group::credit::Credit;
+use listcast_group::delivery::FanOut;
+use listcast_group::protocol::{Call, ToMember};
+use listcast_group::{GroupName, Operation, Refusal, RefusalReason, Response, SendRef, Sequence};
+use listcast_storage::{ReadId, ReadResult};
+use listcast_wire::{Endpoint, Lane, PeerId, Time};
+
+#[derive(Default)]
+pub(super) struct Calls {
+    waiting: waiting::WaitingCalls,
+    pages: Vec<pages::PageRead>,
+    rate_samples: listing::RateSamples,
+    /// When history and deleted names may next be dropped to make room.
+    next_reclaim_time: Time,
+}
+
+/// A call that has yet to be answered.
+struct ReceivedCall {
+    from: Endpoint,
+    caller: PeerId,
+    call: Call,
+    digest: RequestDigest,
+    prerequisites: waiting::Prerequisites,
+}
+
+impl Server<'_> {
+    pub(super) fn handle_call(&mut self, from: Endpoint, caller: PeerId, mut call: Call) {
+        // A read or an ack must not supersede the session's other operations.
+        call.session.take_if(|_| call.operation.is_repeatable());
+        if self.is_backlogged() {
+            return self.request_repetition(from, call.group);
+        }
+        let digest = call.session.map(|_| RequestDigest::new(&call.operation)).unwrap_or_default();
+        let mut received = ReceivedCall { from, caller, call, digest, prerequisites: Default::default() };
+        if self.is_behind_waiting_call(&received) || !self.try_call(&mut received) {
+            self.enqueue_call(received);
+        } else {
+            self.release_call(&mut received);
+        }
+    }
+
+    /// Returns `result` unless a call has started that read.
+    pub(super) fn handle_call_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
+        let result = self.handle_lookup(id, result)?;
+        self.handle_page_read(id, result)
+    }
+
+    /// Tells the member `to` that this primary is busy. That is no refusal, because a delayed duplicate may still commit.
+    fn request_repetition(&mut self, to: Endpoint, group: GroupName) {
+        self.environment.send_redirect(self.context, to, group, Some(self.context.local));
+    }
+
+    fn classify_call(&self, received: &ReceivedCall) -> CallStatus {
+        self.state.history.classify_call(received.caller, received.from.incarnation, &received.call, received.digest)
+    }
+
+    /// Returns false if the call must wait for the disk.
+    fn try_call(&mut self, received: &mut ReceivedCall) -> bool {
+        match self.classify_call(received) {
+            CallStatus::Abandoned => {}
+            CallStatus::OutOfOrder => self.request_repetition(received.from, received.call.group.clone()),
+            CallStatus::Retry(verdict) => self.log_call(received, verdict, None),
+            // A repeated read is evaluated again.
+            CallStatus::Duplicate(_) if received.call.operation.is_read() && !self.poll_recipients(received) => {
+                return false;
+            }
+            CallStatus::Duplicate(verdict) => {
+                self.append_barrier();
+                let fan_out = self.find_lost_fan_out(&received.call, verdict);
+                self.answer_call(received, verdict, fan_out, Lane::Data);
+            }
+            CallStatus::New => {
+                let Some(row) = self.poll_recipients(received).then(|| self.poll_row(received)).flatten() else {
+                    return false;
+                };
+                match row.map(|row| self.decide_call(received.caller, &received.call, row)) {
+                    Ok(Ok((sequence, effect))) => self.log_call(received, Ok(sequence), effect),
+                    Ok(Err(refusal)) => self.log_call(received, Err(refusal), None),
+                    Err(waiting::RowUnavailable) => self.request_repetition(received.from, received.call.group.clone()),
+                }
+            }
+        }
+        true
+    }
+
+    fn log_call(&mut self, received: &ReceivedCall, verdict: Verdict, effect: Option<Effect>) {
+        let &ReceivedCall { from, caller, ref call, digest, .. } = received;
+        let name = &call.group;
+        let is_effective = effect.is_some();
+        let changed_recipients = match effect {
+            Some(Effect::Create { .. } | Effect::Delete | Effect::Purge) => Some(None),
+            Some(Effect::Join(peer) | Effect::Leave(peer)) => Some(Some(peer)),
+            _ => None,
+        };
+        // These say nothing about the request that the session's counter stands for.
+        let is_foreign = |reason| matches!(reason, RefusalReason::CounterReused | RefusalReason::SessionExpired);
+        let session = call.session.filter(|_| !verdict.is_err_and(|refusal| is_foreign(refusal.reason)));
+        self.append_entry(Entry::Call(CallEntry {
+            caller,
+            incarnation: from.incarnation,
+            counter: call.counter,
+            floor: call.floor,
+            session: session.map(|tag| (tag, digest)),
+            group: name.clone(),
+            verdict,
+            effect,
+        }));
+        self.measure_load(name);
+        let mut fan_out = None;
+        match (call.operation.as_send(), verdict) {
+            (Some(send), Ok(sequence)) if is_effective => fan_out = self.finish_send(name, sequence, caller, send),
+            _ if is_effective => self.review_changed_group(name, &call.operation),
+            _ => {}
+        }
+        changed_recipients.into_iter().for_each(|peer| self.handle_recipient_change(name, peer));
+        self.answer_call(received, verdict, fan_out, Lane::Recoverable);
+    }
+
+    /// Returns what the sender needs for the multicast of a new message.
+    fn finish_send(&mut self, name: &GroupName, sequence: Sequence, sender: PeerId, send: SendRef) -> Option<FanOut> {
+        self.environment.statistics.send_count += 1;
+        self.schedule_expiry(name);
+        let fan_out = self.begin_fan_out(name, sequence)?;
+        if self.environment.multicast_source == MulticastSource::Sender {
+            return Some(fan_out);
+        }
+        let body = fan_out.encode_message(name, sequence, sender, send);
+        self.hold_output(ShardOutput::Multicast { destinations: fan_out.destinations, lane: Lane::Data, body }, None);
+        None
+    }
+
+    /// Returns the fan-out for a retransmission of a saved send, whose sender ignores every answer but the first. A
+    /// retry gets none: only a digest shows that it has the saved payload, so the reconciler repairs its multicast.
+    fn find_lost_fan_out(&self, call: &Call, verdict: Verdict) -> Option<FanOut> {
+        call.operation.as_send().filter(|send| send.idempotency_key.is_none())?;
+        call.session.is_none_or(|tag| !tag.is_retry).then(|| self.repeat_fan_out(&call.group, verdict.ok()?))?
+    }
+
+    fn answer_call(&mut self, received: &ReceivedCall, verdict: Verdict, fan_out: Option<FanOut>, lane: Lane) {
+        let Call { counter, group: name, operation, .. } = &received.call;
+        let result = match (operation, verdict) {
+            (_, Err(refusal)) => Err(refusal),
+            (Operation::Send { .. } | Operation::SendWithOptions { .. }, Ok(sequence)) => {
+                Ok(Response::Sent { sequence })
+            }
+            (Operation::Ack { .. }, Ok(sequence)) => Ok(Response::Acked { sequence }),
+            (Operation::Create { .. } | Operation::CreateWithOptions { .. }, Ok(first_sequence)) => {
+                Ok(Response::Created { first_sequence })
+            }
+            (Operation::Delete, Ok(last_sequence)) => Ok(Response::Deleted { last_sequence }),
+            (Operation::Join { .. }, Ok(first_sequence)) => Ok(Response::Joined { first_sequence }),
+            (Operation::Leave { .. }, Ok(last_sequence)) => Ok(Response::Left { last_sequence }),
+            (Operation::SetAdmin { .. } | Operation::ReplaceAdmins { .. }, _) => Ok(Response::AdminSet),
+            (Operation::Update(_), _) => Ok(Response::Updated),
+            (Operation::Purge, Ok(last_sequence)) => Ok(Response::Purged { last_sequence }),
+            (Operation::Describe, _) => self.describe_group(name),
+            (&Operation::ListMembers { after, limit }, _) => self.list_members(name, after, limit),
+            (&Operation::GetReceipts { sequence, after, limit, .. }, _) => {
+                self.get_receipts(name, sequence, after, limit)
+            }
+            (Operation::ListGroups(query), _) => Ok(self.list_groups(query)),
+            (Operation::ReadMessages { .. } | Operation::ReadState { .. }, _) => match self.plan_page(received) {
+                Ok(page) => return self.start_page_read(page),
+                Err(refusal) => Err(refusal),
+            },
+        };
+        let reply = ToMember::Reply { counter: *counter, result, fan_out, credit: Credit::INITIAL };
+        self.hold_answer(received.from, lane, name.clone(), reply);
+    }
+}
+
+fn require(condition: bool, reason: RefusalReason) -> Result<(), Refusal> {
+    if condition { Ok(()) } else { Err(reason.into()) }
+}

@@ -1,0 +1,148 @@
+//! Reads pages of a group's messages or of a compact group's values.
+
+use super::decisions::is_admin;
+use super::queries::take_page;
+use super::{ReceivedCall, require};
+use crate::service::Server;
+use crate::state::rows;
+use itertools::Itertools;
+use listcast_group::RefusalReason::{NotCompact, NotMember};
+use listcast_group::credit::Credit;
+use listcast_group::protocol::{Message, ToMember};
+use listcast_group::{
+    GroupName, MAX_PAGE_BYTES, MessageInfo, MessagePage, Operation, Refusal, Response, Sequence, StatePage,
+};
+use listcast_storage::{ReadId, ReadResult};
+use listcast_wire::{Endpoint, Lane};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// Further readers are told to try again.
+const MAX_PAGE_READ_COUNT: usize = 8;
+/// A page has no more messages than fit in this size at the cluster's payload limit.
+const MAX_READ_BYTES: usize = 4 << 20;
+
+enum PageKind {
+    Messages { first_available_sequence: Sequence },
+    State { last_sequence: Sequence },
+}
+
+/// A page whose sequences were chosen at one instant, and whose messages are being read.
+pub(super) struct PageRead {
+    from: Endpoint,
+    counter: u64,
+    name: GroupName,
+    kind: PageKind,
+    sequences: Vec<Sequence>,
+    has_more: bool,
+    messages: FxHashMap<Sequence, Message>,
+    read_ids: FxHashSet<ReadId>,
+}
+
+impl PageRead {
+    /// Returns the first messages that were found, unless the very first was dropped meanwhile or is on another replica.
+    fn create_response(&mut self) -> Option<Response> {
+        let mut byte_count = 0;
+        let found = self.sequences.iter().map_while(|sequence| self.messages.remove(sequence));
+        let messages = found.take_while_inclusive(|message| {
+            byte_count += message.payload.len();
+            byte_count < MAX_PAGE_BYTES
+        });
+        let convert = |Message { sequence, sender, key, payload }| MessageInfo { sequence, sender, key, payload };
+        let messages: Vec<_> = messages.map(convert).collect();
+        let last = messages.last().filter(|_| self.has_more || messages.len() < self.sequences.len());
+        let (next_sequence, next_key) = (last.map(|last| last.sequence), last.and_then(|last| last.key.clone()));
+        (messages.is_empty() == self.sequences.is_empty()).then(|| match self.kind {
+            PageKind::Messages { first_available_sequence } => {
+                Response::Messages(MessagePage { messages, first_available_sequence, next_after: next_sequence }.into())
+            }
+            PageKind::State { last_sequence } => {
+                Response::State(StatePage { entries: messages, last_sequence, next_after: next_key }.into())
+            }
+        })
+    }
+}
+
+impl Server<'_> {
+    pub(super) fn plan_page(&self, received: &ReceivedCall) -> Result<PageRead, Refusal> {
+        let ReceivedCall { from, caller, ref call, .. } = *received;
+        let group = self.find_existing_group(&call.group)?;
+        let interval = group.find_member(caller).and_then(|member| member.get_open_interval());
+        let is_admin = is_admin(group, caller, call);
+        require(is_admin || interval.is_some(), NotMember)?;
+        let max_count = (MAX_READ_BYTES / self.context.directory.settings().max_payload_bytes.max(1) as usize).max(1);
+        let (kind, (sequences, has_more)) = match call.operation {
+            Operation::ReadState { ref after, limit } => {
+                require(group.is_compact, NotCompact)?;
+                let values = group.get_compaction().into_iter().flat_map(|next| next.iter_values(after.as_deref()));
+                (
+                    PageKind::State { last_sequence: group.last_sequence },
+                    take_page(values, max_count.min(limit as usize)),
+                )
+            }
+            Operation::ReadMessages { after, limit } => {
+                // What is retained only for earlier members is not history.
+                let restricted = interval.filter(|_| !is_admin && !group.is_compact);
+                let joined_after = restricted.map_or(0, |interval| interval.first_sequence.saturating_sub(1));
+                let start = joined_after.min(group.get_history_start().unwrap_or(Sequence::MAX));
+                let first_range = group.iter_retained(start, Sequence::MAX).next();
+                let first_available_sequence = first_range.map_or(group.last_sequence + 1, |(first, _)| first);
+                let sequences =
+                    group.iter_retained(after.max(start), Sequence::MAX).flat_map(|(first, last)| first..=last);
+                (PageKind::Messages { first_available_sequence }, take_page(sequences, max_count.min(limit as usize)))
+            }
+            _ => unreachable!("answer_call passes only reads of messages"),
+        };
+        let unstored =
+            sequences.iter().filter_map(|&sequence| Some((sequence, group.find_unstored(sequence)?.clone())));
+        let (messages, read_ids) = (unstored.collect(), FxHashSet::default());
+        Ok(PageRead {
+            from,
+            counter: call.counter,
+            name: call.group.clone(),
+            kind,
+            sequences,
+            has_more,
+            messages,
+            read_ids,
+        })
+    }
+
+    pub(super) fn start_page_read(&mut self, mut page: PageRead) {
+        let pages = &self.service.calls.pages;
+        if pages.iter().any(|other| (other.from, other.counter) == (page.from, page.counter)) {
+            return;
+        }
+        let needs_disk = page.messages.len() < page.sequences.len();
+        if self.is_output_blocked() || (needs_disk && pages.len() >= MAX_PAGE_READ_COUNT) {
+            return self.request_repetition(page.from, page.name);
+        }
+        let stored = page.sequences.iter().filter(|sequence| !page.messages.contains_key(sequence)).sorted_unstable();
+        let ranges = stored.map(|&sequence| (sequence, sequence)).coalesce(|earlier, later| {
+            let can_merge = later.0 == earlier.1 + 1 && later.0 <= rows::get_last_readable(earlier.0);
+            if can_merge { Ok((earlier.0, later.1)) } else { Err((earlier, later)) }
+        });
+        let reads = ranges.map(|(first, last)| rows::get_message_read(&page.name, first, last));
+        page.read_ids = reads.map(|read| self.start_read(read, 2 * MAX_PAGE_BYTES)).collect();
+        if needs_disk { self.service.calls.pages.push(page) } else { self.answer_page(page) }
+    }
+
+    /// Returns `result` unless it belongs to a page.
+    pub(super) fn handle_page_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
+        let pages = &mut self.service.calls.pages;
+        let Some(index) = pages.iter_mut().position(|page| page.read_ids.remove(&id)) else { return Some(result) };
+        let messages = result.rows.iter().filter_map(rows::decode_message);
+        pages[index].messages.extend(messages.map(|message| (message.sequence, message)));
+        if pages[index].read_ids.is_empty() {
+            let page = pages.swap_remove(index);
+            self.answer_page(page);
+        }
+        None
+    }
+
+    fn answer_page(&mut self, mut page: PageRead) {
+        let Some(response) = page.create_response() else { return self.request_repetition(page.from, page.name) };
+        let reply =
+            ToMember::Reply { counter: page.counter, result: Ok(response), fan_out: None, credit: Credit::INITIAL };
+        self.hold_answer(page.from, Lane::Bulk, page.name, reply);
+    }
+}

@@ -1,0 +1,102 @@
+//! Answers the reads of one group that need no message.
+
+use crate::service::Server;
+use crate::state::entry::Entry;
+use crate::state::group::{Group, Recipient};
+use itertools::Itertools;
+use listcast_group::RefusalReason::{GroupNotFound, SequenceNotFound, TooManyAbsentPeers};
+use listcast_group::{
+    BacklogHolder, GroupInfo, GroupName, MemberInfo, MemberPage, Receipts, Refusal, Response, Sequence,
+};
+use listcast_wire::PeerId;
+use std::cmp::Reverse;
+
+const MAX_BACKLOG_HOLDER_COUNT: usize = 16;
+
+/// Returns the first `limit` items, and whether there are more.
+pub(super) fn take_page<T>(mut items: impl Iterator<Item = T>, limit: usize) -> (Vec<T>, bool) {
+    (items.by_ref().take(limit).collect(), items.next().is_some())
+}
+
+impl Server<'_> {
+    pub(in crate::service) fn find_existing_group(&self, name: &GroupName) -> Result<&Group, Refusal> {
+        self.state.find_live_group(name).ok_or(GroupNotFound.into())
+    }
+
+    pub(super) fn describe_group(&mut self, name: &GroupName) -> Result<Response, Refusal> {
+        if self.find_existing_group(name)?.needs_trim() {
+            self.append_entry(Entry::ReleaseHistory { group: name.clone(), through: 0 });
+        }
+        let group = self.find_existing_group(name)?;
+        let (sizes, settings) = (group.get_sizes(), group.get_settings());
+        let count_owed = |recipient: &Recipient| {
+            recipient.iter_owed_ranges(0, group.last_sequence).map(|(first, last)| last - first + 1).sum::<u64>()
+        };
+        let holders = group.iter_recipients().map(|recipient| (count_owed(recipient), recipient));
+        let holders = (holders.filter(|(count, _)| *count > 0))
+            .k_smallest_by_key(MAX_BACKLOG_HOLDER_COUNT, |(count, recipient)| (Reverse(*count), recipient.peer))
+            .map(|(count, recipient)| BacklogHolder {
+                peer_id: recipient.peer,
+                owed_message_count: count.min(sizes.message_count),
+                is_member: recipient.get_open_interval().is_some(),
+                is_live: self.context.directory.find_live_endpoint(&recipient.peer).is_some(),
+            });
+        Ok(Response::Group(Box::new(GroupInfo {
+            member_count: group.get_member_count() as u32,
+            last_sequence: group.last_sequence,
+            retained_message_count: sizes.message_count,
+            is_open: group.is_open,
+            admins: group.admins.iter().collect(),
+            retained_bytes: sizes.retained_bytes,
+            retention_ms: settings.retention_ms.unwrap_or(self.get_cluster_retention_millis()),
+            max_bytes: settings.max_bytes,
+            history_ms: settings.history_ms,
+            is_compact: group.is_compact,
+            absent_member_count: group.get_archived_member_count() as u32,
+            backlog_holders: holders.collect(),
+        })))
+    }
+
+    pub(super) fn list_members(
+        &self,
+        name: &GroupName,
+        after: Option<PeerId>,
+        limit: u32,
+    ) -> Result<Response, Refusal> {
+        let members = self.find_existing_group(name)?.iter_members_after(after).filter_map(|member| {
+            let first_sequence = member.get_open_interval()?.first_sequence;
+            Some(MemberInfo { peer_id: member.peer, first_sequence, cursor: member.acknowledged.sequence })
+        });
+        let (members, has_more) = take_page(members, limit as usize);
+        let next_after = members.last().filter(|_| has_more).map(|last| last.peer_id);
+        Ok(Response::Members(Box::new(MemberPage { members, next_after })))
+    }
+
+    pub(super) fn get_receipts(
+        &mut self,
+        name: &GroupName,
+        sequence: Sequence,
+        after: Option<PeerId>,
+        limit: u32,
+    ) -> Result<Response, Refusal> {
+        let group = self.find_existing_group(name)?;
+        if !(1..=group.last_sequence).contains(&sequence) {
+            return Err(Refusal { reason: SequenceNotFound, value: group.last_sequence });
+        }
+        if let value @ 1.. = self.state.list_archived(name, sequence).len() as u64 {
+            return Err(Refusal { reason: TooManyAbsentPeers, value });
+        }
+        let was_owed =
+            |next: &&Recipient| next.intervals.iter().any(|next| next.get_overlap(sequence - 1, sequence).is_some());
+        let recipients = group.iter_recipients().filter(was_owed);
+        let owed_count = (recipients.clone().count() + group.count_completed_memberships(sequence)) as u32;
+        let pending = recipients.filter(|next| next.acknowledged.sequence < sequence).map(|next| next.peer).sorted();
+        let acknowledged_count = owed_count - pending.len() as u32;
+        let (pending, has_more) = take_page(pending.filter(|peer| Some(*peer) > after), limit as usize);
+        let next_after = pending.last().filter(|_| has_more).copied();
+        if acknowledged_count < owed_count {
+            self.solicit_reports(name, sequence);
+        }
+        Ok(Response::Receipts(Box::new(Receipts { owed_count, acknowledged_count, pending, next_after })))
+    }
+}

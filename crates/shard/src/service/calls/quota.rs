@@ -1,0 +1,102 @@
+//! Shares the disk among groups by a dynamic threshold, as a switch shares its buffer among ports: a group may retain a
+//! multiple of the free space. The largest backlogs are therefore refused first, and no group is ever ranked.
+
+use super::require;
+use crate::service::Server;
+use crate::state::entry::Entry;
+use crate::state::group::{Group, get_retained_size};
+use listcast_group::RefusalReason::{DiskFull, DiskShareReached, MaxBytesReached, TooManyKeys};
+use listcast_group::{GroupName, MAX_GROUP_KEYS, Refusal, SendRef};
+use std::time::Duration;
+
+/// One group can take two thirds of the disk, and `n` groups leave `1 / (2n + 1)` of it free.
+const FREE_SPACE_MULTIPLE: u64 = 2;
+/// Reclaiming scans the groups.
+const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
+/// Folding deleted names makes new names start above sequence 1, which is not worth fewer bytes than this.
+const MIN_FOLDED_BYTES: u64 = 16 << 10;
+
+impl Server<'_> {
+    pub(super) fn get_free_bytes(&self) -> u64 {
+        let space = self.environment.disk.storage.get_space();
+        space.capacity_bytes.saturating_sub(space.used_bytes)
+    }
+
+    fn is_space_short(&self) -> bool {
+        let space = self.environment.disk.storage.get_space();
+        space.used_bytes >= space.capacity_bytes / 4 * 3
+    }
+
+    /// Returns true only if [`Self::make_room`] would accept `send` and do nothing.
+    pub(super) fn has_ample_room(&self, group: &Group, send: SendRef) -> bool {
+        let space = self.environment.disk.storage.get_space();
+        let retained_bytes = group.get_sizes().retained_bytes + get_retained_size(send.key, send.payload);
+        space.used_bytes.max(retained_bytes) < space.capacity_bytes / 2
+            && group.get_settings().max_bytes.is_none_or(|max_bytes| retained_bytes <= max_bytes)
+            && send.key.is_none()
+    }
+
+    /// Drops as much of the history of the live group `name` as `send` needs, or refuses it.
+    pub(super) fn make_room(&mut self, name: &GroupName, send: SendRef) -> Result<(), Refusal> {
+        self.reclaim_space();
+        let (group, share) = (&self.state.groups[name], self.get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE));
+        require(share > 0, DiskFull)?;
+        let mut added_bytes = get_retained_size(send.key, send.payload);
+        if let Some((compaction, key)) = group.get_compaction().zip(send.key) {
+            let replaced_bytes = compaction.get_latest_size(key);
+            require(replaced_bytes.is_some() || compaction.get_key_count() < MAX_GROUP_KEYS, TooManyKeys)?;
+            added_bytes = added_bytes.saturating_sub(replaced_bytes.unwrap_or(0));
+        }
+        let max_bytes = group.get_settings().max_bytes.filter(|&max_bytes| max_bytes < share);
+        // An empty group takes a message of any size.
+        let allowed_bytes = max_bytes.unwrap_or(share).saturating_sub(added_bytes);
+        let excess_bytes = group.get_sizes().retained_bytes.saturating_sub(allowed_bytes);
+        if added_bytes == 0 || excess_bytes == 0 {
+            return Ok(());
+        }
+        self.release_history(name, excess_bytes);
+        match (self.state.groups[name].get_sizes().retained_bytes, max_bytes) {
+            (retained_bytes, _) if retained_bytes <= allowed_bytes => Ok(()),
+            (_, Some(value)) => Err(Refusal { reason: MaxBytesReached, value }),
+            (value, None) => Err(Refusal { reason: DiskShareReached, value }),
+        }
+    }
+
+    /// Frees at least `byte_count` bytes of the history that nobody is owed, or all of it.
+    fn release_history(&mut self, name: &GroupName, mut byte_count: u64) {
+        let (group, mut through) = (&self.state.groups[name], 0);
+        for (last_sequence, span_bytes) in group.iter_releasable_history() {
+            if byte_count == 0 {
+                break;
+            }
+            (through, byte_count) = (last_sequence, byte_count.saturating_sub(span_bytes));
+        }
+        if through > 0 || group.needs_trim() {
+            self.append_lazy_entry(Entry::ReleaseHistory { group: name.clone(), through });
+        }
+    }
+
+    /// While space is short, shrinks the shard's histories to the free space, each in proportion, and folds deleted names.
+    pub(in crate::service) fn reclaim_space(&mut self) {
+        if self.context.now < self.service.calls.next_reclaim_time || !self.is_space_short() {
+            return;
+        }
+        self.service.calls.next_reclaim_time = self.context.now + RECLAIM_INTERVAL;
+        let free_bytes = self.get_free_bytes();
+        if self.state.header.generations.get_name_bytes() >= MIN_FOLDED_BYTES.max(free_bytes / 64) {
+            self.append_entry(Entry::FoldNames);
+        }
+        let histories = self.state.groups.iter().filter_map(|(name, group)| {
+            let byte_count: u64 = group.iter_releasable_history().map(|(_, span_bytes)| span_bytes).sum();
+            (byte_count > 0).then(|| (name.clone(), byte_count))
+        });
+        let histories: Vec<_> = histories.collect();
+        let total_bytes: u64 = histories.iter().map(|(_, byte_count)| byte_count).sum();
+        if total_bytes > free_bytes {
+            for (name, byte_count) in histories {
+                let kept_bytes = u128::from(byte_count) * u128::from(free_bytes) / u128::from(total_bytes);
+                self.release_history(&name, byte_count - kept_bytes as u64);
+            }
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! Holds a call while the disk is read for it, and the later calls of its peer to its group behind it.
+
+use super::ReceivedCall;
+use crate::service::Server;
+use crate::state::archive::Locator;
+use crate::state::call_history::CallStatus;
+use crate::state::entry::MAX_COUNTER;
+use crate::state::rows::{self, KeyedSend};
+use bytes::Bytes;
+use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Sequence};
+use listcast_storage::{Read, ReadId, ReadResult};
+use listcast_wire::{PeerId, decode};
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeSet, VecDeque};
+
+/// Further calls that would wait are told to try again.
+const MAX_WAITING_BYTES: usize = 16 << 20;
+const CALL_BYTES: usize = 768;
+
+/// The calls with one key take effect in order.
+type QueueKey = (PeerId, GroupName);
+
+/// What the disk says about a call.
+#[derive(Clone, Copy)]
+pub(super) enum StoredRow {
+    /// The call needs no row, or a verified read has found none.
+    Absent,
+    KeyedSend(KeyedSend),
+    DeletedName(Sequence),
+}
+
+/// The row may exist only on a replica that has not answered.
+pub(super) struct RowUnavailable;
+
+#[derive(Default)]
+pub(super) struct Prerequisites {
+    /// The key of the row that the call needs.
+    row_key: Option<Bytes>,
+    /// The recipients that are being restored for it.
+    locators: Vec<Locator>,
+}
+
+/// A read of one row, which all calls that need it share. Only such a call can change the row, so the end of each one
+/// discards the result.
+struct Lookup {
+    id: ReadId,
+    result: Option<ReadResult>,
+    queue_keys: Vec<QueueKey>,
+}
+
+#[derive(Default)]
+pub(super) struct WaitingCalls {
+    queues: FxHashMap<QueueKey, VecDeque<ReceivedCall>>,
+    byte_count: usize,
+    lookups: FxHashMap<Bytes, Lookup>,
+    row_keys: FxHashMap<ReadId, Bytes>,
+    /// The queues whose first call waits for recipients.
+    restoring_keys: BTreeSet<QueueKey>,
+    /// The queues whose first call may be able to go on.
+    ready_keys: Vec<QueueKey>,
+}
+
+impl ReceivedCall {
+    fn get_queue_key(&self) -> QueueKey {
+        (self.caller, self.call.group.clone())
+    }
+
+    fn get_size(&self) -> usize {
+        CALL_BYTES + self.call.operation.get_heap_bytes()
+    }
+
+    fn get_idempotency_row_key(&self) -> Option<Bytes> {
+        let idempotency_key = self.call.operation.as_send()?.idempotency_key?;
+        Some(rows::get_idempotency_key(&self.call.group, self.caller, idempotency_key).into())
+    }
+}
+
+impl Server<'_> {
+    pub(super) fn is_behind_waiting_call(&self, received: &ReceivedCall) -> bool {
+        let queues = &self.service.calls.waiting.queues;
+        !queues.is_empty()
+            && queues.contains_key(&received.get_queue_key())
+            && !matches!(self.classify_call(received), CallStatus::Abandoned | CallStatus::Duplicate(_))
+    }
+
+    /// Returns whether a call waits for recipients, which archiving could undo.
+    pub(in crate::service) fn is_call_restoring(&self) -> bool {
+        !self.service.calls.waiting.restoring_keys.is_empty()
+    }
+
+    pub(super) fn enqueue_call(&mut self, mut received: ReceivedCall) {
+        let (waiting, queue_key) = (&self.service.calls.waiting, received.get_queue_key());
+        let get_number = |next: &ReceivedCall| (next.from.incarnation, next.call.counter);
+        let last_number = waiting.queues.get(&queue_key).and_then(VecDeque::back).map(get_number);
+        if Some(get_number(&received)) <= last_number {
+            return;
+        }
+        if waiting.byte_count > MAX_WAITING_BYTES {
+            self.release_call(&mut received);
+            return self.request_repetition(received.from, received.call.group);
+        }
+        // The reads of a pipeline overlap.
+        if let Some(row_key) = received.get_idempotency_row_key() {
+            self.join_lookup(&mut received, row_key);
+        }
+        let waiting = &mut self.service.calls.waiting;
+        waiting.byte_count += received.get_size();
+        waiting.queues.entry(queue_key).or_default().push_back(received);
+    }
+
+    /// Returns whether the recipients that the call concerns are in memory. Otherwise they are being restored.
+    pub(super) fn poll_recipients(&mut self, received: &mut ReceivedCall) -> bool {
+        let locators = &mut received.prerequisites.locators;
+        while locators.pop_if(|locator| !self.state.archive.contains(*locator)).is_some() {}
+        if locators.is_empty() && self.state.archive.len() > 0 {
+            received.prerequisites.locators = self.list_needed_locators(received);
+            received.prerequisites.locators.iter().for_each(|&locator| self.request_restore(locator, true));
+        }
+        let is_ready = received.prerequisites.locators.is_empty();
+        self.service.calls.waiting.restoring_keys.extend((!is_ready).then(|| received.get_queue_key()));
+        is_ready
+    }
+
+    fn list_needed_locators(&self, ReceivedCall { caller, call, .. }: &ReceivedCall) -> Vec<Locator> {
+        let (state, name) = (&*self.state, &call.group);
+        let peers = match &call.operation {
+            Operation::Create { members, .. } | Operation::CreateWithOptions { members, .. } => members,
+            Operation::Join { peer } | Operation::Leave { peer } => {
+                std::slice::from_ref(peer.as_ref().unwrap_or(caller))
+            }
+            Operation::Delete | Operation::ListMembers { .. } => return state.list_archived(name, Sequence::MAX),
+            &Operation::GetReceipts { sequence, .. } => {
+                return Some(state.list_archived(name, sequence))
+                    .filter(|all| all.len() <= MAX_GROUP_MEMBERS)
+                    .unwrap_or_default();
+            }
+            Operation::ListGroups(query) => {
+                return query.member.into_iter().flat_map(|peer| state.archive.iter_peer_locators(peer)).collect();
+            }
+            _ => std::slice::from_ref(caller),
+        };
+        peers.iter().filter_map(|&peer| state.find_archived(name, peer)).collect()
+    }
+
+    /// Returns the row that the call's verdict depends on, unless that is being read.
+    pub(super) fn poll_row(&mut self, received: &mut ReceivedCall) -> Option<Result<StoredRow, RowUnavailable>> {
+        let name = &received.call.group;
+        let needs_name = matches!(
+            received.call.operation,
+            Operation::Create { .. } | Operation::CreateWithOptions { .. } | Operation::Ack { .. }
+        ) && self.state.find_last_sequence(name).is_none()
+            && self.state.header.generations.get_name_bytes() > 0;
+        let name_key = needs_name.then(|| rows::get_deleted_name_key(name).into());
+        let Some(row_key) = name_key.or_else(|| received.get_idempotency_row_key()) else {
+            return Some(Ok(StoredRow::Absent));
+        };
+        self.join_lookup(received, row_key.clone());
+        let result = self.service.calls.waiting.lookups[&row_key].result.as_ref()?;
+        let row = match result.rows.last().filter(|row| self.state.is_row_live(&row.key, row.index)) {
+            None => Some(StoredRow::Absent),
+            Some(row) if needs_name => {
+                decode(&row.value).ok().filter(|last| *last < MAX_COUNTER).map(StoredRow::DeletedName)
+            }
+            Some(row) => decode(&row.value).ok().map(StoredRow::KeyedSend),
+        };
+        Some(row.filter(|_| result.is_complete).ok_or(RowUnavailable))
+    }
+
+    /// Starts the read of `row_key` unless that has been done, and lets its end resume the call's queue.
+    fn join_lookup(&mut self, received: &mut ReceivedCall, row_key: Bytes) {
+        if !self.service.calls.waiting.lookups.contains_key(&row_key) {
+            let id = self.start_read(Read::from_key(row_key.clone()), 1);
+            let waiting = &mut self.service.calls.waiting;
+            waiting.row_keys.insert(id, row_key.clone());
+            waiting.lookups.insert(row_key.clone(), Lookup { id, result: None, queue_keys: Vec::new() });
+        }
+        let (lookups, queue_key) = (&mut self.service.calls.waiting.lookups, received.get_queue_key());
+        if let Some(lookup) = lookups.get_mut(&row_key).filter(|lookup| lookup.queue_keys.last() != Some(&queue_key)) {
+            lookup.queue_keys.push(queue_key);
+        }
+        received.prerequisites.row_key = Some(row_key);
+    }
+
+    /// Ends a call that is in no queue.
+    pub(super) fn release_call(&mut self, received: &mut ReceivedCall) {
+        self.discard_lookup(received);
+        self.resume_ready_queues();
+    }
+
+    fn discard_lookup(&mut self, received: &mut ReceivedCall) {
+        let waiting = &mut self.service.calls.waiting;
+        if let Some(lookup) = received.prerequisites.row_key.take().and_then(|key| waiting.lookups.remove(&key)) {
+            waiting.row_keys.remove(&lookup.id);
+            waiting.ready_keys.extend(lookup.queue_keys);
+        }
+    }
+
+    /// Returns `result` unless a waiting call has started that read.
+    pub(super) fn handle_lookup(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
+        let waiting = &mut self.service.calls.waiting;
+        let Some(lookup) = waiting.row_keys.remove(&id).and_then(|key| waiting.lookups.get_mut(&key)) else {
+            return Some(result);
+        };
+        lookup.result = Some(result);
+        waiting.ready_keys.append(&mut lookup.queue_keys);
+        self.resume_ready_queues();
+        None
+    }
+
+    /// Must follow the removal of locators from the archive.
+    pub(in crate::service) fn resume_restoring_calls(&mut self) {
+        let waiting = &mut self.service.calls.waiting;
+        waiting.ready_keys.extend(std::mem::take(&mut waiting.restoring_keys));
+        self.resume_ready_queues();
+    }
+
+    fn resume_ready_queues(&mut self) {
+        while let Some(queue_key) = self.service.calls.waiting.ready_keys.pop() {
+            let Some(mut queue) = self.service.calls.waiting.queues.remove(&queue_key) else { continue };
+            while let Some(mut finished) = queue.pop_front_if(|first| self.try_call(first)) {
+                self.service.calls.waiting.byte_count -= finished.get_size();
+                self.discard_lookup(&mut finished);
+            }
+            if !queue.is_empty() {
+                self.service.calls.waiting.queues.insert(queue_key, queue);
+            }
+        }
+    }
+}

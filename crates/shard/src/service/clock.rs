@@ -1,0 +1,113 @@
+//! Advances the shard's clock: before an entry, and by a timer while something waits for it.
+
+use super::Server;
+use crate::state::entry::{ClockMillis, Entry};
+use crate::state::group::{CLOCK_PRECISION_MILLIS, get_tick_millis};
+use listcast_wire::Time;
+use std::time::Duration;
+
+/// A caller that has left the directory is remembered for twice the longest timeout of a client's retries.
+const CALLER_LIFETIME_MILLIS: u64 = 2 * 3600 * 1000;
+
+#[derive(Default)]
+pub(super) struct Clock {
+    /// `None` while nothing waits for the clock, so an idle shard has no timer.
+    pub deadline: Option<Time>,
+    /// The time up to which the clock has been advanced, and the index of that tick.
+    tick_time: Time,
+    tick_index: u64,
+    next_caller_scan: ClockMillis,
+}
+
+impl Server<'_> {
+    pub(super) fn start_clock(&mut self) {
+        self.service.clock.tick_time = self.context.now;
+        self.refresh_clock();
+        self.arm_tick();
+    }
+
+    pub(super) fn get_cluster_retention_millis(&self) -> u64 {
+        self.context.directory.settings().retention.as_millis() as u64
+    }
+
+    fn get_step_millis(&self) -> u64 {
+        let cluster_millis = get_tick_millis(self.get_cluster_retention_millis());
+        self.service.reviews.get_step_millis().map_or(cluster_millis, |millis| millis.min(cluster_millis))
+    }
+
+    /// Sets the timer to the next step of the clock or, if that is sooner, to the next review.
+    pub(super) fn arm_tick(&mut self) {
+        let review_delay = self.service.reviews.get_next_clock().map(|due| due.saturating_sub(self.state.header.clock));
+        let delay = self.get_step_millis().min(review_delay.unwrap_or(u64::MAX)).max(1);
+        let (clock, delay) = (&mut self.service.clock, Duration::from_millis(delay));
+        let time = self.context.now.max(clock.tick_time + delay);
+        clock.deadline = Some(clock.deadline.map_or(time, |earlier| earlier.min(time)));
+    }
+
+    /// Must precede each entry, so that it gets the present time.
+    pub(super) fn refresh_clock(&mut self) {
+        let is_stale = self.context.now - self.service.clock.tick_time >= Duration::from_millis(CLOCK_PRECISION_MILLIS);
+        if is_stale || self.state.header.retention_millis != self.get_cluster_retention_millis() {
+            self.append_tick();
+        }
+    }
+
+    /// The clock stands still while the shard cannot commit, because no member can make progress then. So there is one
+    /// uncommitted tick at most, and a tick after an outage or a pause counts two steps at most. Returns whether it ticked.
+    fn append_tick(&mut self) -> bool {
+        if self.log.get_commit_index() < self.service.clock.tick_index {
+            return false;
+        }
+        let elapsed_millis = (self.context.now - self.service.clock.tick_time).as_millis() as u64;
+        self.service.clock.tick_time = self.service.clock.tick_time + Duration::from_millis(elapsed_millis);
+        let clock =
+            self.state.header.clock + elapsed_millis.min(CLOCK_PRECISION_MILLIS.max(2 * self.get_step_millis()));
+        let retention_millis = self.get_cluster_retention_millis();
+        let has_shrunk = retention_millis < self.state.header.retention_millis;
+        self.append_untimed_entry(Entry::Tick { clock, retention_millis });
+        self.service.clock.tick_index = self.log.get_last_index();
+        if has_shrunk {
+            self.schedule_all_reviews();
+        }
+        self.arm_tick();
+        true
+    }
+
+    pub(super) fn run_tick(&mut self) {
+        if self.service.clock.deadline.is_none_or(|deadline| self.context.now < deadline) {
+            return;
+        }
+        self.drop_old_rate_samples();
+        self.measure_size();
+        self.service.clock.deadline = None;
+        if self.service.reviews.get_next_clock().is_none()
+            && !self.state.header.generations.has_expiring_rows()
+            && !self.has_extra_replica()
+        {
+            return;
+        }
+        if !self.is_backlogged() && self.append_tick() {
+            self.run_reviews();
+            self.forget_departed_callers();
+            self.reclaim_space();
+            self.service.clock.deadline = None;
+            self.arm_tick();
+        } else {
+            let delay = self.get_step_millis().min(CLOCK_PRECISION_MILLIS);
+            self.service.clock.deadline = Some(self.context.now + Duration::from_millis(delay));
+        }
+        self.log.request_commit(self.context.now);
+    }
+
+    fn forget_departed_callers(&mut self) {
+        let clock = self.state.header.clock;
+        if clock >= self.service.clock.next_caller_scan {
+            self.service.clock.next_caller_scan = clock + CALLER_LIFETIME_MILLIS / 8;
+            let idle_callers = self.state.history.iter_idle_callers(clock.saturating_sub(CALLER_LIFETIME_MILLIS));
+            let peers: Vec<_> = idle_callers.filter(|peer| self.context.directory.find_index(peer).is_none()).collect();
+            if !peers.is_empty() {
+                self.append_lazy_entry(Entry::ForgetCallers(peers));
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Removes the peers that the directory lists as decommissioned from the shard's groups.
+
+use super::Server;
+use crate::outbox::ShardOutput;
+use crate::state::entry::Entry;
+use crate::state::group::Group;
+use itertools::Itertools;
+use listcast_directory::ShardReport;
+use listcast_wire::{DirectoryVersion, PeerId, Time};
+use rustc_hash::FxHashSet;
+use std::time::Duration;
+
+/// The controllers forget the peers once every shard has reported. Until then, the report is repeated.
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// A removal scans the groups, at about 100 ns each. The peers of this much time per group share one scan.
+const BATCH_DELAY_PER_GROUP: Duration = Duration::from_micros(5);
+const MIN_BATCH_DELAY: Duration = Duration::from_millis(20);
+const MAX_ENTRY_GROUP_COUNT: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Decommissions {
+    pub deadline: Option<Time>,
+}
+
+/// Returns those of `peers` that are recipients or admins of `group`, in time that follows the smaller of the two.
+fn find_peers(group: &Group, peers: &FxHashSet<PeerId>) -> Vec<PeerId> {
+    if group.get_sizes().recipient_count as usize + group.admins.len() > 8 * peers.len() {
+        let is_present = |&peer: &PeerId| group.find_recipient(peer).is_some() || group.admins.contains(peer);
+        return peers.iter().copied().filter(is_present).collect();
+    }
+    let present = group.iter_recipients().map(|recipient| recipient.peer).chain(group.admins.iter());
+    present.filter(|peer| peers.contains(peer)).collect()
+}
+
+impl Server<'_> {
+    pub(super) fn iter_pending_decommissions(&self) -> impl ExactSizeIterator<Item = (DirectoryVersion, PeerId)> {
+        self.context.directory.iter_decommissioned_after(self.state.header.decommission_version)
+    }
+
+    /// Must follow the activation and each change of the directory.
+    pub(super) fn schedule_decommissions(&mut self) {
+        let (is_listed, is_pending) = (
+            self.context.directory.iter_decommissioned_after(0).len() > 0,
+            self.iter_pending_decommissions().len() > 0,
+        );
+        let deadline = &mut self.service.decommissions.deadline;
+        if is_pending || (is_listed && deadline.is_none()) {
+            let time = self.context.now + MIN_BATCH_DELAY.max(BATCH_DELAY_PER_GROUP * self.state.groups.len() as u32);
+            *deadline = Some(deadline.map_or(time, |earlier| earlier.min(time)));
+        }
+    }
+
+    pub(super) fn run_decommissions(&mut self) {
+        if self.service.decommissions.deadline.take_if(|deadline| *deadline <= self.context.now).is_none() {
+            return;
+        }
+        let (versions, peers): (Vec<_>, Vec<_>) = self.iter_pending_decommissions().unzip();
+        // A peer's archived recipients are restored first, because their groups count them.
+        let restored_flags = peers.iter().map(|&peer| self.restore_peer(peer)).collect_vec();
+        let blocked_version = restored_flags.iter().position(|is_restored| !is_restored).map(|index| versions[index]);
+        let ready_count = versions.partition_point(|&version| blocked_version.is_none_or(|blocked| version < blocked));
+        if ready_count > 0 && !self.is_backlogged() {
+            self.remove_peers(&peers[..ready_count].iter().copied().collect(), versions[ready_count - 1]);
+        }
+        let (shard, version) = (self.state.shard, self.state.header.decommission_version);
+        if self.context.directory.iter_decommissioned_after(0).next().is_some_and(|(first, _)| first <= version) {
+            self.hold_output(ShardOutput::ToController(ShardReport::Decommissioned { shard, version }), None);
+            self.service.decommissions.deadline = Some(self.context.now + REPORT_INTERVAL);
+        }
+        self.schedule_decommissions();
+    }
+
+    fn remove_peers(&mut self, peers: &FxHashSet<PeerId>, version: DirectoryVersion) {
+        let groups = self.state.groups.iter().map(|(name, group)| (name, find_peers(group, peers)));
+        let groups = groups.filter(|(_, found)| !found.is_empty()).map(|(name, found)| (name.clone(), found));
+        let groups = groups.take(16 * MAX_ENTRY_GROUP_COUNT).collect_vec();
+        for chunk in groups.chunks(MAX_ENTRY_GROUP_COUNT) {
+            self.append_entry(Entry::RemovePeers { version: 0, groups: chunk.to_vec() });
+        }
+        if groups.len() < 16 * MAX_ENTRY_GROUP_COUNT {
+            self.append_entry(Entry::RemovePeers { version, groups: Vec::new() });
+        }
+        groups.iter().for_each(|(name, found)| self.handle_recipient_change(name, Some(found[0])));
+    }
+}

@@ -1,0 +1,135 @@
+//! Brings archived recipients back to memory: those of every live peer, and those that a call concerns.
+
+use super::Server;
+use crate::state::archive::{ArchivedRecipient, Locator};
+use crate::state::entry::Entry;
+use crate::state::rows;
+use listcast_directory::DirectoryUpdate;
+use listcast_group::GroupName;
+use listcast_storage::{Read, ReadId, ReadResult};
+use listcast_wire::{PeerId, Time, decode};
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The reads whose results share an entry. Only one batch is in flight, so no result can be out of date.
+const BATCH_READ_COUNT: usize = 512;
+/// The delay after a read that no replica could answer, and while the log is backlogged.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Restores {
+    queue: VecDeque<Locator>,
+    /// Whether each queued locator has been put at the front. That bounds the queue by the size of the archive.
+    queued: FxHashMap<Locator, bool>,
+    reads: FxHashMap<ReadId, Locator>,
+    /// The results of the batch, with the indexes of their rows.
+    results: Vec<(u64, ArchivedRecipient)>,
+    pub retry_time: Option<Time>,
+}
+
+impl Server<'_> {
+    pub(super) fn request_restore(&mut self, locator: Locator, is_urgent: bool) {
+        let restores = &mut self.service.restores;
+        match restores.queued.get(&locator) {
+            None if !is_urgent => restores.queue.push_back(locator),
+            None | Some(false) if is_urgent => restores.queue.push_front(locator),
+            _ => return,
+        }
+        restores.queued.insert(locator, is_urgent);
+    }
+
+    /// Starts restoring the recipients of `peer`. Returns whether it has none in the archive.
+    pub(super) fn restore_peer(&mut self, peer: PeerId) -> bool {
+        let locators: Vec<_> = self.state.archive.iter_peer_locators(peer).collect();
+        locators.iter().for_each(|&locator| self.request_restore(locator, false));
+        locators.is_empty()
+    }
+
+    pub(super) fn restore_arrivals(&mut self, update: &DirectoryUpdate) {
+        if update.is_reset {
+            self.restore_live_peers();
+        }
+        let records = update.arrived.iter().filter_map(|&index| self.context.directory.get_peer(index));
+        records.for_each(|record| _ = self.restore_peer(record.peer_id));
+    }
+
+    /// Covers the arrivals that this primary has not seen.
+    pub(super) fn restore_live_peers(&mut self) {
+        if self.state.archive.len() > 0 {
+            let live_peers = self.context.directory.iter_peers().filter(|(_, record)| record.is_live());
+            live_peers.for_each(|(_, record)| _ = self.restore_peer(record.peer_id));
+        }
+    }
+
+    /// Returns whether memory has the truth about `peer` in the group `name`. Otherwise its recipient is being restored.
+    pub(super) fn require_record(&mut self, name: &GroupName, peer: PeerId) -> bool {
+        self.state.find_archived(name, peer).map(|locator| self.request_restore(locator, true)).is_none()
+    }
+
+    /// Returns `result` unless it belongs to a restore.
+    pub(super) fn handle_restore_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
+        let Some(locator) = self.service.restores.reads.remove(&id) else { return Some(result) };
+        let is_valid = |(_, archived): &(u64, ArchivedRecipient)| {
+            archived.is_valid() && Locator::new(&archived.group, archived.recipient.peer) == locator
+        };
+        let row = result.rows.last().filter(|_| result.is_complete);
+        match row.and_then(|row| Some((row.index, decode(&row.value).ok()?))).filter(is_valid) {
+            Some(result) => self.service.restores.results.push(result),
+            None if self.state.archive.contains(locator) => {
+                self.request_restore(locator, false);
+                self.service.restores.retry_time = Some(self.context.now + RETRY_DELAY);
+            }
+            None => {}
+        }
+        None
+    }
+
+    pub(super) fn run_restores(&mut self) {
+        if !self.service.restores.reads.is_empty() {
+            return;
+        }
+        self.append_restored_recipients();
+        if self.is_call_restoring() {
+            self.resume_restoring_calls();
+        }
+        let is_blocked = !self.service.restores.queue.is_empty() && self.is_backlogged();
+        let retry_time = &mut self.service.restores.retry_time;
+        retry_time.take_if(|time| *time <= self.context.now);
+        if is_blocked || retry_time.is_some() {
+            retry_time.get_or_insert(self.context.now + RETRY_DELAY);
+            return;
+        }
+        while self.service.restores.reads.len() < BATCH_READ_COUNT
+            && let Some(locator) = self.service.restores.queue.pop_front()
+        {
+            if self.service.restores.queued.remove(&locator).is_some() && self.state.archive.contains(locator) {
+                let id = self.start_read(Read::from_key(rows::get_archive_key(locator)), 1);
+                self.service.restores.reads.insert(id, locator);
+            }
+        }
+        let restores = &mut self.service.restores;
+        if restores.queue.is_empty() && restores.queue.capacity() > BATCH_READ_COUNT {
+            (restores.queue, restores.queued) = Default::default();
+        }
+    }
+
+    fn append_restored_recipients(&mut self) {
+        // An ended membership may have been dropped during its read, and its locator used again.
+        let first_index = self.state.header.generations.get_first_notice_index();
+        let results = std::mem::take(&mut self.service.restores.results).into_iter();
+        let current =
+            results.filter(|(index, next)| *index >= first_index || next.recipient.get_open_interval().is_some());
+        let mut recipients: Vec<_> = current.map(|(_, archived)| archived).collect();
+        if recipients.is_empty() {
+            return;
+        }
+        recipients.sort_unstable_by(|first, second| first.group.cmp(&second.group));
+        let changes: Vec<_> = recipients.iter().map(|next| (next.group.clone(), next.recipient.peer)).collect();
+        self.append_lazy_entry(Entry::Restore(recipients));
+        for (name, peer) in changes {
+            self.schedule_restored_review(&name);
+            self.handle_recipient_change(&name, Some(peer));
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Applies log entries.
+
+use super::archive::{ArchivedRecipient, Locator, MEMBER_GENERATION};
+use super::entry::{CallEntry, ClockMillis, Effect, Entry, GroupProgress, MAX_COUNTER};
+use super::group::{Group, Lifecycle, StoredMessage};
+use super::{Header, RecordKey, ShardState, rows};
+use itertools::Itertools;
+use listcast_group::protocol::Message;
+use listcast_group::{GroupName, Position, Sequence};
+use listcast_storage::Storage;
+use listcast_wire::{PeerId, encode};
+
+/// The storage, and the index of the entry that is being applied.
+type Target<'a> = (&'a mut dyn Storage, u64);
+
+impl ShardState {
+    /// Applies the entry at `index`. An entry from before a split may name groups of the other half, which are skipped.
+    pub fn apply_entry(&mut self, storage: &mut dyn Storage, index: u64, entry: Entry) {
+        match entry {
+            Entry::Call(call) => self.apply_call((storage, index), call),
+            Entry::Progress(groups) => {
+                for GroupProgress { group: name, recipients } in groups {
+                    self.update_group((storage, index), &name, |group, header| {
+                        recipients.into_iter().for_each(|(peer, position)| apply_ack(group, peer, position, header));
+                        group.trim_messages();
+                    });
+                }
+            }
+            Entry::Tick { clock, retention_millis } => self.apply_tick(index, clock, retention_millis),
+            Entry::Expire { group: name, stalled_peers, outdated_peers } => {
+                self.update_group((storage, index), &name, |group, header| {
+                    group.apply_expiry(&stalled_peers, &outdated_peers, header)
+                });
+            }
+            Entry::ReleaseHistory { group: name, through } => {
+                self.update_group((storage, index), &name, |group, _| group.release_history(through));
+            }
+            Entry::Archive { group: name, peers } => self.archive_recipients((storage, index), &name, peers),
+            Entry::Restore(recipients) => self.restore_recipients((storage, index), recipients),
+            Entry::RemovePeers { version, groups } => {
+                self.header.decommission_version = self.header.decommission_version.max(version);
+                for (name, peers) in groups {
+                    self.update_group((storage, index), &name, |group, _| {
+                        for peer in peers {
+                            group.admins.set_role(peer, false);
+                            group.remove_recipient(peer);
+                        }
+                        group.trim_messages();
+                    });
+                }
+            }
+            Entry::ForgetCallers(peers) => {
+                peers.iter().for_each(|&peer| self.history.forget_caller(peer));
+                self.history.callers.shrink_to(2 * self.history.callers.len());
+                self.dirty_keys.extend(peers.into_iter().map(RecordKey::Caller));
+            }
+            Entry::FoldNames => self.header.generations.fold_names(index),
+        }
+    }
+
+    /// Changes the group `name` if it is in memory. A deleted group that is left empty becomes a row.
+    fn update_group(&mut self, (storage, index): Target, name: &GroupName, change: impl FnOnce(&mut Group, &Header)) {
+        let Some(group) = self.groups.get_mut(name) else { return };
+        let old_sizes = group.get_sizes();
+        change(group, &self.header);
+        self.sizes.replace_part(old_sizes, group.get_sizes());
+        if !std::mem::replace(&mut group.is_dirty, true) {
+            self.dirty_keys.push_back(RecordKey::Group(name.clone()));
+        }
+        if group.can_retire() {
+            if group.lifecycle == Lifecycle::Deleted {
+                let last_sequence = group.last_sequence;
+                self.put_deleted_name(storage, index, name, last_sequence);
+            }
+            self.groups.remove(name);
+            if self.groups.capacity() > 8 * self.groups.len() + 64 {
+                self.groups.shrink_to(2 * self.groups.len());
+            }
+        }
+    }
+
+    /// Puts the row that lets `name` continue after `last_sequence`, unless the sequence floor does that.
+    pub fn put_deleted_name(
+        &mut self,
+        storage: &mut dyn Storage,
+        index: u64,
+        name: &GroupName,
+        last_sequence: Sequence,
+    ) {
+        if last_sequence > self.header.generations.sequence_floor {
+            let (key, value) = (rows::get_deleted_name_key(name), encode(&last_sequence));
+            storage.put_row(&key, index, &value);
+            self.header.generations.record_name(index, last_sequence, key.len() + value.len());
+        }
+    }
+
+    fn apply_call(&mut self, (storage, index): Target, call: CallEntry) {
+        let hash = call.group.get_hash();
+        if self.history.record_call(&call, hash, self.header.clock) {
+            self.dirty_keys.push_back(RecordKey::Caller(call.caller));
+        }
+        let CallEntry { caller, group: name, verdict: Ok(sequence), effect: Some(effect), .. } = call else { return };
+        if !self.shard.contains_hash(hash) || sequence >= MAX_COUNTER {
+            return;
+        }
+        match &effect {
+            Effect::Create { .. } => _ = self.groups.entry(name.clone()).or_default(),
+            Effect::Send { payload, key, idempotency_key: Some(idempotency_key) } => {
+                let value = rows::KeyedSend { sequence, digest: Some(rows::hash_message(key.as_deref(), payload)) };
+                storage.put_row(&rows::get_idempotency_key(&name, caller, idempotency_key), index, &encode(&value));
+                self.header.generations.record_key(index);
+            }
+            _ => {}
+        }
+        self.update_group((storage, index), &name, |group, header| {
+            apply_effect(group, (caller, sequence, effect), index, header)
+        });
+    }
+
+    fn apply_tick(&mut self, index: u64, clock: ClockMillis, retention_millis: u64) {
+        let header = &mut self.header;
+        (header.clock, header.retention_millis) = (clock.min(MAX_COUNTER - 1), retention_millis.min(MAX_COUNTER - 1));
+        let dropped_mask = header.generations.advance_clock(index, header.clock, header.retention_millis);
+        if dropped_mask != 0 {
+            let dropped = self.archive.extract_generations(dropped_mask);
+            self.dirty_keys.extend(dropped.iter_locators().map(RecordKey::Locator));
+        }
+    }
+
+    fn archive_recipients(&mut self, (storage, index): Target, name: &GroupName, peers: Vec<PeerId>) {
+        let locators = peers.into_iter().map(|peer| (Locator::new(name, peer), peer));
+        let free_locators: Vec<_> =
+            locators.filter(|(locator, _)| !self.archive.contains(*locator)).unique_by(|pair| pair.0).collect();
+        let mut recipients = Vec::new();
+        self.update_group((storage, index), name, |group, header| {
+            for (locator, peer) in free_locators {
+                recipients.extend(group.archive_recipient((name, peer), index, header).map(|value| (locator, value)));
+            }
+            group.trim_messages();
+        });
+        for (locator, archived) in recipients {
+            let generation = match archived.recipient.get_open_interval() {
+                Some(_) => MEMBER_GENERATION,
+                None => self.header.generations.record_notice(index),
+            };
+            storage.put_row(&rows::get_archive_key(locator), index, &encode(&archived));
+            self.archive.insert(locator, generation);
+            self.dirty_keys.push_back(RecordKey::Locator(locator));
+        }
+    }
+
+    fn restore_recipients(&mut self, (storage, index): Target, mut recipients: Vec<ArchivedRecipient>) {
+        recipients.retain(|archived| {
+            let locator = Locator::new(&archived.group, archived.recipient.peer);
+            let is_archived = archived.is_valid() && self.archive.remove(locator);
+            self.dirty_keys.extend(is_archived.then_some(RecordKey::Locator(locator)));
+            is_archived
+        });
+        for (name, recipients) in &recipients.into_iter().chunk_by(|archived| archived.group.clone()) {
+            self.groups.entry(name.clone()).or_default();
+            self.update_group((storage, index), &name, |group, _| {
+                recipients.for_each(|archived| group.restore_recipient(archived));
+                group.trim_messages();
+            });
+        }
+    }
+}
+
+/// A trim must follow.
+fn apply_ack(group: &mut Group, peer: PeerId, position: Position, header: &Header) {
+    group.acknowledge_position(peer, position, header.clock);
+    if group.lifecycle != Lifecycle::Live && group.find_recipient(peer).is_some_and(|next| next.intervals.is_empty()) {
+        group.remove_recipient(peer);
+    }
+}
+
+/// An effect that no primary would decide is skipped, because it could break the order of the group's messages.
+fn apply_effect(
+    group: &mut Group,
+    (caller, sequence, effect): (PeerId, Sequence, Effect),
+    index: u64,
+    header: &Header,
+) {
+    let is_live = group.lifecycle == Lifecycle::Live;
+    match effect {
+        Effect::Send { payload, key, .. } if is_live && sequence == group.last_sequence + 1 => {
+            let message = Message { sequence, sender: caller, key, payload };
+            group.add_message(StoredMessage { log_index: index, message }, header);
+        }
+        Effect::Ack { event_id } => {
+            if let Some(recipient) = group.find_recipient(caller) {
+                apply_ack(
+                    group,
+                    caller,
+                    recipient.acknowledged.advance(&recipient.intervals, sequence, event_id),
+                    header,
+                );
+                group.trim_if_due();
+            }
+        }
+        Effect::Create { members, options } if !is_live && sequence > group.last_sequence => {
+            group.last_sequence = sequence - 1;
+            group.admins = [caller].into_iter().chain(options.admins.iter().copied()).collect();
+            group.create(members, &options, index, header.clock);
+        }
+        Effect::Delete if is_live => {
+            group.delete(index);
+            let settled = group.iter_former_members().filter(|former| former.intervals.is_empty());
+            settled
+                .map(|former| former.peer)
+                .collect_vec()
+                .into_iter()
+                .for_each(|peer| _ = group.remove_recipient(peer));
+        }
+        Effect::Join(peer) if is_live => group.add_member(peer, index, header.clock),
+        Effect::Leave(peer) => group.remove_member(peer, index),
+        Effect::SetAdmin { peer, is_admin } => group.admins.set_role(peer, is_admin),
+        Effect::ReplaceAdmins(peers) => group.admins = peers.into_iter().collect(),
+        Effect::Configure(settings) => group.set_settings(settings),
+        Effect::Purge => group.purge_messages(header.clock),
+        Effect::Send { .. } | Effect::Create { .. } | Effect::Delete | Effect::Join(_) => {}
+    }
+}

@@ -1,0 +1,125 @@
+//! Which messages a group retains, and their age and size, in memory that does not grow with their number.
+
+use crate::state::entry::{ClockMillis, MAX_COUNTER};
+use listcast_group::Sequence;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// A span ends at an eighth of the backlog or, if that is more, at this size. That bounds the error of an interpolation.
+const MIN_SPAN_BYTES: u64 = 1024;
+
+/// An inclusive range of sequences.
+pub(crate) type SequenceRange = (Sequence, Sequence);
+
+/// Returns whether the disjoint ascending `ranges` include `sequence`.
+pub(super) fn contains_sequence(ranges: &[SequenceRange], sequence: Sequence) -> bool {
+    ranges.get(ranges.partition_point(|range| range.1 < sequence)).is_some_and(|range| range.0 <= sequence)
+}
+
+/// Consecutive messages of about the same age.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub first: Sequence,
+    pub last: Sequence,
+    /// When the newest was saved.
+    pub clock: ClockMillis,
+    /// 0 for sends to a compact group, whose [`Compaction`](super::compaction::Compaction) knows which of them exist.
+    pub byte_count: u64,
+}
+
+impl Span {
+    fn count_messages(&self) -> u64 {
+        if self.byte_count == 0 { 0 } else { self.last - self.first + 1 }
+    }
+
+    /// Returns the part within an overlapping range, with its share of the bytes.
+    pub(super) fn intersect_range(&self, (first, last): SequenceRange) -> Self {
+        let (first, last) = (first.max(self.first), last.min(self.last));
+        let share = u128::from(self.byte_count) * u128::from(last - first + 1);
+        let byte_count = share.div_ceil((self.last - self.first + 1).into()) as u64;
+        Self { first, last, clock: self.clock, byte_count }
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(try_from = "SmallVec<[Span; 1]>")]
+pub(crate) struct Backlog {
+    spans: SmallVec<[Span; 1]>,
+    #[serde(skip)]
+    pub byte_count: u64,
+    #[serde(skip)]
+    pub message_count: u64,
+}
+
+impl TryFrom<SmallVec<[Span; 1]>> for Backlog {
+    type Error = &'static str;
+
+    fn try_from(spans: SmallVec<[Span; 1]>) -> Result<Self, Self::Error> {
+        let is_valid = spans.is_sorted_by(|first, second| first.last < second.first)
+            && spans
+                .iter()
+                .all(|span| (1..=span.last).contains(&span.first) && span.last.max(span.clock) < MAX_COUNTER)
+            && spans.iter().map(|span| span.byte_count).fold(0, u64::saturating_add) < MAX_COUNTER;
+        is_valid.then(|| Self::from_spans(spans)).ok_or("the spans of a backlog overlap or are out of range")
+    }
+}
+
+impl Backlog {
+    fn from_spans(spans: SmallVec<[Span; 1]>) -> Self {
+        let byte_count = spans.iter().map(|span| span.byte_count).sum();
+        Self { byte_count, message_count: spans.iter().map(Span::count_messages).sum(), spans }
+    }
+
+    /// Returns the spans that have a sequence greater than `after`.
+    pub fn get_spans_after(&self, after: Sequence) -> &[Span] {
+        &self.spans[self.spans.partition_point(|span| span.last <= after)..]
+    }
+
+    /// Appends a message. The clocks within a span differ by less than `max_span_millis`.
+    pub fn push_message(&mut self, sequence: Sequence, byte_count: u64, clock: ClockMillis, max_span_millis: u64) {
+        let next = Span { first: sequence, last: sequence, clock, byte_count };
+        match self.spans.last_mut() {
+            Some(span)
+                if span.last + 1 == sequence
+                    && (span.clock ^ clock) >> max_span_millis.max(1).ilog2() == 0
+                    && (span.byte_count == 0) == (byte_count == 0)
+                    && span.byte_count + byte_count <= MIN_SPAN_BYTES.max(self.byte_count / 8) =>
+            {
+                *span = Span { first: span.first, byte_count: span.byte_count + byte_count, ..next };
+            }
+            _ => self.spans.push(next),
+        }
+        self.byte_count += byte_count;
+        self.message_count += next.count_messages();
+    }
+
+    /// Drops the messages outside the disjoint ascending `ranges`.
+    pub(super) fn retain_ranges(&mut self, ranges: &[SequenceRange]) {
+        let parts = ranges.iter().flat_map(|&range| {
+            let spans = self.get_spans_after(range.0 - 1).iter().take_while(move |span| span.first <= range.1);
+            spans.map(move |span| span.intersect_range(range))
+        });
+        *self = Self::from_spans(parts.collect());
+    }
+
+    /// Returns a clock at or after which the first retained message after `after` was saved.
+    pub fn get_clock_after(&self, after: Sequence) -> Option<ClockMillis> {
+        self.get_spans_after(after).first().map(|span| span.clock)
+    }
+
+    /// Returns the last retained message that is known to be older than `clock`, or 0.
+    pub(super) fn find_last_before(&self, clock: ClockMillis) -> Sequence {
+        self.spans[..self.spans.partition_point(|span| span.clock < clock)].last().map_or(0, |span| span.last)
+    }
+
+    /// Returns the last sequence of a range that is not retained.
+    pub(super) fn find_last_missing(&self, (first, mut last): SequenceRange) -> Option<Sequence> {
+        for span in self.spans[..self.spans.partition_point(|span| span.first <= last)].iter().rev() {
+            if span.last < last {
+                break;
+            }
+            last = span.first - 1;
+        }
+        (first <= last).then_some(last)
+    }
+}

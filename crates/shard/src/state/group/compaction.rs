@@ -1,0 +1,71 @@
+//! Which messages of a compact group exist: each key's latest value, and the removals and replaced values still owed.
+
+use super::backlog::{SequenceRange, contains_sequence};
+use listcast_group::Sequence;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Compaction {
+    /// The latest message of each key that has a value, or whose removal is still owed.
+    latest: BTreeMap<String, Sequence>,
+    /// The size of every message that exists.
+    pub(super) sizes: BTreeMap<Sequence, u32>,
+    /// Those that exist only while they are owed: removals, with their key, and replaced messages.
+    transient: BTreeMap<Sequence, Option<String>>,
+    pub(super) byte_count: u64,
+    /// The group's last sequence at the latest leave. A message up to it may be the last value of an ended membership.
+    pub(super) last_leave_sequence: Sequence,
+}
+
+impl Compaction {
+    pub fn get_key_count(&self) -> usize {
+        self.latest.len()
+    }
+
+    /// Returns the size of the latest message of `key`.
+    pub fn get_latest_size(&self, key: &str) -> Option<u64> {
+        self.sizes.get(self.latest.get(key)?).map(|&size| size.into())
+    }
+
+    /// Returns the sequences of the values whose key is greater than `after`, in key order.
+    pub fn iter_values(&self, after: Option<&str>) -> impl Iterator<Item = Sequence> + use<'_> {
+        let keys = self.latest.range::<str, _>((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        keys.map(|(_, &sequence)| sequence).filter(|sequence| !self.transient.contains_key(sequence))
+    }
+
+    pub(super) fn add_message(&mut self, key: &str, sequence: Sequence, size: u32, is_removal: bool) {
+        self.sizes.insert(sequence, size);
+        self.byte_count = self.byte_count.saturating_add(size.into());
+        self.transient.extend(is_removal.then(|| (sequence, Some(key.into()))));
+        match self.latest.get_mut(key).map(|latest| std::mem::replace(latest, sequence)) {
+            None => _ = self.latest.insert(key.into(), sequence),
+            Some(replaced) if replaced <= self.last_leave_sequence => _ = self.transient.insert(replaced, None),
+            Some(replaced) => {
+                self.transient.remove(&replaced);
+                self.drop_message(replaced);
+            }
+        }
+    }
+
+    /// Drops the values of a deleted group, as soon as they are not owed.
+    pub(super) fn clear_values(&mut self) {
+        self.transient.extend(std::mem::take(&mut self.latest).into_values().map(|sequence| (sequence, None)));
+    }
+
+    /// Drops the removals outside `owed`, and the replaced messages that no ended membership is owed.
+    pub(super) fn retain_ranges(&mut self, owed: &[SequenceRange], owed_after_leave: &[SequenceRange]) {
+        let is_obsolete = |&sequence: &Sequence, key: &mut Option<String>| {
+            !contains_sequence(if key.is_some() { owed } else { owed_after_leave }, sequence)
+        };
+        for (sequence, key) in self.transient.extract_if(.., is_obsolete).collect::<Vec<_>>() {
+            key.into_iter().for_each(|key| _ = self.latest.remove(&key));
+            self.drop_message(sequence);
+        }
+    }
+
+    fn drop_message(&mut self, sequence: Sequence) {
+        self.byte_count = self.byte_count.saturating_sub(self.sizes.remove(&sequence).map_or(0, u64::from));
+    }
+}

@@ -1,0 +1,236 @@
+//! The rules by which a group's messages and ended memberships expire, and by which recipients are archived.
+
+use super::backlog::SequenceRange;
+use super::{DEFAULT_EXTRAS, Group, Lifecycle, Recipient};
+use crate::state::Header;
+use crate::state::archive::ArchivedRecipient;
+use crate::state::entry::{ClockMillis, MAX_COUNTER};
+use crate::state::generations::NOTICE_PERIOD_COUNT;
+use listcast_group::{GroupName, Sequence};
+use listcast_wire::{PeerId, encode};
+use serde::{Deserialize, Serialize};
+
+/// The clock is at most this much out of date when an entry is appended.
+pub(crate) const CLOCK_PRECISION_MILLIS: u64 = 100;
+/// A group with more former members archives them without waiting for their messages to expire.
+const MAX_FORMER_MEMBER_COUNT: usize = 256;
+
+/// Returns the largest step of the clock while something waits for `period_millis`.
+pub(crate) fn get_tick_millis(period_millis: u64) -> u64 {
+    (period_millis / 16).clamp(10, 60_000)
+}
+
+/// Adds four ticks: two by which a clock stamp can be early, and two in which the return of a peer reaches the primary.
+fn add_slack(period_millis: u64) -> u64 {
+    period_millis + CLOCK_PRECISION_MILLIS.max(4 * get_tick_millis(period_millis))
+}
+
+/// Stands in for the archived recipients that are still owed messages. A message leaves it by age alone, so only a
+/// recipient whose own progress would not retain a message for longer may join it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Hold {
+    /// The index of the entry that started it.
+    id: u64,
+    recipient_count: u64,
+    pub after: Sequence,
+    /// The last message of the former members.
+    last_sequence: Sequence,
+    /// The latest progress of the current members. It is `None` once they are dormant, and retain nothing.
+    progress_clock: Option<ClockMillis>,
+}
+
+impl Hold {
+    pub fn get_range(&self) -> SequenceRange {
+        (self.after.saturating_add(1), if self.progress_clock.is_some() { Sequence::MAX } else { self.last_sequence })
+    }
+}
+
+impl Recipient {
+    /// `behind_clock` is a time at which the peer was already behind. Its dormancy is counted from there.
+    pub(super) fn expire_messages(&mut self, through: Sequence, behind_clock: ClockMillis) {
+        if !self.has_gap() {
+            self.progress_clock = self.progress_clock.max(behind_clock);
+        }
+        self.expired_through = self.expired_through.max(through);
+    }
+}
+
+impl Group {
+    pub fn get_retention_millis(&self, header: &Header) -> u64 {
+        self.get_settings().retention_ms.unwrap_or(header.retention_millis).min(MAX_COUNTER)
+    }
+
+    /// Returns the retention period or, if that is shorter, the length of the history.
+    pub fn get_shortest_period(&self, header: &Header) -> u64 {
+        match (self.get_retention_millis(header), self.get_settings().history_ms) {
+            (retention_millis, 0) => retention_millis,
+            (retention_millis, history_millis) => retention_millis.min(history_millis),
+        }
+    }
+
+    fn get_expiry_delay(&self, header: &Header) -> u64 {
+        add_slack(self.get_retention_millis(header))
+    }
+
+    fn get_history_delay(&self) -> u64 {
+        add_slack(self.get_settings().history_ms.min(MAX_COUNTER))
+    }
+
+    fn get_dormancy_clock(&self, progress_clock: ClockMillis, header: &Header) -> ClockMillis {
+        progress_clock.saturating_add(NOTICE_PERIOD_COUNT * self.get_retention_millis(header))
+    }
+
+    /// Returns the clock after which the oldest message that `recipient` is owed expires.
+    pub fn get_expiry_clock(&self, recipient: &Recipient, header: &Header) -> Option<ClockMillis> {
+        let message_clock = self.backlog.get_clock_after(recipient.get_first_owed(self.last_sequence)? - 1)?;
+        Some(message_clock.max(recipient.progress_clock) + self.get_expiry_delay(header))
+    }
+
+    /// Returns the clock after which the history, the hold or the completed memberships shrink.
+    pub fn get_release_clock(&self, header: &Header) -> Option<ClockMillis> {
+        let (extras, expiry_delay) = (self.extras.as_ref()?, self.get_expiry_delay(header));
+        let history_clock = self.get_history_start().and_then(|after| self.backlog.get_clock_after(after));
+        let hold = extras.hold.as_ref();
+        let clocks = [
+            history_clock.map(|clock| clock + self.get_history_delay()),
+            hold.and_then(|hold| self.backlog.get_clock_after(hold.after)).map(|clock| clock + expiry_delay),
+            hold.and_then(|hold| hold.progress_clock).map(|clock| self.get_dormancy_clock(clock, header)),
+            extras.completed_memberships.back().map(|(_, clock)| clock.saturating_add(expiry_delay)),
+        ];
+        clocks.into_iter().flatten().min()
+    }
+
+    /// Returns whether `recipient` has left and acknowledged everything, and a repeated leave may be answered with 0.
+    pub fn is_forgotten(&self, recipient: &Recipient, header: &Header) -> bool {
+        recipient.intervals.is_empty()
+            && (self.lifecycle != Lifecycle::Live
+                || recipient.progress_clock + self.get_expiry_delay(header) < header.clock)
+    }
+
+    /// Returns whether `recipient` has an ended membership to forget.
+    pub fn is_outdated(&self, recipient: &Recipient, header: &Header) -> bool {
+        self.is_forgotten(recipient, header)
+            || recipient.count_outdated_intervals(header.generations.get_first_notice_index()) > 0
+    }
+
+    /// Applies [`Entry::Expire`](crate::state::entry::Entry::Expire).
+    pub(in crate::state) fn apply_expiry(&mut self, stalled: &[PeerId], outdated: &[PeerId], header: &Header) {
+        let stalled_before = header.clock.saturating_sub(self.get_expiry_delay(header));
+        let through = self.backlog.find_last_before(stalled_before);
+        for &peer in stalled {
+            if let Some(recipient) = self.find_recipient_mut(peer) {
+                recipient.expire_messages(through, stalled_before);
+            }
+        }
+        for &peer in outdated {
+            let Some(recipient) = self.find_recipient_mut(peer) else { continue };
+            recipient.drop_intervals(recipient.count_outdated_intervals(header.generations.get_first_notice_index()));
+            if recipient.intervals.is_empty() {
+                self.remove_recipient(peer);
+            }
+        }
+        let dormant_before = header.clock.saturating_sub(self.get_dormancy_clock(0, header));
+        if let Some(extras) = &mut self.extras {
+            extras.completed_memberships.retain(|(_, clock)| *clock >= stalled_before);
+            extras.completed_memberships.shrink_to_fit();
+            extras.hold.take_if(|hold| {
+                hold.after = hold.after.max(through);
+                hold.progress_clock.take_if(|clock| *clock < dormant_before);
+                hold.progress_clock.is_none() && hold.after >= hold.last_sequence
+            });
+        }
+        if self.get_history_start().is_some() {
+            self.release_history(self.backlog.find_last_before(header.clock.saturating_sub(self.get_history_delay())));
+        } else {
+            self.trim_messages();
+        }
+        self.extras.take_if(|extras| {
+            extras.former_members.len() == 0
+                && extras.compaction.is_none()
+                && encode(extras) == encode(&*DEFAULT_EXTRAS)
+        });
+    }
+
+    /// Returns whether a former member has just made their number a multiple of [`MAX_FORMER_MEMBER_COUNT`] or, in a
+    /// large group, of a sixteenth of its size. A scan of the recipients then takes constant time per leave.
+    pub fn is_archiving_due(&self) -> bool {
+        let step = (self.get_sizes().recipient_count as usize / 16).next_power_of_two().max(MAX_FORMER_MEMBER_COUNT);
+        self.get_former_member_count() > 0 && self.get_former_member_count().is_multiple_of(step)
+    }
+
+    /// Returns whether `recipient` may leave memory while its peer is absent.
+    pub fn can_archive(&self, recipient: &Recipient, header: &Header) -> bool {
+        let is_crowded = self.get_former_member_count() >= MAX_FORMER_MEMBER_COUNT;
+        let first_range = recipient.iter_owed_ranges(0, Sequence::MAX).next();
+        if self.get_compaction().is_some() && first_range.is_some_and(|(_, last)| last < Sequence::MAX) {
+            // The hold does not retain the replaced values that an ended membership is owed.
+            return false;
+        }
+        if recipient.get_open_interval().is_some() {
+            return recipient.has_gap() && recipient.progress_clock + self.get_expiry_delay(header) <= header.clock;
+        }
+        match first_range {
+            None => is_crowded || !recipient.intervals.is_empty(),
+            // Its row must outlive its messages.
+            Some((first, _)) => {
+                is_crowded
+                    && self.get_retention_millis(header) <= header.retention_millis
+                    && Some(recipient.progress_clock) <= self.backlog.get_clock_after(first - 1)
+            }
+        }
+    }
+
+    /// Removes the recipient of `peer` from memory, and returns the value of its row. A trim must follow.
+    pub(in crate::state) fn archive_recipient(
+        &mut self,
+        (name, peer): (&GroupName, PeerId),
+        index: u64,
+        header: &Header,
+    ) -> Option<ArchivedRecipient> {
+        let recipient = self.remove_recipient(peer)?;
+        let is_member = recipient.get_open_interval().is_some();
+        let is_dormant = is_member && self.get_dormancy_clock(recipient.progress_clock, header) < header.clock;
+        let (extras, mut hold_id) = (self.extras.get_or_insert_default(), 0);
+        let last_sequence = if is_member { 0 } else { recipient.get_last_sequence() };
+        extras.archived_member_count = extras.archived_member_count.saturating_add(is_member.into());
+        if recipient.acknowledged.sequence < last_sequence {
+            extras.last_archived_sequence = extras.last_archived_sequence.max(last_sequence);
+        }
+        if let Some(first) = recipient.get_first_owed(Sequence::MAX).filter(|_| !is_dormant) {
+            let empty = Hold { id: index, recipient_count: 0, after: first - 1, last_sequence, progress_clock: None };
+            let hold = extras.hold.get_or_insert(empty);
+            (hold.after, hold.last_sequence) = (hold.after.min(first - 1), hold.last_sequence.max(last_sequence));
+            hold.progress_clock = hold.progress_clock.max(is_member.then_some(recipient.progress_clock));
+            (hold_id, hold.recipient_count) = (hold.id, hold.recipient_count.saturating_add(1));
+        }
+        Some(ArchivedRecipient {
+            group: name.clone(),
+            recipient,
+            last_sequence: self.last_sequence,
+            purged_through: extras.purged_through,
+            hold_id,
+        })
+    }
+
+    /// Brings a recipient back, with one gap for all that is no longer retained. A trim must follow.
+    pub(in crate::state) fn restore_recipient(&mut self, archived: ArchivedRecipient) {
+        let ArchivedRecipient { mut recipient, last_sequence, purged_through, hold_id, .. } = archived;
+        let is_member = recipient.get_open_interval().is_some();
+        if self.lifecycle == Lifecycle::Retired {
+            self.last_sequence = self.last_sequence.max(last_sequence);
+        }
+        let last_missing = (recipient.iter_owed_ranges(0, self.last_sequence).rev())
+            .find_map(|range| self.backlog.find_last_missing(range));
+        recipient.expired_through = last_missing.unwrap_or(recipient.expired_through);
+        let extras = self.extras.get_or_insert_default();
+        extras.archived_member_count = extras.archived_member_count.saturating_sub(is_member.into());
+        extras.purged_through = extras.purged_through.max(purged_through);
+        let has_archived_member = extras.archived_member_count > 0;
+        extras.hold.take_if(|hold| {
+            hold.recipient_count = hold.recipient_count.saturating_sub((hold.id == hold_id).into());
+            hold.progress_clock.take_if(|_| !has_archived_member);
+            hold.recipient_count == 0
+        });
+        self.insert_recipient(recipient);
+    }
+}

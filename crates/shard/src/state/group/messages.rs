@@ -1,0 +1,178 @@
+//! Adds, finds and drops a group's messages.
+
+use super::backlog::SequenceRange;
+use super::{Group, Recipient};
+use crate::state::Header;
+use crate::state::entry::ClockMillis;
+use itertools::Itertools;
+use listcast_group::protocol::Message;
+use listcast_group::{MESSAGE_OVERHEAD_BYTES, Sequence};
+use smallvec::SmallVec;
+
+/// A trim scans the recipients, so after single acks it runs once per this many recipients for each ack.
+const RECIPIENTS_PER_TRIM: u64 = 256;
+
+type SequenceRanges = SmallVec<[SequenceRange; 2]>;
+
+#[derive(Clone)]
+pub(crate) struct StoredMessage {
+    /// The index of the entry that saved it.
+    pub log_index: u64,
+    pub message: Message,
+}
+
+/// Returns what a message adds to its group's retained bytes.
+pub(crate) fn get_retained_size(key: Option<&str>, payload: &[u8]) -> u64 {
+    (key.map_or(0, str::len) + payload.len()) as u64 + MESSAGE_OVERHEAD_BYTES
+}
+
+fn merge_ranges(sorted_ranges: impl Iterator<Item = SequenceRange>) -> impl Iterator<Item = SequenceRange> {
+    sorted_ranges.coalesce(|earlier, later| match later.0 <= earlier.1.saturating_add(1) {
+        true => Ok((earlier.0, earlier.1.max(later.1))),
+        false => Err((earlier, later)),
+    })
+}
+
+fn compute_union(mut ranges: SequenceRanges) -> SequenceRanges {
+    ranges.sort_unstable();
+    merge_ranges(ranges.into_iter().filter(|(first, last)| first <= last)).collect()
+}
+
+impl Group {
+    /// Appends the next message.
+    pub(in crate::state) fn add_message(&mut self, stored: StoredMessage, header: &Header) {
+        let Message { sequence, ref key, ref payload, .. } = stored.message;
+        self.last_sequence = sequence;
+        let mut size = get_retained_size(key.as_deref(), payload);
+        if let Some(key) = key {
+            let compaction = self.extras.get_or_insert_default().compaction.get_or_insert_default();
+            compaction.add_message(key, sequence, std::mem::take(&mut size) as u32, payload.is_empty());
+        }
+        self.backlog.push_message(sequence, size, header.clock, self.get_shortest_period(header) / 16);
+        self.unstored_bytes += stored.message.get_size() as u64;
+        if self.unstored.capacity() == 0 {
+            self.unstored.reserve_exact(1);
+        }
+        self.unstored.push_back(stored);
+        if self.members.len() == 0 {
+            // No ack will follow.
+            self.untrimmed_count = self.untrimmed_count.saturating_add(1);
+            self.trim_if_due();
+        }
+    }
+
+    /// Returns the ranges of the messages after `after` and up to `through` that exist, in memory or in rows.
+    pub fn iter_retained(&self, after: Sequence, through: Sequence) -> impl Iterator<Item = SequenceRange> {
+        let first = after.saturating_add(1);
+        let spans = self.backlog.get_spans_after(after).iter().filter(|span| span.byte_count > 0);
+        let keyed = self.get_compaction().into_iter().flat_map(move |compaction| compaction.sizes.range(first..));
+        let ranges = merge_ranges(spans.map(move |span| (span.first.max(first), span.last)));
+        (ranges.merge(keyed.map(|(&sequence, _)| (sequence, sequence))))
+            .take_while(move |range| range.0 <= through)
+            .map(move |(first, last)| (first, last.min(through)))
+    }
+
+    pub fn is_retained(&self, sequence: Sequence) -> bool {
+        let span = self.backlog.get_spans_after(sequence.saturating_sub(1)).first();
+        span.is_some_and(|span| span.first <= sequence && span.byte_count > 0)
+            || self.get_compaction().is_some_and(|compaction| compaction.sizes.contains_key(&sequence))
+    }
+
+    /// Returns the retained message `sequence`, unless it is in a row.
+    pub fn find_unstored(&self, sequence: Sequence) -> Option<&Message> {
+        let index = self.unstored.binary_search_by_key(&sequence, |stored| stored.message.sequence).ok()?;
+        Some(&self.unstored[index].message)
+    }
+
+    /// Removes and returns the retained messages that have no row yet.
+    pub(in crate::state) fn take_unstored(&mut self) -> impl Iterator<Item = StoredMessage> {
+        self.unstored_bytes = 0;
+        std::mem::take(&mut self.unstored).into_iter().filter(|stored| self.is_retained(stored.message.sequence))
+    }
+
+    /// Returns the sequence after which the history starts, if the group has one.
+    pub fn get_history_start(&self) -> Option<Sequence> {
+        self.extras.as_ref().filter(|extras| extras.settings.history_ms > 0).map(|extras| extras.history_after)
+    }
+
+    /// Returns the ranges that the recipients in memory and in the archive are owed, and the part of them that belongs
+    /// to ended memberships in memory.
+    fn compute_owed_ranges(&self) -> (SequenceRanges, SequenceRanges) {
+        let (mut first_open, mut ended) = (Sequence::MAX, SequenceRanges::new());
+        for range in self.iter_recipients().flat_map(|next| next.iter_owed_ranges(0, Sequence::MAX)) {
+            match range {
+                (first, Sequence::MAX) => first_open = first_open.min(first),
+                _ => ended.push(range),
+            }
+        }
+        let ended = compute_union(ended);
+        let held = self.get_extras().hold.as_ref().map(|hold| hold.get_range());
+        (compute_union(ended.iter().copied().chain(held).chain([(first_open, Sequence::MAX)]).collect()), ended)
+    }
+
+    /// Drops the messages that nobody is owed and that are outside the history.
+    pub(in crate::state) fn trim_messages(&mut self) {
+        self.untrimmed_count = 0;
+        let (mut retained, owed_after_leave) = self.compute_owed_ranges();
+        if let Some(after) = self.get_history_start() {
+            retained.push((after.saturating_add(1), Sequence::MAX));
+            retained = compute_union(retained);
+        }
+        self.backlog.retain_ranges(&retained);
+        if let Some(extras) = &mut self.extras {
+            extras.compaction.take_if(|compaction| {
+                compaction.retain_ranges(&retained, &owed_after_leave);
+                compaction.sizes.is_empty()
+            });
+        }
+        while let Some(first) = self.unstored.front().filter(|first| !self.is_retained(first.message.sequence)) {
+            self.unstored_bytes -= first.message.get_size() as u64;
+            self.unstored.pop_front();
+        }
+        if self.unstored.capacity() > 4 * self.unstored.len() {
+            self.unstored.shrink_to(2 * self.unstored.len());
+        }
+    }
+
+    pub(in crate::state) fn trim_if_due(&mut self) {
+        if u64::from(self.untrimmed_count) * RECIPIENTS_PER_TRIM >= self.get_sizes().recipient_count {
+            self.trim_messages();
+        }
+    }
+
+    /// Returns whether a trim may free messages.
+    pub fn needs_trim(&self) -> bool {
+        self.untrimmed_count > 0
+    }
+
+    /// Returns the oldest part of the history that nobody is owed: the last sequence and the size of each span.
+    pub fn iter_releasable_history(&self) -> impl Iterator<Item = (Sequence, u64)> {
+        self.get_history_start().into_iter().flat_map(|after| {
+            let (owed, _) = self.compute_owed_ranges();
+            self.backlog.get_spans_after(after).iter().filter_map(move |span| {
+                let next_owed = owed.get(owed.partition_point(|range| range.1 < span.first));
+                let last = next_owed.map_or(span.last, |range| span.last.min(range.0 - 1));
+                (span.first <= last).then(|| (last, span.intersect_range((span.first, last)).byte_count))
+            })
+        })
+    }
+
+    pub(in crate::state) fn release_history(&mut self, through: Sequence) {
+        if let Some(extras) = &mut self.extras {
+            extras.history_after = extras.history_after.max(through.min(self.last_sequence));
+        }
+        self.trim_messages();
+    }
+
+    /// Drops the backlog and the history. The values of a compact group stay, because members that are not behind have them.
+    pub(in crate::state) fn purge_messages(&mut self, clock: ClockMillis) {
+        let (last_sequence, extras) = (self.last_sequence, self.extras.get_or_insert_default());
+        let is_owed = |recipient: &&mut Recipient| recipient.get_first_owed(last_sequence).is_some();
+        for recipient in self.members.iter_mut().chain(extras.former_members.iter_mut()).filter(is_owed) {
+            recipient.expire_messages(last_sequence, clock);
+        }
+        extras.hold.iter_mut().for_each(|hold| hold.after = last_sequence);
+        extras.purged_through = last_sequence;
+        self.release_history(last_sequence);
+    }
+}

@@ -1,0 +1,302 @@
+//! One group: its membership, what each peer is owed, and which messages it retains.
+
+mod admins;
+pub(crate) mod backlog;
+mod compaction;
+mod expiry;
+mod messages;
+mod recipient;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use admins::Admins;
+pub(crate) use expiry::{CLOCK_PRECISION_MILLIS, get_tick_millis};
+pub(crate) use messages::{StoredMessage, get_retained_size};
+pub(crate) use recipient::Recipient;
+
+use super::entry::{ClockMillis, MAX_COUNTER};
+use super::sorted_set::SortedSet;
+use backlog::{Backlog, SequenceRange};
+use compaction::Compaction;
+use listcast_group::protocol::Interval;
+use listcast_group::{CreateOptions, GroupSettings, Position, Sequence, get_head_position};
+use listcast_wire::PeerId;
+use recipient::get_sort_key;
+use serde::{Deserialize, Serialize};
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::sync::LazyLock;
+
+/// Receipts count this many ended memberships whose peers have acknowledged everything.
+const MAX_COMPLETED_MEMBERSHIP_COUNT: usize = 1024;
+
+static DEFAULT_EXTRAS: LazyLock<Extras> = LazyLock::new(Extras::default);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lifecycle {
+    Live,
+    /// Deleted, and in memory because something is still owed.
+    Deleted,
+    /// Deleted, and back in memory only for restored recipients. The true last sequence is in the row of the name.
+    #[default]
+    Retired,
+}
+
+/// What most groups do not need.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Extras {
+    settings: GroupSettings,
+    former_members: SortedSet<Recipient>,
+    /// The messages of the latest memberships that were acknowledged to their end, and when that happened.
+    completed_memberships: VecDeque<(SequenceRange, ClockMillis)>,
+    purged_through: Sequence,
+    /// The history has the messages after this one.
+    history_after: Sequence,
+    archived_member_count: u32,
+    /// No archived former member is owed a later message.
+    last_archived_sequence: Sequence,
+    hold: Option<expiry::Hold>,
+    compaction: Option<Box<Compaction>>,
+}
+
+/// What a group adds to its shard's totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Sizes {
+    /// The recipients in memory.
+    pub recipient_count: u64,
+    pub message_count: u64,
+    pub retained_bytes: u64,
+    /// The memory of the messages that have no row yet.
+    pub unstored_bytes: u64,
+}
+
+impl Sizes {
+    /// Updates a total after one of its parts has changed.
+    pub(super) fn replace_part(&mut self, old: Self, new: Self) {
+        let replace = |total: &mut u64, old: u64, new: u64| *total = total.wrapping_sub(old).wrapping_add(new);
+        replace(&mut self.recipient_count, old.recipient_count, new.recipient_count);
+        replace(&mut self.message_count, old.message_count, new.message_count);
+        replace(&mut self.retained_bytes, old.retained_bytes, new.retained_bytes);
+        replace(&mut self.unstored_bytes, old.unstored_bytes, new.unstored_bytes);
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Group {
+    pub lifecycle: Lifecycle,
+    pub is_open: bool,
+    pub is_compact: bool,
+    pub admins: Admins,
+    pub last_sequence: Sequence,
+    /// The current members that are in memory.
+    members: SortedSet<Recipient>,
+    /// Includes every message that is owed or in the history, and after [`Group::trim_messages`] no other.
+    pub backlog: Backlog,
+    /// The acks since the last trim.
+    untrimmed_count: u32,
+    extras: Option<Box<Extras>>,
+    /// The messages that have no row yet. They are newer than those that have one. The first is retained.
+    #[serde(skip)]
+    unstored: VecDeque<StoredMessage>,
+    #[serde(skip)]
+    unstored_bytes: u64,
+    #[serde(skip)]
+    pub(super) is_dirty: bool,
+    /// When the primary next looks for something to expire, or 0 for never. It is not replicated.
+    #[serde(skip)]
+    pub review_clock: Cell<ClockMillis>,
+}
+
+impl Group {
+    fn get_extras(&self) -> &Extras {
+        self.extras.as_deref().unwrap_or(&DEFAULT_EXTRAS)
+    }
+
+    /// Returns whether a decoded group has the invariants that the other methods rely on.
+    pub fn is_valid(&self) -> bool {
+        self.last_sequence < MAX_COUNTER
+            && self.backlog.get_spans_after(self.last_sequence).is_empty()
+            && self.iter_recipients().all(Recipient::is_valid)
+            && self.iter_members().all(|member| member.get_open_interval().is_some())
+            && self.iter_former_members().all(|former| former.get_open_interval().is_none())
+    }
+
+    pub fn get_sizes(&self) -> Sizes {
+        let compaction = self.get_compaction();
+        Sizes {
+            recipient_count: (self.members.len() + self.get_former_member_count()) as u64,
+            message_count: self.backlog.message_count + compaction.map_or(0, |next| next.sizes.len() as u64),
+            retained_bytes: self.backlog.byte_count.saturating_add(compaction.map_or(0, |next| next.byte_count)),
+            unstored_bytes: self.unstored_bytes,
+        }
+    }
+
+    pub fn get_settings(&self) -> GroupSettings {
+        self.get_extras().settings
+    }
+
+    pub fn get_compaction(&self) -> Option<&Compaction> {
+        self.extras.as_ref()?.compaction.as_deref()
+    }
+
+    /// Returns the sequence up to which a gap has the reason `purged`.
+    pub fn get_purged_through(&self) -> Sequence {
+        self.get_extras().purged_through
+    }
+
+    /// Returns the number of current members, archived ones included.
+    pub fn get_member_count(&self) -> usize {
+        self.members.len() + self.get_archived_member_count()
+    }
+
+    pub fn get_archived_member_count(&self) -> usize {
+        self.get_extras().archived_member_count as usize
+    }
+
+    pub fn get_former_member_count(&self) -> usize {
+        self.get_extras().former_members.len()
+    }
+
+    /// Returns whether an archived former member may have been owed `sequence`.
+    pub fn has_archived_former_members(&self, sequence: Sequence) -> bool {
+        sequence <= self.get_extras().last_archived_sequence
+    }
+
+    /// Returns the number of remembered memberships that included `sequence` and were acknowledged to their end.
+    pub fn count_completed_memberships(&self, sequence: Sequence) -> usize {
+        let memberships = self.get_extras().completed_memberships.iter();
+        memberships.filter(|((first, last), _)| (*first..=*last).contains(&sequence)).count()
+    }
+
+    pub fn find_member(&self, peer: PeerId) -> Option<&Recipient> {
+        self.members.get(get_sort_key(peer))
+    }
+
+    pub fn find_recipient(&self, peer: PeerId) -> Option<&Recipient> {
+        self.find_member(peer).or_else(|| self.extras.as_ref()?.former_members.get(get_sort_key(peer)))
+    }
+
+    fn find_recipient_mut(&mut self, peer: PeerId) -> Option<&mut Recipient> {
+        let key = get_sort_key(peer);
+        self.members.get_mut(key).or_else(|| self.extras.as_mut()?.former_members.get_mut(key))
+    }
+
+    /// Returns the current members that are in memory, in peer order.
+    pub fn iter_members(&self) -> impl Iterator<Item = &Recipient> + Clone {
+        self.members.iter()
+    }
+
+    pub fn iter_members_after(&self, after: Option<PeerId>) -> impl Iterator<Item = &Recipient> {
+        self.members.iter_from(after.map_or(0, get_sort_key)).skip_while(move |member| Some(member.peer) == after)
+    }
+
+    pub fn iter_former_members(&self) -> impl Iterator<Item = &Recipient> + Clone {
+        self.get_extras().former_members.iter()
+    }
+
+    /// Returns the members and then the former members that are in memory.
+    pub fn iter_recipients(&self) -> impl Iterator<Item = &Recipient> + Clone {
+        self.iter_members().chain(self.iter_former_members())
+    }
+
+    /// Adds a recipient whose peer has none.
+    pub fn insert_recipient(&mut self, recipient: Recipient) {
+        match recipient.get_open_interval() {
+            Some(_) => self.members.insert(recipient),
+            None => self.extras.get_or_insert_default().former_members.insert(recipient),
+        }
+    }
+
+    pub(super) fn remove_recipient(&mut self, peer: PeerId) -> Option<Recipient> {
+        let key = get_sort_key(peer);
+        self.members.remove(key).or_else(|| self.extras.as_mut()?.former_members.remove(key))
+    }
+
+    /// Starts the group, or starts it again while its former members are still owed something.
+    pub(super) fn create(&mut self, mut peers: Vec<PeerId>, options: &CreateOptions, index: u64, clock: ClockMillis) {
+        (self.lifecycle, self.is_open, self.is_compact) = (Lifecycle::Live, options.is_open, options.is_compact);
+        self.set_settings(options.settings);
+        peers.sort_unstable();
+        peers.dedup();
+        let members = peers.into_iter().map(|peer| self.take_joining_recipient(peer, index, clock));
+        self.members = SortedSet::from_sorted(members.collect());
+    }
+
+    /// Ends every membership. The admins stay, so that they can purge what is still owed.
+    pub(super) fn delete(&mut self, index: u64) {
+        (self.lifecycle, self.is_compact) = (Lifecycle::Deleted, false);
+        std::mem::take(&mut self.members).into_items().for_each(|member| self.end_membership(member, index));
+        if let Some(extras) = &mut self.extras {
+            extras.settings.history_ms = 0;
+            extras.compaction.iter_mut().for_each(|compaction| compaction.clear_values());
+        }
+        self.trim_messages();
+    }
+
+    pub(super) fn set_settings(&mut self, settings: GroupSettings) {
+        if settings != self.get_settings() {
+            let extras = self.extras.get_or_insert_default();
+            if extras.settings.history_ms == 0 {
+                extras.history_after = self.last_sequence;
+            }
+            extras.settings = settings;
+            self.trim_messages();
+        }
+    }
+
+    pub(super) fn add_member(&mut self, peer: PeerId, index: u64, clock: ClockMillis) {
+        if self.find_member(peer).is_none() {
+            let member = self.take_joining_recipient(peer, index, clock);
+            self.members.insert(member);
+        }
+    }
+
+    /// Returns the recipient of `peer`, which is not a member, with a new open interval.
+    fn take_joining_recipient(&mut self, peer: PeerId, index: u64, clock: ClockMillis) -> Recipient {
+        let Some(mut former) = self.remove_recipient(peer).filter(|former| !former.intervals.is_empty()) else {
+            return Recipient::new(peer, self.last_sequence, index, clock);
+        };
+        former.make_room_for_interval();
+        former.intervals.push(Interval::open(self.last_sequence + 1, index));
+        former
+    }
+
+    pub(super) fn remove_member(&mut self, peer: PeerId, index: u64) {
+        if let Some(member) = self.members.remove(get_sort_key(peer)) {
+            self.end_membership(member, index);
+        }
+    }
+
+    fn end_membership(&mut self, mut member: Recipient, index: u64) {
+        let (last_sequence, extras) = (self.last_sequence, self.extras.get_or_insert_default());
+        member.intervals.last_mut().expect("a member has an open interval").close(last_sequence, index);
+        extras.former_members.insert(member);
+        extras.compaction.iter_mut().for_each(|compaction| compaction.last_leave_sequence = last_sequence);
+    }
+
+    /// Records progress of `peer`, and raises its acknowledged position to `position` unless that names a message
+    /// that does not exist. A trim must follow.
+    pub(super) fn acknowledge_position(&mut self, peer: PeerId, position: Position, clock: ClockMillis) {
+        let last_sequence = self.last_sequence;
+        let Some(recipient) = self.find_recipient_mut(peer).filter(|next| !next.intervals.is_empty()) else { return };
+        if position.sequence > last_sequence {
+            return;
+        }
+        let position = position.min(get_head_position(&recipient.intervals, last_sequence)).max(recipient.acknowledged);
+        (recipient.acknowledged, recipient.progress_clock) = (position, clock);
+        let is_completed = |next: &&Interval| next.get_leave_position().is_some_and(|leave| leave <= position);
+        let completed: Vec<Interval> = recipient.intervals.iter().take_while(is_completed).copied().collect();
+        if !completed.is_empty() {
+            recipient.drop_intervals(completed.len());
+            let memberships = &mut self.extras.get_or_insert_default().completed_memberships;
+            memberships.extend(completed.iter().filter_map(|next| Some((next.get_overlap(0, last_sequence)?, clock))));
+            memberships.drain(..memberships.len().saturating_sub(MAX_COMPLETED_MEMBERSHIP_COUNT));
+        }
+        self.untrimmed_count = self.untrimmed_count.saturating_add(1);
+    }
+
+    /// Returns whether the group is deleted, and only its last sequence is left to remember.
+    pub(super) fn can_retire(&self) -> bool {
+        self.lifecycle != Lifecycle::Live && self.get_sizes() == Sizes::default()
+    }
+}

@@ -1,0 +1,210 @@
+//! The state as a header and records, from which the replicated log makes checkpoints and snapshots.
+
+use super::entry::{Entry, MAX_COUNTER};
+use super::group::{Group, Sizes};
+use super::rows::{self, kind};
+use super::{Header, RecordKey, ShardState};
+use bytes::Bytes;
+use listcast_directory::ShardId;
+use listcast_group::GroupName;
+use listcast_replication::StateMachine;
+use listcast_storage::{Storage, StorageError};
+use listcast_wire::{DecodeError, PeerId, decode, encode};
+use serde::de::DeserializeOwned;
+
+/// The usual stored sizes of a group without its recipients, of a recipient, of a caller and of an archived recipient.
+const GROUP_BYTES: u64 = 64;
+const RECIPIENT_BYTES: u64 = 30;
+const CALLER_BYTES: u64 = 80;
+const ARCHIVED_BYTES: u64 = 80;
+
+fn convert_error(error: DecodeError) -> StorageError {
+    StorageError(error.to_string())
+}
+
+/// An empty value is a removed record.
+fn decode_record<T: DeserializeOwned>(value: &[u8]) -> Result<Option<T>, StorageError> {
+    (!value.is_empty()).then(|| decode(value)).transpose().map_err(convert_error)
+}
+
+impl Sizes {
+    /// Estimates the size of the records of `group_count` groups with these sizes.
+    pub fn estimate_record_bytes(&self, group_count: usize) -> u64 {
+        GROUP_BYTES * group_count as u64 + RECIPIENT_BYTES * self.recipient_count
+    }
+}
+
+impl ShardState {
+    fn encode_key(&self, key: &RecordKey) -> Bytes {
+        Bytes::from(match key {
+            RecordKey::Group(name) => rows::create_key(name.get_hash(), kind::GROUP, &[name.as_str().as_bytes()]),
+            RecordKey::Caller(peer) => rows::create_key(*self.shard.get_hash_range().start(), kind::CALLER, &[&peer.0]),
+            RecordKey::Locator(locator) => rows::get_archive_key(*locator),
+        })
+    }
+
+    fn decode_key(&self, key: &[u8]) -> Option<RecordKey> {
+        match rows::parse_key(key).filter(|(hash, ..)| self.shard.contains_hash(*hash))? {
+            (hash, kind::GROUP, name) => {
+                rows::parse_name(name).filter(|name| name.get_hash() == hash).map(RecordKey::Group)
+            }
+            (_, kind::CALLER, peer) => Some(RecordKey::Caller(PeerId(peer.try_into().ok()?))),
+            (hash, kind::ARCHIVE, suffix) => rows::parse_locator(hash, suffix).map(RecordKey::Locator),
+            _ => None,
+        }
+    }
+
+    fn iter_record_keys(&self) -> impl Iterator<Item = RecordKey> {
+        (self.groups.keys().cloned().map(RecordKey::Group))
+            .chain(self.history.callers.keys().copied().map(RecordKey::Caller))
+            .chain(self.archive.iter_locators().map(RecordKey::Locator))
+    }
+
+    /// Inserts, replaces or removes a whole group.
+    pub fn replace_group(&mut self, name: GroupName, group: Option<Group>) {
+        let new_sizes = group.as_ref().map(Group::get_sizes).unwrap_or_default();
+        let replaced = match group {
+            Some(group) => self.groups.insert(name, group),
+            None => self.groups.remove(&name),
+        };
+        self.sizes.replace_part(replaced.as_ref().map(Group::get_sizes).unwrap_or_default(), new_sizes);
+    }
+}
+
+impl StateMachine for ShardState {
+    fn new(shard: ShardId) -> Self {
+        let (header, groups, history, archive, sizes, dirty_keys) = Default::default();
+        Self { shard, header, groups, history, archive, sizes, dirty_keys }
+    }
+
+    fn apply_encoded_entry(
+        &mut self,
+        storage: &mut dyn Storage,
+        index: u64,
+        entry: &Bytes,
+    ) -> Result<(), StorageError> {
+        self.apply_entry(storage, index, Entry::decode(entry).map_err(convert_error)?);
+        Ok(())
+    }
+
+    fn split_off(&mut self, [low, high]: [ShardId; 2]) -> Self {
+        let (header, history, archive) = (self.header.clone(), self.history.clone(), self.archive.extract_shard(high));
+        let mut other = Self { header, history, archive, ..Self::new(high) };
+        other.groups.reserve(self.groups.len() / 2);
+        for (name, group) in self.groups.extract_if(|name, _| high.contains_hash(name.get_hash())) {
+            other.replace_group(name, Some(group));
+        }
+        self.sizes.replace_part(other.sizes, Sizes::default());
+        self.groups.shrink_to_fit();
+        (other.dirty_keys, self.dirty_keys) = self.dirty_keys.drain(..).partition(|key| match key {
+            RecordKey::Group(name) => high.contains_hash(name.get_hash()),
+            RecordKey::Locator(locator) => high.contains_hash(locator.get_group_hash()),
+            RecordKey::Caller(_) => false,
+        });
+        // Both halves keep every caller, and those of the upper half have new keys.
+        for (&peer, caller) in &mut other.history.callers {
+            caller.is_dirty = true;
+            other.dirty_keys.push_back(RecordKey::Caller(peer));
+        }
+        self.shard = low;
+        other
+    }
+
+    fn encode_header(&self) -> Bytes {
+        encode(&(&self.header, self.history.forgotten_incarnation))
+    }
+
+    fn restore_header(&mut self, header: &[u8]) -> Result<(), StorageError> {
+        let (header, forgotten_incarnation): (Header, _) = decode(header).map_err(convert_error)?;
+        if header.clock.max(header.retention_millis) >= MAX_COUNTER || !header.generations.is_valid() {
+            return Err(StorageError(format!("the header of shard {} has a value out of range", self.shard)));
+        }
+        (self.header, self.history.forgotten_incarnation) = (header, forgotten_incarnation);
+        Ok(())
+    }
+
+    fn list_record_keys(&self) -> Vec<Bytes> {
+        self.iter_record_keys().map(|key| self.encode_key(&key)).collect()
+    }
+
+    fn encode_record(&self, key: &[u8]) -> Bytes {
+        let value = self.decode_key(key).and_then(|key| match key {
+            RecordKey::Group(name) => self.groups.get(&name).map(encode),
+            RecordKey::Caller(peer) => self.history.callers.get(&peer).map(encode),
+            RecordKey::Locator(locator) => self.archive.get_generation(locator).as_ref().map(encode),
+        });
+        value.unwrap_or_default()
+    }
+
+    fn restore_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        match self.decode_key(key).ok_or_else(|| StorageError(format!("the record key {key:?} is malformed")))? {
+            RecordKey::Group(name) => match decode_record::<Group>(value)? {
+                Some(group) if !group.is_valid() => {
+                    return Err(StorageError(format!("the record of group {name:?} is inconsistent")));
+                }
+                group => self.replace_group(name, group),
+            },
+            RecordKey::Caller(peer) => match decode_record(value)? {
+                Some(caller) => _ = self.history.callers.insert(peer, caller),
+                None => _ = self.history.callers.remove(&peer),
+            },
+            RecordKey::Locator(locator) => match decode_record(value)? {
+                Some(generation) => self.archive.insert(locator, generation),
+                None => _ = self.archive.remove(locator),
+            },
+        }
+        Ok(())
+    }
+
+    fn get_dirty_count(&self) -> usize {
+        self.dirty_keys.len()
+    }
+
+    fn pop_dirty_record(&mut self, storage: &mut dyn Storage) -> Option<Bytes> {
+        let key = self.dirty_keys.pop_front()?;
+        if self.dirty_keys.is_empty() {
+            self.dirty_keys.shrink_to(1024);
+        }
+        if let RecordKey::Group(name) = &key
+            && let Some(group) = self.groups.get_mut(name)
+        {
+            self.sizes.unstored_bytes -= group.get_sizes().unstored_bytes;
+            group
+                .take_unstored()
+                .for_each(|stored| rows::put_message(storage, name, stored.log_index, &stored.message));
+            group.is_dirty = false;
+        } else if let RecordKey::Caller(peer) = &key
+            && let Some(caller) = self.history.callers.get_mut(peer)
+        {
+            caller.is_dirty = false;
+        }
+        Some(self.encode_key(&key))
+    }
+
+    fn mark_all_dirty(&mut self) {
+        let groups = self.groups.iter_mut().filter_map(|(name, group)| {
+            (!std::mem::replace(&mut group.is_dirty, true)).then(|| RecordKey::Group(name.clone()))
+        });
+        let callers = self.history.callers.iter_mut().filter_map(|(&peer, caller)| {
+            (!std::mem::replace(&mut caller.is_dirty, true)).then_some(RecordKey::Caller(peer))
+        });
+        self.dirty_keys.extend(groups.chain(callers).chain(self.archive.iter_locators().map(RecordKey::Locator)));
+    }
+
+    fn get_unstaged_bytes(&self) -> u64 {
+        self.sizes.unstored_bytes
+    }
+
+    fn estimate_stored_bytes(&self) -> u64 {
+        self.sizes.retained_bytes.saturating_add(
+            self.sizes.estimate_record_bytes(self.groups.len())
+                + CALLER_BYTES * self.history.callers.len() as u64
+                + ARCHIVED_BYTES * self.archive.len() as u64
+                + self.header.generations.get_name_bytes(),
+        )
+    }
+
+    fn is_row_live(&self, key: &[u8], index: u64) -> bool {
+        Self::is_row_live(self, key, index)
+    }
+}

@@ -1,0 +1,178 @@
+//! A sorted set in chunks. Unlike a B-tree, it takes hardly more memory than its items, whether it has six or millions.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
+use smallvec::SmallVec;
+
+const MAX_CHUNK_LENGTH: usize = 256;
+
+pub(crate) trait Keyed {
+    type Key: Ord + Copy;
+
+    fn get_key(&self) -> Self::Key;
+}
+
+/// Encoded as one sequence, so the chunk boundaries may differ between replicas. No chunk is empty.
+#[derive(Clone)]
+pub(crate) struct SortedSet<T> {
+    chunks: SmallVec<[Vec<T>; 1]>,
+    length: usize,
+}
+
+impl<T> Default for SortedSet<T> {
+    fn default() -> Self {
+        Self { chunks: SmallVec::new(), length: 0 }
+    }
+}
+
+impl<T: Keyed> SortedSet<T> {
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> + Clone {
+        self.chunks.iter().flatten()
+    }
+
+    /// The caller must not change the keys.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.chunks.iter_mut().flatten()
+    }
+
+    /// Returns the items whose key is at least `first_key`.
+    pub fn iter_from(&self, first_key: T::Key) -> impl Iterator<Item = &T> {
+        let (chunk_index, Ok(index) | Err(index)) = self.search_key(first_key);
+        self.chunks[chunk_index..].iter().flatten().skip(index)
+    }
+
+    pub fn get(&self, key: T::Key) -> Option<&T> {
+        let (chunk_index, index) = self.search_key(key);
+        index.ok().map(|index| &self.chunks[chunk_index][index])
+    }
+
+    pub fn get_mut(&mut self, key: T::Key) -> Option<&mut T> {
+        let (chunk_index, index) = self.search_key(key);
+        index.ok().map(|index| &mut self.chunks[chunk_index][index])
+    }
+
+    /// Adds `item`, or replaces the one with its key.
+    pub fn insert(&mut self, item: T) {
+        if self.chunks.is_empty() {
+            self.chunks.push(Vec::new());
+        }
+        let (chunk_index, index) = self.search_key(item.get_key());
+        let chunk = &mut self.chunks[chunk_index];
+        let index = match index {
+            Ok(index) => return chunk[index] = item,
+            Err(index) => index,
+        };
+        if chunk.len() == chunk.capacity() {
+            chunk.reserve_exact(chunk.len() / 8 + 1);
+        }
+        chunk.insert(index, item);
+        self.length += 1;
+        if chunk.len() > MAX_CHUNK_LENGTH {
+            let upper_half = chunk.split_off(MAX_CHUNK_LENGTH / 2);
+            chunk.shrink_to_fit();
+            self.chunks.insert(chunk_index + 1, upper_half);
+        }
+    }
+
+    pub fn remove(&mut self, key: T::Key) -> Option<T> {
+        let (chunk_index, index) = self.search_key(key);
+        let (index, chunk) = (index.ok()?, &mut self.chunks[chunk_index]);
+        let item = chunk.remove(index);
+        self.length -= 1;
+        if chunk.is_empty() {
+            self.chunks.remove(chunk_index);
+        } else if chunk.capacity() > 2 * chunk.len() {
+            chunk.shrink_to_fit();
+        }
+        Some(item)
+    }
+
+    /// Removes and returns the items for which `is_selected` holds.
+    pub fn extract_if(&mut self, mut is_selected: impl FnMut(&T) -> bool) -> Self {
+        let mut extracted = Vec::new();
+        self.chunks.retain(|chunk| {
+            extracted.extend(chunk.extract_if(.., |item| is_selected(item)));
+            chunk.shrink_to_fit();
+            !chunk.is_empty()
+        });
+        self.length -= extracted.len();
+        Self::from_sorted(extracted)
+    }
+
+    /// The keys of `items` must ascend strictly.
+    pub fn from_sorted(items: Vec<T>) -> Self {
+        let (length, mut remaining) = (items.len(), items.into_iter());
+        let chunks =
+            (0..length.div_ceil(MAX_CHUNK_LENGTH)).map(|_| remaining.by_ref().take(MAX_CHUNK_LENGTH).collect());
+        Self { chunks: chunks.collect(), length }
+    }
+
+    pub fn into_items(self) -> impl Iterator<Item = T> {
+        self.chunks.into_iter().flatten()
+    }
+
+    /// Returns the index of the only chunk that can hold `key`, and the result of a binary search in it.
+    fn search_key(&self, key: T::Key) -> (usize, Result<usize, usize>) {
+        let Some(later_chunks) = self.chunks.get(1..) else { return (0, Err(0)) };
+        let chunk_index = later_chunks.partition_point(|chunk| chunk[0].get_key() <= key);
+        (chunk_index, self.chunks[chunk_index].binary_search_by_key(&key, T::get_key))
+    }
+}
+
+impl<T: Keyed + Serialize> Serialize for SortedSet<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut sequence = serializer.serialize_seq(Some(self.length))?;
+        self.iter().try_for_each(|item| sequence.serialize_element(item))?;
+        sequence.end()
+    }
+}
+
+impl<'de, T: Keyed + Deserialize<'de>> Deserialize<'de> for SortedSet<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let items = Vec::<T>::deserialize(deserializer)?;
+        let is_sorted = items.is_sorted_by(|first, second| first.get_key() < second.get_key());
+        is_sorted.then(|| Self::from_sorted(items)).ok_or_else(|| de::Error::custom("the keys do not ascend"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_wire::{decode, encode};
+    use std::collections::BTreeSet;
+
+    impl Keyed for u32 {
+        type Key = u32;
+
+        fn get_key(&self) -> u32 {
+            *self
+        }
+    }
+
+    #[test]
+    fn behaves_like_a_b_tree() {
+        const KEY_COUNT: u32 = 1999;
+        // The strides give an ascending, a scattered and a descending order of insertion.
+        for stride in [1, 761, KEY_COUNT - 1] {
+            let (mut set, mut expected) = (SortedSet::<u32>::default(), BTreeSet::new());
+            for step in 1..=5000 {
+                let (key, removed_key) = (step * stride % KEY_COUNT, step / 2 * 7 % KEY_COUNT);
+                assert_eq!(set.get(key).is_some(), !expected.insert(key));
+                set.insert(key);
+                assert_eq!(set.remove(removed_key), expected.take(&removed_key));
+                assert_eq!(set.iter_from(key + 1).next(), expected.range(key + 1..).next());
+                if step % 1500 == 0 {
+                    let extracted = set.extract_if(|key| (300..1000).contains(key));
+                    assert!(extracted.into_items().eq(expected.extract_if(300..1000, |_| true)));
+                } else if step % 2200 == 0 {
+                    set = decode(&encode(&set)).unwrap();
+                }
+            }
+            assert_eq!(set.len(), expected.len());
+            assert!(set.into_items().eq(expected));
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Repeated requests, conditions, admins, and calls that wait for the disk.
+
+use crate::harness::{CALLER, DAY, Harness};
+use crate::operations::{CALLER_ID, create_absent_peer, create_ack, create_text_send};
+use listcast_group::protocol::{Call, ToShard};
+use listcast_group::{CreateOptions, ErrorCode, Operation, Response, SendOptions, SessionId, SessionTag};
+use listcast_wire::PeerId;
+use std::time::Duration;
+
+fn create_keyed_send(text: &str, idempotency_key: &str) -> Operation {
+    create_text_send(text, SendOptions { idempotency_key: Some(idempotency_key.into()), ..SendOptions::default() })
+}
+
+#[test]
+fn repeated_session_counter_gets_the_earlier_answer_only_for_the_same_request() {
+    let mut harness = Harness::new(DAY);
+    harness.create_group("other", &[CALLER_ID], Default::default());
+    let create_send = |text| create_text_send(text, SendOptions::default());
+    for is_retry in [false, true] {
+        let session = Some(SessionTag { id: SessionId { incarnation: 1, number: 1 }, counter: 1, floor: 1, is_retry });
+        let saved = Ok(Response::Sent { sequence: 1 });
+        for (name, operation, expected) in [
+            ("room", create_send("first"), saved.clone()),
+            ("other", create_send("first"), Err(ErrorCode::InvalidRequest)),
+            ("room", create_send("second"), Err(ErrorCode::InvalidRequest)),
+            ("room", create_keyed_send("first", "key"), Err(ErrorCode::InvalidRequest)),
+            ("room", Operation::Delete, Err(ErrorCode::InvalidRequest)),
+            ("room", Operation::Send { payload: "first".into(), idempotency_key: None }, saved),
+        ] {
+            let call = Call { session, ..harness.create_call(name, operation) };
+            assert_eq!(harness.complete_call(CALLER, call.clone()), expected, "{call:?}");
+        }
+        harness.restart_intact_host();
+    }
+    assert_eq!(["room", "other"].map(|name| harness.describe_group(name).last_sequence), [1, 0]);
+}
+
+#[test]
+fn idempotency_key_with_another_payload_is_refused_also_after_the_group_is_created_again() {
+    let mut harness = Harness::new(DAY);
+    for _ in 0..2 {
+        assert_eq!(harness.call_group("room", create_keyed_send("first", "key")), Ok(Response::Sent { sequence: 1 }));
+        assert_eq!(harness.call_group("room", create_keyed_send("second", "key")), Err(ErrorCode::IdempotencyConflict));
+        harness.call_group("room", Operation::Delete).unwrap();
+        harness.call_group("room", create_ack(1)).unwrap();
+        harness.restart_intact_host();
+        assert_eq!(harness.create_group("room", &[CALLER_ID], Default::default()), 2);
+    }
+}
+
+#[test]
+fn ack_beyond_the_last_sequence_is_refused_and_has_no_effect() {
+    let mut harness = Harness::new(DAY);
+    (0..3).for_each(|_| _ = harness.send_text("room", "x"));
+    let ack = harness.create_call("room", create_ack(10));
+    assert_eq!(harness.complete_call(CALLER, ack.clone()), Err(ErrorCode::InvalidRequest));
+    for _ in 0..9 {
+        let send = harness.create_call("room", create_text_send("x", SendOptions::default()));
+        harness.complete_call(CALLER, Call { floor: ack.floor, ..send }).unwrap();
+    }
+    assert_eq!(harness.complete_call(CALLER, ack), Err(ErrorCode::InvalidRequest));
+    assert_eq!(harness.fetch_backlog(CALLER, "room").1, Vec::from_iter(1..=12));
+}
+
+#[test]
+fn calls_behind_a_disk_read_keep_their_order_and_delay_no_other_group() {
+    let mut harness = Harness::new(DAY);
+    harness.create_group("other", &[CALLER_ID], Default::default());
+    harness.disk.set_reads_deferred(true);
+    let (floor, plain_send) = (harness.call_count, create_text_send("x", SendOptions::default()));
+    let keyed_sends = [("x", "a"), ("x", "a"), ("y", "a"), ("x", "b")].map(|(text, key)| create_keyed_send(text, key));
+    let operations = keyed_sends.into_iter().chain([plain_send.clone()]).map(|operation| ("room", operation));
+    for (name, operation) in operations.chain([("other", plain_send)]) {
+        let call = Call { floor, ..harness.create_call(name, operation) };
+        let repetition_count = if name == "room" { 2 } else { 1 };
+        (0..repetition_count).for_each(|_| harness.send_message(ToShard::Call(call.clone())));
+    }
+    let get_sent = |sequence| Ok(Response::Sent { sequence });
+    harness.advance_time(Duration::from_millis(50));
+    assert_eq!(harness.take_results(), [get_sent(1)]);
+    while harness.disk.has_pending_reads() {
+        harness.disk.complete_reads();
+        harness.call_host(|_, _| {});
+    }
+    harness.advance_time(Duration::from_millis(50));
+    let expected = [get_sent(1), get_sent(1), Err(ErrorCode::IdempotencyConflict), get_sent(2), get_sent(3)];
+    assert_eq!(harness.take_results(), expected);
+}
+
+#[test]
+fn create_does_not_use_a_deleted_name_that_has_changed_since_its_read() {
+    let mut harness = Harness::new(DAY);
+    harness.admit_peer(2);
+    let operations = [
+        Operation::Create { members: Vec::new(), is_open: false },
+        create_text_send("x", SendOptions::default()),
+        Operation::Delete,
+    ];
+    operations.iter().for_each(|operation| _ = harness.call_group("match", operation.clone()).unwrap());
+    harness.disk.set_reads_deferred(true);
+    let floor = harness.call_count;
+    for number in [CALLER, 2] {
+        for operation in operations.clone() {
+            let call = Call { floor, ..harness.create_call("match", operation) };
+            harness.send_as_peer(number, ToShard::Call(call));
+        }
+    }
+    harness.disk.set_reads_deferred(false);
+    harness.disk.complete_reads();
+    harness.call_host(|_, _| {});
+    harness.advance_time(Duration::from_millis(50));
+    assert_eq!(harness.create_group("match", &[], Default::default()), 4);
+}
+
+#[test]
+fn one_of_several_contenders_wins_a_sequence_or_the_admin_role() {
+    let mut harness = Harness::new(DAY);
+    harness.admit_peer(2);
+    let admins = vec![CALLER_ID, PeerId([2; 16])];
+    let options = CreateOptions { admins: admins.clone(), ..CreateOptions::default() }.into();
+    harness.call_group("match", Operation::CreateWithOptions { members: admins.clone(), options }).unwrap();
+    let send = create_text_send("x", SendOptions { expected_sequence: Some(1), ..SendOptions::default() });
+    let results = [2, CALLER].map(|number| harness.call_as_peer(number, "match", send.clone()));
+    assert_eq!(results, [Ok(Response::Sent { sequence: 1 }), Err(ErrorCode::SequenceConflict)]);
+    let results = [2, CALLER].map(|number| {
+        let (admins, expected_admins) = (vec![PeerId([number; 16])], Some(admins.iter().rev().copied().collect()));
+        harness.call_as_peer(number, "match", Operation::ReplaceAdmins { admins, expected_admins })
+    });
+    assert_eq!(results, [Ok(Response::AdminSet), Err(ErrorCode::AdminsConflict)]);
+    for operation in [
+        Operation::ReplaceAdmins { admins: vec![CALLER_ID], expected_admins: Some(vec![admins[1]]) },
+        Operation::SetAdmin { peer: CALLER_ID, is_admin: true },
+        Operation::Leave { peer: Some(admins[1]) },
+        Operation::Update(Default::default()),
+        Operation::Purge,
+        Operation::Delete,
+    ] {
+        assert_eq!(harness.call_group("match", operation), Err(ErrorCode::Forbidden));
+    }
+    let call = Call { is_operator: true, ..harness.create_call("match", Operation::Delete) };
+    assert_eq!(harness.complete_call(CALLER, call), Ok(Response::Deleted { last_sequence: 1 }));
+}
+
+#[test]
+fn group_has_one_to_200_000_admins() {
+    let mut harness = Harness::new(DAY);
+    let mut set_admin = |peer, is_admin| harness.call_group("room", Operation::SetAdmin { peer, is_admin });
+    assert_eq!(set_admin(CALLER_ID, false), Err(ErrorCode::InvalidRequest));
+    let granted_count = (0..).take_while(|&number| set_admin(create_absent_peer(number), true).is_ok()).count();
+    assert_eq!((granted_count, set_admin(CALLER_ID, false)), (199_999, Ok(Response::AdminSet)));
+}

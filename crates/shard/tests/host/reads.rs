@@ -1,0 +1,105 @@
+//! History, compact groups and receipts.
+
+use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER};
+use crate::operations::{CALLER_ID, PERIOD, SECOND, create_ack, create_text_send};
+use listcast_group::{CreateOptions, ErrorCode, GroupSettings, Operation, Response, SendOptions, Sequence};
+use listcast_wire::PeerId;
+use std::time::Duration;
+
+/// Returns every message that peer `number` can read, each of which must have its sequence as the payload.
+fn read_all_messages(harness: &mut Harness, number: u8, name: &str) -> Vec<Sequence> {
+    let (mut sequences, mut next_after) = (Vec::new(), Some(0));
+    while let Some(after) = next_after {
+        let result = harness.call_as_peer(number, name, Operation::ReadMessages { after, limit: 300 });
+        let Ok(Response::Messages(page)) = result else { panic!("{result:?}") };
+        assert!(page.messages.iter().all(|message| message.payload == message.sequence.to_string()));
+        sequences.extend(page.messages.iter().map(|message| message.sequence));
+        assert!(sequences.first().is_none_or(|&first| first == page.first_available_sequence));
+        next_after = page.next_after;
+    }
+    sequences
+}
+
+#[test]
+fn new_member_reads_the_history_but_not_the_backlog_of_another() {
+    for (history_ms, first_readable) in [(60_000, 1), (0, 701)] {
+        let mut harness = Harness::new(DAY);
+        harness.admit_peer(2);
+        harness.create_group("chat", &[CALLER_ID], GroupSettings { history_ms, ..GroupSettings::default() });
+        (1..=700).for_each(|sequence| _ = harness.send_text("chat", &sequence.to_string()));
+        let read = Operation::ReadMessages { after: 0, limit: 1 };
+        assert_eq!(harness.call_as_peer(2, "chat", read), Err(ErrorCode::NotMember));
+        harness.call_group("chat", Operation::Join { peer: Some(PeerId([2; 16])) }).unwrap();
+        harness.restart_intact_host();
+        harness.advance_time(30 * SECOND);
+        harness.send_text("chat", "701");
+        assert_eq!(read_all_messages(&mut harness, 2, "chat"), Vec::from_iter(first_readable..=701));
+        [CALLER, 2].into_iter().for_each(|number| _ = harness.call_as_peer(number, "chat", create_ack(701)).unwrap());
+        for expected_count in [701, 1, 0] {
+            assert_eq!(
+                read_all_messages(&mut harness, 2, "chat").len(),
+                if history_ms > 0 { expected_count } else { 0 }
+            );
+            harness.advance_time(55 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn compact_group_retains_one_message_per_key_and_the_last_values_of_a_former_member() {
+    let mut harness = Harness::new(DAY);
+    let options = CreateOptions { is_compact: true, ..CreateOptions::default() }.into();
+    harness
+        .call_group("list", Operation::CreateWithOptions { members: vec![CALLER_ID, OFFLINE_PEER], options })
+        .unwrap();
+    let create_update =
+        |key: &str, text: &str| create_text_send(text, SendOptions { key: Some(key.into()), ..Default::default() });
+    assert_eq!(harness.call_group("room", create_update("a", "x")), Err(ErrorCode::InvalidRequest));
+    assert_eq!(
+        harness.call_group("list", create_text_send("x", SendOptions::default())),
+        Err(ErrorCode::InvalidRequest)
+    );
+    for sequence in 1..=600 {
+        harness.call_group("list", create_update(["a", "b", "c"][sequence % 3], &sequence.to_string())).unwrap();
+        (sequence == 300).then(|| harness.call_group("list", Operation::Leave { peer: Some(OFFLINE_PEER) }).unwrap());
+        (sequence % 299 == 0).then(|| harness.restart_intact_host());
+    }
+    harness.call_group("list", create_update("c", "")).unwrap();
+    harness.announce_arrival(OFFLINE_PEER.0[0]);
+    assert_eq!(harness.fetch_backlog(OFFLINE_PEER.0[0], "list").1, [298, 299, 300]);
+    harness.call_as_peer(OFFLINE_PEER.0[0], "list", create_ack(300)).unwrap();
+    assert_eq!(harness.fetch_backlog(CALLER, "list").1, [598, 600, 601]);
+    harness.call_group("list", create_ack(601)).unwrap();
+    assert_eq!(harness.describe_group("list").retained_message_count, 2);
+    for (after, payload, next_after) in [(None, "600", Some("a")), (Some("a"), "598", None)] {
+        let result = harness.call_group("list", Operation::ReadState { after: after.map(String::from), limit: 1 });
+        let Ok(Response::State(page)) = result else { panic!("{result:?}") };
+        assert_eq!(page.entries[0].payload, payload);
+        assert_eq!((page.last_sequence, page.next_after.as_deref()), (601, next_after));
+    }
+    harness.call_group("list", Operation::Delete).unwrap();
+    assert_eq!(harness.host.statistics().retained_messages, 0);
+}
+
+#[test]
+fn receipts_count_exactly_the_peers_that_were_owed_the_message() {
+    let mut harness = Harness::new(PERIOD);
+    [2, 3].into_iter().for_each(|number| harness.admit_peer(number));
+    harness.create_group("chat", &[CALLER_ID, PeerId([2; 16]), OFFLINE_PEER], GroupSettings::default());
+    harness.send_text("chat", "x");
+    harness.call_group("chat", Operation::Join { peer: Some(PeerId([3; 16])) }).unwrap();
+    for peer in [PeerId([2; 16]), OFFLINE_PEER] {
+        harness.call_group("chat", Operation::Leave { peer: Some(peer) }).unwrap();
+    }
+    harness.advance_time(2 * PERIOD);
+    assert_eq!(harness.host.statistics().archived_recipients, 1);
+    harness.call_as_peer(2, "chat", create_ack(1)).unwrap();
+    let create_read = |sequence, after| Operation::GetReceipts { sequence, after, limit: 1, wait: Duration::ZERO };
+    for (after, pending_peer, next_after) in [(None, CALLER_ID, Some(CALLER_ID)), (Some(CALLER_ID), OFFLINE_PEER, None)]
+    {
+        let Ok(Response::Receipts(receipts)) = harness.call_group("chat", create_read(1, after)) else { panic!() };
+        assert_eq!((receipts.owed_count, receipts.acknowledged_count), (3, 1));
+        assert_eq!((receipts.pending, receipts.next_after), (vec![pending_peer], next_after));
+    }
+    assert_eq!(harness.call_group("chat", create_read(2, None)), Err(ErrorCode::InvalidRequest));
+}
