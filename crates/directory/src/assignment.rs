@@ -34,6 +34,8 @@ pub struct Configuration {
     pub incomplete_members: Vec<Endpoint>,
     /// Dropped members, which keep and serve their backlog until the shard has enough complete copies again.
     pub former_members: Vec<Endpoint>,
+    /// The epoch whose primary an operator has told to give up the part of the backlog that it lacks.
+    pub accepted_loss_epoch: Option<Epoch>,
 }
 
 impl Configuration {
@@ -75,7 +77,6 @@ pub struct Assignment {
     /// The appointed primary. It serves once the record [is activated](Self::is_activated).
     pub primary: Endpoint,
     /// The last activated configuration, or `None` if the shard has never served.
-    #[serde(with = "versioned_configuration")]
     pub active: Option<Configuration>,
     /// Counts the activations, for the compare-and-swap of [`ShardReport::Activate`].
     pub activation_count: u64,
@@ -223,6 +224,13 @@ pub enum ShardReport {
         /// The slow process.
         replica: Endpoint,
     },
+    /// The primary lacks a part of the backlog that no live holder supplies. Repeated while that lasts.
+    BacklogMissing {
+        /// The shard.
+        shard: ShardId,
+        /// The sender's epoch.
+        epoch: Epoch,
+    },
 }
 
 /// A message from the controllers to a shard replica.
@@ -231,45 +239,4 @@ pub struct ShardDirective {
     /// Committed records. Each change is sent to the shard's primary, and to the peers that it removes from both
     /// `active` and `target`.
     pub assignments: Vec<Assignment>,
-}
-
-/// Encodes [`Assignment::active`] so that the records of the first disk format, an `Option` of two fields, still decode.
-mod versioned_configuration {
-    use super::{Configuration, Endpoint, LogPosition};
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    #[derive(Serialize, Deserialize)]
-    enum Version<C> {
-        Absent,
-        V1(Vec<Endpoint>, LogPosition),
-        V2(C),
-    }
-
-    pub fn serialize<S: Serializer>(active: &Option<Configuration>, serializer: S) -> Result<S::Ok, S::Error> {
-        active.as_ref().map_or(Version::Absent, Version::V2).serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Configuration>, D::Error> {
-        Ok(match Version::deserialize(deserializer)? {
-            Version::Absent => None,
-            Version::V1(members, start) => Some(Configuration { members, start, ..Configuration::default() }),
-            Version::V2(configuration) => Some(configuration),
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use listcast_wire::{PeerIndex, decode, encode};
-
-    #[test]
-    fn assignment_of_the_first_disk_format_decodes() {
-        let (member, start) = (Endpoint { index: PeerIndex(3), incarnation: 9 }, LogPosition { epoch: 2, index: 7 });
-        let bytes = encode(&(ShardId::ROOT, 0u64, 0u64, 2u64, member, Some((vec![member], start)), 0u64, vec![member]));
-        let active = Some(Configuration { members: vec![member], start, ..Configuration::default() });
-        let expected =
-            Assignment { epoch: 2, primary: member, active, target: vec![member], ..Assignment::new(ShardId::ROOT) };
-        assert_eq!(decode::<Assignment>(&bytes).unwrap(), expected);
-    }
 }

@@ -30,6 +30,15 @@ impl Simulation {
         Ok(self.status_query.1.take().unwrap_or_else(|| Err(format!("peer {peer} did not answer"))))
     }
 
+    /// Sends an operator's `command` through `peer`, and does not wait for its result.
+    pub fn submit_command(&mut self, peer: PeerNumber, command: listcast_directory::control::OperatorCommand) {
+        let now = self.cluster.now;
+        if let Some(process) = self.cluster.get_active_process(peer) {
+            process.peer.submit_command(process.read_clock(now), u64::MAX, command);
+            self.cluster.request_flush(peer);
+        }
+    }
+
     /// Returns why the cluster is not healthy, if it is not.
     fn find_health_problem(&mut self) -> Result<Option<String>, Violation> {
         let peers = self.cluster.list_current_peers();

@@ -145,6 +145,7 @@ fn convert_assignment(assignment: frozen::Assignment) -> Result<Arc<Assignment>>
         members: active.members.into_iter().map(convert_endpoint).collect(),
         start: LogPosition { epoch: active.start_epoch, index: active.start_index },
         incomplete_members: Vec::new(),
+        accepted_loss_epoch: None,
         former_members: Vec::new(),
     };
     Ok(Arc::new(Assignment {

@@ -10,7 +10,7 @@ use std::time::Duration;
 /// A `Blocked` report is repeated every second. An older one than this no longer describes the shard.
 const BLOCKED_REPORT_LIFETIME: Duration = Duration::from_secs(10);
 
-/// The last `Blocked` report of the primary of the current epoch.
+/// The last `Blocked` or `BacklogMissing` report of the primary of the current epoch.
 pub(super) struct Blockage {
     pub missing_replicas: Vec<Endpoint>,
     pub best_holder: Option<Endpoint>,
@@ -31,12 +31,19 @@ impl ShardTable {
     }
 
     /// Removes the members without an intact log from the active configuration, and appoints the holder of the best
-    /// log. Entries that only the removed members had are lost. Returns `None` unless `shard` is recoverable in `epoch`.
+    /// log. Entries that only the removed members had are lost. A shard that serves gives up its missing backlog instead.
+    /// Returns `None` unless `shard` is recoverable in `epoch`.
     pub fn force_recovery(&mut self, draft: &Draft, shard: ShardId, epoch: Epoch) -> Option<()> {
         self.find_recoverable_epoch(draft.now, &draft.directory, shard).filter(|&current| current == epoch)?;
         let Blockage { missing_replicas, best_holder, .. } = self.find_blockage(draft.now, shard)?;
         let primary = (*best_holder)?;
         let mut assignment = self.copy_assignment(shard)?;
+        if assignment.is_activated() {
+            tracing::error!(%shard, epoch, "giving up the part of the backlog that no live peer has");
+            assignment.active.as_mut()?.accepted_loss_epoch = Some(epoch);
+            self.store_assignment(draft.now, assignment, false);
+            return Some(());
+        }
         let previous = assignment.active.take()?;
         let mut active = previous.clone();
         active.members.retain(|member| !missing_replicas.contains(member));

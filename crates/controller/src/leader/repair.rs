@@ -188,7 +188,7 @@ impl ShardTable {
             self.schedule.release_stuck_move(shard, attempt_count);
             let Some(mut assignment) = self.copy_assignment(shard) else { continue };
             self.send_assignment(assignment.primary.index, shard);
-            let has_enough_targets = assignment.target.len() >= draft.directory.settings().get_min_replica_count();
+            let has_enough_targets = assignment.target.len() >= draft.directory.get_replica_floor();
             let mut candidates = self.rank_primary_candidates(&draft.directory, &assignment);
             candidates.retain(|&candidate| candidate != assignment.primary);
             if !assignment.is_activated() && !is_blocked && has_enough_targets && !candidates.is_empty() {

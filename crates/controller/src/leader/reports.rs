@@ -28,6 +28,7 @@ impl ShardTable {
             | ShardReport::Stalled { shard, epoch, .. }
             | ShardReport::Slow { shard, epoch, .. }
             | ShardReport::Backlog { shard, epoch, .. }
+            | ShardReport::BacklogMissing { shard, epoch }
             | ShardReport::Copying { shard, epoch }
             | ShardReport::Oversized { shard, epoch } => (shard, epoch),
         };
@@ -44,10 +45,18 @@ impl ShardTable {
                 }
             }
             ShardReport::Resign { successor, .. } => self.replace_primary(draft, assignment, successor),
-            ShardReport::Blocked { mut missing_replicas, best_holder, .. } => {
+            ShardReport::Blocked { mut missing_replicas, best_holder, .. } if !assignment.is_activated() => {
                 missing_replicas.truncate(MAX_ENDPOINT_COUNT);
                 if let Some(watch) = self.watches.get_mut(&shard) {
                     watch.blockage = Some(Blockage { missing_replicas, best_holder, report_time: draft.now });
+                }
+            }
+            ShardReport::BacklogMissing { .. } => {
+                if let Some(watch) = self.watches.get_mut(&shard) {
+                    let is_absent = |holder: &Endpoint| draft.directory.get_live_endpoint(holder.index).is_none();
+                    let missing_replicas = assignment.get_former_members().iter().copied().filter(is_absent).collect();
+                    watch.blockage =
+                        Some(Blockage { missing_replicas, best_holder: Some(from), report_time: draft.now });
                 }
             }
             ShardReport::Stalled { replica, .. } if assignment.target.contains(&replica) => {

@@ -15,6 +15,7 @@ enum ShardOutage {
     TooFewHosts,
     NoLiveReplica,
     Blocked,
+    BacklogMissing,
     NoQuorum,
     Recovering,
     NoController,
@@ -169,7 +170,7 @@ impl StatusBuilder<'_> {
         let write_quorum = directory.settings().get_write_quorum(assignment.get_members().len());
         let is_primary_live = directory.is_live(assignment.primary);
         if assignment.is_activated() && is_primary_live && live_count >= write_quorum {
-            None
+            self.shards?.find_blockage(self.now, assignment.shard).map(|_| ShardOutage::BacklogMissing)
         } else if self.shards.is_none() {
             Some(ShardOutage::NoController)
         } else if host_count < directory.get_replica_floor() {
@@ -199,6 +200,7 @@ impl StatusBuilder<'_> {
             }
             ShardOutage::NoLiveReplica => "none of its replicas is live".to_owned(),
             ShardOutage::Blocked => "too few intact logs for a safe recovery".to_owned(),
+            ShardOutage::BacklogMissing => "a part of its backlog is on no live peer".to_owned(),
             ShardOutage::NoQuorum => "too few live replicas for the write quorum".to_owned(),
             ShardOutage::Recovering => "its new primary is recovering".to_owned(),
             ShardOutage::NoController => "needs a new configuration, and the controllers have no leader".to_owned(),
@@ -209,7 +211,8 @@ impl StatusBuilder<'_> {
             awaited_peers: awaited_peers.map(|peer| peer.peer_id).collect(),
             reason,
             recoverable_epoch: None,
-            may_lose_data: awaited.len() >= directory.settings().get_write_quorum(members.len()).max(1),
+            may_lose_data: matches!(outage, ShardOutage::BacklogMissing)
+                || awaited.len() >= directory.settings().get_write_quorum(members.len()).max(1),
         }
     }
 

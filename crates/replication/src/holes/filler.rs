@@ -4,9 +4,9 @@ use super::{RegionRows, get_row_bytes, request_rows};
 use crate::StateMachine;
 use crate::copy::get_shard_keys;
 use crate::environment::Environment;
-use crate::replica::Replica;
+use crate::replica::{Replica, Role};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_replica_key};
-use listcast_directory::ShardId;
+use listcast_directory::{ShardId, ShardReport};
 use listcast_storage::{Partition, Region, StorageHealth};
 use listcast_wire::{Backoff, Endpoint, Time};
 use std::collections::VecDeque;
@@ -22,6 +22,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const FAILURES_PER_ROUND: u32 = 4;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A primary reports its holes as missing after this many consecutive failures, which take about 10 s.
+const MISSING_FAILURE_COUNT: u32 = 48;
 
 struct Request {
     id: u64,
@@ -159,6 +161,13 @@ impl HoleFiller {
         }
         if regions.is_empty() || request_count >= MAX_SHARD_REQUEST_COUNT {
             return None;
+        }
+        if let Role::Primary(primary) = &replica.role
+            && primary.is_serving()
+            && task.failure_count >= MISSING_FAILURE_COUNT
+            && request_count == 0
+        {
+            environment.send_report(ShardReport::BacklogMissing { shard: task.shard, epoch: primary.assignment.epoch });
         }
         // Random choices let every region meet every holder, so a region that nobody has blocks no other.
         let get_random_value = |salt: u32| xxh3_64_with_seed(&salt.to_le_bytes(), environment.host.row_request_count);

@@ -80,7 +80,6 @@ fn find_stable_region<M: StateMachine>(
 ) -> Option<Region> {
     let replica = table.find_by_hash(get_key_hash(&request.region.keys.start))?;
     let copy = replica.copy.as_mut()?;
-    // After a forced recovery, even committed entries of two logs may differ.
     let common_index = request.history.is_valid().then(|| copy.log.history.get_common_index(&request.history))?;
     if !matches!(replica.role, Role::Primary(_)) {
         copy.advance_commit(common_index.min(request.commit_index));
@@ -88,7 +87,10 @@ fn find_stable_region<M: StateMachine>(
     if copy.needs_staging(*request.region.indexes.start()) {
         environment.host.scheduler.request_checkpoint();
     }
-    let stable = Region { keys: copy.get_keys(), indexes: 0..=copy.stable_index.min(common_index) };
+    let stable = Region {
+        keys: copy.get_keys(),
+        indexes: 0..=copy.log.history.limit_committed_index(&request.history, copy.stable_index),
+    };
     let mut regions = vec![request.region.intersect(&stable)?];
     for hole in environment.storage.get_holes() {
         regions = regions.iter().flat_map(|region| region.subtract(hole)).collect();

@@ -10,7 +10,7 @@ mod spares;
 
 pub use batching::LogHandle;
 
-use crate::copy::ShardCopy;
+use crate::copy::{ShardCopy, get_shard_keys};
 use crate::environment::Environment;
 use crate::message::ToPrimary;
 use crate::{Event, StateMachine};
@@ -31,7 +31,7 @@ struct Resignation {
 }
 
 pub(crate) struct Primary {
-    assignment: Assignment,
+    pub assignment: Assignment,
     /// When the appointment arrived or, later, when the log was adopted or the last configuration was activated.
     phase_start: Time,
     /// The index of this epoch's first entry, or `None` while recovery reads the replicas.
@@ -125,6 +125,12 @@ impl Primary {
             self.proposal = None;
             (self.next_report_time, self.phase_start) = (environment.context.now, environment.context.now);
             environment.host.statistics.activation_count += 1;
+        }
+        let is_loss_accepted = |record: &Assignment| {
+            record.active.as_ref().is_some_and(|active| active.accepted_loss_epoch == Some(record.epoch))
+        };
+        if is_loss_accepted(&assignment) && !is_loss_accepted(&self.assignment) {
+            environment.storage.fill_hole(&get_shard_keys(assignment.shard).into());
         }
         let (was_activated, holders) = (self.is_activated(), self.list_holders());
         self.assignment = assignment;

@@ -182,7 +182,7 @@ impl Primary {
         }
         let incomplete_members = members.iter().copied().filter(|&member| !self.is_complete(member)).collect();
         let start = LogPosition { epoch: self.assignment.epoch, index: start_index.unwrap_or(0) };
-        let mut configuration = Configuration { members, start, incomplete_members, former_members: Vec::new() };
+        let mut configuration = Configuration { members, start, incomplete_members, ..Configuration::default() };
         let active = self.assignment.active.as_ref();
         active.iter().for_each(|active| configuration.inherit_former_members(active, context.directory));
         if self.is_activated() && active.is_some_and(|active| active.has_same_replicas(&configuration)) {

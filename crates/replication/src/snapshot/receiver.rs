@@ -131,10 +131,10 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         let (mut stable_index, mut kept_index) = (0, 0);
         if let Some(mut old_copy) = copy.take() {
             while old_copy.stage_change(environment.storage) {}
-            // Only after a forced recovery can the logs part before `stable_index`.
             let common_index = old_copy.log.history.get_common_index(&history);
+            old_copy.advance_commit(common_index.min(commit_index));
             let is_prefix = !old_copy.is_damaged && common_index == old_copy.get_last_index();
-            stable_index = old_copy.stable_index.min(common_index).min(index);
+            stable_index = old_copy.log.history.limit_committed_index(&history, old_copy.stable_index);
             kept_index = if is_prefix { common_index } else { stable_index };
         }
         let storage = &mut *environment.storage;

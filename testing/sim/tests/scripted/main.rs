@@ -1,5 +1,6 @@
 //! Scripted histories, which `docs/testing.md` maps to the failures that they model.
 
+mod backlog_copies;
 mod extra_replica;
 mod membership_events;
 mod protocol_hazards;

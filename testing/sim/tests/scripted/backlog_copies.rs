@@ -1,0 +1,200 @@
+//! What it costs to move a backlog: to a returning replica, to a new one, under load, and where it does not fit.
+
+use std::time::Duration;
+
+use listcast_directory::control::OperatorCommand;
+use listcast_group::DEFAULT_TIMEOUT;
+use listcast_sim::check::Violation;
+use listcast_sim::history::{Action, PeerNumber};
+use listcast_sim::{DiskCondition, DiskDamage, Fault, RunConfiguration, Simulation};
+
+use crate::support::*;
+
+const PAYLOAD_BYTES: usize = 4096;
+
+/// Starts a cluster whose `RECEIVER` is offline and owed `message_count` messages.
+fn start_with_backlog(message_count: usize, adjust: fn(&mut RunConfiguration)) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(1, 2, adjust)?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    extend_backlog(&mut simulation, message_count)?;
+    Ok(simulation)
+}
+
+fn extend_backlog(simulation: &mut Simulation, message_count: usize) -> TestResult {
+    (0..message_count).try_for_each(|_| {
+        let send = simulation.create_send(SENDER, PAYLOAD_BYTES, false);
+        acknowledge_call(simulation, SENDER, send)
+    })
+}
+
+fn get_copied_bytes(simulation: &Simulation, peer: PeerNumber) -> usize {
+    simulation.get_counter(peer, "shard_received_copy_bytes") as usize
+}
+
+/// Adds `count` storage peers. Returns the storage peers with a replica, and those without.
+fn add_storage_peers(
+    simulation: &mut Simulation,
+    count: usize,
+) -> Result<(Vec<PeerNumber>, Vec<PeerNumber>), Violation> {
+    let added_peers = (0..count).map(|_| simulation.add_peer(true)).collect::<Result<Vec<_>, _>>()?;
+    simulation.advance_time(SECOND * 10)?;
+    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().moving_shard_count, 0);
+    Ok(STORAGE_PEERS.chain(added_peers).partition(|peer| simulation.get_counter(*peer, "shard_replicas") > 0))
+}
+
+fn offer_sends(simulation: &mut Simulation, interval: Duration, duration: Duration) -> TestResult {
+    for _ in 0..duration.as_micros() / interval.as_micros() {
+        let send = simulation.create_send(SENDER, PAYLOAD_BYTES, false);
+        simulation.start_call(SENDER, GROUP, send, DEFAULT_TIMEOUT).unwrap();
+        simulation.advance_time(interval)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn returning_replica_receives_at_most_twice_what_it_missed() -> TestResult {
+    // The first returns to the log's tail, and the second needs a snapshot.
+    for missed_count in [10, 700] {
+        let mut simulation = start_with_backlog(4000, |_| {})?;
+        let backup = list_replicas(&simulation)[1];
+        simulation.advance_time(SECOND)?;
+        simulation.apply_fault(Fault::Kill(backup))?;
+        extend_backlog(&mut simulation, missed_count)?;
+        simulation.advance_time(SECOND * 20)?;
+        simulation.apply_fault(Fault::Start(backup))?;
+        simulation.advance_time(SECOND * 5)?;
+        assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().under_replicated_shard_count, 0);
+        assert_eq!(simulation.get_counter(backup, "shard_installed_copy_count"), u64::from(missed_count > 10));
+        assert!(get_copied_bytes(&simulation, backup) <= 2 * missed_count * PAYLOAD_BYTES);
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn uncommitted_tail_costs_neither_the_backlog_nor_the_unchanged_groups() -> TestResult {
+    const GROUP_COUNT: usize = 2000;
+    let mut simulation = start_with_backlog(1000, |_| {})?;
+    for group in 1..=GROUP_COUNT {
+        simulation.complete_call(SENDER, group, Action::Create { members: (0..RECEIVER).collect(), is_open: true })?;
+    }
+    // A start writes a checkpoint, up to which a diverged replica keeps its rows.
+    simulation.advance_time(SECOND * 20)?;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::Kill).chain(STORAGE_PEERS.map(Fault::Start)))?;
+    simulation.advance_time(SECOND * 20)?;
+    let primary = list_replicas(&simulation)[0];
+    let partition = block_links(primary, 0..=SENDER);
+    simulation.apply_fault(Fault::AddPartition(partition.clone()))?;
+    start_sends(&mut simulation, 3);
+    simulation.advance_time(SECOND * 20)?;
+    save_message(&mut simulation)?;
+    simulation.apply_fault(Fault::RemovePartition(partition))?;
+    simulation.advance_time(SECOND * 20)?;
+    assert_eq!(simulation.get_counter(primary, "shard_installed_copy_count"), 1);
+    assert!(get_copied_bytes(&simulation, primary) < 20 * GROUP_COUNT, "{}", get_copied_bytes(&simulation, primary));
+    simulation.apply_fault(Fault::Start(RECEIVER))?;
+    assert!(simulation.wait_until(SECOND * 20, |simulation| count_messages(simulation, RECEIVER) > 1000)?);
+    Ok(())
+}
+
+#[test]
+fn replica_that_returns_to_a_nearly_full_disk_needs_no_second_copy() -> TestResult {
+    let mut simulation = start_with_backlog(3000, |_| {})?;
+    let primary = list_replicas(&simulation)[0];
+    apply_faults(&mut simulation, [Fault::SetQuota(primary, 24 << 20), Fault::Kill(primary)])?;
+    extend_backlog(&mut simulation, 700)?;
+    simulation.apply_fault(Fault::Start(primary))?;
+    let is_full = |simulation: &Simulation| simulation.get_counter(primary, "storage_full") > 0;
+    assert!(!simulation.wait_until(SECOND * 10, is_full)?);
+    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().under_replicated_shard_count, 0);
+    simulation.check_convergence()
+}
+
+#[test]
+fn backlog_survives_the_replacement_of_a_disk_every_three_seconds() -> TestResult {
+    // One uplink would copy the backlog in 4 s.
+    let mut simulation = start_with_backlog(1000, |configuration| configuration.uplink_bytes_per_second = 1_000_000)?;
+    for peer in STORAGE_PEERS.cycle().take(15) {
+        apply_faults(&mut simulation, [Fault::DamageDisk(peer, DiskDamage::Erase), Fault::Start(peer)])?;
+        simulation.advance_time(SECOND * 3)?;
+    }
+    simulation.check_convergence()
+}
+
+/// Stops all holders faster than their backlog is copied. Returns the only one that keeps its disk.
+fn stop_all_holders() -> Result<(Simulation, PeerNumber), Violation> {
+    let mut simulation = start_with_backlog(3000, |configuration| configuration.uplink_bytes_per_second = 250_000)?;
+    let (holders, others) = add_storage_peers(&mut simulation, 5)?;
+    for &holder in &holders {
+        simulation.apply_fault(Fault::Drain(holder))?;
+        simulation.advance_time(SECOND * 3)?;
+    }
+    apply_faults(&mut simulation, holders[1..].iter().map(|peer| Fault::Retire(*peer)))?;
+    save_message(&mut simulation)?;
+    assert!(others.iter().all(|peer| get_copied_bytes(&simulation, *peer) < 2000 * PAYLOAD_BYTES));
+    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().under_replicated_shard_count, 1);
+    Ok((simulation, holders[0]))
+}
+
+#[test]
+fn backlog_that_no_live_peer_has_is_reported_until_an_operator_gives_it_up() -> TestResult {
+    let (mut simulation, _) = stop_all_holders()?;
+    simulation.advance_time(SECOND * 100)?;
+    let outage = simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards.remove(0);
+    assert!(outage.may_lose_data && outage.awaited_peers.len() == 5, "{outage:?}");
+    let epoch = outage.recoverable_epoch.unwrap();
+    simulation.submit_command(SENDER, OperatorCommand::RecoverShard { shard: outage.shard, epoch });
+    simulation.advance_time(SECOND * 20)?;
+    let status = simulation.query_cluster_status(SENDER)?.unwrap();
+    assert_eq!((status.unavailable_shard_count, status.under_replicated_shard_count), (0, 0));
+    let keyed_send = simulation.create_send(SENDER, 100, true);
+    acknowledge_call(&mut simulation, SENDER, keyed_send)
+}
+
+#[test]
+fn former_member_supplies_the_backlog_that_no_member_has() -> TestResult {
+    let (mut simulation, holder) = stop_all_holders()?;
+    simulation.apply_fault(Fault::Start(holder))?;
+    simulation.advance_time(SECOND * 300)?;
+    simulation.check_convergence()
+}
+
+/// Returns a cluster and its backup that has just restarted on an empty disk. One uplink copies the backlog in 1.7 s.
+fn start_copy() -> Result<(Simulation, PeerNumber), Violation> {
+    let mut simulation = start_with_backlog(8000, |configuration| configuration.uplink_bytes_per_second = 20_000_000)?;
+    let learner = list_replicas(&simulation)[1];
+    apply_faults(&mut simulation, [Fault::DamageDisk(learner, DiskDamage::Erase), Fault::Start(learner)])?;
+    Ok((simulation, learner))
+}
+
+#[test]
+fn copy_ends_while_sends_saturate_the_primary() -> TestResult {
+    for condition in [DiskCondition::Healthy, DiskCondition::Stalled] {
+        let (mut simulation, learner) = start_copy()?;
+        simulation.schedule_fault(SECOND / 2, Fault::SetDiskCondition(learner, condition));
+        let primary = list_replicas(&simulation)[0];
+        let initial_count = simulation.get_counter(primary, "shard_send_count");
+        // With four followers, one send per millisecond needs 82% of the primary's uplink.
+        offer_sends(&mut simulation, MILLISECOND / 2, SECOND * 4)?;
+        assert!(condition == DiskCondition::Stalled || get_copied_bytes(&simulation, learner) >= 8000 * PAYLOAD_BYTES);
+        let send_count = simulation.get_counter(primary, "shard_send_count") - initial_count;
+        assert!(send_count > 4 * 800, "{condition:?}: {send_count} sends");
+    }
+    Ok(())
+}
+
+#[test]
+fn copy_delays_no_send_of_a_shard_with_spare_capacity() -> TestResult {
+    for condition in [DiskCondition::Healthy, DiskCondition::Slow] {
+        let (mut simulation, learner) = start_copy()?;
+        simulation.apply_fault(Fault::SetDiskCondition(learner, condition))?;
+        let first_index = simulation.get_history().calls.len();
+        offer_sends(&mut simulation, SECOND / 400, SECOND * 5)?;
+        simulation.advance_time(SECOND)?;
+        for call in &simulation.get_history().calls[first_index..] {
+            assert!(call.get_response().is_some(), "{call}");
+            assert!(call.get_end().unwrap().time - call.get_start().time < MILLISECOND * 100, "{condition:?}: {call}");
+        }
+    }
+    Ok(())
+}
