@@ -169,6 +169,7 @@ impl Inbox {
             options: SubscribeOptions { cursors: last_page, takeover: self.takeover && !self.has_started },
             subscriber_id: Some(self.subscriber_id),
             credit: Some(self.window_bytes),
+            is_shared: false,
             cluster_id: None,
         };
         binary::encode_command(self.id, &command, frames.push_back_mut(Vec::new()));

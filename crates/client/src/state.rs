@@ -276,6 +276,7 @@ impl State {
                 ServerItem::LeftConfirmed { group, event_id } => {
                     self.push_item(InboxItem::LeftConfirmed { group, event_id })
                 }
+                ServerItem::Release { .. } => {}
                 ServerItem::Result { id, reply } => self.handle_result(now, id, Ok(reply))?,
                 ServerItem::Error { id, error } => self.handle_result(now, id, Err(error))?,
                 ServerItem::AckError { group, sequence, error } => self.acks.handle_refusal(&group, sequence, &error),

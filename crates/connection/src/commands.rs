@@ -6,7 +6,7 @@ use crate::window::{Decision, MIN_REQUEST_BYTES, estimate_bytes};
 use crate::writer::CommandId;
 use crate::{ConnectionId, Dispatcher, Stream, reject_request};
 use listcast_auth::Role;
-use listcast_frames::{Command, MAX_CURSOR_COUNT, OperationKind, Reply, refuse_invalid, validate_timeout};
+use listcast_frames::{Command, MAX_CURSOR_COUNT, OperationKind, Reply, ServerItem, refuse_invalid, validate_timeout};
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence};
 use listcast_peer::Peer;
 use listcast_wire::Time;
@@ -70,7 +70,14 @@ impl<S: Stream> Dispatcher<S> {
         match command {
             Command::Ack { group, sequence, event_id } => {
                 connection.has_unflushed_acks = true;
-                peer.record_ack(now, id, &group, sequence, event_id);
+                match self.subscribers.check_ack(id, &group) {
+                    Ok(()) => peer.record_ack(now, id, &group, sequence, event_id),
+                    Err(error) => connection.writer.push_item(ServerItem::AckError { group, sequence, error }),
+                }
+                return Ok(Progress::Applied);
+            }
+            Command::Release(group) => {
+                self.subscribers.sharing.iter_mut().for_each(|sharing| sharing.release_group(peer, id, &group));
                 return Ok(Progress::Applied);
             }
             Command::Credit { byte_count } => {
@@ -82,7 +89,7 @@ impl<S: Stream> Dispatcher<S> {
                 connection.cursors = cursors.and_then(|cursors| append_cursors(cursors, page));
                 return Ok(Progress::Applied);
             }
-            Command::Subscribe { mut options, subscriber_id, credit, cluster_id } => {
+            Command::Subscribe { mut options, subscriber_id, credit, cluster_id, is_shared } => {
                 options.cursors =
                     append_cursors(mem::replace(&mut connection.cursors, Ok(Vec::new()))?, options.cursors)?;
                 // A connection that is closing must not displace the one that its client has opened since.
@@ -90,8 +97,11 @@ impl<S: Stream> Dispatcher<S> {
                     return Ok(Progress::Applied);
                 }
                 check_cluster_id(peer, cluster_id)?;
+                if is_shared && !options.cursors.is_empty() {
+                    return Err(refuse_invalid("a shared subscription takes no cursors: it resumes after the acks"));
+                }
                 let subscriber = Subscriber::for_connection(id, command_id.clone(), subscriber_id, credit);
-                self.subscribe(peer, now, subscriber, options)?;
+                self.subscribe(peer, now, subscriber, options, is_shared)?;
                 return Ok(Progress::Applied);
             }
             Command::Unsubscribe => self.unsubscribe(peer, id),
@@ -135,6 +145,9 @@ impl<S: Stream> Dispatcher<S> {
             if connection.is_interrupted {
                 return Ok(Progress::Applied);
             }
+        }
+        if let Some(request) = request.filter(|_| kind == Some(OperationKind::Ack)) {
+            self.subscribers.check_ack(connection_id, &request.group)?;
         }
         let target = request
             .zip(peer.get_directory())

@@ -8,7 +8,7 @@ use crate::window::STALL_TIMEOUT;
 use crate::{ConnectionId, Protocol, Stream, StreamStatistics};
 use listcast_auth::Role;
 use listcast_frames::MAX_FRAME_BYTES;
-use listcast_group::SubscriberId;
+use listcast_group::{ErrorCode, OperationError, SubscriberId};
 use listcast_peer::Peer;
 use listcast_wire::Time;
 use rustc_hash::FxHashMap;
@@ -125,6 +125,9 @@ impl<S: Stream> Dispatcher<S> {
             self.check_connections(peer, now);
         }
         self.resume_subscribers(peer);
+        if self.subscribers.sharing.is_some() {
+            self.advance_sharing(peer, now);
+        }
         peer.flush(now, self);
         self.collect_results(peer, now);
     }
@@ -148,12 +151,15 @@ impl<S: Stream> Dispatcher<S> {
 
     /// Returns when [`Self::flush`] must run next.
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.resume_time.into_iter().chain(self.check_time).min()
+        let sharing = self.subscribers.sharing.as_ref();
+        let sharing_time =
+            sharing.and_then(|sharing| sharing.poll_timeout().into_iter().chain(self.get_group_resume_time()).min());
+        [self.resume_time, self.check_time, sharing_time].into_iter().flatten().min()
     }
 
     /// Ends everything that waits for a peer which has stopped. The connections may go on with its replacement.
     pub fn handle_peer_stopped(&mut self, peer: &Peer, now: Time) {
-        self.end_all_subscriptions();
+        self.end_subscriptions(OperationError::refused(ErrorCode::Unavailable, "the node stopped or restarted"));
         self.interrupt_requests(now);
         for id in self.find_connections(|connection| connection.has_unflushed_acks && peer.has_unsaved_acks()) {
             if let Some(connection) = self.modify_connection(id) {

@@ -15,6 +15,7 @@ mod connection;
 mod dispatcher;
 mod reader;
 mod requests;
+mod sharing;
 mod subscription;
 mod window;
 mod writer;

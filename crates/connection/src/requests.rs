@@ -144,7 +144,11 @@ impl<S: Stream> Dispatcher<S> {
                     connection.writer.push_item(ServerItem::AckError { group, sequence, error });
                 }
             }
-            Notice::SubscriptionFailed { subscriber, error } => self.end_subscription(subscriber, error),
+            Notice::SubscriptionFailed { subscriber, error } => {
+                if self.subscribers.find_index(subscriber).is_some() {
+                    self.end_subscriptions(error);
+                }
+            }
         }
     }
 

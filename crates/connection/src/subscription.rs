@@ -1,5 +1,6 @@
 //! The subscribers, and the sink through which the member writes their events.
 
+use crate::sharing::{SHARED_ID, Sharing};
 use crate::writer::CommandId;
 use crate::{ConnectionId, Dispatcher, Stream};
 use listcast_frames::{MessageItem, Reply, ServerItem, compute_event_cost, get_event_cost};
@@ -52,6 +53,8 @@ pub(crate) struct Subscribers {
     pub list: SmallVec<[Subscriber; 1]>,
     pub event_count: u64,
     is_absence_long: bool,
+    /// `Some` while the subscribers are shared ones.
+    pub sharing: Option<Box<Sharing>>,
 }
 
 impl Subscribers {
@@ -65,7 +68,12 @@ impl Subscribers {
         self.list.iter().find(|subscriber| subscriber.queue.is_some()).map(|subscriber| subscriber.id)
     }
 
-    fn find_index(&self, id: ConnectionId) -> Option<usize> {
+    /// Refuses an ack of `id` if another shared subscriber holds `group`.
+    pub fn check_ack(&self, id: ConnectionId, group: &listcast_group::GroupName) -> Result<(), OperationError> {
+        self.sharing.as_ref().map_or(Ok(()), |sharing| sharing.check_holder(id, group))
+    }
+
+    pub fn find_index(&self, id: ConnectionId) -> Option<usize> {
         self.list.iter().position(|subscriber| subscriber.id == id)
     }
 }
@@ -82,7 +90,7 @@ impl<S: Stream> Dispatcher<S> {
     ) -> Result<(), OperationError> {
         let subscriber =
             Subscriber { queue: Some(queue), ..Subscriber::for_connection(id, CommandId::default(), None, None) };
-        self.subscribe(peer, now, subscriber, options)
+        self.subscribe(peer, now, subscriber, options, false)
     }
 
     /// Sets whether subscribers get [`Event::LongAbsence`]: the current ones at once, and later ones as their first event.
@@ -109,7 +117,10 @@ impl<S: Stream> Dispatcher<S> {
     pub fn unsubscribe(&mut self, peer: &mut Peer, id: ConnectionId) {
         if let Some(index) = self.subscribers.find_index(id) {
             self.subscribers.list.remove(index);
-            peer.remove_subscriber(id);
+            match &mut self.subscribers.sharing {
+                Some(sharing) if !self.subscribers.list.is_empty() => sharing.remove_worker(peer, id),
+                sharing => peer.remove_subscriber(sharing.take().map_or(id, |_| SHARED_ID)),
+            }
         }
     }
 
@@ -120,17 +131,24 @@ impl<S: Stream> Dispatcher<S> {
         now: Time,
         subscriber: Subscriber,
         mut options: SubscribeOptions,
+        is_shared: bool,
     ) -> Result<(), OperationError> {
         let is_same_client = |other: &Subscriber| other.client_id.is_some() && other.client_id == subscriber.client_id;
-        options.takeover |= self.subscribers.list.iter().any(is_same_client);
-        peer.add_subscriber(now, subscriber.id, options)?;
-        // A connection that replaces its own subscription gets no error for the previous one.
-        self.subscribers.list.retain(|previous| previous.id != subscriber.id);
-        while let Some(previous) = self.subscribers.list.first() {
-            self.end_subscription(
-                previous.id,
-                OperationError::refused(ErrorCode::TakenOver, "another subscriber took over"),
-            );
+        let (id, own_previous_id) =
+            (subscriber.id, self.subscribers.list.iter().find(|other| is_same_client(other)).map(|other| other.id));
+        if is_shared && self.subscribers.sharing.is_some() {
+            own_previous_id.into_iter().chain([id]).for_each(|id| self.unsubscribe(peer, id));
+        }
+        if !is_shared || self.subscribers.sharing.is_none() {
+            options.takeover |= own_previous_id.is_some() && self.subscribers.list.len() == 1;
+            peer.add_subscriber(now, if is_shared { SHARED_ID } else { id }, options)?;
+            // A connection that replaces its own subscription gets no error for the previous one.
+            self.subscribers.list.retain(|previous| previous.id != id);
+            self.end_subscriptions(OperationError::refused(ErrorCode::TakenOver, "another subscriber took over"));
+        }
+        if is_shared {
+            self.add_worker(now, id);
+            peer.resume_subscriber(SHARED_ID);
         }
         if let Some(connection) = self.modify_connection(subscriber.id) {
             connection.writer.push_answer(subscriber.command_id.clone(), Ok(Reply::Done));
@@ -140,22 +158,24 @@ impl<S: Stream> Dispatcher<S> {
         Ok(())
     }
 
-    /// Tells a subscriber that the member has ended its subscription.
-    pub(crate) fn end_subscription(&mut self, id: ConnectionId, error: OperationError) {
-        let Some(index) = self.subscribers.find_index(id) else { return };
-        let subscriber = self.subscribers.list.remove(index);
-        if let Some(queue) = subscriber.queue {
-            queue.end_with(error);
-        } else if let Some(connection) = self.modify_connection(id) {
-            connection.writer.push_answer(subscriber.command_id, Err(error));
+    /// Tells the subscribers that the member has ended their subscription.
+    pub(crate) fn end_subscriptions(&mut self, error: OperationError) {
+        self.subscribers.sharing = None;
+        for subscriber in std::mem::take(&mut self.subscribers.list) {
+            if let Some(queue) = subscriber.queue {
+                queue.end_with(error.clone());
+            } else if let Some(connection) = self.modify_connection(subscriber.id) {
+                connection.writer.push_answer(subscriber.command_id, Err(error.clone()));
+            }
         }
     }
 
-    pub(crate) fn end_all_subscriptions(&mut self) {
-        while let Some(subscriber) = self.subscribers.list.first() {
-            let error = OperationError::refused(ErrorCode::Unavailable, "the node stopped or restarted");
-            self.end_subscription(subscriber.id, error);
-        }
+    pub(crate) fn has_subscriber_with_room(&self) -> bool {
+        self.subscribers.list.iter().any(|subscriber| self.has_room(subscriber))
+    }
+
+    pub(crate) fn has_room_for(&self, id: ConnectionId) -> bool {
+        self.subscribers.find_index(id).is_some_and(|index| self.has_room(&self.subscribers.list[index]))
     }
 
     pub(crate) fn can_resume_subscriber(&self) -> bool {
@@ -166,7 +186,7 @@ impl<S: Stream> Dispatcher<S> {
         for index in 0..self.subscribers.list.len() {
             let subscriber = &self.subscribers.list[index];
             if subscriber.is_blocked && self.has_room(subscriber) {
-                peer.resume_subscriber(subscriber.id);
+                peer.resume_subscriber(if self.subscribers.sharing.is_some() { SHARED_ID } else { subscriber.id });
                 self.subscribers.list[index].is_blocked = false;
             }
         }
@@ -198,10 +218,8 @@ impl<S: Stream> Dispatcher<S> {
         writer.push_item(item);
         (writer.get_pending_bytes() > previous_bytes).then_some(cost)
     }
-}
 
-impl<S: Stream> EventSink for Dispatcher<S> {
-    fn push_event(&mut self, id: ConnectionId, event: EventRef<'_>) -> bool {
+    pub(crate) fn push_to_subscriber(&mut self, id: ConnectionId, event: EventRef<'_>) -> bool {
         let Some(index) = self.subscribers.find_index(id) else { return false };
         if !self.has_room(&self.subscribers.list[index]) {
             self.subscribers.list[index].is_blocked = true;
@@ -214,5 +232,22 @@ impl<S: Stream> EventSink for Dispatcher<S> {
             self.subscribers.list[index].credit -= cost as i64;
         }
         true
+    }
+}
+
+impl<S: Stream> EventSink for Dispatcher<S> {
+    fn push_event(&mut self, id: ConnectionId, event: EventRef<'_>) -> bool {
+        if self.subscribers.sharing.is_none() {
+            return self.push_to_subscriber(id, event);
+        }
+        let is_written = self.push_shared_event(event);
+        if !is_written && !self.has_subscriber_with_room() {
+            self.subscribers.list.iter_mut().for_each(|subscriber| subscriber.is_blocked = true);
+        }
+        is_written
+    }
+
+    fn accepts_other_groups(&self) -> bool {
+        self.subscribers.sharing.is_some() && self.has_subscriber_with_room()
     }
 }

@@ -38,6 +38,8 @@ pub enum Command {
         credit: Option<u64>,
         /// The cluster that the cursors belong to. A node of another cluster refuses the command.
         cluster_id: Option<String>,
+        /// Whether the subscriber divides the groups with other shared ones.
+        is_shared: bool,
     },
     /// Ends the connection's subscription.
     Unsubscribe,
@@ -61,6 +63,8 @@ pub enum Command {
         /// From now on, the node closes the connection after this long without input.
         timeout: Option<Duration>,
     },
+    /// Answers [`ServerItem::Release`], after the acks of all processed events. It is not answered.
+    Release(GroupName),
 }
 
 /// The answer to a successful [`Command`].
@@ -116,6 +120,11 @@ pub enum ServerItem<Id> {
         /// The last event that is covered.
         event_id: u64,
     },
+    /// Asks a shared subscriber to give a group up. No event of that group follows.
+    Release {
+        /// The group.
+        group: GroupName,
+    },
 }
 
 impl<Id> ServerItem<Id> {
@@ -126,6 +135,7 @@ impl<Id> ServerItem<Id> {
             Self::Result { id, reply } => ServerItem::Result { id: convert(id), reply },
             Self::Error { id, error } => ServerItem::Error { id: convert(id), error },
             Self::AckError { group, sequence, error } => ServerItem::AckError { group, sequence, error },
+            Self::Release { group } => ServerItem::Release { group },
             Self::LeftConfirmed { group, event_id } => ServerItem::LeftConfirmed { group, event_id },
         }
     }

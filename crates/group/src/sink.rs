@@ -69,6 +69,11 @@ pub trait EventSink {
     /// Writes `event` to the buffer of `subscriber`. Returns false, and writes nothing, if that buffer is full. The
     /// member then keeps the group's position, and writes no more until the driver resumes the subscriber.
     fn push_event(&mut self, subscriber: SubscriberId, event: EventRef<'_>) -> bool;
+
+    /// Returns whether the last refusal holds only for that event's group. The member then pauses just that group.
+    fn accepts_other_groups(&self) -> bool {
+        false
+    }
 }
 
 /// A sink without a bound, for a driver that empties it after every flush.

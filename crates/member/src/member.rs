@@ -91,6 +91,11 @@ impl Member {
         self.inbox.resume_subscriber(subscriber);
     }
 
+    /// Lets a group deliver again that the sink has paused. If `should_rewind`, it repeats the events after its last ack.
+    pub fn resume_group(&mut self, group: &GroupName, should_rewind: bool) {
+        self.inbox.resume_group(group.as_str(), should_rewind);
+    }
+
     /// Returns whether a subscription exists.
     pub fn has_subscriber(&self) -> bool {
         self.inbox.has_subscriber()

@@ -5,6 +5,7 @@ mod commands;
 mod connections;
 mod http;
 mod positions;
+mod shared_subscriptions;
 mod startup;
 mod support;
 mod tokens;

@@ -55,7 +55,7 @@ impl From<Command> for crate::Command {
             Command::Credit { byte_count } => Self::Credit { byte_count },
             Command::Subscribe { cursors, takeover, subscriber_id, credit } => {
                 let options = current::SubscribeOptions { cursors: cursors.0, takeover, ..Default::default() };
-                Self::Subscribe { options, subscriber_id, credit, cluster_id: None }
+                Self::Subscribe { options, subscriber_id, credit, cluster_id: None, is_shared: false }
             }
             Command::Unsubscribe => Self::Unsubscribe,
             Command::Session => Self::Session,

@@ -82,6 +82,7 @@ impl Fields<'_> {
             OperationName::Credit => {
                 return Ok(Command::Credit { byte_count: take_field(&mut self.credit, "credit")? });
             }
+            OperationName::Release => return Ok(Command::Release(take_field(&mut self.group, "group")?)),
             OperationName::Session => return Ok(Command::Session),
             OperationName::Status => return Ok(Command::Status),
             OperationName::Cluster => return Ok(Command::Cluster),
@@ -136,6 +137,7 @@ impl Fields<'_> {
             subscriber_id: self.subscriber_id.take(),
             credit: self.credit.take(),
             cluster_id: self.cluster_id.take(),
+            is_shared: self.shared.take().unwrap_or(false),
         }
     }
 

@@ -60,7 +60,9 @@ impl Inbox {
         key: Key,
         max_event_count: usize,
     ) {
-        let has_event = self.write_events(context, outbox, sink, key, max_event_count);
+        let was_full = self.subscriber.is_some_and(|subscriber| subscriber.is_full);
+        let has_event = self.write_events(context, outbox, sink, key, max_event_count)
+            && (was_full || !self.pause_if_refused(sink, key));
         let membership = &mut self.table.entries[key];
         if membership.has_ended() && !has_event {
             self.buffers.discard_through(key, u64::MAX);
@@ -76,6 +78,31 @@ impl Inbox {
         self.schedule_fetch(context, key);
     }
 
+    /// Pauses a group if the sink has just refused its event but accepts others. Returns whether it did.
+    fn pause_if_refused(&mut self, sink: &dyn EventSink, key: Key) -> bool {
+        let Some(subscriber) =
+            self.subscriber.as_mut().filter(|subscriber| subscriber.is_full && sink.accepts_other_groups())
+        else {
+            return false;
+        };
+        subscriber.is_full = false;
+        self.table.entries[key].update_rare_fields(|fields| fields.is_paused = true);
+        if !self.can_buffer_multicast() {
+            self.buffers.discard_through(key, u64::MAX);
+        }
+        true
+    }
+
+    /// Lets a paused group deliver again, after its last ack if `should_rewind`.
+    pub fn resume_group(&mut self, group: &str, should_rewind: bool) {
+        let Some(key) = self.table.find_key(group) else { return };
+        self.table.entries[key].update_rare_fields(|fields| fields.is_paused = false);
+        if should_rewind {
+            self.table.entries[key].rewind(None);
+        }
+        self.mark_changed(key);
+    }
+
     /// Returns whether the group has an event left that only the sink or `max_event_count` holds back.
     fn write_events(
         &mut self,
@@ -86,7 +113,11 @@ impl Inbox {
         mut max_event_count: usize,
     ) -> bool {
         let membership = &mut self.table.entries[key];
-        let Some(subscriber) = self.subscriber.as_mut().filter(|_| membership.can_deliver()) else { return false };
+        let Some(subscriber) =
+            self.subscriber.as_mut().filter(|_| membership.can_deliver() && !membership.get_rare_fields().is_paused)
+        else {
+            return false;
+        };
         let mut push_event = |event: EventRef| {
             if max_event_count == 0 || subscriber.is_full {
                 return false;

@@ -157,7 +157,10 @@ impl Inbox {
 
     fn find_need(&self, key: Key) -> Option<Need> {
         let membership = &self.table.entries[key];
-        let range = self.subscriber.and_then(|_| self.find_missing_range(key));
+        let range = self
+            .subscriber
+            .filter(|_| !membership.get_rare_fields().is_paused)
+            .and_then(|_| self.find_missing_range(key));
         let is_awaited = membership.cursor_state == CursorState::Unverified
             || membership.get_rare_fields().is_outdated
             || self.acks.needs_confirmation(key);

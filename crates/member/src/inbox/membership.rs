@@ -36,6 +36,8 @@ pub(super) struct RareFields {
     pub is_outdated: bool,
     /// Whether a multicast has shown a membership that the status lacks.
     pub needs_status: bool,
+    /// Whether the sink has refused an event of this group alone, which then neither delivers nor fetches messages.
+    pub is_paused: bool,
 }
 
 /// An in-order delivery touches only the 64 bytes before `acknowledged`.
@@ -191,6 +193,7 @@ impl Membership {
         self.delivered = Position::from_sequence(cursor.unwrap_or(0));
         self.cursor_state = cursor.map_or(CursorState::Absent, |_| CursorState::Unverified);
         self.announced_sequence = self.head;
+        self.update_rare_fields(|fields| fields.is_paused = false);
         self.verify_cursor(false);
     }
 

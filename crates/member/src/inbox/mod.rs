@@ -175,7 +175,7 @@ impl Inbox {
         }
         let event = EventRef::Message { group, sequence, sender, key: message_key, payload };
         if !sink.push_event(subscriber.id, event) {
-            subscriber.is_full = true;
+            subscriber.is_full = !sink.accepts_other_groups();
             return false;
         }
         (membership.head, membership.delivered) = (sequence, Position::from_sequence(sequence));

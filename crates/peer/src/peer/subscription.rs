@@ -34,6 +34,16 @@ impl Peer {
         self.member.resume_subscriber(subscriber);
     }
 
+    /// Reports that the sink, which has refused an event of `group` alone, has room for it again.
+    pub fn resume_group(&mut self, group: &GroupName) {
+        self.member.resume_group(group, false);
+    }
+
+    /// Makes the subscription repeat the events of `group` after its last ack.
+    pub fn rewind_group(&mut self, group: &GroupName) {
+        self.member.resume_group(group, true);
+    }
+
     /// Returns whether a subscription exists.
     pub fn has_subscriber(&self) -> bool {
         self.member.has_subscriber()

@@ -1,0 +1,188 @@
+//! Divides a peer's groups among shared subscribers. The member sees them as one subscriber.
+//!
+//! A group gets its holder with its first event. It moves once its holder has released it or has gone, and then starts
+//! again after its last ack. So a group keeps its order, and an orderly move repeats nothing.
+
+use crate::{ConnectionId, Dispatcher, Stream};
+use listcast_frames::ServerItem;
+use listcast_group::{ErrorCode, EventRef, GroupName, OperationError, SubscriberId};
+use listcast_peer::Peer;
+use listcast_wire::Time;
+use rustc_hash::FxHashMap;
+use std::{collections::VecDeque, time::Duration};
+
+/// The subscriber that the member knows.
+pub(crate) const SHARED_ID: ConnectionId = SubscriberId(0);
+/// A group moves without its holder's answer after this time.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Each group that resumes may fetch messages, so a holder's groups resume at a limited rate.
+const RESUMED_GROUP_COUNT: usize = 64;
+const RESUME_INTERVAL: Duration = Duration::from_millis(2);
+
+#[derive(Default)]
+pub(crate) struct Sharing {
+    workers: Vec<Worker>,
+    assignments: FxHashMap<GroupName, Assignment>,
+    release_deadlines: VecDeque<(Time, GroupName)>,
+    earliest_resume_time: Time,
+}
+
+struct Worker {
+    id: ConnectionId,
+    /// The groups that it holds and has not been asked to release.
+    group_count: usize,
+    /// The groups that had an event for which it had no room.
+    paused_groups: VecDeque<GroupName>,
+}
+
+#[derive(Clone, Copy)]
+struct Assignment {
+    holder: ConnectionId,
+    release_deadline: Option<Time>,
+}
+
+impl Sharing {
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.release_deadlines.front().map(|(deadline, _)| *deadline)
+    }
+
+    /// Refuses an ack of `id` if another connection holds `group`.
+    pub fn check_holder(&self, id: ConnectionId, group: &GroupName) -> Result<(), OperationError> {
+        if self.assignments.get(group).is_some_and(|assignment| assignment.holder != id) {
+            return Err(OperationError::refused(
+                ErrorCode::TakenOver,
+                format!("another subscriber holds group {group:?}"),
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn release_group(&mut self, peer: &mut Peer, id: ConnectionId, group: &GroupName) {
+        if self
+            .assignments
+            .get(group)
+            .is_some_and(|assignment| assignment.holder == id && assignment.release_deadline.is_some())
+        {
+            self.assignments.remove(group);
+            peer.rewind_group(group);
+        }
+    }
+
+    pub fn remove_worker(&mut self, peer: &mut Peer, id: ConnectionId) {
+        self.workers.retain(|worker| worker.id != id);
+        self.assignments
+            .extract_if(|_, assignment| assignment.holder == id)
+            .for_each(|(group, _)| peer.rewind_group(&group));
+    }
+
+    /// Adds a worker, and returns the groups that the others should release.
+    fn add_worker(&mut self, now: Time, id: ConnectionId) -> Vec<(ConnectionId, GroupName)> {
+        self.workers.push(Worker { id, group_count: 0, paused_groups: VecDeque::new() });
+        let max_group_count = self.assignments.len().div_ceil(self.workers.len());
+        // Workers at that maximum release a group too, if the new one would otherwise be two below it.
+        let full_worker_count = self.assignments.len() - max_group_count.saturating_sub(1) * self.workers.len();
+        self.workers.sort_by_key(|worker| std::cmp::Reverse(worker.group_count));
+        let mut releases = Vec::new();
+        for (group, assignment) in
+            self.assignments.iter_mut().filter(|(_, assignment)| assignment.release_deadline.is_none())
+        {
+            let index = find_worker_index(&self.workers, assignment.holder);
+            if self.workers[index].group_count + usize::from(index >= full_worker_count) > max_group_count {
+                self.workers[index].group_count -= 1;
+                assignment.release_deadline = Some(now + RELEASE_TIMEOUT);
+                self.release_deadlines.push_back((now + RELEASE_TIMEOUT, group.clone()));
+                releases.push((assignment.holder, group.clone()));
+            }
+        }
+        releases
+    }
+
+    fn assign_group(&mut self, group: &GroupName) -> Assignment {
+        *self.assignments.entry(group.clone()).or_insert_with(|| {
+            let worker = self
+                .workers
+                .iter_mut()
+                .min_by_key(|worker| worker.group_count)
+                .expect("sharing ends with its last worker");
+            worker.group_count += 1;
+            Assignment { holder: worker.id, release_deadline: None }
+        })
+    }
+
+    /// Forgets a group whose membership has ended, and returns its holder.
+    fn remove_group(&mut self, group: &GroupName) -> Option<ConnectionId> {
+        let Assignment { holder, release_deadline } = self.assignments.remove(group)?;
+        let index = find_worker_index(&self.workers, holder);
+        self.workers[index].group_count -= usize::from(release_deadline.is_none());
+        Some(holder)
+    }
+}
+
+fn find_worker_index(workers: &[Worker], id: ConnectionId) -> usize {
+    workers.iter().position(|worker| worker.id == id).expect("a worker's assignments are removed with it")
+}
+
+impl<S: Stream> Dispatcher<S> {
+    pub(crate) fn add_worker(&mut self, now: Time, id: ConnectionId) {
+        for (holder, group) in self.subscribers.sharing.get_or_insert_default().add_worker(now, id) {
+            if let Some(connection) = self.modify_connection(holder) {
+                connection.writer.push_item(ServerItem::Release { group });
+            }
+        }
+    }
+
+    /// Returns false if the group's holder takes no event now.
+    #[cold]
+    pub(crate) fn push_shared_event(&mut self, event: EventRef<'_>) -> bool {
+        let (EventRef::Message { group, .. }
+        | EventRef::Gap { group, .. }
+        | EventRef::Joined { group, .. }
+        | EventRef::Left { group, .. }
+        | EventRef::LeftConfirmed { group, .. }) = event;
+        let (Some(sharing), Ok(group)) = (&mut self.subscribers.sharing, group.parse()) else { return false };
+        if let EventRef::LeftConfirmed { .. } = event {
+            // Without it, a client only remembers the group for longer.
+            sharing.remove_group(&group).map(|holder| self.push_to_subscriber(holder, event));
+            return true;
+        }
+        let Assignment { holder, release_deadline: None } = sharing.assign_group(&group) else { return false };
+        if self.push_to_subscriber(holder, event) {
+            return true;
+        }
+        if self.has_subscriber_with_room()
+            && let Some(sharing) = &mut self.subscribers.sharing
+        {
+            let index = find_worker_index(&sharing.workers, holder);
+            sharing.workers[index].paused_groups.push_back(group);
+        }
+        false
+    }
+
+    /// Returns when a worker that has room can resume paused groups.
+    pub(crate) fn get_group_resume_time(&self) -> Option<Time> {
+        let sharing = self.subscribers.sharing.as_ref()?;
+        let can_resume = |worker: &Worker| !worker.paused_groups.is_empty() && self.has_room_for(worker.id);
+        sharing.workers.iter().any(can_resume).then_some(sharing.earliest_resume_time)
+    }
+
+    /// Resumes paused groups, and moves those whose release is overdue.
+    pub(crate) fn advance_sharing(&mut self, peer: &mut Peer, now: Time) {
+        let Some(mut sharing) = self.subscribers.sharing.take() else { return };
+        while let Some((deadline, group)) = sharing.release_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+            if let Some(assignment) =
+                sharing.assignments.get(&group).filter(|assignment| assignment.release_deadline == Some(deadline))
+            {
+                sharing.release_group(peer, assignment.holder, &group);
+            }
+        }
+        if now >= sharing.earliest_resume_time {
+            for worker in sharing.workers.iter_mut().filter(|worker| self.has_room_for(worker.id)) {
+                for group in worker.paused_groups.drain(..RESUMED_GROUP_COUNT.min(worker.paused_groups.len())) {
+                    peer.resume_group(&group);
+                    sharing.earliest_resume_time = now + RESUME_INTERVAL;
+                }
+            }
+        }
+        self.subscribers.sharing = Some(sharing);
+    }
+}
