@@ -2,19 +2,24 @@
 
 use crate::leader::LeaderLocator;
 use crate::retry::Retry;
-use listcast_directory::Directory;
 use listcast_directory::control::{AdmissionRequest, MAX_NAME_BYTES, Refusal, ToController};
+use listcast_directory::{Directory, DirectoryPosition};
 use listcast_wire::{Endpoint, Incarnation, PeerId, Time};
 use rand::rngs::SmallRng;
+use std::net::SocketAddr;
 
 const MAX_SEEDS_IN_REASON: usize = 8;
+/// One refusal may rest on the delayed answer of a process that has ended.
+const FATAL_IDENTITY_REFUSAL_COUNT: u32 = 3;
 
 /// Why this process must exit.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FatalError {
-    /// The seeds are in a cluster with another ID than the data directory's.
-    #[error("the data directory belongs to another cluster than the seeds")]
-    WrongCluster,
+    /// The controllers keep hearing from an earlier process with the same identity key.
+    #[error(
+        "the running node at {0} has this peer's identity; if this data directory is a copy, start with an empty one"
+    )]
+    IdentityInUse(SocketAddr),
     /// The directory holds a later process with the same identity key.
     #[error("a newer process has taken over this peer's identity")]
     Superseded,
@@ -47,6 +52,7 @@ pub(crate) struct Admission {
     endpoint: Option<Endpoint>,
     /// Whether the local directory shows that the admitted process was removed.
     is_removed: bool,
+    identity_refusal_count: u32,
     needs_restart: bool,
     fatal_error: Option<FatalError>,
 }
@@ -60,6 +66,7 @@ impl Admission {
             progress: Progress::NoAnswer,
             endpoint: None,
             is_removed: false,
+            identity_refusal_count: 0,
             needs_restart: false,
             fatal_error: is_name_too_long.then_some(FatalError::NameTooLong),
         }
@@ -87,7 +94,6 @@ impl Admission {
             return false;
         }
         if self.request.expected_cluster_id.is_some_and(|expected| expected != cluster_id) {
-            self.fatal_error = Some(FatalError::WrongCluster);
             return false;
         }
         tracing::info!(index = endpoint.index.0, incarnation = endpoint.incarnation, "admitted to the cluster");
@@ -135,14 +141,19 @@ impl Admission {
     pub fn handle_refusal(&mut self, refusal: Refusal) {
         match refusal {
             Refusal::Revoked => self.fatal_error = Some(FatalError::Revoked),
-            Refusal::WrongCluster if self.endpoint.is_none() => self.fatal_error = Some(FatalError::WrongCluster),
+            Refusal::IdentityInUse(address) => {
+                self.identity_refusal_count += 1;
+                if self.identity_refusal_count >= FATAL_IDENTITY_REFUSAL_COUNT && self.endpoint.is_none() {
+                    self.fatal_error = Some(FatalError::IdentityInUse(address));
+                }
+            }
             Refusal::NameTooLong => self.fatal_error = Some(FatalError::NameTooLong),
             Refusal::Decommissioned => self.fatal_error = Some(FatalError::Decommissioned),
-            Refusal::DirectoryFull | Refusal::Diverged => self.progress = Progress::Refused(refusal),
+            Refusal::DirectoryFull => self.progress = Progress::Refused(refusal),
             // A restart takes the identity over, so it needs both the removal in the directory (the leader may be
             // deposed and behind) and the leader's word that no newer process followed (the directory may be behind).
             Refusal::NotAdmitted => self.needs_restart |= self.is_removed,
-            Refusal::WrongCluster | Refusal::Superseded => {}
+            Refusal::Diverged | Refusal::WrongCluster | Refusal::Superseded => {}
         }
     }
 
@@ -170,9 +181,17 @@ impl Admission {
         }
     }
 
-    /// Returns a request that is due, with its attempt number.
-    pub fn poll_request(&mut self, now: Time, random: &mut SmallRng) -> Option<(u32, ToController)> {
-        Some((self.retry.poll_attempt(now, random)?, ToController::Admit(self.request.clone())))
+    /// Returns a request that is due, with its attempt number. `position` is that of the local directory.
+    pub fn poll_request(
+        &mut self,
+        now: Time,
+        position: Option<DirectoryPosition>,
+        random: &mut SmallRng,
+    ) -> Option<(u32, ToController)> {
+        Some((
+            self.retry.poll_attempt(now, random)?,
+            ToController::Admit(AdmissionRequest { position, ..self.request.clone() }),
+        ))
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

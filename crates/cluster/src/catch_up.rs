@@ -71,6 +71,12 @@ impl CatchUp {
         self.add_sources(sources);
     }
 
+    /// Starts asking `sources` for the deltas that follow a stored directory.
+    pub fn refresh_stored_directory(&mut self, now: Time, sources: Vec<SocketAddr>) {
+        (self.is_refreshing, self.retry) = (true, Retry::new(now));
+        self.add_sources(sources);
+    }
+
     /// Returns whether a newer version is known or being asked for.
     pub fn is_behind(&self, follower: &Follower) -> bool {
         self.is_refreshing || self.needed_version.max(self.required_version) > follower.version()

@@ -60,6 +60,8 @@ pub(crate) struct ConditionReporter {
     phase: Phase,
     retry: Retry,
     was_marked_down: bool,
+    /// While this is set, the process does not ask to be marked up.
+    pub is_unreachable: bool,
     /// The number of times in a row that the process has been marked down, and when it last asked to be marked up.
     flaps: Option<(u32, Time)>,
 }
@@ -121,7 +123,7 @@ impl ConditionReporter {
             self.retry = Retry::new(self.record_flap(now, directory.live_peer_count()));
         }
         let message = match self.phase {
-            Phase::Running if self.is_unconfirmed || is_marked_down => self.condition.into(),
+            Phase::Running if !self.is_unreachable && (self.is_unconfirmed || is_marked_down) => self.condition.into(),
             Phase::Exiting { .. } => ToController::Exit,
             Phase::Running | Phase::Exited => {
                 self.retry = Retry::default();

@@ -107,8 +107,9 @@ impl Follower {
     fn apply_delta(&mut self, now: Time, delta: &Delta, statistics: &mut ClusterStatistics) {
         let Some(directory) = &mut self.directory else { return };
         self.update.get_or_insert_default().record_delta(directory, delta);
+        let base_version = directory.version();
         match directory.apply_delta(delta) {
-            Ok(Some(encoding)) => self.history.record_delta(now, &encoding),
+            Ok(Some(encoding)) => self.history.record_delta(now, base_version, &encoding),
             Ok(None) => {}
             Err(error) => return tracing::warn!(%error, "dropped an invalid directory delta"),
         }

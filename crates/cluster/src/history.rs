@@ -1,70 +1,91 @@
-//! The most recent deltas, kept for neighbors that are behind.
+//! The most recent deltas, kept for neighbors that are behind or have restarted.
 
 use listcast_directory::{Delta, Directory};
-use listcast_wire::{DirectoryVersion, Time};
+use listcast_wire::{DirectoryVersion, Time, take_decoded};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// About two minutes of the reference fleet's churn. The oldest deltas are dropped beyond it, unless they are recent.
-const MAX_HISTORY_BYTES: usize = 384 * 1024;
+/// About five minutes of the reference fleet's churn. The oldest deltas are dropped beyond it, unless they are recent.
+const MAX_HISTORY_BYTES: usize = 768 * 1024;
 /// In a burst, deltas are kept for this long. Otherwise a pause of seconds would cost a peer a whole snapshot.
 const RECENT_DURATION: Duration = Duration::from_secs(30);
 const MAX_RECENT_BYTES: usize = 4 << 20;
-/// The memory that an entry needs besides its encoding.
-const ENTRY_OVERHEAD_BYTES: usize = 40;
+/// A block of at least this size takes no further delta.
+const FULL_BLOCK_BYTES: usize = 4096;
 /// An answer ends after the delta that reaches this number of changes.
 const MAX_CHANGES_PER_ANSWER: usize = 1024;
 
-/// The encodings of the deltas that end at the directory's version. Peers that share a directory cache read its deltas
-/// and keep none of their own.
+/// The concatenated encodings of consecutive deltas.
+struct Block {
+    /// The version to which the first delta applies.
+    base_version: DirectoryVersion,
+    updated_at: Time,
+    bytes: Vec<u8>,
+}
+
+/// The deltas that end at the directory's version. Peers that share a directory cache read its deltas and keep none of
+/// their own.
 #[derive(Default)]
 pub(crate) struct History {
-    entries: VecDeque<(Time, Box<[u8]>)>,
+    blocks: VecDeque<Block>,
     byte_count: usize,
 }
 
 impl History {
-    /// Records the `encoding` of the delta that the directory has just applied.
-    pub fn record_delta(&mut self, now: Time, encoding: &[u8]) {
-        self.byte_count += encoding.len() + ENTRY_OVERHEAD_BYTES;
-        self.entries.push_back((now, encoding.into()));
+    /// Records the `encoding` of the delta that has just been applied to `base_version`.
+    pub fn record_delta(&mut self, now: Time, base_version: DirectoryVersion, encoding: &[u8]) {
+        self.byte_count += encoding.len();
+        match self.blocks.back_mut() {
+            Some(block) if block.bytes.len() < FULL_BLOCK_BYTES => {
+                block.bytes.extend_from_slice(encoding);
+                block.updated_at = now;
+            }
+            full_block => {
+                full_block.into_iter().for_each(|block| block.bytes.shrink_to_fit());
+                self.blocks.push_back(Block { base_version, updated_at: now, bytes: encoding.into() });
+            }
+        }
         self.release_expired(now);
     }
 
     pub fn release_expired(&mut self, now: Time) {
         while self.byte_count > MAX_HISTORY_BYTES
-            && let Some((_, entry)) = self
-                .entries
-                .pop_front_if(|(time, _)| now - *time > RECENT_DURATION || self.byte_count > MAX_RECENT_BYTES)
+            && let Some(block) = self
+                .blocks
+                .pop_front_if(|block| now - block.updated_at > RECENT_DURATION || self.byte_count > MAX_RECENT_BYTES)
         {
-            self.byte_count -= entry.len() + ENTRY_OVERHEAD_BYTES;
+            self.byte_count -= block.bytes.len();
         }
     }
 
     /// Returns the first deltas after `version`, or `None` if the history does not reach back that far.
     pub fn get_deltas_after(&self, directory: &Directory, version: DirectoryVersion) -> Option<Vec<Delta>> {
-        let (mut deltas, mut change_count) = (Vec::new(), 0);
-        for previous_version in version..directory.version() {
-            let delta = self.get_delta(directory, previous_version + 1)?;
+        let mut change_count = 0;
+        let has_room = |delta: &Delta| {
+            let has_room = change_count < MAX_CHANGES_PER_ANSWER;
             change_count += delta.changes.len().max(1);
-            deltas.push(delta);
-            if change_count >= MAX_CHANGES_PER_ANSWER {
-                break;
-            }
-        }
-        Some(deltas)
+            has_room
+        };
+        let deltas: Vec<_> = self.iter_deltas_after(directory, version).take_while(has_room).collect();
+        (version >= directory.version() || !deltas.is_empty()).then_some(deltas)
     }
 
     /// Returns whether a peer at `version` can catch up from this history.
     pub fn covers_version(&self, directory: &Directory, version: DirectoryVersion) -> bool {
-        version >= directory.version() || self.get_delta(directory, version + 1).is_some()
+        version >= directory.version() || self.iter_deltas_after(directory, version).next().is_some()
     }
 
-    fn get_delta(&self, directory: &Directory, version: DirectoryVersion) -> Option<Delta> {
-        if let Some(cache) = directory.cache() {
-            return cache.get_delta(version);
-        }
-        let age = usize::try_from(directory.version().checked_sub(version)?).ok()?;
-        listcast_wire::decode(&self.entries.iter().nth_back(age)?.1).ok()
+    /// Iterates over the retained deltas whose versions follow `version` without a gap.
+    pub fn iter_deltas_after(&self, directory: &Directory, version: DirectoryVersion) -> impl Iterator<Item = Delta> {
+        let first_index = self.blocks.partition_point(|block| block.base_version <= version).saturating_sub(1);
+        let deltas = self.blocks.range(first_index..).flat_map(|block| {
+            let mut bytes = &block.bytes[..];
+            std::iter::from_fn(move || take_decoded::<Delta>(&mut bytes).ok())
+        });
+        let mut deltas = deltas.skip_while(move |delta| delta.version <= version);
+        (version..directory.version()).map_while(move |base_version| match directory.cache() {
+            Some(cache) => cache.get_delta(base_version + 1),
+            None => deltas.next().filter(|delta| delta.version == base_version + 1),
+        })
     }
 }

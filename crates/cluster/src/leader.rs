@@ -117,7 +117,7 @@ impl LeaderLocator {
     pub fn ping_candidates(&mut self, now: Time, directory: &Directory, outbox: &mut Outbox) {
         for _ in 0..CANDIDATES_PER_ATTEMPT {
             let Some(address) = self.take_candidate(Some(directory), &mut outbox.random) else { return };
-            outbox.send_ping(now, create_address_recipient(address), directory);
+            outbox.send_ping(now, create_address_recipient(address), directory, false);
         }
     }
 

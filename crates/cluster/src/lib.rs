@@ -21,6 +21,7 @@ mod outbox;
 mod prober;
 mod protocol;
 mod queries;
+mod reachability;
 mod retry;
 mod ring;
 mod shard_relay;

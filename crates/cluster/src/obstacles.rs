@@ -24,7 +24,10 @@ pub enum Obstacle {
         /// The version of the other one.
         remote: u8,
     },
-    /// It leads another cluster, or another history of this one.
+    /// It has another cluster ID.
+    #[error("belongs to another cluster than this node's data directory")]
+    OtherCluster,
+    /// It acts as a leader, and refuses this process.
     #[error("refuses this node: {0}")]
     Refused(Refusal),
 }
@@ -44,7 +47,7 @@ impl Obstacles {
         }
     }
 
-    pub fn contains_address(&self, address: SocketAddr) -> bool {
+    fn contains_address(&self, address: SocketAddr) -> bool {
         self.entries.iter().any(|&(other, ..)| other == address)
     }
 

@@ -74,9 +74,9 @@ impl Outbox {
         self.outputs.push_back(ClusterOutput::ToPeer { to, message });
     }
 
-    pub fn send_ping(&mut self, now: Time, to: Recipient, directory: &Directory) {
+    pub fn send_ping(&mut self, now: Time, to: Recipient, directory: &Directory, is_reliable: bool) {
         self.statistics.pings_sent += 1;
-        self.send_to_peer(to, ClusterMessage::Ping { timestamp: now.0, version: directory.version() });
+        self.send_to_peer(to, ClusterMessage::Ping { timestamp: now.0, version: directory.version(), is_reliable });
     }
 
     pub fn send_to_controller(&mut self, to: Recipient, message: ToController) {

@@ -120,7 +120,7 @@ impl Prober {
                 (probe.ping_count, probe.deadline) = (probe.ping_count + 1, now + wait_time);
                 return probe.ping_count < ping_limit;
             };
-            outbox.send_ping(now, recipient, directory);
+            outbox.send_ping(now, recipient, directory, false);
             probe.ping_count += 1;
             probe.deadline = now + wait_time;
             true

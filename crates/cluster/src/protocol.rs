@@ -15,6 +15,8 @@ pub enum ClusterMessage {
         timestamp: u64,
         /// The sender's directory version.
         version: DirectoryVersion,
+        /// Whether it and its answer are acknowledged, so that the transport searches for a detour.
+        is_reliable: bool,
     },
     /// The answer to `Ping`.
     Pong {
@@ -22,6 +24,12 @@ pub enum ClusterMessage {
         timestamp: u64,
         /// The sender's directory version.
         version: DirectoryVersion,
+        /// The value from the request.
+        is_reliable: bool,
+        /// Whether the sender's directory lists the requesting process, and so this goes to its advertised address.
+        is_listed: bool,
+        /// Whether no primary or controller answers the sender, which may be true of the receiver too.
+        is_isolated: bool,
     },
     /// Answered by `Deltas` if the receiver's history reaches back to `version`, else by chunk 0 of a snapshot.
     RequestDirectory {
@@ -64,6 +72,7 @@ impl ClusterMessage {
     /// Returns the lane that carries this message.
     pub fn get_lane(&self) -> Lane {
         match self {
+            Self::Ping { is_reliable: true, .. } | Self::Pong { is_reliable: true, .. } => Lane::Control,
             Self::Ping { .. } | Self::Pong { .. } => Lane::Unreliable,
             Self::RequestDirectory { .. } | Self::RequestChunk { .. } | Self::Deltas { .. } | Self::Referral { .. } => {
                 Lane::Control

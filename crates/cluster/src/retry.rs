@@ -1,6 +1,6 @@
 //! A retry timer with exponential backoff and jitter.
 
-use listcast_wire::Time;
+use listcast_wire::{Backoff, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use std::time::Duration;
@@ -38,8 +38,8 @@ impl Retry {
     pub fn poll_attempt(&mut self, now: Time, random: &mut SmallRng) -> Option<u32> {
         self.deadline.filter(|&deadline| deadline <= now)?;
         let attempt = self.attempt_count;
-        let delay = (FIRST_DELAY * (1 << attempt.min(8))).min(MAX_DELAY);
-        self.deadline = Some(now + delay.mul_f64(random.random_range(0.75..1.25)));
+        let delay = Backoff::compute_delay(FIRST_DELAY, MAX_DELAY, attempt);
+        self.deadline = Some(now + Backoff::add_jitter(delay, random.random()));
         self.attempt_count = attempt.saturating_add(1);
         Some(attempt)
     }

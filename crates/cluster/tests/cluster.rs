@@ -48,9 +48,8 @@ fn take_outputs(cluster: &mut Cluster, now: Time) -> Vec<ClusterOutput> {
     std::iter::from_fn(|| cluster.poll_output()).collect()
 }
 
-/// Creates an admitted peer that is told to fetch the directory from peer 1, unless it is given `directory`.
-fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
-    let Sender { peer_id, address, endpoint, .. } = create_sender(index);
+fn create_peer(index: u32) -> Cluster {
+    let Sender { peer_id, address, .. } = create_sender(index);
     let (site, host) = ("main".into(), "host".into());
     let admission = AdmissionRequest {
         has_directory: true,
@@ -64,7 +63,12 @@ fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
         replaced_incarnation: None,
     };
     let options = ClusterOptions { peer_id, admission, seeds: Vec::new(), random_seed: index.into() };
-    let mut cluster = Cluster::new(Time(0), options);
+    Cluster::new(Time(0), options)
+}
+
+/// Creates an admitted peer that is told to fetch the directory from peer 1, unless it is given `directory`.
+fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
+    let (mut cluster, endpoint) = (create_peer(index), create_sender(index).endpoint);
     let admitted = FromController::Admitted {
         nonce: 1,
         cluster_id: CLUSTER_ID,
@@ -121,7 +125,7 @@ fn snapshot_download_follows_a_directory_that_changes_meanwhile() {
 #[test]
 fn lagging_peer_gets_deltas_within_the_history_and_a_snapshot_beyond_it() {
     let later = Time(0) + Duration::from_secs(60);
-    let cases = [(3000, later, 0), (30_000, Time(0), 0), (30_000, later, 1), (200_000, Time(0), 1)];
+    let cases = [(30_000, later, 0), (80_000, Time(0), 0), (80_000, later, 1), (400_000, Time(0), 1)];
     for (last_version, now, expected_chunk_count) in cases {
         let directory = create_directory(5);
         let (mut server, mut client) = (admit_peer(1, Some(&directory)), admit_peer(2, Some(&directory)));
@@ -157,7 +161,11 @@ fn unanswered_catch_up_keeps_asking_both_the_own_host_and_the_neighbor_that_is_a
     for step in 0..400 {
         let now = Time(0) + Duration::from_millis(50) * step;
         if step % 20 == 0 {
-            cluster.handle_peer_message(now, neighbor, ClusterMessage::Ping { timestamp: 0, version: 2 });
+            cluster.handle_peer_message(
+                now,
+                neighbor,
+                ClusterMessage::Ping { timestamp: 0, version: 2, is_reliable: false },
+            );
         }
         for output in take_outputs(&mut cluster, now) {
             if let ClusterOutput::ToPeer { to, message: ClusterMessage::RequestDirectory { .. } } = output
@@ -301,4 +309,24 @@ fn few_peers_of_a_large_cluster_search_for_its_leader() {
     directory.apply_changes(changes).unwrap();
     let ping_count: usize = (1..500).map(|index| count_seed_pings(&mut admit_peer(index, Some(&directory)), 0)).sum();
     assert!((1..50).contains(&ping_count), "{ping_count} pings");
+}
+
+#[test]
+fn stored_directory_is_refreshed_with_deltas_before_admission() {
+    let stored = create_directory(1000);
+    let mut server = admit_peer(1, Some(&stored));
+    server.handle_spread_deltas(Time(0), create_deltas(1000, 2..=3000));
+    let mut client = create_peer(2);
+    client.restore_directory(Time(0), &stored);
+    let list_claims = |client: &mut Cluster, now| -> Vec<bool> {
+        let requests = list_requests(take_outputs(client, now)).into_iter();
+        requests.map(|(_, request)| matches!(request, ToController::Admit(request) if request.has_directory)).collect()
+    };
+    assert_eq!(list_claims(&mut client, Time(0)), [false]);
+    let snapshot_sources = vec![create_sender(1).address];
+    let answer = FromController::FetchDirectory { cluster_id: CLUSTER_ID, snapshot_sources };
+    client.handle_controller_message(Time(0), create_sender(0), answer);
+    while exchange_messages(&mut client, &mut server, Time(0)) {}
+    assert_eq!((client.statistics().deltas_applied, server.statistics().snapshot_chunks_served), (2999, 0));
+    assert_eq!(list_claims(&mut client, Time(1_000_000)).first(), Some(&true));
 }

@@ -301,6 +301,8 @@ pub enum Refusal {
     Decommissioned,
     /// The leader's directory does not descend from the peer's. The leader may be deposed, so the peer keeps asking.
     Diverged,
+    /// The admitted process of this identity has just answered at this address.
+    IdentityInUse(SocketAddr),
 }
 
 impl fmt::Display for Refusal {
@@ -309,6 +311,7 @@ impl fmt::Display for Refusal {
             Self::WrongCluster => "the data directory belongs to another cluster",
             Self::Revoked => "this peer's identity has been revoked",
             Self::Superseded => "another process has taken over this peer's identity",
+            Self::IdentityInUse(_) => "a running process has this peer's identity",
             Self::NotAdmitted => "this peer is not in the directory",
             Self::NameTooLong => "the site or host name is longer than 255 bytes",
             Self::DirectoryFull => "the directory has reached its limit of peers or sites",

@@ -57,8 +57,8 @@ pub(crate) struct EventLoop<'a> {
 impl<'a> EventLoop<'a> {
     pub(crate) fn new(supervisor: &'a mut Supervisor, instance: &'a mut PeerInstance) -> Self {
         Self {
-            hint_writer: HintWriter::new(supervisor.data_directory.clone()),
             absence: AbsenceTracker::new(supervisor.data_directory.clone()),
+            hint_writer: HintWriter::new(supervisor.data_directory.clone(), instance.directory_file.clone()),
             counters: Counters { restart_count: supervisor.restart_count, ..Counters::default() },
             supervisor,
             instance,
@@ -218,7 +218,7 @@ impl<'a> EventLoop<'a> {
     }
 
     fn check_exit(&self, now: Time) -> Option<Exit> {
-        let PeerInstance { peer, monitors } = &*self.instance;
+        let PeerInstance { peer, monitors, .. } = &*self.instance;
         if let Some(error) = peer.get_fatal_error() {
             return Some(Exit::Fatal(error.clone()));
         }

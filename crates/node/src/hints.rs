@@ -1,11 +1,13 @@
-//! Saves what the next run needs to find its cluster: the cluster ID and some peers' addresses.
+//! Saves what the next run needs to find and recognize its cluster: the cluster ID, some peers' addresses, and the
+//! directory.
 
 use crate::NodeError;
 use crate::data_directory::DataDirectory;
+use crate::directory_file::DirectoryFile;
 use listcast_peer::Peer;
-use listcast_wire::{DirectoryVersion, Time};
+use listcast_wire::{Backoff, DirectoryVersion, Time};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use tokio::task::JoinHandle;
 
@@ -15,29 +17,48 @@ const MAX_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct HintWriter {
     data_directory: Arc<DataDirectory>,
+    /// Locked by the event loop only while no write is running.
+    directory_file: Arc<Mutex<DirectoryFile>>,
+    seen_version: Option<DirectoryVersion>,
     saved_version: Option<DirectoryVersion>,
+    generation_id: Option<u64>,
     earliest_save_time: Time,
-    interval: Duration,
+    backoff: Backoff,
     write_task: Option<JoinHandle<()>>,
 }
 
 impl HintWriter {
-    pub(crate) fn new(data_directory: Arc<DataDirectory>) -> Self {
-        let earliest_save_time = Time::default();
-        Self { data_directory, saved_version: None, earliest_save_time, interval: MIN_INTERVAL, write_task: None }
+    pub(crate) fn new(data_directory: Arc<DataDirectory>, directory_file: Arc<Mutex<DirectoryFile>>) -> Self {
+        let (seen_version, saved_version, generation_id, earliest_save_time, backoff, write_task) = Default::default();
+        Self {
+            data_directory,
+            directory_file,
+            seen_version,
+            saved_version,
+            generation_id,
+            earliest_save_time,
+            backoff,
+            write_task,
+        }
     }
 
     /// Starts a save if one is due, and returns the time of the next one.
     pub(crate) fn save_if_due(&mut self, peer: &Peer, now: Time) -> Option<Time> {
-        let version = peer.get_directory()?.version();
-        if self.saved_version == Some(version) {
+        let directory = peer.get_directory()?;
+        if self.seen_version.replace(directory.version()) != self.seen_version {
+            // A history can fork only where a generation starts, so a new one is saved at once.
+            let generation_id = directory.get_position().map(|position| position.generation_id);
+            if std::mem::replace(&mut self.generation_id, generation_id) != generation_id {
+                (self.earliest_save_time, self.backoff) = (now, Backoff::default());
+            }
+        }
+        if self.saved_version == self.seen_version {
             return None;
         }
         if now >= self.earliest_save_time {
-            self.earliest_save_time = now + self.interval;
-            self.interval = MAX_INTERVAL.min(self.interval * 2);
+            self.earliest_save_time = now + self.backoff.next_delay(MIN_INTERVAL, MAX_INTERVAL);
             if self.write_task.as_ref().is_none_or(JoinHandle::is_finished) {
-                self.saved_version = Some(version);
+                self.saved_version = self.seen_version;
                 self.write_task = self.start_save(peer);
                 return None;
             }
@@ -56,11 +77,20 @@ impl HintWriter {
     }
 
     fn start_save(&self, peer: &Peer) -> Option<JoinHandle<()>> {
-        let cluster_id = peer.get_directory().and(peer.get_cluster_id())?;
-        let (data_directory, addresses) = (self.data_directory.clone(), peer.get_remembered_addresses());
+        let (directory, addresses) = (peer.get_directory()?.clone(), peer.get_remembered_addresses());
+        let (data_directory, directory_file) = (self.data_directory.clone(), self.directory_file.clone());
+        let stored_version = directory_file.lock().unwrap_or_else(PoisonError::into_inner).version();
+        let deltas = stored_version.map_or_else(Vec::new, |version| peer.list_deltas_after(version));
         Some(tokio::task::spawn_blocking(move || {
-            if let Err(error) = write_changed_hints(&data_directory, cluster_id, addresses) {
+            if let Err(error) = write_changed_hints(&data_directory, directory.cluster_id(), addresses) {
                 tracing::warn!(%error, "cannot save the cluster ID and peer addresses");
+            }
+            // Without a position, the next run could not tell whether the controllers' directory descends from it.
+            let mut directory_file = directory_file.lock().unwrap_or_else(PoisonError::into_inner);
+            if directory.get_position().is_some()
+                && let Err(error) = directory_file.write_directory(&directory, &deltas)
+            {
+                tracing::warn!(%error, "cannot save the directory");
             }
         }))
     }

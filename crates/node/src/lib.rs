@@ -37,6 +37,7 @@ mod address;
 mod commands;
 mod counters;
 mod data_directory;
+mod directory_file;
 mod drain;
 mod error;
 mod event_loop;

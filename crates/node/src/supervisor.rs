@@ -2,6 +2,7 @@
 
 use crate::address::{Seeds, choose_advertised_address, validate_seeds};
 use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SHARD_STORE};
+use crate::directory_file::DirectoryFile;
 use crate::event_loop::{EventLoop, Exit};
 use crate::handle::Lifecycle;
 use crate::inbox::Inbox;
@@ -15,7 +16,7 @@ use listcast_connection::Dispatcher;
 use listcast_peer::{MulticastSource, Peer, PeerOptions};
 use listcast_storage::{FileStorage, FileStorageOptions, StorageMonitor};
 use listcast_wire::Time;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
 
@@ -28,6 +29,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 /// One incarnation of the peer, with its two stores.
 pub(crate) struct PeerInstance {
     pub(crate) peer: Box<Peer>,
+    pub(crate) directory_file: Arc<Mutex<DirectoryFile>>,
     pub(crate) monitors: [StorageMonitor; 2],
 }
 
@@ -215,9 +217,13 @@ fn recover_peer(
     };
     let (shards, controller) = (open_storage(SHARD_STORE, disk_quota)?, open_storage(CONTROLLER_STORE, None)?);
     let monitors = [shards.create_monitor(), controller.create_monitor()];
-    let peer = Peer::new(now, peer_options, Box::new(shards), Box::new(controller))
+    let mut peer = Peer::new(now, peer_options, Box::new(shards), Box::new(controller))
         .map_err(|error| NodeError::Storage(format!("cannot recover {:?}: {error}", data_directory.path)))?;
-    Ok(PeerInstance { peer: Box::new(peer), monitors })
+    let (directory_file, directory) = DirectoryFile::open(&data_directory.path);
+    if let Some(directory) = directory {
+        peer.restore_directory(now, &directory);
+    }
+    Ok(PeerInstance { peer: Box::new(peer), directory_file: Arc::new(directory_file.into()), monitors })
 }
 
 pub(crate) async fn run_blocking<T: Send + 'static>(

@@ -1,8 +1,8 @@
 //! The handshake datagram of introduced neighbors.
 //!
 //! Each hello carries a challenge and echoes the challenge of the hello that it answers. A challenge is a cookie that
-//! its issuer can verify without state, so a replayed hello creates nothing. All hellos have one size, and one
-//! layout in every protocol version, so that a process can name the version of another.
+//! its issuer can verify without state, so a replayed hello creates nothing. All hellos of one protocol version
+//! have one size. Those of every version start with the kind and the step, and end with the MAC.
 
 use crate::crypto::{ClusterSecret, Credentials, MacKey, Purpose};
 use crate::packet::{COUNTER_SIZE, KeyId, kind, read_array, read_counter};
@@ -12,7 +12,9 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 const MAC_SIZE: usize = 16;
 const ADDRESS_SIZE: usize = 1 + 16 + 2;
-pub(crate) const HELLO_SIZE: usize = 2 + 128 + COUNTER_SIZE + 2 * (ADDRESS_SIZE + MAC_SIZE) + MAC_SIZE;
+/// The size in version 1, which has no cluster ID.
+const MIN_HELLO_SIZE: usize = 2 + 128 + COUNTER_SIZE + 2 * (ADDRESS_SIZE + MAC_SIZE) + MAC_SIZE;
+pub(crate) const HELLO_SIZE: usize = MIN_HELLO_SIZE + 16;
 /// The step of the hello that completes a handshake.
 pub(crate) const FINAL_STEP: u8 = 2;
 /// A hello of another version with this step only asks whether the receiver has that version.
@@ -73,9 +75,15 @@ fn encode_address(address: SocketAddr, buffer: &mut Vec<u8>) {
     buffer.put_u16(address.port());
 }
 
-/// Returns the protocol version of `datagram`, if it starts like a hello.
-pub(crate) fn read_hello_version(datagram: &[u8]) -> Option<u8> {
-    datagram.first().filter(|&byte| byte & 0x0f == kind::HELLO & 0x0f).map(|byte| byte >> 4)
+/// Returns the protocol version and the step of `datagram`, if it starts like a hello.
+pub(crate) fn read_hello_prefix(datagram: &[u8]) -> Option<(u8, u8)> {
+    let &[first_byte, step] = datagram.first_chunk().filter(|_| datagram.len() >= MIN_HELLO_SIZE)?;
+    (first_byte & 0x0f == kind::HELLO & 0x0f).then_some((first_byte >> 4, step))
+}
+
+/// Returns whether a holder of `secret` wrote the hello `datagram`.
+pub(crate) fn verify_hello(secret: &ClusterSecret, datagram: &[u8]) -> bool {
+    datagram.split_last_chunk::<MAC_SIZE>().is_some_and(|(body, mac)| secret.verify_mac(Purpose::Hello, &[body], mac))
 }
 
 pub(crate) struct Hello {
@@ -87,6 +95,8 @@ pub(crate) struct Hello {
     pub challenge: Challenge,
     /// In step 0, a copy of `challenge`.
     pub echo: Challenge,
+    /// The cluster of the sender, unless it has never been admitted.
+    pub cluster_id: Option<[u8; 16]>,
 }
 
 impl Hello {
@@ -99,18 +109,17 @@ impl Hello {
         buffer.put_uint(self.next_packet_number, COUNTER_SIZE);
         self.challenge.encode(&mut buffer);
         self.echo.encode(&mut buffer);
+        if version > 1 {
+            buffer.extend_from_slice(&self.cluster_id.unwrap_or_default());
+        }
         let mac: [u8; MAC_SIZE] = secret.compute_mac(Purpose::Hello, &[&buffer]);
         buffer.extend_from_slice(&mac);
         buffer
     }
 
-    /// Returns `None` unless a holder of `secret` wrote `datagram`. Does not verify the signature.
-    pub fn decode(secret: &ClusterSecret, datagram: &[u8]) -> Option<Self> {
-        let (body, mac) = datagram.split_last_chunk::<MAC_SIZE>()?;
-        if !secret.verify_mac(Purpose::Hello, &[body], mac) {
-            return None;
-        }
-        let input = &mut body.get(1..)?;
+    /// Verifies neither the MAC nor the signature.
+    pub fn decode(datagram: &[u8]) -> Option<Self> {
+        let input = &mut datagram.get(1..).filter(|_| datagram.len() == HELLO_SIZE)?;
         Some(Self {
             step: input.try_get_u8().ok()?,
             credentials: Credentials {
@@ -121,6 +130,7 @@ impl Hello {
             next_packet_number: read_counter(input)?,
             challenge: Challenge::decode(input)?,
             echo: Challenge::decode(input)?,
+            cluster_id: Some(read_array(input)?).filter(|&cluster_id| cluster_id != [0; 16]),
         })
     }
 }

@@ -91,6 +91,11 @@ pub enum TransportEvent {
         /// Its version.
         version: u8,
     },
+    /// A holder of the cluster secret has another cluster ID, so no frame passes between the two.
+    OtherCluster {
+        /// The source address of its hello.
+        address: SocketAddr,
+    },
 }
 
 /// Describes the datagrams that `poll_transmit` appended to its buffer.

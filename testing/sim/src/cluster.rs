@@ -123,6 +123,9 @@ impl Cluster {
         if self.configuration.seed % 5 == 1 && !peer.is_multiple_of(3) {
             state_machine.set_multicast_source(MulticastSource::Primary);
         }
+        if let Some(directory) = &machine.cluster_file.directory {
+            state_machine.restore_directory(self.now + clock_offset, directory);
+        }
         machine.peer_id = state_machine.peer_id();
         machine.run_count += 1;
         machine.process = Some(Box::new(Process::new(state_machine, clock_offset)));
@@ -135,9 +138,11 @@ impl Cluster {
     pub fn stop_process(&mut self, peer: PeerNumber, outcome: Option<CrashOutcome>) {
         let machine = &mut self.machines[peer];
         let Some(process) = machine.process.take() else { return };
-        if process.peer.get_directory().is_some() {
+        if let Some(directory) = process.peer.get_directory() {
+            let directory = directory.get_position().map(|_| directory.clone());
             let remembered_addresses = process.peer.get_remembered_addresses();
-            machine.cluster_file = ClusterFile { cluster_id: process.peer.get_cluster_id(), remembered_addresses };
+            machine.cluster_file =
+                ClusterFile { cluster_id: process.peer.get_cluster_id(), remembered_addresses, directory };
         }
         machine.volumes.iter_mut().for_each(|volume| volume.close_storage(&mut self.random, outcome));
     }

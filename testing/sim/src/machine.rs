@@ -27,6 +27,7 @@ pub const CONTROLLER_VOLUME: usize = 1;
 pub struct ClusterFile {
     pub cluster_id: Option<[u8; 16]>,
     pub remembered_addresses: Vec<SocketAddr>,
+    pub directory: Option<listcast_directory::Directory>,
 }
 
 pub struct Machine {

@@ -2,6 +2,7 @@
 
 use super::Cluster;
 use crate::ClusterOutput;
+use listcast_directory::Directory;
 use listcast_directory::control::ToController;
 use listcast_wire::Time;
 use std::time::Duration;
@@ -29,15 +30,17 @@ impl Cluster {
         if is_stalled {
             self.outbox.statistics.stalls += 1;
             self.prober.restart_probes(now);
+            self.reachability.restart_check(now);
         }
         if self.leader.poll_resend(now) {
             self.repeat_requests(now);
         }
         self.catch_up.flush(now, &self.follower, self.local, &mut self.leader, &mut self.outbox);
-        if self.follower.directory().is_some() && !self.catch_up.is_behind(&self.follower) {
+        if self.follower.directory().is_some() && !self.is_directory_stale && !self.catch_up.is_behind(&self.follower) {
             self.admission.handle_directory_fetched(now);
         }
-        let mut requests = Requests::from_iter(self.admission.poll_request(now, &mut self.outbox.random));
+        let position = self.follower.directory().filter(|_| self.local.is_none()).and_then(Directory::get_position);
+        let mut requests = Requests::from_iter(self.admission.poll_request(now, position, &mut self.outbox.random));
         self.status_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.operator_commands.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.detect_failures(now, &mut requests);
@@ -48,6 +51,7 @@ impl Cluster {
         self.spread_deltas(now);
         self.snapshot_server.release_expired(now);
         self.follower.release_expired(now);
+        self.obstacles.release_expired(now);
         (self.is_dirty, self.deadline) = (false, self.find_next_deadline());
     }
 
@@ -84,6 +88,10 @@ impl Cluster {
 
     fn report_local_state(&mut self, now: Time, requests: &mut Requests) {
         let Some((local, directory)) = self.local.zip(self.follower.directory()) else { return };
+        self.reachability.flush(now, directory, local, &mut self.outbox);
+        self.network.is_isolated = self.reachability.is_isolated();
+        // Nobody answers a removed process, and only its request makes the leader say so.
+        self.reporter.is_unreachable = self.network.is_isolated && directory.find_index(&self.peer_id).is_some();
         requests.extend(self.reporter.poll_request(now, directory, local, &mut self.outbox.random));
         requests.extend(self.shard_relay.poll_reports(now).map(|reports| (0, ToController::Shards(reports))));
         while let Some(directive) = self.shard_relay.poll_directive(directory.version()) {
@@ -109,6 +117,7 @@ impl Cluster {
             self.snapshot_server.poll_timeout(),
             self.spreader.poll_timeout(),
             self.prober.poll_timeout(),
+            self.reachability.poll_timeout(),
             self.suspicions.poll_timeout(),
             self.status_queries.poll_timeout(),
             self.operator_commands.poll_timeout(),

@@ -21,12 +21,23 @@ impl Cluster {
         self.is_dirty = true;
         let source = Recipient::from(from);
         match message {
-            ClusterMessage::Ping { timestamp, version } => {
-                self.outbox.send_to_peer(source, ClusterMessage::Pong { timestamp, version: self.follower.version() });
+            ClusterMessage::Ping { timestamp, version, is_reliable } => {
+                let (is_listed, is_isolated) = (from.endpoint.is_some(), self.network.is_isolated);
+                let pong = ClusterMessage::Pong {
+                    timestamp,
+                    version: self.follower.version(),
+                    is_reliable,
+                    is_listed,
+                    is_isolated,
+                };
+                self.outbox.send_to_peer(source, pong);
                 self.expect_spread_version(now, version, Some(source));
             }
-            ClusterMessage::Pong { timestamp, version } => {
-                self.handle_pong(from, now - Time(timestamp));
+            ClusterMessage::Pong { timestamp, version, is_listed, is_isolated, .. } => {
+                if is_isolated && self.local.is_some() {
+                    self.reachability.start_check(now);
+                }
+                self.handle_pong(now, from, now - Time(timestamp), is_listed);
                 self.expect_spread_version(now, version, Some(source));
             }
             ClusterMessage::RequestDirectory { cluster_id, version } => {
@@ -64,7 +75,10 @@ impl Cluster {
     /// Handles a message from the controller role of any peer, the local one included.
     pub fn handle_controller_message(&mut self, now: Time, from: Sender, message: FromController) {
         self.is_dirty = true;
-        if !matches!(message, FromController::Redirect { .. }) {
+        if !matches!(
+            message,
+            FromController::Redirect { .. } | FromController::Refused(Refusal::WrongCluster | Refusal::Diverged)
+        ) {
             self.leader.handle_answer(now, from, self.follower.directory());
         }
         let source = Recipient::from(from);
@@ -81,9 +95,14 @@ impl Cluster {
                 }
             }
             FromController::FetchDirectory { cluster_id, snapshot_sources } => {
-                if self.follower.directory().is_none() && self.admission.begin_directory_fetch(cluster_id) {
+                let has_directory = self.follower.directory().is_some();
+                if (!has_directory || self.is_directory_stale) && self.admission.begin_directory_fetch(cluster_id) {
                     self.follower.set_cluster_id(cluster_id);
-                    self.catch_up.require_version(now, 1, snapshot_sources);
+                    self.is_directory_stale = false;
+                    match self.follower.directory() {
+                        Some(_) => self.catch_up.refresh_stored_directory(now, snapshot_sources),
+                        None => self.catch_up.require_version(now, 1, snapshot_sources),
+                    }
                 }
             }
             FromController::AdmissionConflict { current_incarnation } => {
@@ -148,9 +167,16 @@ impl Cluster {
         self.process_directory_change(now);
     }
 
+    /// Starts from the `directory` that an earlier run has stored. Only its descendants are followed from then on.
+    pub fn restore_directory(&mut self, now: Time, directory: &Directory) {
+        self.offer_directory(now, directory);
+        self.is_directory_stale = self.follower.directory().is_some();
+    }
+
     /// Adopts a committed directory that this process has from elsewhere, if it is newer. This costs no copy.
     pub fn offer_directory(&mut self, now: Time, directory: &Directory) {
         self.follower.share_directory(directory);
+        self.is_directory_stale &= directory.version() < self.follower.version();
         if self.follower.is_newer_snapshot(directory) {
             let was_admitted = self.local.is_some();
             self.follower.install_snapshot(now, directory.clone(), &mut self.outbox.statistics);
@@ -184,11 +210,12 @@ impl Cluster {
         if self.get_directory().is_some_and(|directory| directory.is_live(endpoint)) {
             self.is_dirty = true;
             self.suspicions.add_evidence(now, endpoint);
+            self.reachability.start_check(now);
             self.catch_up.request_refresh(now, None);
         }
     }
 
-    fn handle_pong(&mut self, from: Sender, round_trip: Duration) {
+    fn handle_pong(&mut self, now: Time, from: Sender, round_trip: Duration, is_listed: bool) {
         let Some(directory) = self.follower.directory() else { return };
         // A peer that has this one marked down answers by address, so only its key identifies the process.
         let endpoint = from.endpoint.or_else(|| {
@@ -199,11 +226,17 @@ impl Cluster {
         if let Some(endpoint) = endpoint {
             self.prober.handle_pong(directory, endpoint, round_trip, &mut self.outbox);
             self.suspicions.clear_suspicion(endpoint);
+            if is_listed {
+                self.reachability.handle_pong(now, endpoint);
+            }
         }
     }
 
     fn handle_refusal(&mut self, now: Time, source: Recipient, refusal: Refusal) {
         self.admission.handle_refusal(refusal);
+        if matches!(refusal, Refusal::WrongCluster | Refusal::Diverged) {
+            self.report_obstacle(now, source.address, crate::Obstacle::Refused(refusal));
+        }
         if self.local.is_some() && matches!(refusal, Refusal::NotAdmitted | Refusal::Superseded) {
             self.catch_up.request_refresh(now, Some(source));
         }

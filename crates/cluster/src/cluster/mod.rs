@@ -12,14 +12,15 @@ use crate::obstacles::{Obstacle, Obstacles};
 use crate::outbox::Outbox;
 use crate::prober::Prober;
 use crate::queries::Queries;
+use crate::reachability::{ISOLATION_REASON, Reachability};
 use crate::shard_relay::ShardRelay;
 use crate::snapshot_server::SnapshotServer;
 use crate::spreader::{Spreader, StandbyDeltas};
 use crate::suspicions::Suspicions;
 use crate::{ClusterOutput, ClusterStatistics, FatalError, QueryError};
 use listcast_directory::control::{AdmissionRequest, ClusterStatus, OperatorCommand, ToController};
-use listcast_directory::{Context, Directory, DirectoryCache, DirectoryUpdate, NetworkConditions, ShardReport};
-use listcast_wire::{Endpoint, PeerId, Time};
+use listcast_directory::{Context, Delta, Directory, DirectoryCache, DirectoryUpdate, NetworkConditions, ShardReport};
+use listcast_wire::{DirectoryVersion, Endpoint, PeerId, Time};
 use std::net::SocketAddr;
 
 /// The number of ordinary peers that are remembered besides the controllers.
@@ -48,6 +49,8 @@ pub struct Cluster {
     /// Whether an input has arrived since the last flush.
     is_dirty: bool,
     is_directory_offered: bool,
+    /// Whether the directory is the stored one of an earlier run, and nothing newer has been asked for.
+    is_directory_stale: bool,
     /// Whether this peer has searched for the controllers in the current ring round.
     is_searching: bool,
     deadline: Option<Time>,
@@ -63,6 +66,7 @@ pub struct Cluster {
     spreader: Spreader,
     standby_deltas: StandbyDeltas,
     prober: Prober,
+    reachability: Reachability,
     suspicions: Suspicions,
     shard_relay: ShardRelay,
     status_queries: Queries<ClusterStatus>,
@@ -78,6 +82,7 @@ impl Cluster {
             update: None,
             is_dirty: true,
             is_directory_offered: false,
+            is_directory_stale: false,
             is_searching: false,
             deadline: Some(now),
             outbox: Outbox::new(options.random_seed),
@@ -92,6 +97,7 @@ impl Cluster {
             spreader: Spreader::default(),
             standby_deltas: StandbyDeltas::default(),
             prober: Prober::default(),
+            reachability: Reachability::default(),
             suspicions: Suspicions::default(),
             shard_relay: ShardRelay::default(),
             status_queries: Queries::new(),
@@ -134,11 +140,11 @@ impl Cluster {
         self.update.take()
     }
 
-    /// Returns whether the process is admitted, live in its own directory and free of fatal errors.
+    /// Returns whether the process is admitted, live in its own directory, not isolated and free of fatal errors.
     pub fn is_ready(&self) -> bool {
         let is_live =
             self.local.zip(self.follower.directory()).is_some_and(|(local, directory)| directory.is_live(local));
-        is_live && self.get_fatal_error().is_none()
+        is_live && !self.network.is_isolated && self.get_fatal_error().is_none()
     }
 
     /// Says why [`Self::is_ready`] is false.
@@ -147,6 +153,7 @@ impl Cluster {
             (Some(error), ..) => error.to_string(),
             (None, None, _) => self.obstacles.extend_reason(self.admission.describe_progress(&self.leader)),
             (None, Some(_), None) => "admitted, and fetching the directory".into(),
+            _ if self.network.is_isolated => self.obstacles.extend_reason(ISOLATION_REASON.into()),
             (None, Some(_), Some(_)) => "marked down by the controllers".into(),
         })
     }
@@ -170,9 +177,15 @@ impl Cluster {
         controllers.chain(others).filter_map(|index| Some(directory.get_peer(index)?.address)).collect()
     }
 
+    /// Returns the retained deltas that follow `version` without a gap.
+    pub fn list_deltas_after(&self, version: DirectoryVersion) -> Vec<Delta> {
+        let directory = self.follower.directory().into_iter();
+        directory.flat_map(|directory| self.follower.history().iter_deltas_after(directory, version)).collect()
+    }
+
     /// Returns whether the process may depend on its seeds to reach the controllers.
     pub fn needs_seeds(&self) -> bool {
-        self.is_searching || !self.is_ready()
+        self.is_searching || self.reachability.is_in_doubt() || !self.is_ready()
     }
 
     /// Replaces the seeds, for example after their names were resolved again.

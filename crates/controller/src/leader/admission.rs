@@ -3,9 +3,12 @@
 use super::MAX_BATCH_ITEM_COUNT;
 use super::draft::Draft;
 use super::shard_table::ShardTable;
+use super::takeover::{TakeoverVerdict, Takeovers};
 use crate::state::find_peer;
-use listcast_directory::control::{AdmissionRequest, FromController, MAX_NAME_BYTES, Refusal, Sender, ToController};
-use listcast_directory::{Change, Directory, DirectoryPosition, HostId, PeerState};
+use listcast_directory::control::{
+    AdmissionRequest, FromController, MAX_NAME_BYTES, Recipient, Refusal, Sender, ToController,
+};
+use listcast_directory::{Change, Directory, DirectoryPosition, HostId, PeerRecord, PeerState};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -34,6 +37,7 @@ pub(super) struct Roster {
     /// The peers changed by this batch. The draft does not show the change yet, so their other requests wait.
     changed_peers: FxHashSet<PeerId>,
     changed_indexes: Vec<PeerIndex>,
+    takeovers: Takeovers,
     new_site_names: BTreeSet<String>,
     /// Some of the peers of this cluster whose directory the leader's does not descend from.
     pub diverged_peers: BTreeMap<PeerId, DirectoryPosition>,
@@ -49,6 +53,7 @@ impl Roster {
             exited_peers: FxHashSet::default(),
             changed_peers: FxHashSet::default(),
             changed_indexes: Vec::new(),
+            takeovers: Takeovers::default(),
             new_site_names: BTreeSet::new(),
             diverged_peers: BTreeMap::new(),
         };
@@ -92,10 +97,11 @@ impl Roster {
                 FromController::ExitConfirmed
             }
             (_, Err(refusal)) => FromController::Refused(refusal),
-            (ToController::Alive { is_draining, is_storage_full }, Ok(Endpoint { index, .. })) => {
+            (ToController::Alive { is_draining, is_storage_full }, Ok(endpoint @ Endpoint { index, .. })) => {
                 if self.exited_peers.contains(&index) {
                     return None;
                 }
+                self.takeovers.record_alive(endpoint);
                 let is_changed = self.mark_alive(draft, sender.peer_id, index, is_draining);
                 shards.set_storage_full(draft, index, is_storage_full);
                 let directory_version = draft.directory.version() + u64::from(is_changed);
@@ -134,7 +140,10 @@ impl Roster {
                     snapshot_sources,
                 });
             }
-            Some((_, record)) if request.replaced_incarnation != Some(record.incarnation) => {
+            Some((index, record))
+                if request.replaced_incarnation != Some(record.incarnation)
+                    || !self.can_replace_process(draft, index, &record, sender)? =>
+            {
                 return Ok(FromController::AdmissionConflict { current_incarnation: record.incarnation });
             }
             previous => {
@@ -191,6 +200,28 @@ impl Roster {
         self.changed_indexes.extend(draft.directory.find_index(&peer_id));
         self.diverged_peers.remove(&peer_id);
         draft.changes.push(change);
+    }
+
+    /// Returns whether `sender` may replace the process of `record` now. Fails if that process is running.
+    fn can_replace_process(
+        &mut self,
+        draft: &mut Draft,
+        index: PeerIndex,
+        record: &PeerRecord,
+        sender: &Sender,
+    ) -> Result<bool, Refusal> {
+        if !record.is_live() || record.address == sender.address {
+            return Ok(true);
+        }
+        let (address, endpoint) = (record.address, record.get_endpoint(index));
+        match self.takeovers.check_takeover(draft.now, endpoint, sender.exchange_key) {
+            TakeoverVerdict::Allowed => Ok(true),
+            TakeoverVerdict::Refused => Err(Refusal::IdentityInUse(address)),
+            TakeoverVerdict::Pending => {
+                draft.send_message(Recipient { address, endpoint: Some(endpoint) }, FromController::Ping);
+                Ok(false)
+            }
+        }
     }
 
     fn reserve_site(&mut self, directory: &Directory, site_name: &str) -> Result<(), Refusal> {

@@ -22,6 +22,7 @@ mod shard_table;
 mod status;
 mod survey;
 mod sweep;
+mod takeover;
 mod tolerance;
 
 pub(crate) use group::{can_replace_member, iter_successors};

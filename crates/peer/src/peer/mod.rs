@@ -89,7 +89,10 @@ impl Peer {
         let PeerOptions { advertised_address: address, site, host, is_storage, seeds, expected_cluster_id, .. } =
             options;
         let identity = Identity::from_seed(options.identity_seed);
-        let transport = Transport::new(identity, ClusterSecret::from_bytes(&options.secret), options.random_seed);
+        let mut transport = Transport::new(identity, ClusterSecret::from_bytes(&options.secret), options.random_seed);
+        if let Some(cluster_id) = expected_cluster_id {
+            transport.set_cluster_id(cluster_id);
+        }
         let (peer_id, exchange_key) = (transport.peer_id(), transport.exchange_key());
         // The roles' generators are not secure, so they are seeded from the public key and not from the secret seed.
         let [cluster_seed, controller_seed, forwarder_seed, member_seed] =
@@ -190,6 +193,16 @@ impl Peer {
     /// Shares directory versions and recent deltas with the other peers of this process that use `cache`.
     pub fn set_directory_cache(&mut self, cache: DirectoryCache) {
         self.cluster.set_directory_cache(cache);
+    }
+
+    /// Starts from the `directory` that an earlier run has stored. Only its descendants are followed from then on.
+    pub fn restore_directory(&mut self, now: Time, directory: &Directory) {
+        self.cluster.restore_directory(now, directory);
+    }
+
+    /// Returns the retained deltas that follow `version` without a gap.
+    pub fn list_deltas_after(&self, version: listcast_wire::DirectoryVersion) -> Vec<listcast_directory::Delta> {
+        self.cluster.list_deltas_after(version)
     }
 
     /// Adopts the directory of another peer of this process if it is newer, which saves a snapshot download.

@@ -67,6 +67,9 @@ impl Peer {
             TransportEvent::DirectoryBehind { address, version } => {
                 self.cluster.request_version_from_address(now, address, version);
             }
+            TransportEvent::OtherCluster { address } => {
+                self.cluster.report_obstacle(now, address, Obstacle::OtherCluster)
+            }
             TransportEvent::IncompatibleVersion { address, version } => {
                 self.cluster.report_obstacle(
                     now,

@@ -37,21 +37,76 @@ fn peer_with_wrong_secret_refuses_requests_and_names_the_cause() {
     assert_eq!(network.query_status(index).unwrap_err().code, ErrorCode::Unavailable);
 }
 
-#[test]
-fn data_directory_of_another_cluster_is_fatal() {
-    let mut network = Network::start_cluster(2, 3);
-    let index = network.add_node(|options| options.expected_cluster_id = Some([9; 16]));
-    assert_eq!(wait_for_fatal_error(&mut network, index), FatalError::WrongCluster);
+fn get_not_ready_reason(network: &Network, index: usize) -> String {
+    network.get_peer(index).get_status().not_ready_reason.unwrap_or_default()
 }
 
 #[test]
-fn newer_process_takes_over_the_identity() {
+fn peer_of_another_cluster_names_the_cause_and_is_skipped_as_a_seed() {
+    let mut network = Network::start_cluster(2, 3);
+    let foreign = network.add_node(|options| options.expected_cluster_id = Some([9; 16]));
+    network.run_for(Duration::from_secs(1));
+    assert!(get_not_ready_reason(&network, foreign).contains("belongs to another cluster"));
+    assert_eq!(network.query_status(foreign).unwrap_err().code, ErrorCode::Unavailable);
+    network.kill_node(1);
+    network.nodes[1].options.seeds.insert(0, get_address(foreign));
+    network.start_node(1);
+    network.wait_until("the peer rejoins", 5, |network| network.get_peer(1).is_ready());
+    assert_eq!(network.get_peer(1).get_directory().unwrap().peer_count(), 2);
+}
+
+#[test]
+fn copy_of_a_running_peer_fails_at_every_start() {
+    for original in 0..4 {
+        let mut network = Network::start_cluster(3, 4);
+        add_relay(&mut network);
+        let expected_endpoint = network.get_peer(original).get_status().endpoint;
+        let identity_seed = network.nodes[original].options.identity_seed;
+        let copy = network.add_node(|options| options.identity_seed = identity_seed);
+        for _ in 0..3 {
+            assert_eq!(wait_for_fatal_error(&mut network, copy), FatalError::IdentityInUse(get_address(original)));
+            network.kill_node(copy);
+            network.start_node(copy);
+        }
+        assert!(network.get_peer(original).is_ready());
+        assert_eq!(network.get_peer(original).get_status().endpoint, expected_endpoint);
+    }
+}
+
+#[test]
+fn newer_process_takes_over_the_identity_of_a_silent_one() {
     let mut network = Network::start_cluster(3, 4);
     let old_index = add_relay(&mut network);
+    network.nodes[old_index].is_paused = true;
     let identity_seed = network.nodes[old_index].options.identity_seed;
     let new_index = network.add_node(|options| options.identity_seed = identity_seed);
+    network.wait_until("the newer process joins", 2, |network| network.get_peer(new_index).is_ready());
+    network.nodes[old_index].is_paused = false;
     assert_eq!(wait_for_fatal_error(&mut network, old_index), FatalError::Superseded);
+    network.kill_node(old_index);
+    network.start_node(old_index);
+    assert_eq!(wait_for_fatal_error(&mut network, old_index), FatalError::IdentityInUse(get_address(new_index)));
     assert!(network.get_peer(new_index).is_ready());
+}
+
+#[test]
+fn peer_that_misses_a_rotation_is_not_ready_until_it_has_the_secret() {
+    let mut network = Network::start_cluster(3, 6);
+    let relays = [(); 4].map(|()| add_relay(&mut network));
+    let rotate_secret = |network: &mut Network, index| {
+        network
+            .call_peer(index, |peer, _| peer.set_secret(listcast_peer::ClusterSecret::from_bytes(b"the next secret")));
+    };
+    (0..3).for_each(|index| rotate_secret(&mut network, index));
+    let has_reason =
+        |network: &Network| relays.iter().all(|&index| get_not_ready_reason(network, index).contains("secret"));
+    network.wait_until("the relays notice", 8, |network| has_reason(network));
+    for _ in 0..300 {
+        network.run_for(Duration::from_millis(100));
+        assert!(has_reason(&network));
+    }
+    relays.iter().for_each(|&index| rotate_secret(&mut network, index));
+    network.wait_until("the relays return", 5, |network| network.is_converged());
 }
 
 #[test]

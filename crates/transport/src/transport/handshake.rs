@@ -5,7 +5,7 @@
 
 use super::Transport;
 use super::receive::Rejection;
-use crate::hello::{Challenge, FINAL_STEP, HELLO_SIZE, Hello, VERSION_QUERY_STEP, read_hello_version};
+use crate::hello::{Challenge, FINAL_STEP, HELLO_SIZE, Hello, VERSION_QUERY_STEP, read_hello_prefix, verify_hello};
 use crate::neighbor::{Introduction, Name, Session};
 use crate::neighbor_table::NeighborId;
 use crate::packet::{KeyId, PROTOCOL_VERSION};
@@ -81,15 +81,31 @@ impl Transport {
                 .map_or(self.protector.packet_counter, |id| self.neighbors[id].session.next_packet_number),
             challenge,
             echo: previous.map_or(challenge, |hello| hello.challenge),
+            cluster_id: self.keys.cluster_id,
         }
     }
 
     pub(super) fn handle_hello(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Result<(), Rejection> {
-        let version =
-            read_hello_version(datagram).filter(|_| datagram.len() == HELLO_SIZE).ok_or(Rejection::Invalid)?;
-        let hello = Hello::decode(&self.protector.secret, datagram).ok_or(Rejection::WrongSecret)?;
-        if version != PROTOCOL_VERSION {
-            return self.refuse_version(now, from, version, hello.step);
+        let (version, step) = read_hello_prefix(datagram).ok_or(Rejection::Invalid)?;
+        if !verify_hello(&self.protector.secret, datagram) {
+            return Err(Rejection::WrongSecret);
+        }
+        // An answer is never larger than its request.
+        let needs_answer = step == 0 && datagram.len() >= HELLO_SIZE;
+        let hello = match version {
+            PROTOCOL_VERSION => Hello::decode(datagram).ok_or(Rejection::Invalid)?,
+            _ if step == VERSION_QUERY_STEP => return Ok(()),
+            _ => {
+                return self.refuse_hello(
+                    now,
+                    from,
+                    needs_answer,
+                    TransportEvent::IncompatibleVersion { address: from, version },
+                );
+            }
+        };
+        if hello.cluster_id.zip(self.keys.cluster_id).is_some_and(|(remote, local)| remote != local) {
+            return self.refuse_hello(now, from, needs_answer, TransportEvent::OtherCluster { address: from });
         }
         let address = hello.echo.address;
         let is_fresh = hello.echo.is_valid(&self.keys.cookie_key, now, self.neighbors.find_occupant(address));
@@ -108,16 +124,19 @@ impl Transport {
         Ok(())
     }
 
-    /// Reports the `version` of the process at `address`, and tells it the local one if it has opened a handshake.
-    fn refuse_version(&mut self, now: Time, address: SocketAddr, version: u8, step: u8) -> Result<(), Rejection> {
-        if step == VERSION_QUERY_STEP {
-            return Ok(());
-        }
-        if step == 0 {
+    /// Reports `event` about the process at `address`. The answer lets that process report the same.
+    fn refuse_hello(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        needs_answer: bool,
+        event: TransportEvent,
+    ) -> Result<(), Rejection> {
+        if needs_answer {
             let answer = Hello { step: FINAL_STEP, ..self.create_hello(now, address, None) };
             self.queue_datagram(address, answer.encode(&self.protector.secret, PROTOCOL_VERSION));
         }
-        self.events.push_back(TransportEvent::IncompatibleVersion { address, version });
+        self.events.push_back(event);
         Err(Rejection::Invalid)
     }
 

@@ -61,6 +61,7 @@ pub struct Transport {
 }
 
 struct LocalKeys {
+    cluster_id: Option<[u8; 16]>,
     peer_id: PeerId,
     credentials: Credentials,
     exchange_secret: ExchangeSecret,
@@ -103,7 +104,7 @@ impl Transport {
             queued_bytes: 0,
             reassembly: ReassemblyUsage::default(),
             relays: Box::new(RelaySelector::new(u64::from_le_bytes(relay_seed))),
-            keys: Box::new(LocalKeys { peer_id, credentials, exchange_secret, cookie_key }),
+            keys: Box::new(LocalKeys { cluster_id: None, peer_id, credentials, exchange_secret, cookie_key }),
         }
     }
 
@@ -115,6 +116,11 @@ impl Transport {
     /// The X25519 public key that the directory must record for this process.
     pub fn exchange_key(&self) -> [u8; 32] {
         self.keys.credentials.exchange_key
+    }
+
+    /// Refuses handshakes with the processes of any other cluster from now on, although they may have the same secret.
+    pub fn set_cluster_id(&mut self, cluster_id: [u8; 16]) {
+        self.keys.cluster_id = Some(cluster_id);
     }
 
     /// Sets the endpoint under which this process was admitted. A later admission gives up on all frames to admitted
@@ -149,6 +155,7 @@ impl Transport {
     /// packets that waited for it. It must be called for every change of the directory.
     pub fn handle_directory_update(&mut self, now: Time, directory: &Directory, update: &DirectoryUpdate) {
         if update.is_reset {
+            self.set_cluster_id(directory.cluster_id());
             self.neighbors.list_admitted().into_iter().for_each(|id| self.check_neighbor(now, directory, id));
         }
         for &index in &update.departed {

@@ -1,0 +1,98 @@
+//! Whether this process can exchange packets with the peers that serve its calls.
+//!
+//! A silent neighbor may be dead, or this process may be the one that is cut off: by the network, a changed address or
+//! a rotated secret. So a suspicion starts a check, which the first primary or controller that answers ends.
+
+use crate::outbox::{Outbox, find_recipient};
+use crate::retry::Retry;
+use listcast_directory::Directory;
+use listcast_wire::{Endpoint, Time};
+use rand::RngExt;
+use std::time::Duration;
+
+/// A check that has this many unanswered attempts, after about 1.5 s, shows isolation.
+const ISOLATION_ATTEMPT_COUNT: u32 = 4;
+/// The time between two checks, and the longest between two attempts.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The number of random shards that are examined for a live primary.
+const SHARD_SAMPLE_COUNT: usize = 4;
+const MAX_TARGET_COUNT: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Reachability {
+    retry: Retry,
+    next_check_time: Time,
+    /// The latest peers that the running check has pinged, the newest first.
+    targets: Vec<Endpoint>,
+    is_isolated: bool,
+}
+
+impl Reachability {
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated
+    }
+
+    /// Returns whether a check has had an unanswered attempt.
+    pub fn is_in_doubt(&self) -> bool {
+        self.retry.attempt_count() > 1
+    }
+
+    pub fn start_check(&mut self, now: Time) {
+        if self.retry.deadline().is_none() && now >= self.next_check_time {
+            self.retry = Retry::new(now);
+        }
+    }
+
+    /// Forgets the unanswered attempts, because this process was not running.
+    pub fn restart_check(&mut self, now: Time) {
+        if self.retry.attempt_count() > 1 {
+            self.retry = Retry::new(now);
+        }
+    }
+
+    /// Records that `from` has answered a ping at the address that the directory lists for this process.
+    pub fn handle_pong(&mut self, now: Time, from: Endpoint) {
+        if self.targets.contains(&from) {
+            self.finish_check(now);
+        }
+    }
+
+    fn finish_check(&mut self, now: Time) {
+        if self.is_isolated {
+            tracing::info!("this node is no longer cut off");
+        }
+        *self = Self { next_check_time: now + CHECK_INTERVAL, ..Self::default() };
+    }
+
+    pub fn flush(&mut self, now: Time, directory: &Directory, local: Endpoint, outbox: &mut Outbox) {
+        let Some(attempt) = self.retry.poll_attempt(now, &mut outbox.random) else { return };
+        self.retry.expedite_attempt(now + CHECK_INTERVAL);
+        let shards = (0..SHARD_SAMPLE_COUNT).map(|_| directory.find_shard(outbox.random.random()));
+        let primary = shards.filter_map(|shard| directory.get_primary(shard)).find(|&primary| primary != local);
+        // Primaries come first, because a fleet has many more of them.
+        let controllers = directory.controllers().iter().filter_map(|&index| directory.get_live_endpoint(index));
+        let rotation = (local.index.0 as usize + attempt as usize) % directory.controllers().len().max(1);
+        let controller = controllers.filter(|&controller| controller != local).cycle().nth(rotation);
+        let targets = [primary, controller.filter(|_| attempt >= 2 || primary.is_none())];
+        if targets == [None, None] {
+            return self.finish_check(now);
+        }
+        for target in targets.into_iter().flatten() {
+            self.targets.truncate(MAX_TARGET_COUNT - 1);
+            self.targets.insert(0, target);
+            if let Some(recipient) = find_recipient(directory, target) {
+                outbox.send_ping(now, recipient, directory, attempt == 2 && !self.is_isolated);
+            }
+        }
+        if attempt >= ISOLATION_ATTEMPT_COUNT && !std::mem::replace(&mut self.is_isolated, true) {
+            tracing::warn!("{ISOLATION_REASON}");
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.retry.deadline()
+    }
+}
+
+pub(crate) const ISOLATION_REASON: &str = "no primary or controller answers this node: they are stopped, the network is \
+    cut, its advertised address is unreachable, or it has missed a rotation of the cluster secret";

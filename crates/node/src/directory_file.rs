@@ -1,0 +1,151 @@
+//! The stored copy of the peer directory. With it, a restarted node fetches only deltas, and refuses controllers whose
+//! directory does not descend from its own. See `docs/disk-format.md`.
+//!
+//! The file is a sequence of records: the chunks of a snapshot, then batches of deltas. A record is its length (4 bytes),
+//! its XXH3 hash (8 bytes), both little-endian, and its bytes. Reading stops at the first damaged one.
+
+use crate::data_directory::get_parent;
+use listcast_directory::{Delta, Directory, SnapshotDecoder};
+use listcast_wire::DirectoryVersion;
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::xxh3_64;
+
+const FILE_NAME: &str = "directory.log";
+
+pub(crate) struct DirectoryFile {
+    path: PathBuf,
+    /// The version at the end of the file, or `None` if the next write must replace the file.
+    version: Option<DirectoryVersion>,
+    snapshot_bytes: u64,
+}
+
+impl DirectoryFile {
+    /// Returns the file of `data_directory`, and the newest directory that can be read from it.
+    pub(crate) fn open(data_directory: &Path) -> (Self, Option<Directory>) {
+        let (mut file, mut directory) =
+            (Self { path: data_directory.join(FILE_NAME), version: None, snapshot_bytes: 0 }, None);
+        match file.read_records(&mut directory) {
+            Ok(()) => file.version = directory.as_ref().map(Directory::version),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => {
+                tracing::warn!(path = ?file.path, %error, "ignoring the damaged part of the stored directory")
+            }
+        }
+        (file, directory)
+    }
+
+    pub(crate) fn version(&self) -> Option<DirectoryVersion> {
+        self.version
+    }
+
+    fn read_records(&mut self, directory: &mut Option<Directory>) -> io::Result<()> {
+        let (mut reader, mut decoder) = (BufReader::new(File::open(&self.path)?), SnapshotDecoder::new());
+        let length = reader.get_ref().metadata()?.len();
+        while reader.stream_position()? < length {
+            let record = read_record(&mut reader)?;
+            if let Some(directory) = directory {
+                let deltas: Vec<Delta> = listcast_wire::decode(&record).map_err(io::Error::other)?;
+                deltas.iter().try_for_each(|delta| directory.apply_delta(delta).map(drop)).map_err(io::Error::other)?;
+            } else {
+                *directory = decoder.decode_chunk(&record).map_err(io::Error::other)?;
+                self.snapshot_bytes = reader.stream_position()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores `directory`. It appends `deltas`, which follow [`Self::version`], if they lead to `directory` and the file's
+    /// deltas have less than half the size of its snapshot.
+    pub(crate) fn write_directory(&mut self, directory: &Directory, deltas: &[Delta]) -> io::Result<()> {
+        let is_complete = deltas.last().map(|delta| delta.version).or(self.version.take()) == Some(directory.version());
+        let has_room = |length| (self.snapshot_bytes..self.snapshot_bytes / 2 * 3).contains(&length);
+        match File::options().append(true).open(&self.path) {
+            Ok(_) if is_complete && deltas.is_empty() => {}
+            Ok(file) if is_complete && has_room(file.metadata()?.len()) => {
+                write_records(&file, [listcast_wire::encode(deltas)])?;
+            }
+            _ => self.write_snapshot(directory)?,
+        }
+        self.version = Some(directory.version());
+        Ok(())
+    }
+
+    fn write_snapshot(&mut self, directory: &Directory) -> io::Result<()> {
+        // The name is fixed, so that crashes leave at most one temporary file.
+        let temporary_path = self.path.with_extension("tmp");
+        let file = File::create(&temporary_path)?;
+        write_records(&file, (0..).map_while(|chunk_index| directory.encode_snapshot_chunk(chunk_index)))
+            .and_then(|()| fs::rename(&temporary_path, &self.path))
+            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+        self.snapshot_bytes = file.metadata()?.len();
+        File::open(get_parent(&self.path))?.sync_all()
+    }
+}
+
+fn write_records(file: &File, records: impl IntoIterator<Item = bytes::Bytes>) -> io::Result<()> {
+    let mut writer = BufWriter::new(file);
+    for record in records {
+        writer.write_all(&u32::try_from(record.len()).map_err(io::Error::other)?.to_le_bytes())?;
+        writer.write_all(&xxh3_64(&record).to_le_bytes())?;
+        writer.write_all(&record)?;
+    }
+    writer.flush()?;
+    file.sync_data()
+}
+
+fn read_record(reader: &mut impl Read) -> io::Result<Vec<u8>> {
+    let (mut length, mut hash, mut record) = ([0; 4], [0; 8], Vec::new());
+    reader.read_exact(&mut length)?;
+    reader.read_exact(&mut hash)?;
+    reader.take(u32::from_le_bytes(length).into()).read_to_end(&mut record)?;
+    let is_intact = xxh3_64(&record) == u64::from_le_bytes(hash);
+    is_intact.then_some(record).ok_or_else(|| io::Error::other("a record does not match its hash"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_directory::{ClusterSettings, testing::create_admission};
+
+    /// Stores 40 versions with one admission each, reopening the file for each. Returns them and the number of rewrites.
+    fn store_versions(path: &Path) -> (Vec<Directory>, usize) {
+        let (mut directory, mut versions, mut rewrite_count) =
+            (Directory::new([1; 16], ClusterSettings::default()), Vec::new(), 0);
+        for number in 0..40 {
+            let (mut file, stored) = DirectoryFile::open(path);
+            assert_eq!(stored.as_ref(), versions.last());
+            let delta = directory.apply_changes(vec![create_admission(number, "site", 0)]).unwrap();
+            let snapshot_bytes = file.snapshot_bytes;
+            file.write_directory(&directory, &[delta]).unwrap();
+            rewrite_count += usize::from(file.snapshot_bytes != snapshot_bytes);
+            versions.push(directory.clone());
+        }
+        (versions, rewrite_count)
+    }
+
+    #[test]
+    fn most_versions_are_appended() {
+        let (_, rewrite_count) = store_versions(tempfile::tempdir().unwrap().path());
+        assert!((2..=10).contains(&rewrite_count), "{rewrite_count}");
+    }
+
+    #[test]
+    fn damaged_file_yields_an_earlier_version_or_none_and_is_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let ((versions, _), path) = (store_versions(directory.path()), directory.path().join(FILE_NAME));
+        let original = fs::read(&path).unwrap();
+        for offset in (0..original.len()).step_by(97) {
+            let mut flipped = original.clone();
+            flipped[offset] ^= 0x80;
+            for damaged in [&flipped[..], &original[..offset]] {
+                fs::write(&path, damaged).unwrap();
+                let (mut file, stored) = DirectoryFile::open(directory.path());
+                assert!(stored.is_none_or(|stored| versions[..39].contains(&stored)), "offset {offset}");
+                file.write_directory(&versions[39], &[]).unwrap();
+                assert_eq!(DirectoryFile::open(directory.path()).1.as_ref(), versions.last());
+            }
+        }
+    }
+}
