@@ -52,7 +52,7 @@ fn create_peer(index: u32) -> Cluster {
     let Sender { peer_id, address, .. } = create_sender(index);
     let (site, host) = ("main".into(), "host".into());
     let admission = AdmissionRequest {
-        has_directory: true,
+        has_directory: false,
         position: None,
         nonce: 1,
         address,

@@ -44,19 +44,30 @@ async fn node_with_another_secret_is_not_admitted_and_refuses_requests() {
 }
 
 #[tokio::test]
-async fn directory_of_another_cluster_stops_the_node() {
+async fn seed_of_another_cluster_is_named_and_skipped() {
     let (mut first, mut second) = (TestCluster::create(1, 1), TestCluster::create(1, 1));
     std::fs::copy(first.create_init_options(0).secret_file, second.create_init_options(0).secret_file).unwrap();
     first.add_node().await;
     second.add_node().await;
-    let node = Node::start(NodeOptions { is_storage: false, ..first.create_node_options(1) }).await.unwrap();
+    let options = NodeOptions { is_storage: false, ..first.create_node_options(1) };
+    let node = Node::start(options.clone()).await.unwrap();
     run_with_timeout(node.wait_until_ready()).await.unwrap();
     node.shutdown().await.unwrap();
-    first.abort_nodes().await;
 
-    let options = NodeOptions { data_directory: first.get_data_directory(1), ..second.create_node_options(1) };
+    let options = NodeOptions { seeds: second.create_node_options(1).seeds, ..options };
+    let node = Node::start(options.clone()).await.unwrap();
+    run_with_timeout(node.wait_until_ready()).await.unwrap();
+    assert_eq!(node.get_status().await.unwrap().cluster_id, first.nodes[0].get_status().await.unwrap().cluster_id);
+    node.shutdown().await.unwrap();
+
+    first.abort_nodes().await;
     let node = Node::start(options).await.unwrap();
-    let error = run_with_timeout(node.wait_until_stopped()).await.unwrap_err();
-    assert!(matches!(error, NodeError::Fatal(_)) && error.to_string().contains("cluster"), "{error}");
+    run_with_timeout(async {
+        while !node.get_status().await.unwrap().not_ready_reason.unwrap().contains("belongs to another cluster") {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    node.abort().await.unwrap();
     second.abort_nodes().await;
 }

@@ -82,7 +82,7 @@ impl Client {
         (operation, timeout): (Operation, Duration),
     ) -> Option<usize> {
         if self.uses_session {
-            if !process.peer.is_ready() {
+            if process.peer.get_directory().is_none() {
                 return None;
             }
             self.retry_calls(now, process, history);
@@ -115,7 +115,7 @@ impl Client {
 
     /// Resubmits the unknown calls of the session in order, and returns whether there were any.
     pub fn retry_calls(&mut self, now: Time, process: &mut Process, history: &mut History) -> bool {
-        if self.open_calls.is_empty() || !process.peer.is_ready() {
+        if self.open_calls.is_empty() || process.peer.get_directory().is_none() {
             return false;
         }
         let waiting_calls = self.open_calls.iter().filter(|(_, call)| !call.is_in_flight);

@@ -29,6 +29,10 @@ pub enum FaultKind {
     Partition,
     /// Heavy loss, duplication and reordering on all links.
     DegradedNetwork,
+    /// Up to 400 ms of delay at one peer, or up to 80 ms at all.
+    Delay,
+    /// A lasting change of the MTU, with silent drops.
+    Mtu,
     /// A slow, full or stalled disk.
     DegradedDisk,
     /// New peers join, which moves and splits shards.
@@ -51,7 +55,7 @@ pub enum FaultKind {
 
 impl FaultKind {
     /// Each kind, and the probability that a run uses it.
-    const PROBABILITIES: [(Self, f64); 18] = [
+    const PROBABILITIES: [(Self, f64); 20] = [
         (Self::Kill, 0.7),
         (Self::Drain, 0.4),
         (Self::Pause, 0.5),
@@ -61,6 +65,8 @@ impl FaultKind {
         (Self::OfflineAroundRetention, 0.3),
         (Self::Partition, 0.6),
         (Self::DegradedNetwork, 0.3),
+        (Self::Delay, 0.25),
+        (Self::Mtu, 0.2),
         (Self::DegradedDisk, 0.3),
         (Self::Growth, 0.2),
         (Self::EmptyDisk, 0.2),

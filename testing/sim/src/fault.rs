@@ -46,6 +46,10 @@ pub enum Fault {
     RemovePartition(Partition),
     /// Changes the loss, duplication and reordering of all links.
     SetLinkQuality(LinkQuality),
+    /// Sets the time that is added to every datagram from the peer.
+    SetDelay(PeerNumber, Duration),
+    /// Sets the size above which all links silently drop IP packets.
+    SetMtu(usize),
 }
 
 impl Simulation {
@@ -91,6 +95,8 @@ impl Simulation {
             Fault::AddPartition(partition) => self.cluster.network.partitions.push(partition),
             Fault::RemovePartition(partition) => self.cluster.network.partitions.retain(|other| *other != partition),
             Fault::SetLinkQuality(quality) => self.cluster.network.quality = quality,
+            Fault::SetDelay(peer, delay) => self.cluster.network.set_extra_delay(peer, delay),
+            Fault::SetMtu(mtu) => self.cluster.network.mtu = mtu,
         }
         Ok(())
     }
@@ -104,6 +110,7 @@ impl Simulation {
         self.cluster.network.quality = self.cluster.configuration.link_quality;
         for peer in self.cluster.list_current_peers() {
             self.set_disk_condition(peer, DiskCondition::Healthy);
+            self.cluster.network.set_extra_delay(peer, Duration::ZERO);
             self.resume_peer(peer);
             self.start_peer(peer)?;
             // A node resolves its seeds' names again while it is not admitted.

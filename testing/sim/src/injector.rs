@@ -111,6 +111,12 @@ impl<'a> Injector<'a> {
                 self.apply_temporarily(Fault::AddPartition(partition.clone()), Fault::RemovePartition(partition))
             }
             FaultKind::DegradedNetwork => self.degrade_network(),
+            FaultKind::Delay => self.delay_peers(peer),
+            // It is not healed: the cluster must converge at any of these.
+            FaultKind::Mtu => {
+                let mtu = [1280, 1400, 1420, 1500][self.simulation.cluster.random.random_range(0..4)];
+                self.simulation.apply_fault(Fault::SetMtu(mtu))
+            }
             FaultKind::DegradedDisk => self.degrade_disks(peer),
             FaultKind::Growth => self.add_peers(),
             FaultKind::FlippedBits => self.flip_bits(),
@@ -187,6 +193,14 @@ impl<'a> Injector<'a> {
         };
         let normal_quality = self.simulation.cluster.configuration.link_quality;
         self.apply_temporarily(Fault::SetLinkQuality(quality), Fault::SetLinkQuality(normal_quality))
+    }
+
+    fn delay_peers(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        let (peers, max_delay) = if self.draw_bool(0.5) { (self.list_peers(), 80) } else { ([peer].into(), 400) };
+        let delay = self.draw_milliseconds(10, max_delay);
+        peers.into_iter().try_for_each(|peer| {
+            self.apply_temporarily(Fault::SetDelay(peer, delay), Fault::SetDelay(peer, Duration::ZERO))
+        })
     }
 
     fn degrade_disks(&mut self, peer: PeerNumber) -> Result<(), Violation> {

@@ -1,4 +1,5 @@
-//! The simulated network: latency by site, uplink bandwidth, loss, duplication, reordering and partitions.
+//! The simulated network: latency by site, uplink bandwidth, delay, MTU, loss, duplication, reordering and
+//! partitions.
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -14,6 +15,9 @@ use crate::{Random, draw_duration};
 const SITE_LATENCIES: [[u64; 3]; 3] = [[100, 15_000, 30_000], [15_000, 100, 40_000], [30_000, 40_000, 100]];
 /// An uplink drops a datagram that would wait longer.
 const MAX_UPLINK_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const DEFAULT_MTU: usize = 1500;
+/// The headers of IPv6 and UDP.
+const PACKET_HEADER_BYTES: usize = 48;
 const FIRST_ADDRESS: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 
 /// Returns an address that only the simulated network routes.
@@ -61,11 +65,15 @@ impl Partition {
 struct Interface {
     site: usize,
     uplink_idle_time: Time,
+    /// Added to every datagram that the peer sends.
+    extra_delay: Duration,
 }
 
 pub(crate) struct Network {
     pub quality: LinkQuality,
     pub partitions: Vec<Partition>,
+    /// Larger IP packets are dropped silently.
+    pub mtu: usize,
     pub datagram_count: u64,
     uplink_bytes_per_second: u64,
     interfaces: Vec<Interface>,
@@ -73,12 +81,23 @@ pub(crate) struct Network {
 
 impl Network {
     pub fn new(quality: LinkQuality, uplink_bytes_per_second: u64) -> Self {
-        Self { quality, partitions: Vec::new(), datagram_count: 0, uplink_bytes_per_second, interfaces: Vec::new() }
+        Self {
+            quality,
+            partitions: Vec::new(),
+            mtu: DEFAULT_MTU,
+            datagram_count: 0,
+            uplink_bytes_per_second,
+            interfaces: Vec::new(),
+        }
     }
 
     /// Connects the peer with the next number.
     pub fn add_interface(&mut self, site: usize) {
-        self.interfaces.push(Interface { site, uplink_idle_time: Time(0) });
+        self.interfaces.push(Interface { site, uplink_idle_time: Time(0), extra_delay: Duration::ZERO });
+    }
+
+    pub fn set_extra_delay(&mut self, peer: PeerNumber, delay: Duration) {
+        self.interfaces[peer].extra_delay = delay;
     }
 
     /// Returns the arrival times of a datagram's copies.
@@ -99,10 +118,15 @@ impl Network {
         let serialization_time = Duration::from_micros(byte_count as u64 * 1_000_000 / self.uplink_bytes_per_second);
         source.uplink_idle_time = source.uplink_idle_time.max(now) + serialization_time;
         let is_blocked = self.partitions.iter().any(|partition| partition.blocks_link(from, to));
-        if is_blocked || random.random_bool(self.quality.loss_probability) {
+        if is_blocked
+            || byte_count + PACKET_HEADER_BYTES > self.mtu
+            || random.random_bool(self.quality.loss_probability)
+        {
             return [None; 2];
         }
-        let arrival = source.uplink_idle_time + Duration::from_micros(SITE_LATENCIES[source.site][destination_site]);
+        let arrival = source.uplink_idle_time
+            + source.extra_delay
+            + Duration::from_micros(SITE_LATENCIES[source.site][destination_site]);
         let is_reordered = random.random_bool(self.quality.reordering_probability);
         let is_duplicated = random.random_bool(self.quality.duplication_probability);
         let mut draw_late_arrival =
