@@ -7,8 +7,11 @@ use listcast_directory::{Directory, DirectoryPosition};
 use listcast_wire::{Endpoint, Incarnation, PeerId, Time};
 use rand::rngs::SmallRng;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 const MAX_SEEDS_IN_REASON: usize = 8;
+/// The interval between requests while the leader checks whether the previous process still runs.
+const TAKEOVER_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// One refusal may rest on the delayed answer of a process that has ended.
 const FATAL_IDENTITY_REFUSAL_COUNT: u32 = 3;
 
@@ -105,6 +108,8 @@ impl Admission {
         if self.endpoint.is_none() && self.request.replaced_incarnation < Some(current_incarnation) {
             self.request.replaced_incarnation = Some(current_incarnation);
             self.retry = Retry::new(now);
+        } else if self.retry.deadline().is_some() {
+            self.retry.expedite_attempt(now + TAKEOVER_RETRY_DELAY);
         }
     }
 
