@@ -82,9 +82,7 @@ impl Client {
         (operation, timeout): (Operation, Duration),
     ) -> Option<usize> {
         if self.uses_session {
-            if process.peer.get_directory().is_none() {
-                return None;
-            }
+            process.peer.get_directory()?;
             self.retry_calls(now, process, history);
             if self.session.is_none() {
                 self.session = Some(process.peer.create_session(process.read_clock(now)).ok()?);
