@@ -48,6 +48,11 @@ impl DataDirectory {
         if create_file_if_absent(&path, &format_checked_hex(&generate_random_bytes::<32>()?))? {
             // A new peer has missed nothing.
             self.write_caught_up_time(SystemTime::now())?;
+        } else if !self.path.join(CAUGHT_UP_FILE).exists() {
+            // Only release 0.1.0 leaves addresses without this file. It dropped no membership, so none is dropped
+            // until seven retention periods after it last ran.
+            let last_run_time = self.path.join(PEERS_FILE).metadata().and_then(|metadata| metadata.modified());
+            self.write_caught_up_time(last_run_time.unwrap_or(SystemTime::UNIX_EPOCH))?;
         }
         parse_checked_hex(&read_trimmed_file(&path)?).ok_or(NodeError::InvalidIdentity(path))
     }

@@ -14,7 +14,7 @@ use crate::stream::{QueryHandler, SocketStream};
 use crate::{DirectoryCache, NodeError, NodeOptions};
 use listcast_connection::Dispatcher;
 use listcast_peer::{MulticastSource, Peer, PeerOptions};
-use listcast_storage::{FileStorage, FileStorageOptions, StorageMonitor};
+use listcast_storage::{Conversion, FileStorage, FileStorageOptions, StorageMonitor, copy_unchanged, import_version_1};
 use listcast_wire::Time;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -209,13 +209,18 @@ fn recover_peer(
     disk_quota: Option<u64>,
     now: Time,
 ) -> Result<PeerInstance, NodeError> {
-    let open_storage = |name, quota_bytes| {
+    let open_storage = |name, quota_bytes, convert: Conversion| {
         let inbox = inbox.clone();
         let options = FileStorageOptions { quota_bytes, on_progress: Box::new(move || inbox.wake_event_loop()) };
-        FileStorage::open(data_directory.path.join(name), options)
+        let path = data_directory.path.join(name);
+        import_version_1(&path, convert)
+            .and_then(|()| FileStorage::open(path, options))
             .map_err(|error| NodeError::Storage(error.to_string()))
     };
-    let (shards, controller) = (open_storage(SHARD_STORE, disk_quota)?, open_storage(CONTROLLER_STORE, None)?);
+    let (shards, controller) = (
+        open_storage(SHARD_STORE, disk_quota, listcast_peer::import_shards)?,
+        open_storage(CONTROLLER_STORE, None, copy_unchanged)?,
+    );
     let monitors = [shards.create_monitor(), controller.create_monitor()];
     let mut peer = Peer::new(now, peer_options, Box::new(shards), Box::new(controller))
         .map_err(|error| NodeError::Storage(format!("cannot recover {:?}: {error}", data_directory.path)))?;

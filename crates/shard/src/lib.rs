@@ -5,10 +5,12 @@
 
 mod disk;
 mod host;
+mod import;
 mod outbox;
 mod service;
 mod state;
 
 pub use host::{ShardActivity, ShardHost, ShardStatistics};
+pub use import::import_shards;
 pub use listcast_replication::{EvacuationProgress, ReplicaMessage};
 pub use outbox::{MulticastSource, ShardOutput};

@@ -115,7 +115,7 @@ pub async fn start_archive(archive: &Path, base_port: u16) -> (LocalCluster, imp
     }
     let directory = tempfile::tempdir().unwrap();
     let mut command = Command::new("tar");
-    assert!(run_command(command.arg("-xJf").arg(archive).current_dir(&directory)).await.status.success());
+    assert!(run_command(command.arg("-xmJf").arg(archive).current_dir(&directory)).await.status.success());
     let options = LocalClusterOptions {
         directory: Some(directory.path().into()),
         should_create: false,

@@ -1,0 +1,130 @@
+//! Converts the shard storage of release 0.1.0.
+//!
+//! Replicas with the same log must get the same state and the same rows, whenever each took its checkpoints.
+
+mod convert;
+mod format;
+mod replay;
+mod source;
+
+use crate::state::group::get_retained_size;
+use crate::state::{ShardState, rows};
+use format::{MESSAGE_TABLE, StoredMessage, TOMBSTONE_TABLE, get_key_table};
+use listcast_directory::LogPosition;
+use listcast_group::GroupName;
+use listcast_group::protocol::Message;
+use listcast_storage::{ImportTarget, StorageError, Version1Storage};
+use listcast_wire::{PeerId, encode};
+use replay::OldCopy;
+use source::{create_error, take_value, visit_table};
+use std::collections::BTreeMap;
+
+/// Messages whose clocks differ by less may expire together, at the later time.
+const MAX_SPAN_MILLIS: u64 = 1 << 22;
+
+/// The [`Conversion`](listcast_storage::Conversion) of a node's shards.
+///
+/// The old rows have no log index, so each gets its copy's last one. A replica that was behind thus finds every row in
+/// the hole that its snapshot leaves.
+pub fn import_shards(source: &dyn Version1Storage, target: &mut dyn ImportTarget) -> Result<(), StorageError> {
+    for mut copy in source::load_copies(source)? {
+        copy.groups.values_mut().for_each(format::Group::trim_messages);
+        let mut state = convert::convert_summary(copy.shard, &copy.summary);
+        import_groups(source, &copy, &mut state, target)?;
+        import_deleted_names(source, &copy, &mut state, target)?;
+        import_idempotency_keys(source, &copy, &mut state, target)?;
+        let position = LogPosition { epoch: copy.summary.epoch, index: copy.summary.index };
+        listcast_replication::import_copy(target.get_storage()?, copy.shard, state, position, 0);
+    }
+    target.run_checkpoint()
+}
+
+fn import_groups(
+    source: &dyn Version1Storage,
+    copy: &OldCopy,
+    state: &mut ShardState,
+    target: &mut dyn ImportTarget,
+) -> Result<(), StorageError> {
+    let mut groups: BTreeMap<_, _> =
+        copy.groups.iter().map(|(name, old)| (name, (old, convert::convert_group(old)))).collect();
+    let mut import_message =
+        |name: &GroupName, &StoredMessage { clock, sequence, sender, ref payload }: &StoredMessage| {
+            if let Some((old, group)) = groups.get_mut(name)
+                && old
+                    .retained
+                    .get(old.retained.partition_point(|range| range.1 < sequence))
+                    .is_some_and(|range| range.0 <= sequence)
+            {
+                group.backlog.push_message(sequence, get_retained_size(None, payload), clock, MAX_SPAN_MILLIS);
+                let message = Message { sequence, sender: PeerId(sender), key: None, payload: payload.clone() };
+                rows::put_message(target.get_storage()?, name, copy.summary.index, &message);
+            }
+            Ok(())
+        };
+    visit_table(source, copy, MESSAGE_TABLE, |name, _, mut block| {
+        while !block.is_empty() {
+            import_message(&name, &take_value(&mut block)?)?;
+        }
+        Ok(())
+    })?;
+    for (name, logged) in &copy.logged_rows {
+        logged.messages.iter().try_for_each(|message| import_message(name, message))?;
+    }
+    for (name, (old, group)) in groups {
+        let owed_count: u64 = old.retained.iter().map(|(first, last)| last - first + 1).sum();
+        if group.backlog.message_count != owed_count || !group.is_valid() {
+            let found_count = group.backlog.message_count;
+            return Err(create_error(format!(
+                "group {name:?} is inconsistent: it has {found_count} of {owed_count} messages"
+            )));
+        }
+        state.replace_group(name.clone(), Some(group));
+    }
+    Ok(())
+}
+
+fn import_deleted_names(
+    source: &dyn Version1Storage,
+    copy: &OldCopy,
+    state: &mut ShardState,
+    target: &mut dyn ImportTarget,
+) -> Result<(), StorageError> {
+    // A name has a row for each of its deletions, in their order.
+    let mut last_sequences = BTreeMap::new();
+    visit_table(source, copy, TOMBSTONE_TABLE, |name, _, mut value| {
+        take_value(&mut value).map(|last_sequence| _ = last_sequences.insert(name, last_sequence))
+    })?;
+    last_sequences.extend(copy.logged_rows.iter().filter_map(|(name, logged)| Some((name.clone(), logged.tombstone?))));
+    for (name, last_sequence) in last_sequences.into_iter().filter(|(name, _)| !copy.groups.contains_key(name)) {
+        state.put_deleted_name(target.get_storage()?, copy.summary.index, &name, last_sequence);
+    }
+    Ok(())
+}
+
+fn import_idempotency_keys(
+    source: &dyn Version1Storage,
+    copy: &OldCopy,
+    state: &mut ShardState,
+    target: &mut dyn ImportTarget,
+) -> Result<(), StorageError> {
+    let (index, first_generation) = (copy.summary.index, copy.summary.key_generation.saturating_sub(1));
+    let mut import_key = |name: &GroupName, sender, key: &str, sequence| {
+        state.header.generations.record_key(index);
+        let value = encode(&rows::KeyedSend { sequence, digest: None });
+        target
+            .get_storage()
+            .map(|storage| storage.put_row(&rows::get_idempotency_key(name, PeerId(sender), key), index, &value))
+    };
+    for generation in first_generation..=copy.stored_generation {
+        visit_table(source, copy, get_key_table(generation), |name, suffix, mut value| {
+            let (sender, key) =
+                suffix.split_first_chunk().ok_or_else(|| create_error("an idempotency key has no sender"))?;
+            import_key(&name, *sender, str::from_utf8(key).map_err(create_error)?, take_value(&mut value)?)
+        })?;
+    }
+    for (name, logged) in &copy.logged_rows {
+        let mut sends = logged.keyed_sends.iter().filter(|send| send.generation >= first_generation);
+        sends.try_for_each(|send| import_key(name, send.sender, &send.key, send.sequence))?;
+    }
+    Ok(())
+}
