@@ -59,8 +59,8 @@ fn catch_by_seeds(
 
 /// Returns the table cells that name `script`, if it catches `mutant`.
 fn catch_by_script(scratch: &Scratch, mutant: &Mutant, script: &str) -> Result<Option<String>> {
-    ensure!(scratch.run_script(script)?, "{script} fails without any bug");
-    let has_passed = scratch.run_with_mutant(mutant, || scratch.run_script(script))?;
+    ensure!(scratch.run_script(mutant.get_test_target(), script)?, "{script} fails without any bug");
+    let has_passed = scratch.run_with_mutant(mutant, || scratch.run_script(mutant.get_test_target(), script))?;
     Ok((!has_passed).then(|| format!("`{script}` | script")))
 }
 

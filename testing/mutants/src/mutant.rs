@@ -36,6 +36,15 @@ impl Mutant {
         root.join("crates").join(&self.file)
     }
 
+    /// Returns the package and the test target that have `script`.
+    pub fn get_test_target(&self) -> (&str, &str) {
+        if self.file.starts_with("consensus") {
+            ("listcast-controller", "cluster")
+        } else {
+            ("listcast-sim", "scripted")
+        }
+    }
+
     /// Returns `source` with the bug.
     pub fn apply_edits(&self, source: &str) -> Result<String> {
         self.edits.iter().try_fold(source.to_owned(), |source, (original, replacement)| {

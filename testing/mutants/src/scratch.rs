@@ -47,14 +47,14 @@ impl Scratch {
 
     /// Returns the path of the executable.
     pub fn build_simulator(&self) -> Result<PathBuf> {
-        let output = self.run_cargo("build", &[])?;
+        let output = self.run_cargo("build", &["--package", "listcast-sim"])?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(self.directory.join("target/release/listcast-sim"))
     }
 
     /// Returns whether the scripted test `name` passes.
-    pub fn run_script(&self, name: &str) -> Result<bool> {
-        let output = self.run_cargo("test", &["--test", "scripted", name])?;
+    pub fn run_script(&self, (package, target): (&str, &str), name: &str) -> Result<bool> {
+        let output = self.run_cargo("test", &["--package", package, "--test", target, name])?;
         let has_run = String::from_utf8_lossy(&output.stdout).contains("running 1 test\n");
         ensure!(has_run, "expected one test named {name}: {}", String::from_utf8_lossy(&output.stderr));
         Ok(output.status.success())
@@ -62,7 +62,7 @@ impl Scratch {
 
     fn run_cargo(&self, subcommand: &str, arguments: &[&str]) -> std::io::Result<Output> {
         Command::new(env!("CARGO"))
-            .args([subcommand, "--quiet", "--release", "--package", "listcast-sim", "--target-dir", "target"])
+            .args([subcommand, "--quiet", "--release", "--target-dir", "target"])
             .arg(format!("--jobs={}", self.job_count))
             .args(arguments)
             .current_dir(&self.directory)

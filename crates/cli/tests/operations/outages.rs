@@ -221,3 +221,36 @@ async fn cluster_that_was_stopped_node_by_node_survives_the_loss_of_the_last_two
     parse_results(&run_on_node(&cluster, 6, &["cluster", "recover"]).await);
     assert_backlog_intact(&cluster, 0).await;
 }
+
+#[tokio::test]
+async fn decommissioned_peer_leaves_its_groups_and_lowers_the_replica_target() {
+    let cluster = start_with_backlog(create_default_options(5), 4).await;
+    let (http, lost_peer) = (HttpClient::new(&cluster, 0), cluster.get_peer_id(4).await.unwrap().to_string());
+    cluster.erase_node(4).await.unwrap();
+    assert_eq!(http.call(&format!("POST /v1/peers/{lost_peer}/decommission"), "").await.0, 403);
+    parse_results(&run_on_node(&cluster, 0, &["peer", "decommission", &lost_peer]).await);
+    wait_until(async || {
+        let group = http.call("GET /v1/groups/room", "").await.1;
+        group["member_count"] == 0 && group["retained_message_count"] == 0
+    })
+    .await;
+    wait_for_status(&cluster, 0, |status| {
+        let controller_count = status["controllers"].as_array().unwrap().len();
+        status["replica_target"] == 4 && status["under_replicated_shard_count"] == 0 && controller_count == 4
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn changed_retention_expires_an_existing_backlog_and_survives_a_restart() {
+    let cluster = start_with_backlog(create_default_options(3), 0).await;
+    let http = HttpClient::new(&cluster, 0);
+    assert_eq!(http.call("PATCH /v1/cluster/settings", r#"{"retention_ms": 1}"#).await.0, 403);
+    assert_failure(&run_on_node(&cluster, 1, &["cluster", "settings", "--retention=0s"]).await, 3, "positive");
+    parse_results(&run_on_node(&cluster, 1, &["cluster", "settings", "--retention=2s"]).await);
+    wait_until(async || http.call("GET /v1/groups/room", "").await.1["retained_message_count"] == 0).await;
+    kill_nodes(&cluster, 0..3).await;
+    (0..3).for_each(|index| cluster.spawn_node(index).unwrap());
+    cluster.wait_until_ready(2).await.unwrap();
+    assert_eq!(parse_results(&run_on_node(&cluster, 2, &["cluster", "settings"]).await)[0]["retention_ms"], 2000);
+}

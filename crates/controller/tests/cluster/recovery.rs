@@ -32,6 +32,7 @@ fn after_stops_in_any_order_the_cluster_starts_without_the_last_node() {
         nodes.pop();
         nodes.into_iter().for_each(|node| cluster.start_node(node));
         cluster.wait_until_settled();
+        assert!(cluster.directory.controllers().len() >= 5, "seed {seed}");
     }
 }
 
