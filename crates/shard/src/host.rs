@@ -1,6 +1,5 @@
 //! The shard role's inputs and outputs: routes members' messages to services, and the rest to the replicas.
 
-use crate::disk::Disk;
 use crate::outbox::{Environment, MulticastSource, ShardOutput};
 use crate::service::{Server, Service};
 use crate::state::ShardState;
@@ -97,7 +96,7 @@ impl ShardHost {
             replicas: ReplicaHost::open(&mut *storage)?,
             services: BTreeMap::new(),
             environment: Environment {
-                disk: Disk::new(storage),
+                storage,
                 outputs: VecDeque::new(),
                 statistics: ShardStatistics::default(),
                 multicast_source: MulticastSource::default(),
@@ -145,21 +144,21 @@ impl ShardHost {
     /// Handles a message from another replica.
     pub fn handle_replica_message(&mut self, context: &Context, from: Endpoint, message: ReplicaMessage) {
         self.replica_active_until = context.now + ACTIVITY_DURATION;
-        self.replicas.handle_message(context, &mut *self.environment.disk.storage, from, message);
+        self.replicas.handle_message(context, &mut *self.environment.storage, from, message);
         self.handle_events(context);
     }
 
     /// Handles assignments. The directory must have reached their versions.
     pub fn handle_directive(&mut self, context: &Context, directive: ShardDirective) {
         for assignment in directive.assignments {
-            self.replicas.handle_assignment(context, &mut *self.environment.disk.storage, assignment);
+            self.replicas.handle_assignment(context, &mut *self.environment.storage, assignment);
             self.handle_events(context);
         }
     }
 
     /// Reacts to peers that came or went, and to shards that were split.
     pub fn handle_directory_update(&mut self, context: &Context, update: &DirectoryUpdate) {
-        self.replicas.handle_directory_update(context, &mut *self.environment.disk.storage, update);
+        self.replicas.handle_directory_update(context, &mut *self.environment.storage, update);
         self.handle_events(context);
         for hash in self.services.keys().copied().collect::<Vec<_>>() {
             if let Some(mut server) = self.open_server(context, hash) {
@@ -202,11 +201,11 @@ impl ShardHost {
         }
         self.run_touched_services(context);
         loop {
-            let disk = &mut self.environment.disk;
-            while let Some((read_id, result)) = disk.poll_read() {
-                self.replicas.handle_read(context, &mut *disk.storage, read_id, result);
+            let storage = &mut *self.environment.storage;
+            while let Some((read_id, result)) = storage.poll_read() {
+                self.replicas.handle_read(context, storage, read_id, result);
             }
-            self.replicas.flush(context, &mut *disk.storage);
+            self.replicas.flush(context, storage);
             self.handle_events(context);
             self.run_touched_services(context);
             if !self.replicas.needs_flush() {
@@ -283,7 +282,7 @@ impl ShardHost {
 
     /// Returns whether the storage can take more data.
     pub fn get_storage_health(&self) -> StorageHealth {
-        self.environment.disk.storage.get_health()
+        self.environment.storage.get_health()
     }
 
     /// Returns the counters.

@@ -3,7 +3,6 @@
 //! Whatever a primary tells a member waits until the log, as it was at that moment, is committed. Refusals and reads
 //! follow a log entry too, so a deposed primary cannot give them.
 
-mod disk;
 mod host;
 mod import;
 mod outbox;

@@ -1,12 +1,12 @@
 //! Outgoing messages, and the environment that every handler of this crate receives.
 
 use crate::ShardStatistics;
-use crate::disk::Disk;
 use listcast_directory::{Context, ShardReport};
 use listcast_group::GroupName;
 use listcast_group::delivery::FanOut;
 use listcast_group::protocol::ToMember;
 use listcast_replication::ReplicaMessage;
+use listcast_storage::Storage;
 use listcast_wire::{DestinationSet, Endpoint, Lane, PeerIndex};
 use std::collections::VecDeque;
 
@@ -76,7 +76,7 @@ pub enum MulticastSource {
 
 /// What the replicas of one host share.
 pub(crate) struct Environment {
-    pub disk: Disk,
+    pub storage: Box<dyn Storage>,
     pub outputs: VecDeque<ShardOutput>,
     pub statistics: ShardStatistics,
     pub multicast_source: MulticastSource,

@@ -12,8 +12,9 @@ use std::time::Duration;
 
 /// Keeps a frame within one datagram.
 const MAX_FRAME_BYTES: usize = 850;
-/// The peers whose indexes are in one block of this length share a relay.
-const RELAY_BLOCK_LENGTH: u32 = 1024;
+/// The bounds on the length of a block of peer indexes that share a relay.
+const MIN_BLOCK_LENGTH: usize = 1024;
+const MAX_BLOCK_LENGTH: usize = 4096;
 
 pub(super) struct ReportQueue {
     keys: Vec<Key>,
@@ -63,8 +64,11 @@ impl ReportQueue {
 
 /// Returns the live peer that follows the middle of the local peer's block.
 fn find_relay(context: &Context) -> Option<Endpoint> {
-    let start = context.local.index.0 / RELAY_BLOCK_LENGTH * RELAY_BLOCK_LENGTH;
-    let middle = start.midpoint(context.directory.index_limit().min(start + RELAY_BLOCK_LENGTH));
+    // A relay sends each primary four frames a second, so this keeps it at one frame a second per member.
+    let block_length =
+        (4 * context.directory.shard_count()).next_power_of_two().clamp(MIN_BLOCK_LENGTH, MAX_BLOCK_LENGTH) as u32;
+    let start = context.local.index.0 / block_length * block_length;
+    let middle = start.midpoint(context.directory.index_limit().min(start + block_length));
     let is_relayed = context.directory.live_peer_count() >= MIN_RELAYED_PEER_COUNT;
     is_relayed.then(|| context.directory.iter_live_successors(PeerIndex(middle)).next())?
 }

@@ -95,11 +95,13 @@ impl Server<'_> {
     }
 
     fn start_read(&mut self, read: Read, max_bytes: usize) -> ReadId {
-        self.environment.disk.storage.start_read(read, max_bytes)
+        self.environment.storage.start_read(read, max_bytes)
     }
 
     /// Passes the result of [`Self::start_read`] to the part that waits for it.
     pub fn handle_read(&mut self, id: ReadId, result: ReadResult) {
-        self.handle_call_read(id, result).and_then(|result| self.handle_restore_read(id, result));
+        self.handle_batch_read(id, result)
+            .and_then(|result| self.handle_call_read(id, result))
+            .and_then(|result| self.handle_restore_read(id, result));
     }
 }

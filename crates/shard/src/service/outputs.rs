@@ -61,7 +61,7 @@ impl Server<'_> {
     /// Like [`Self::append_lazy_entry`], but leaves the clock as it is.
     pub(super) fn append_untimed_entry(&mut self, entry: Entry) {
         let delay = MAX_LAZY_DELAY.min(Duration::from_millis(get_tick_millis(self.get_cluster_retention_millis())));
-        let storage = &mut *self.environment.disk.storage;
+        let storage = &mut *self.environment.storage;
         let index = self.log.append_entry(storage, &entry.encode(), self.context.now + delay);
         self.state.apply_entry(storage, index, entry);
         self.environment.statistics.entry_count += 1;
@@ -75,7 +75,7 @@ impl Server<'_> {
 
     /// Ensures that outputs held from now on are released only if this process is still the primary now.
     pub(super) fn append_barrier(&mut self) {
-        self.log.append_barrier(&mut *self.environment.disk.storage, self.context.now);
+        self.log.append_barrier(&mut *self.environment.storage, self.context.now);
     }
 
     /// Sends `output` once the state that it was derived from is committed.
@@ -103,6 +103,6 @@ impl Server<'_> {
         self.service.held_outputs.len() >= MAX_HELD_OUTPUT_COUNT
             || self.service.held_destination_count >= MAX_HELD_DESTINATION_COUNT
             || self.log.get_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
-            || self.environment.disk.storage.is_congested()
+            || self.environment.storage.is_congested()
     }
 }

@@ -18,18 +18,18 @@ const MIN_FOLDED_BYTES: u64 = 16 << 10;
 
 impl Server<'_> {
     pub(super) fn get_free_bytes(&self) -> u64 {
-        let space = self.environment.disk.storage.get_space();
+        let space = self.environment.storage.get_space();
         space.capacity_bytes.saturating_sub(space.used_bytes)
     }
 
     fn is_space_short(&self) -> bool {
-        let space = self.environment.disk.storage.get_space();
+        let space = self.environment.storage.get_space();
         space.used_bytes >= space.capacity_bytes / 4 * 3
     }
 
     /// Returns true only if [`Self::make_room`] would accept `send` and do nothing.
     pub(super) fn has_ample_room(&self, group: &Group, send: SendRef) -> bool {
-        let space = self.environment.disk.storage.get_space();
+        let space = self.environment.storage.get_space();
         let retained_bytes = group.get_sizes().retained_bytes + get_retained_size(send.key, send.payload);
         space.used_bytes.max(retained_bytes) < space.capacity_bytes / 2
             && group.get_settings().max_bytes.is_none_or(|max_bytes| retained_bytes <= max_bytes)

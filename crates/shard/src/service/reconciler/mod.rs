@@ -8,6 +8,7 @@ mod checks;
 mod fan_out;
 mod fetches;
 mod lag_index;
+mod reads;
 mod repairs;
 mod statuses;
 mod turn_queue;
@@ -39,6 +40,7 @@ pub(super) struct Reconciler {
     lag_index: LagIndex,
     statuses: TurnQueue<statuses::QueuedStatuses>,
     fetches: fetches::QueuedFetches,
+    reads: reads::BatchReads,
     large_group_timers: Timers<(repairs::Task, GroupName)>,
     budget: RateBudget,
     /// Set while work waits for the budget or for commits.
@@ -89,7 +91,14 @@ impl Server<'_> {
                 self.service.reconciler.resume_time = Some(now + BURST_DURATION / 4);
                 return;
             }
-            let turns = [self.serve_fetches(), self.send_statuses(), self.check_groups(), self.repair_large_group()];
+            let turns = [
+                self.start_waiting_read(),
+                self.serve_fetches(),
+                self.send_answers(),
+                self.send_statuses(),
+                self.check_groups(),
+                self.repair_large_group(),
+            ];
             if !turns.contains(&true) {
                 return;
             }

@@ -1,6 +1,7 @@
 //! Serves the members of a large group by multicast, when many of them lack the same messages.
 
 use super::fan_out::{Destinations, share_relays};
+use super::reads::Purpose;
 use super::watch::{TRANSIT_ALLOWANCE, get_report_timeout, get_size_class};
 use super::{FRAME_COST_BYTES, RECIPIENT_COST_BYTES};
 use crate::outbox::ShardOutput;
@@ -128,7 +129,6 @@ impl Server<'_> {
     }
 
     /// Has the acks of the group `name` logged without the usual delays, for a caller that waits for receipts.
-    #[allow(dead_code)]
     pub(in crate::service) fn solicit_reports(&mut self, name: &GroupName, sequence: Sequence) {
         self.service.reconciler.watches.schedule_check(name, self.context.now);
         if self.state.groups.get(name).is_some_and(|group| get_size_class(group).get_report_stride() > 1)
@@ -199,8 +199,7 @@ impl Server<'_> {
         let repair = Repair { peers: (!is_for_all).then_some(peers), through };
         // A message is retained only while somebody is owed it.
         if !self.list_repaired_members(name, &repair, (after + 1, through))?.indexes().is_empty() {
-            let batch = self.read_batch(name, (after + 1, through), MAX_REPAIR_BYTES)?;
-            self.multicast_repair(name, repair, batch);
+            self.read_batch(name, (after + 1, through), MAX_REPAIR_BYTES, Purpose::Repair(repair));
         }
         Some(())
     }
