@@ -19,10 +19,6 @@ pub(crate) struct Seeds {
 }
 
 impl Seeds {
-    pub(crate) fn has_dns_name(&self) -> bool {
-        self.names.iter().any(|name| name.parse::<SocketAddr>().is_err())
-    }
-
     /// Returns whether a seed is, or may be, on another machine. `addresses` is the result of [`Self::resolve`].
     fn has_remote_seed(&self, addresses: &[SocketAddr]) -> bool {
         let is_unresolved = addresses.is_empty() && !self.names.is_empty();
@@ -111,6 +107,25 @@ pub(crate) async fn choose_advertised_address(
     Ok(SocketAddr::new(ip, local_address.port()))
 }
 
+/// Returns the address to advertise instead of `current`, if that is no longer this machine's and another one is.
+pub(crate) async fn find_replacement_address(
+    advertise: Option<&str>,
+    seeds: &Seeds,
+    seed_addresses: &[SocketAddr],
+    current: SocketAddr,
+) -> Option<SocketAddr> {
+    let is_valid = match advertise {
+        Some(name) => resolve_name(name.trim(), seeds.local_address).await.ok()?.contains(&current),
+        None => if_addrs::get_if_addrs().ok()?.iter().any(|interface| interface.ip() == current.ip()),
+    };
+    if is_valid {
+        return None;
+    }
+    let address = choose_advertised_address(advertise, seeds, seed_addresses).await.ok()?;
+    // Without a network, the choice falls back to loopback.
+    (address != current && (current.ip().is_loopback() || !address.ip().is_loopback())).then_some(address)
+}
+
 /// Returns the non-loopback source address of the route to `remote`. Connecting a UDP socket sends nothing.
 fn find_source_ip(local_address: SocketAddr, remote: SocketAddr) -> Option<IpAddr> {
     let socket = UdpSocket::bind((local_address.ip(), 0)).ok()?;
@@ -173,6 +188,14 @@ mod tests {
         assert!(!create_seeds(&["a:1"]).has_remote_seed(&[loopback]));
         assert!(create_seeds(&["a:1"]).has_remote_seed(&[]));
         assert!(create_seeds(&[]).has_remote_seed(&[loopback, remote]));
+    }
+
+    #[tokio::test]
+    async fn advertised_address_is_replaced_only_if_its_name_resolves_to_another() {
+        let [current, stale, remote] = ["127.0.0.1:9", "127.0.0.2:9", "192.0.2.1:9"].map(|text| text.parse().unwrap());
+        for (address, expected) in [(current, None), (stale, Some(current)), (remote, None)] {
+            assert_eq!(find_replacement_address(Some("localhost:9"), &create_seeds(&[]), &[], address).await, expected);
+        }
     }
 
     #[tokio::test]

@@ -66,9 +66,11 @@ impl EventLoop<'_> {
                 self.supervisor.query_handler = Some(hooks.answer_query);
             }
             Command::CompleteQuery(token, result) => dispatcher.complete_command(now, token, result),
-            Command::SetSeeds(seeds) => {
+            Command::SetAddresses { seed_addresses, new_address } => {
                 self.is_resolving_seeds = false;
-                peer.set_seeds(seeds);
+                self.new_address =
+                    new_address.filter(|&address| address != self.supervisor.peer_options.advertised_address);
+                peer.set_seeds(seed_addresses);
             }
             Command::CreateSession(reply) => drop(reply.send(peer.create_session(now))),
             Command::Evacuate(reply) => drop(reply.send(Ok(peer.evacuate_roles(now)))),

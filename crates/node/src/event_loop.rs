@@ -4,6 +4,7 @@
 
 use crate::NodeError;
 use crate::absence::AbsenceTracker;
+use crate::address::find_replacement_address;
 use crate::commands::Callers;
 use crate::counters::Counters;
 use crate::handle::Lifecycle;
@@ -31,6 +32,8 @@ pub(crate) enum Exit {
     Fatal(FatalError),
     /// The directory has removed this process.
     Removed,
+    /// The peer has to be admitted again with another advertised address.
+    AddressChanged(std::net::SocketAddr),
     StorageFailed(String),
 }
 
@@ -40,6 +43,7 @@ pub(crate) struct EventLoop<'a> {
     pub(crate) callers: Callers,
     pub(crate) counters: Counters,
     pub(crate) is_resolving_seeds: bool,
+    pub(crate) new_address: Option<std::net::SocketAddr>,
     hint_writer: HintWriter,
     absence: AbsenceTracker,
     command_batch: Vec<Command>,
@@ -64,6 +68,7 @@ impl<'a> EventLoop<'a> {
             instance,
             callers: Callers::default(),
             is_resolving_seeds: false,
+            new_address: None,
             command_batch: Vec::new(),
             drain_deadline: None,
             ack_deadline: None,
@@ -137,6 +142,7 @@ impl<'a> EventLoop<'a> {
                     self.drain_deadline = Some(now + DRAIN_TIMEOUT);
                     self.instance.peer.begin_drain(now);
                 }
+                None if self.new_address.is_some() => return self.new_address.map(Exit::AddressChanged),
                 _ => {}
             }
         }
@@ -207,12 +213,17 @@ impl<'a> EventLoop<'a> {
             tracing::info!(is_ready, "the peer's readiness changed");
             self.supervisor.lifecycle.send_replace(if is_ready { Lifecycle::Ready } else { Lifecycle::NotReady });
         }
-        if self.instance.peer.needs_seeds() && !self.is_resolving_seeds && self.supervisor.seeds.has_dns_name() {
+        if self.instance.peer.needs_seeds() && !self.is_resolving_seeds {
             self.is_resolving_seeds = true;
             let (seeds, inbox) = (self.supervisor.seeds.clone(), self.supervisor.inbox.clone());
+            let (advertise, address) =
+                (self.supervisor.advertise.clone(), self.supervisor.peer_options.advertised_address);
             tokio::spawn(async move {
                 tokio::time::sleep(SEED_RESOLVE_INTERVAL).await;
-                inbox.push_command(Command::SetSeeds(seeds.resolve().await));
+                let seed_addresses = seeds.clone().resolve().await;
+                let new_address =
+                    find_replacement_address(advertise.as_deref(), &seeds, &seed_addresses, address).await;
+                inbox.push_command(Command::SetAddresses { seed_addresses, new_address });
             });
         }
     }

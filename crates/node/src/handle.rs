@@ -23,7 +23,7 @@ pub struct Node(Arc<SharedHandle>);
 struct SharedHandle {
     peer_id: PeerId,
     local_address: SocketAddr,
-    advertised_address: SocketAddr,
+    advertised_address: watch::Receiver<SocketAddr>,
     data_directory: PathBuf,
     secret_file: PathBuf,
     inbox: Arc<Inbox>,
@@ -72,7 +72,7 @@ impl Node {
         let handle = SharedHandle {
             peer_id: instance.peer.peer_id(),
             local_address: supervisor.socket.local_address,
-            advertised_address: supervisor.peer_options.advertised_address,
+            advertised_address: supervisor.advertised_address.subscribe(),
             data_directory: supervisor.data_directory.path.clone(),
             secret_file,
             inbox: supervisor.inbox.clone(),
@@ -101,7 +101,7 @@ impl Node {
 
     /// Returns the address at which other peers reach this one.
     pub fn advertised_address(&self) -> SocketAddr {
-        self.0.advertised_address
+        *self.0.advertised_address.borrow()
     }
 
     /// Returns the path of the data directory.

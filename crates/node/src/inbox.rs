@@ -11,6 +11,7 @@ use listcast_peer::{ClusterStatus, PeerStatus, Trace};
 use listcast_wire::Time;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Waker;
@@ -40,7 +41,7 @@ pub(crate) enum Command {
     SetHooks(ConnectionHooks),
     AddConnection(UpgradedConnection),
     CompleteQuery(u64, CommandResult),
-    SetSeeds(Vec<std::net::SocketAddr>),
+    SetAddresses { seed_addresses: Vec<SocketAddr>, new_address: Option<SocketAddr> },
     CreateSession(Reply<SessionId>),
     Evacuate(Reply<Option<listcast_peer::DrainProgress>>),
     GetStatus(Reply<PeerStatus>),
@@ -65,7 +66,7 @@ impl Command {
         match self {
             Self::Ack { .. } => MAX_QUEUED_BYTES_FOR_ACKS,
             // Each of these ends something that was within a limit when it began.
-            Self::Unsubscribe(_) | Self::CompleteQuery(..) | Self::SetSeeds(_) => usize::MAX,
+            Self::Unsubscribe(_) | Self::CompleteQuery(..) | Self::SetAddresses { .. } => usize::MAX,
             _ => MAX_QUEUED_BYTES,
         }
     }
@@ -74,7 +75,7 @@ impl Command {
         match self {
             Self::Submit(request, callback) => callback(Err(reject_request(&request, error))),
             Self::FlushAcks(_, callback) => callback(Err(error)),
-            Self::Ack { .. } | Self::Unsubscribe(_) | Self::SetSeeds(_) => {}
+            Self::Ack { .. } | Self::Unsubscribe(_) | Self::SetAddresses { .. } => {}
             Self::SetHooks(_) | Self::AddConnection(_) | Self::CompleteQuery(..) => {}
             Self::Subscribe(_, _, reply) | Self::Operate(_, reply) => drop(reply.send(Err(error))),
             Self::CreateSession(reply) => drop(reply.send(Err(error))),

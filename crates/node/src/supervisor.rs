@@ -41,6 +41,9 @@ pub(crate) struct Supervisor {
     pub(crate) query_handler: Option<QueryHandler>,
     pub(crate) has_own_thread: bool,
     pub(crate) seeds: Seeds,
+    /// The option from which the advertised address is chosen, and the handles' copy of the result.
+    pub(crate) advertise: Option<String>,
+    pub(crate) advertised_address: watch::Sender<std::net::SocketAddr>,
     pub(crate) peer_options: PeerOptions,
     /// They replace the secret in `peer_options`, which is that of the start.
     pub(crate) secrets: Secrets,
@@ -92,6 +95,8 @@ impl Supervisor {
             query_handler: None,
             has_own_thread: false,
             seeds,
+            advertise: options.advertise,
+            advertised_address: watch::Sender::new(advertised_address),
             peer_options,
             secrets,
             inbox: Arc::default(),
@@ -178,6 +183,11 @@ impl Supervisor {
                 Exit::UnsavedAcks => return Err(NodeError::UnsavedAcks),
                 _ if self.inbox.is_stop_requested() => return Ok(()),
                 Exit::Removed => tracing::warn!("the cluster has removed this process; joining again"),
+                Exit::AddressChanged(address) => {
+                    tracing::warn!(%address, "this machine's address has changed; joining again");
+                    self.peer_options.advertised_address = address;
+                    self.advertised_address.send_replace(address);
+                }
                 Exit::StorageFailed(cause) => {
                     tracing::error!(cause, "the storage failed; restarting the peer");
                     tokio::time::sleep(STORAGE_RESTART_DELAY).await;
