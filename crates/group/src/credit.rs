@@ -56,6 +56,8 @@ pub struct CreditController {
     base_latency: Duration,
     latest_latency: Duration,
     late_since: Option<Time>,
+    /// Whether one call of each sender is more than a short queue. Only then can a pause be necessary.
+    has_many_senders: bool,
     update_time: Time,
     usage_sample_time: Time,
 }
@@ -69,6 +71,7 @@ impl Default for CreditController {
             base_latency: Duration::MAX,
             latest_latency: Duration::ZERO,
             late_since: None,
+            has_many_senders: false,
             update_time: Time::default(),
             usage_sample_time: Time::default(),
         }
@@ -123,6 +126,7 @@ impl CreditController {
         if is_queue_standing && now - self.usage_sample_time >= OVERLOAD_DELAY {
             // Most senders use little of their window, so it falls to their mean use at once.
             let senders: BTreeSet<PeerIndex> = self.uncommitted.iter().map(|call| call.sender).collect();
+            self.has_many_senders = senders.len() > SHORT_QUEUE_CALL_COUNT;
             let used_bytes = CALL_OVERHEAD_BYTES * self.uncommitted.len() / senders.len();
             (self.window_bytes, self.usage_sample_time) = (self.window_bytes.min(used_bytes as f32), now);
         }
@@ -146,7 +150,7 @@ impl CreditController {
             let queueing_delay = self.latest_latency.saturating_sub(self.idle_latency);
             // The second term lets the excess of the queue drain, also if its senders have one call each.
             let pause = self.get_window_pause() + 2 * queueing_delay.saturating_sub(2 * OVERLOAD_DELAY);
-            pause.min(MAX_PAUSE).as_millis() as u16
+            if self.has_many_senders { pause.min(MAX_PAUSE).as_millis() as u16 } else { 0 }
         });
         Credit { window_bytes: self.window_bytes as u32, overload_pause_millis }
     }

@@ -154,6 +154,17 @@ fn failover_and_distance_are_not_overload() {
 }
 
 #[test]
+fn few_senders_are_not_refused_once_their_overload_has_drained() {
+    let model = Model { sender_count: 6, calls_per_second: 10, ..MODEL };
+    let results = model.run_load(|time_ms, unresolved_count| match time_ms {
+        0..4000 => usize::from(time_ms % 25 == 0),
+        _ => usize::from(unresolved_count == 0),
+    });
+    assert!(results.count_calls(0..4000, Some(Outcome::Refused)) > 0);
+    assert_eq!(results.count_calls(4000..30_000, Some(Outcome::Refused)), 0);
+}
+
+#[test]
 fn pipelines_are_not_overload() {
     let loads: [fn(u64, usize) -> usize; 3] = [
         |time_ms, _| if time_ms % 10_000 == 0 { 8000 } else { 0 },
