@@ -27,6 +27,7 @@ const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 /// If all members of a large group lack a message, they send 20,000 fetches a second until a multicast brings it.
 const SPREAD_PER_MEMBER: Duration = Duration::from_micros(50);
+const QUEUEING_PER_DOUBLING: Duration = Duration::from_millis(100);
 
 /// What a group needs from its shard.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -196,9 +197,14 @@ impl Inbox {
         }
     }
 
-    /// Returns a random delay that keeps the fetches of a large group apart.
-    fn choose_spread_delay(&mut self, key: Key) -> Duration {
-        (SPREAD_PER_MEMBER * self.table.entries[key].size_class.get_member_count()).mul_f32(self.rng.random())
+    /// Returns a random delay that keeps the fetches of a large group apart. Under overload, messages are late rather
+    /// than lost, so queueing and unanswered fetches widen it.
+    fn choose_spread_delay(&mut self, context: &Context, key: Key) -> Duration {
+        let spread = SPREAD_PER_MEMBER * self.table.entries[key].size_class.get_member_count();
+        let attempt_count = self.fetches.pending.get(&key).map_or(0, |fetch| fetch.backoff.attempt_count());
+        let doubling_count =
+            attempt_count + context.network.queueing_delay.div_duration_f32(QUEUEING_PER_DOUBLING) as u32;
+        Backoff::compute_delay(spread, 8 * spread, doubling_count).mul_f32(self.rng.random())
     }
 
     /// Waits for as long as one sender's multicast can be behind another's.
@@ -207,12 +213,12 @@ impl Inbox {
         let skew = sites.map(|site| context.network.get_round_trip(site).get_timeout()).max().unwrap_or_default();
         let membership = &self.table.entries[key];
         let (head, hop_count) = (membership.head, 1 + membership.size_class.get_member_count().ilog(16));
-        let delay = (skew + context.network.queueing_delay) * hop_count + self.choose_spread_delay(key);
+        let delay = (skew + context.network.queueing_delay) * hop_count + self.choose_spread_delay(context, key);
         self.fetches.set_phase(key, Phase::Delayed(head), Some(context.now + delay));
     }
 
     fn back_off(&mut self, context: &Context, key: Key) {
-        let (base, spread_delay) = (self.fetches.round_trip.get_timeout(), self.choose_spread_delay(key));
+        let (base, spread_delay) = (self.fetches.round_trip.get_timeout(), self.choose_spread_delay(context, key));
         let delay = self.fetches.set_phase(key, Phase::BackingOff, None).backoff.next_delay(base / 4, MAX_RETRY_DELAY);
         self.fetches.timers.set(key, context.now + delay + spread_delay);
     }
@@ -246,7 +252,10 @@ impl Inbox {
                 self.back_off(context, key);
                 continue;
             };
-            let route = (primary, self.fetches.pending[&key].request.is_some());
+            // A repetition is acknowledged, so that it finds a detour. The retransmissions of thousands of members would
+            // bring down a primary that is merely busy, so in a very large group only some are.
+            let (fetch, stride) = (&self.fetches.pending[&key], self.table.entries[key].size_class.get_report_stride());
+            let route = (primary, fetch.request.is_some() && fetch.backoff.attempt_count().is_multiple_of(stride));
             let frame = frames.entry(route).or_default();
             frame.push(self.start_fetch(context, key, need, primary));
             if frame.len() == MAX_FETCHES_PER_FRAME {

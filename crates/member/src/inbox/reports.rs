@@ -24,6 +24,8 @@ pub(super) struct ReportQueue {
     previous_deadline: Time,
     /// Random, so that the members of a large group do not report together.
     phase: u32,
+    /// When the ended memberships were last looked for.
+    review_time: Time,
 }
 
 fn get_period_micros(context: &Context) -> u64 {
@@ -32,7 +34,13 @@ fn get_period_micros(context: &Context) -> u64 {
 
 impl ReportQueue {
     pub fn new(phase: u32) -> Self {
-        Self { keys: Vec::new(), due_times: None, previous_deadline: Time::default(), phase }
+        Self {
+            keys: Vec::new(),
+            due_times: None,
+            previous_deadline: Time::default(),
+            phase,
+            review_time: Time::default(),
+        }
     }
 
     #[inline]
@@ -77,8 +85,8 @@ impl Inbox {
     pub(super) fn create_report(&self, context: &Context, key: Key) -> Report {
         let membership = &self.table.entries[key];
         // A group that waits for its turn makes progress for as long as the application does.
-        let progress_time =
-            if membership.is_awaiting_ack { Some(membership.progress_time) } else { self.activity_time };
+        let is_ignored = membership.is_awaiting_ack && membership.acknowledged.sequence < membership.delivered.sequence;
+        let progress_time = if is_ignored { Some(membership.progress_time) } else { self.activity_time };
         Report {
             group: membership.name.clone(),
             acknowledged: membership.acknowledged,
@@ -113,7 +121,20 @@ impl Inbox {
         reports
     }
 
+    /// Asks once per retention period whether the shards still have the memberships whose `Left` nobody acknowledges.
+    fn review_ended_memberships(&mut self, context: &Context) {
+        if context.now - self.reports.review_time >= context.directory.settings().retention {
+            self.reports.review_time = context.now;
+            let ended = self.table.entries.iter().filter(|(_, membership)| !membership.is_member());
+            for key in ended.map(|(key, _)| key).collect::<Vec<_>>() {
+                self.table.entries[key].expect_membership();
+                self.mark_changed(key);
+            }
+        }
+    }
+
     pub(super) fn send_reports(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.review_ended_memberships(context);
         let mut reports = self.take_due_reports(context, outbox);
         outbox.statistics.cursor_report_count += reports.len() as u64;
         reports.sort_unstable_by_key(|(route, _)| *route);

@@ -57,6 +57,19 @@ fn ended_membership_is_confirmed_and_forgotten_and_no_delayed_duplicate_revives_
 }
 
 #[test]
+fn ended_membership_that_nobody_acknowledges_is_forgotten_once_the_shard_has_dropped_it() {
+    let mut harness = Harness::new();
+    harness.set_status(0, 0, &[create_closed_interval((1, 1), (0, 2))]);
+    harness.push_statuses();
+    harness.advance_time(RETENTION * 7);
+    harness.set_status(0, 0, &[]);
+    harness.deliver_multicast(1, 1, 2, BehindMask::default());
+    harness.advance_time(SECOND);
+    assert_eq!(harness.read_events(), ["joined 1", "left 2", "1", "confirmed"]);
+    assert_eq!(harness.member.statistics().groups, 1);
+}
+
+#[test]
 fn cursor_and_ack_of_a_group_without_a_membership_are_confirmed_and_forgotten() {
     let mut harness = Harness::new();
     harness.set_status(0, 0, &[]);

@@ -91,6 +91,7 @@ impl Server<'_> {
         self.charge_budget(recipient_count * RECIPIENT_COST_BYTES);
         let is_behind = |peer, name: &_| self.state.groups.get(name).is_some_and(|group| is_peer_behind(group, peer));
         self.service.reconciler.lag_index.sweep_entries(is_behind);
+        self.service.reconciler.watches.sweep_watches(is_behind);
         true
     }
 

@@ -4,7 +4,7 @@ use listcast_group::GroupName;
 use listcast_wire::PeerId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-const MIN_SWEEP_LENGTH: usize = 4096;
+pub(super) const MIN_SWEEP_LENGTH: usize = 4096;
 
 /// Has every peer that the last check of a group found behind, and some that have caught up since.
 #[derive(Default)]

@@ -1,5 +1,6 @@
 //! The groups in which somebody may be behind, with what their members have reported.
 
+use super::lag_index::MIN_SWEEP_LENGTH;
 use super::repairs::LargeGroup;
 use super::turn_queue::Process;
 use crate::service::Server;
@@ -65,6 +66,8 @@ pub(super) struct Watches {
     pub groups: FxHashMap<GroupName, Watch>,
     /// May hold checks that were rescheduled.
     timers: TimerBatches<GroupName>,
+    /// The number of watches after the last sweep.
+    swept_count: usize,
 }
 
 pub(super) fn is_behind(recipient: &Recipient, last_sequence: Sequence) -> bool {
@@ -104,6 +107,16 @@ impl Watches {
 
     pub fn pop_due_groups(&mut self, now: Time) -> Option<Vec<GroupName>> {
         self.timers.pop_due(now)
+    }
+
+    /// Drops the watches without a check whose members are gone, if the table has doubled since the last time.
+    pub fn sweep_watches(&mut self, is_behind: impl Fn(PeerId, &GroupName) -> bool) {
+        if self.groups.len() >= MIN_SWEEP_LENGTH.max(2 * self.swept_count) {
+            self.groups.retain(|name, watch| {
+                watch.check_time.is_some() || watch.reports.keys().any(|&peer| is_behind(peer, name))
+            });
+            self.swept_count = self.groups.len();
+        }
     }
 
     /// Makes the check of `name` due no later than `time`.
