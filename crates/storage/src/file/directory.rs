@@ -1,5 +1,6 @@
 //! The engine's files in a real directory. None stays open, so their number needs no descriptors.
 
+use super::capacity::release_reserve_file;
 use super::disk::{Disk, sync_directory};
 use crate::directory::Directory;
 use std::fs::{self, File, OpenOptions};
@@ -72,7 +73,7 @@ impl Directory for FileDirectory {
         let Some(on_written) = self.on_written.clone() else { return write.execute(&path, &*disk) };
         let (sender, receiver) = channel();
         std::thread::Builder::new().name("listcast-rows".into()).spawn(move || {
-            let result = write.execute(&path, &*disk);
+            let result = write.execute(&path, &*disk).inspect_err(|error| release_reserve_file(&path, error));
             drop(sender.send((write, result)));
             on_written();
         })?;

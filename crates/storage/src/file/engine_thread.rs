@@ -1,5 +1,6 @@
 //! The thread that runs the engine: reads, checkpoints, compactions and the scrub.
 
+use super::capacity::resize_reserve_file;
 use super::directory::FileDirectory;
 use super::shared::{RETRY_INTERVAL, Shared};
 use crate::MaintenanceRequest;
@@ -156,6 +157,9 @@ impl EngineThread {
             if !MANIFEST_NAMES.iter().all(|name| names.contains(*name)) {
                 self.blocked_task.get_or_insert(Task::RewriteManifest);
             }
+        }
+        if let Err(error) = resize_reserve_file(&self.shared) {
+            tracing::debug!(%error, "cannot resize the reserve file");
         }
         let statistics = self.engine.statistics;
         if self.pass_start_time <= now {

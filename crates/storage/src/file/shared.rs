@@ -1,5 +1,6 @@
 //! The state that the caller's thread, the log thread and the engine thread share.
 
+use super::capacity::release_reserve_file;
 use super::disk::Disk;
 use super::log_writer::FileIdentity;
 use crate::EngineStatistics;
@@ -157,6 +158,7 @@ impl Shared {
     /// The storage is full from a thread's first error until it calls [`Shared::report_write_recovery`].
     pub(super) fn report_write_error(&self, error: &io::Error, is_first: bool) {
         self.observed.write_error_count.fetch_add(1, Ordering::Relaxed);
+        release_reserve_file(&self.directory, error);
         if error.kind() == io::ErrorKind::NotFound {
             self.report_failure("a file that is being written has been deleted".into());
         }

@@ -59,7 +59,13 @@ impl Disk for FaultyDisk {
     }
 
     fn get_space(&self, _: &Path) -> io::Result<DiskSpace> {
-        Ok(DiskSpace { total_bytes: 1 << 40, available_bytes: if self.0.lock().is_full { 0 } else { 1 << 39 } })
+        let faults = self.0.lock();
+        let is_full = faults.is_full
+            || faults
+                .size_limit
+                .as_ref()
+                .is_some_and(|(max_bytes, directory)| get_directory_bytes(directory) > max_bytes / 4 * 3);
+        Ok(DiskSpace { total_bytes: 1 << 40, available_bytes: if is_full { 0 } else { 1 << 39 } })
     }
 }
 
@@ -207,6 +213,17 @@ fn dead_segments_are_freed_on_a_disk_without_a_free_byte() {
     assert!(!storage.is_checkpoint_running());
     drop(storage);
     assert_eq!(read_contents(&mut fixture.open_storage()).rows.len(), 100);
+}
+
+#[test]
+fn reserve_file_lets_the_log_grow_on_a_disk_that_another_program_has_filled() {
+    let fixture = Fixture::create();
+    let (mut storage, directory) = (fixture.open_storage(), fixture.parent.path().join("storage"));
+    (0..17).for_each(|index| storage.put_row(&[index], 1, &vec![index; 1 << 20]));
+    run_checkpoint(&mut storage);
+    wait_until(|| directory.join("reserve").metadata().is_ok_and(|metadata| metadata.len() == 1 << 20));
+    fixture.set_faults(Faults { size_limit: Some((get_directory_bytes(&directory), directory)), ..Faults::default() });
+    append_durably(&mut storage, &vec![1; 512 << 10]);
 }
 
 #[test]
