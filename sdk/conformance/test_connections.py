@@ -109,7 +109,8 @@ def test_cursors_and_acks_do_not_reach_another_cluster(environment):
         assert get_error(client.start_call("receive", count=1)) == ("refused", "invalid_request")
         new_client = environment.connect_client()
         new_client.call("subscribe")
-        assert receive_sequences(new_client, 3) == [1, 2, 3]
+        # With only its identity, the node cannot tell how long it was away.
+        assert receive_sequences(new_client, 4) == [{"type": "long_absence"}, 1, 2, 3]
 
 
 def test_silently_dropped_connection_is_replaced_and_an_idle_one_is_kept(environments):
