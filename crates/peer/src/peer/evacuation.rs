@@ -48,7 +48,7 @@ impl Peer {
                  are {available_host_count}: add a host, or decommission the peers that are gone for good"
             )
         } else if remaining_shard_count > 0 {
-            format!("{remaining_shard_count} shards have fewer than {required_copy_count} complete copies elsewhere")
+            format!("shards with fewer than {required_copy_count} complete copies elsewhere: {remaining_shard_count}")
         } else if context.directory.controllers().contains(&context.local.index) && can_gain_majority(context.directory)
         {
             "most controllers are draining or down, and have yet to be replaced".into()

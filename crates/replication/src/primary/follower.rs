@@ -60,6 +60,7 @@ pub(super) struct Follower {
     timed_append: Option<(u64, Time)>,
     /// The time from an append to its durable ack.
     pub latency: RoundTripEstimator,
+    pub last_latency: Duration,
     pub is_stalled: bool,
 }
 
@@ -101,6 +102,7 @@ impl Follower {
             backoff: Backoff::default(),
             timed_append: None,
             latency: RoundTripEstimator::new(context.get_round_trip(endpoint).smoothed_time()),
+            last_latency: Duration::ZERO,
             is_stalled: false,
         }
     }
@@ -180,7 +182,8 @@ impl Follower {
         if let Some((_, sent_time)) = self.timed_append.take_if(|(index, _)| *index <= durable_index)
             && self.durable_index > 0
         {
-            self.latency.add_sample(now - sent_time);
+            self.last_latency = now - sent_time;
+            self.latency.add_sample(self.last_latency);
         }
         // A replica whose disk hangs still receives, so receiving is no progress.
         if durable_index > self.durable_index {

@@ -13,14 +13,15 @@ use std::time::Duration;
 
 /// A peer is slow if it takes twice as long as the others, and this much more.
 const SLOW_MARGIN: Duration = Duration::from_millis(100);
-const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
-/// The consecutive measurements that a report needs.
-const SLOW_MEASUREMENT_COUNT: u32 = 3;
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// A report needs back-to-back measurements that are all slow for this long.
+const SLOW_DURATION: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct LatencyCheck {
-    next_measurement_time: Time,
-    slow_count: u32,
+    /// The start of the newest measurement, which is its token.
+    start_time: Time,
+    slow_since: Option<Time>,
 }
 
 fn is_much_slower(latency: Duration, other_latency: Duration) -> bool {
@@ -30,27 +31,38 @@ fn is_much_slower(latency: Duration, other_latency: Duration) -> bool {
 impl Primary {
     /// Starts a measurement if one is due. It sets no timer, so an idle shard measures nothing.
     pub(super) fn check_latency(&mut self, environment: &mut Environment) {
-        let (now, check) = (environment.context.now, &mut self.latency_check);
-        let [fastest, others @ ..] = &self.followers[..] else { return };
-        if fastest.latency.smoothed_time() <= SLOW_MARGIN {
-            check.slow_count = 0;
-        } else if self.is_settled && self.batcher.release_time >= check.next_measurement_time && !others.is_empty() {
-            check.next_measurement_time = now + MEASUREMENT_INTERVAL;
-            let members = others.iter().map(|follower| follower.endpoint).collect();
-            fastest.send_message(environment, Lane::Data, ToBackup::MeasureRoundTrip { token: now.0, members });
+        let Some(latency) = self.followers.iter().map(|follower| follower.last_latency).min() else { return };
+        if latency > SLOW_MARGIN
+            && self.batcher.release_time >= self.latency_check.start_time + MEASUREMENT_INTERVAL + latency
+        {
+            self.latency_check.slow_since = None;
+            self.start_measurement(environment);
+        }
+    }
+
+    fn start_measurement(&mut self, environment: &mut Environment) {
+        let mut followers = self.followers.iter().filter(|follower| !follower.is_stalled);
+        let (fastest, members) = (followers.next(), Vec::from_iter(followers.map(|follower| follower.endpoint)));
+        self.latency_check.start_time = environment.context.now;
+        if let Some(fastest) = fastest.filter(|_| !members.is_empty()) {
+            let message = ToBackup::MeasureRoundTrip { token: environment.context.now.0, members };
+            fastest.send_message(environment, Lane::Data, message);
         }
     }
 
     pub(super) fn handle_round_trip(&mut self, environment: &mut Environment, token: u64, microseconds: u32) {
+        let (now, check) = (environment.context.now, &mut self.latency_check);
         let backup_time = Duration::from_micros(microseconds.into());
-        let own_time = (environment.context.now - Time(token)).saturating_sub(backup_time);
-        let check = &mut self.latency_check;
-        check.slow_count = if is_much_slower(own_time, backup_time) { check.slow_count + 1 } else { 0 };
-        if check.slow_count >= SLOW_MEASUREMENT_COUNT {
-            check.slow_count = 0;
-            let (shard, epoch) = (self.assignment.shard, self.assignment.epoch);
-            environment.send_report(ShardReport::Slow { shard, epoch, replica: environment.context.local });
+        if Time(token) != check.start_time
+            || !is_much_slower((now - check.start_time).saturating_sub(backup_time), backup_time)
+        {
+            return;
+        } else if now - *check.slow_since.get_or_insert(check.start_time) < SLOW_DURATION {
+            return self.start_measurement(environment);
         }
+        let (shard, epoch) = (self.assignment.shard, self.assignment.epoch);
+        tracing::warn!(%shard, ?backup_time, "this primary answers much later than its backups, and asks to be replaced");
+        environment.send_report(ShardReport::Slow { shard, epoch, replica: environment.context.local });
     }
 
     /// Returns whether `follower` is much slower than all other followers, and so should not become the primary.

@@ -198,3 +198,25 @@ fn copy_delays_no_send_of_a_shard_with_spare_capacity() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn backlog_is_copied_only_to_where_it_fits_and_then_stays() -> TestResult {
+    for (spare_quota_bytes, expected_copy_count) in [(8 << 20, 0), (64 << 20, 3)] {
+        let mut simulation = start_with_backlog(2200, |_| {})?;
+        let (holders, others) = add_storage_peers(&mut simulation, 3)?;
+        apply_faults(&mut simulation, others.iter().map(|peer| Fault::SetQuota(*peer, spare_quota_bytes)))?;
+        apply_faults(&mut simulation, holders.iter().map(|peer| Fault::SetQuota(*peer, 8 << 20)))?;
+        let count_copies = |simulation: &Simulation| -> u64 {
+            holders.iter().chain(&others).map(|peer| simulation.get_counter(*peer, "shard_installed_copy_count")).sum()
+        };
+        let initial_count = count_copies(&simulation);
+        simulation.advance_time(SECOND * 200)?;
+        assert_eq!(count_copies(&simulation) - initial_count, expected_copy_count);
+        let status = simulation.query_cluster_status(SENDER)?.unwrap();
+        assert_eq!((status.unavailable_shard_count, status.under_replicated_shard_count), (0, 0));
+        simulation.apply_fault(Fault::Start(RECEIVER))?;
+        simulation.advance_time(SECOND * 20)?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}

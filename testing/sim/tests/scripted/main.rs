@@ -2,6 +2,7 @@
 
 mod backlog_copies;
 mod extra_replica;
+mod failover;
 mod membership_events;
 mod network;
 mod protocol_hazards;
