@@ -27,9 +27,19 @@ def test_group_operations_return_their_results(environment):
 
     summary = client.call("show", group=group)
     assert sorted(summary.pop("admins")) == sorted([peer_id, other_peer_id])
-    assert (
-        summary.items() >= {"member_count": 2, "last_sequence": 2, "retained_message_count": 2, "open": False}.items()
-    )
+    assert summary == {
+        "member_count": 2,
+        "last_sequence": 2,
+        "retained_message_count": 2,
+        "open": False,
+        "compact": False,
+        "retained_bytes": 66,
+        "retention_ms": 86_400_000,
+        "max_bytes": None,
+        "history_ms": 0,
+        "absent_member_count": 0,
+        "backlog_holders": [{"peer_id": peer_id, "owed_message_count": 2, "is_member": True, "is_live": True}],
+    }
     first_page = client.call("members", group=group, limit=1)
     last_page = client.call("members", group=group, limit=2, after=first_page["next_after"])
     members = [(member["peer_id"], member["first_sequence"]) for member in first_page["members"] + last_page["members"]]

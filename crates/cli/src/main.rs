@@ -17,10 +17,10 @@ mod signal;
 mod unread_output;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, builder::FalseyValueParser};
-use commands::{cluster, dashboard, demo, group, init, listen, node, peer, secret, send, shard, status, trace};
+use commands::{cluster, dashboard, demo, group, init, listen, node, peer, secret, send, shard, status, tail, trace};
 use listcast_local_cluster::duration;
 use log_queue::LogQueue;
-use output::Output;
+use output::{Output, ignore_broken_pipe};
 use std::{io, path::PathBuf, process::ExitCode};
 use tokio::runtime::Builder;
 use tracing_subscriber::{
@@ -68,6 +68,8 @@ enum Command {
     Send(send::SendArguments),
     /// Print and acknowledge the messages of this peer's groups
     Listen(listen::ListenArguments),
+    /// Follow a group's messages; it takes no subscription and acknowledges nothing
+    Tail(tail::TailArguments),
     /// Show the state of a node and of its cluster
     Status(status::StatusArguments),
     /// Print the tree that a send to a group takes from this node
@@ -164,9 +166,10 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Node(arguments) => run_on_current_thread(node::run_node(arguments)),
         Command::Cluster(command) => run_on_current_thread(cluster::run_cluster(command, output)),
         Command::Demo(arguments) => run_on_current_thread(demo::run_demo(arguments, output)),
-        Command::Group(command) => run_on_current_thread(group::run_group(command, output)),
+        Command::Group(command) => ignore_broken_pipe(run_on_current_thread(group::run_group(command, output))),
         Command::Send(arguments) => run_on_current_thread(send::run_send(arguments, output)),
         Command::Listen(arguments) => run_on_current_thread(listen::run_listen(arguments, output)),
+        Command::Tail(arguments) => ignore_broken_pipe(run_on_current_thread(tail::run_tail(arguments, output))),
         Command::Status(arguments) => run_on_current_thread(status::run_status(arguments, output)),
         Command::Trace(arguments) => run_on_current_thread(trace::run_trace(arguments, output)),
         Command::Dashboard(arguments) => run_on_current_thread(dashboard::run_dashboard(arguments, output)),

@@ -1,5 +1,6 @@
 //! Results and errors as text or JSON, and exit codes.
 
+use listcast_frames::json::ErrorBody;
 use listcast_group::{OperationError, Outcome};
 use listcast_node::NodeError;
 use serde::Serialize;
@@ -45,8 +46,8 @@ impl Output {
     pub fn report_error(self, error: &anyhow::Error) -> ExitCode {
         let message = format!("{error:#}");
         let (body, label, exit_code) = match error.downcast_ref::<OperationError>() {
-            Some(OperationError { code, outcome, .. }) => {
-                let body = json!({ "code": code, "outcome": outcome, "message": message });
+            Some(error @ OperationError { outcome, .. }) => {
+                let body = json!(ErrorBody { message: message.clone(), ..error.clone().into() });
                 let code = body["code"].as_str().unwrap_or_default();
                 let (label, exit_code) = match outcome {
                     Outcome::Refused => (format!("refused ({code})"), EXIT_REFUSED),
@@ -69,6 +70,12 @@ impl Output {
         let _ = writeln!(io::stderr(), "{text}");
         exit_code
     }
+}
+
+/// A reader such as `head` has seen enough.
+pub fn ignore_broken_pipe(result: anyhow::Result<()>) -> anyhow::Result<()> {
+    let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    result.or_else(|error| if error.downcast_ref().is_some_and(is_broken_pipe) { Ok(()) } else { Err(error) })
 }
 
 /// Escapes the characters that a terminal would interpret or hide.

@@ -1,7 +1,7 @@
 //! The unresolved calls of a client: their order, retries, deadlines and outcomes.
 
-use listcast_frames::{Command, MAX_FRAME_BYTES, Reply, binary};
-use listcast_group::{ErrorCode, Operation, OperationError, Outcome, SessionId, SessionTag};
+use listcast_frames::{Command, MAX_FRAME_BYTES, MAX_TIMEOUT, Reply, binary};
+use listcast_group::{ErrorCode, Operation, OperationError, Outcome, Request, SessionId, SessionTag};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -114,10 +114,15 @@ impl CallTable {
                 continue;
             }
             if let (Command::Request(request), Some(session)) = (&mut call.command, session) {
-                let remaining = call.deadline - now;
+                let mut remaining = call.deadline - now;
+                if let Operation::GetReceipts { wait, .. } = &mut request.operation {
+                    // The time of earlier attempts counts against the wait first.
+                    *wait = remaining.saturating_sub(request.timeout).min(*wait);
+                    remaining -= *wait;
+                }
                 request.timeout = remaining - MAX_TIMEOUT_MARGIN.min(remaining / 10);
                 let tag = SessionTag { id: session, counter: id, floor, is_retry: call.attempt_count > 0 };
-                request.session = needs_session(&request.operation).then_some(tag);
+                request.session = (!request.operation.is_repeatable()).then_some(tag);
             }
             call.attempt_count = call.attempt_count.saturating_add(1);
             binary::encode_command(id, &call.command, frame);
@@ -162,21 +167,18 @@ impl CallTable {
     }
 }
 
-/// Returns whether repeating `operation` could change its effect or its result.
-fn needs_session(operation: &Operation) -> bool {
-    !matches!(operation, Operation::Ack { .. } | Operation::Describe | Operation::ListMembers { .. })
-}
-
 fn has_effect(command: &Command) -> bool {
-    let Command::Request(request) = command else { return false };
-    !matches!(request.operation, Operation::Describe | Operation::ListMembers { .. })
+    matches!(command, Command::Request(request) if !request.operation.is_read())
 }
 
 fn estimate_size(command: &Command) -> usize {
-    let Command::Request(request) = command else { return 0 };
-    match &request.operation {
-        Operation::Send { payload, idempotency_key } => payload.len() + idempotency_key.as_ref().map_or(0, String::len),
-        Operation::Create { members, .. } => size_of_val(members.as_slice()),
-        _ => 0,
+    if let Command::Request(request) = command { request.operation.get_heap_bytes() } else { 0 }
+}
+
+/// Returns the time for which `command` may wait in addition to its timeout.
+pub(crate) fn get_wait(command: &Command) -> Duration {
+    match command {
+        Command::Request(Request { operation: Operation::GetReceipts { wait, .. }, .. }) => MAX_TIMEOUT.min(*wait),
+        _ => Duration::ZERO,
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     ClientOptions, ConnectError, ConnectionState, Subscription,
-    calls::CallResult,
+    calls::{CallResult, get_wait},
     connect::open_first_socket,
     driver::{Driver, Shared},
 };
@@ -76,9 +76,11 @@ impl Client {
         operation: Operation,
         timeout: Duration,
     ) -> impl Future<Output = Result<Response, OperationError>> + use<> {
-        self.call(Command::Request(Request::new(group, operation)), timeout).map(|result| match result? {
-            Reply::Response(response) => Ok(response),
-            other => Err(create_mismatch_error(other)),
+        self.call(Command::Request(Request { timeout, ..Request::new(group, operation) }), timeout).map(|result| {
+            match result? {
+                Reply::Response(response) => Ok(response),
+                other => Err(create_mismatch_error(other)),
+            }
         })
     }
 
@@ -157,7 +159,8 @@ impl Client {
     }
 
     fn start_call(&self, command: Command, timeout: Duration) -> Result<oneshot::Receiver<CallResult>, OperationError> {
-        self.shared().lock_state().start_call(command, Instant::now() + validate_timeout(timeout)?)
+        let deadline = Instant::now() + validate_timeout(timeout)? + get_wait(&command);
+        self.shared().lock_state().start_call(command, deadline)
     }
 }
 

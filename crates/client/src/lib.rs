@@ -44,8 +44,9 @@ pub use connect::ConnectError;
 pub use listcast_auth::Role;
 pub use listcast_frames::json::{TraceBody, TraceHopBody};
 pub use listcast_group::{
-    ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError, Outcome,
-    Response, Sequence, SubscribeOptions,
+    BacklogHolder, CreateOptions, ErrorCode, Event, GapReason, GroupInfo, GroupName, GroupOrder, GroupPage, GroupQuery,
+    GroupSettings, GroupSummary, GroupUpdate, MemberInfo, MemberPage, MessageInfo, MessagePage, Operation,
+    OperationError, Outcome, Receipts, Response, SendOptions, Sequence, StatePage, SubscribeOptions,
 };
 pub use listcast_wire::PeerId;
 pub use options::{ClientOptions, Credentials};

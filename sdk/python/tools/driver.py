@@ -23,8 +23,31 @@ class Operations:
         self.events = []
         return self.client.peer_id
 
-    def create(self, group, members, open):
-        return self.client.create_group(group, members=members, is_open=open)
+    def create(self, group, members, open, compact=False, **options):
+        return self.client.create_group(group, members=members, is_open=open, is_compact=compact, **options)
+
+    def update(self, group, **settings):
+        return self.client.update_group(
+            group, **{name: "default" if value is None else value for name, value in settings.items()}
+        )
+
+    def purge(self, group):
+        return self.client.purge_group(group)
+
+    def replace_admins(self, **fields):
+        return self.client.replace_admins(**fields)
+
+    def messages(self, **fields):
+        return self.client.read_messages(**fields)
+
+    def state(self, **fields):
+        return self.client.read_state(**fields)
+
+    def receipts(self, wait_ms=0, **fields):
+        return self.client.get_receipts(wait=wait_ms / 1000, **fields)
+
+    def groups(self, **fields):
+        return self.client.list_groups(**fields)
 
     def delete(self, group):
         return self.client.delete_group(group)
@@ -44,9 +67,9 @@ class Operations:
     def members(self, group, limit, after=None):
         return self.client.list_members(group, after=after, limit=limit)
 
-    def send(self, group, payload, idempotency_key=None, timeout_ms=None):
+    def send(self, group, payload, timeout_ms=None, **options):
         timeout = None if timeout_ms is None else timeout_ms / 1000
-        return self.client.send(group, base64.b64decode(payload), idempotency_key=idempotency_key, timeout=timeout)
+        return self.client.send(group, base64.b64decode(payload), timeout=timeout, **options)
 
     def ack(self, group, sequence):
         self.client.ack(group, sequence)
@@ -94,6 +117,7 @@ async def run_command(operations, command):
         answer["result"] = await result if inspect.isawaitable(result) else result
     except listcast.OperationError as error:
         answer["error"] = {"code": error.code, "outcome": error.outcome, "message": error.message}
+        answer["error"]["last_sequence"] = error.last_sequence
     sys.stdout.buffer.write(json.encode(answer) + b"\n")
     sys.stdout.buffer.flush()
 

@@ -9,6 +9,7 @@ const TYPE_CHECKS = {
   "a boolean": (value: unknown) => typeof value === "boolean",
   "a number": (value: unknown) => typeof value === "number",
   "an integer": Number.isSafeInteger,
+  "an integer or null": (value: unknown) => value === null || Number.isSafeInteger(value),
   "an array of strings": (value: unknown) => Array.isArray(value) && value.every((item) => typeof item === "string"),
   "an object": (value: unknown) => typeof value === "object" && value !== null && !Array.isArray(value),
 };
@@ -32,7 +33,7 @@ export function convertOptions<Options extends object>(options: Options, types: 
     if (typeof typeName !== "string") {
       throw new TypeError(`unknown option ${name}; expected one of ${Object.keys(allTypes).join(", ")}`);
     }
-    if (value === undefined || value === null) continue;
+    if (value === undefined || (value === null && typeName !== "an integer or null")) continue;
     checkType(name, value, typeName);
     if (name !== "timeoutMs") fields[name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`)] = value;
   }

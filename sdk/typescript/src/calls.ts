@@ -117,7 +117,7 @@ export class CallTable {
     } else {
       const hasEarlierEffect = call.attemptCount > 1 && hasEffect(call) && ATTEMPT_ERROR_CODES.has(frame.code);
       const isRefused = frame.outcome === "refused" && !hasEarlierEffect;
-      call.reject(new (isRefused ? RefusedError : UnknownOutcomeError)(frame.code, frame.message));
+      call.reject(new (isRefused ? RefusedError : UnknownOutcomeError)(frame.code, frame.message, frame.last_sequence));
     }
     this.#removeCall(call);
   }

@@ -6,20 +6,41 @@ import { openFirstConnection } from "./handshake.js";
 import { type ClientOptions, resolveLimits } from "./options.js";
 import { Subscription } from "./subscription.js";
 import type {
+  AdminOptions,
   CallOptions,
   ConnectionState,
   CreateOptions,
   GroupEvent,
   GroupInfo,
+  GroupPage,
+  HistoryOptions,
+  ListOptions,
   MemberPage,
   MembershipOptions,
+  MessagePage,
   PageOptions,
+  ReceiptOptions,
+  Receipts,
   SendOptions,
+  StatePage,
   SubscribeOptions,
+  UpdateOptions,
 } from "./types.js";
 
-const SEND_TYPES: OptionTypes<SendOptions> = { idempotencyKey: "a string" };
-const CREATE_TYPES: OptionTypes<CreateOptions> = { members: "an array of strings", open: "a boolean" };
+const SEND_TYPES = { idempotencyKey: "a string", key: "a string", expectedSequence: "an integer" } as const;
+const UPDATE_TYPES = {
+  retentionMs: "an integer or null",
+  maxBytes: "an integer or null",
+  historyMs: "an integer",
+} as const;
+const CREATE_TYPES = {
+  ...UPDATE_TYPES,
+  members: "an array of strings",
+  admins: "an array of strings",
+  open: "a boolean",
+  compact: "a boolean",
+} as const;
+const PAGE_TYPES = { after: "a string", limit: "an integer" } as const;
 
 /**
  * A connection to one node. An operation is queued when its method is called, so call order is effect order. Its promise
@@ -70,6 +91,16 @@ export class Client {
     return this.#startCall("write", { op: "create", group }, options, CREATE_TYPES, frames.decodeFirstSequence);
   }
 
+  /** Changes the settings that `options` has. */
+  updateGroup(group: string, options: UpdateOptions): Promise<void> {
+    return this.#startCall("write", { op: "update", group }, options, UPDATE_TYPES, frames.decodeNothing);
+  }
+
+  /** Drops the backlog and returns the last sequence. Each member that was owed some of it gets a gap. */
+  purgeGroup(group: string, options: CallOptions = {}): Promise<number> {
+    return this.#startCall("write", { op: "purge", group }, options, {}, frames.decodeLastSequence);
+  }
+
   /** Deletes a group and returns the sequence of its last message. */
   deleteGroup(group: string, options: CallOptions = {}): Promise<number> {
     return this.#startCall("write", { op: "delete", group }, options, {}, frames.decodeLastSequence);
@@ -92,15 +123,45 @@ export class Client {
     return this.#startCall("write", { op: "set_admin", group, peer, admin }, options, {}, frames.decodeNothing);
   }
 
+  /** Replaces all admins in one step. */
+  replaceAdmins(group: string, admins: readonly string[], options: AdminOptions = {}): Promise<void> {
+    const command = { op: "replace_admins", group, admins: checkType("admins", admins, "an array of strings") };
+    return this.#startCall("write", command, options, { expectedAdmins: "an array of strings" }, frames.decodeNothing);
+  }
+
   /** Reads a group's summary. */
   describeGroup(group: string, options: CallOptions = {}): Promise<GroupInfo> {
-    return this.#startCall("read", { op: "show", group }, options, {}, frames.decodeGroupInfo);
+    return this.#startCall("read", { op: "show", group }, options, {}, frames.decodeObject<GroupInfo>);
   }
 
   /** Reads one page of a group's members. */
   listMembers(group: string, options: PageOptions = {}): Promise<MemberPage> {
-    const types = { after: "a string", limit: "an integer" } as const;
-    return this.#startCall("read", { op: "members", group }, options, types, frames.decodeMemberPage);
+    return this.#startCall("read", { op: "members", group }, options, PAGE_TYPES, frames.decodeObject<MemberPage>);
+  }
+
+  /** Reads one page of a group's retained messages. It moves no cursor. */
+  readMessages(group: string, options: HistoryOptions = {}): Promise<MessagePage> {
+    const types = { ...PAGE_TYPES, after: "an integer" } as const;
+    return this.#startCall("read", { op: "messages", group }, options, types, frames.decodeObject<MessagePage>);
+  }
+
+  /** Reads one page of a compact group's latest values. */
+  readState(group: string, options: PageOptions = {}): Promise<StatePage> {
+    return this.#startCall("read", { op: "state", group }, options, PAGE_TYPES, frames.decodeObject<StatePage>);
+  }
+
+  /** Reads who has yet to acknowledge a message. */
+  getReceipts(group: string, sequence: number, options: ReceiptOptions = {}): Promise<Receipts> {
+    const command = { op: "receipts", group, sequence: checkType("sequence", sequence, "an integer") };
+    const timeoutMs = (options.waitMs ?? 0) + (options.timeoutMs ?? this.#driver.limits.timeoutMs);
+    const types = { ...PAGE_TYPES, waitMs: "an integer" } as const;
+    return this.#startCall("read", command, { ...options, timeoutMs }, types, frames.decodeObject<Receipts>);
+  }
+
+  /** Reads one page of the cluster's groups. */
+  listGroups(options: ListOptions = {}): Promise<GroupPage> {
+    const types = { ...PAGE_TYPES, prefix: "a string", member: "a string", sort: "a string" } as const;
+    return this.#startCall("read", { op: "groups" }, options, types, frames.decodeObject<GroupPage>);
   }
 
   /** Starts the peer's subscription. */

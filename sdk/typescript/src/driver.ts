@@ -23,7 +23,7 @@ export class Driver {
   clusterId: string | undefined;
   state: ConnectionState = "connecting";
   readonly #options: ClientOptions;
-  readonly #limits: Limits;
+  readonly limits: Limits;
   readonly #calls: CallTable;
   readonly #acks = new AckTable(() => ++this.#lastId);
   /** Aborts once the client is closed or has failed permanently. */
@@ -47,7 +47,7 @@ export class Driver {
   constructor(options: ClientOptions, limits: Limits, connection: Connection) {
     this.peerId = connection.peerId;
     this.#options = options;
-    this.#limits = limits;
+    this.limits = limits;
     this.#calls = new CallTable(limits, () => this.scheduleFlush());
     this.#stopped = this.#runConnections(connection).catch((error) => {
       this.#failPermanently(
@@ -64,7 +64,7 @@ export class Driver {
   ): Promise<T> {
     if (this.#refusal) return Promise.reject(this.#refusal);
     this.scheduleFlush();
-    return this.#calls.insertCall(++this.#lastId, kind, fields, timeoutMs ?? this.#limits.timeoutMs, decodeResult);
+    return this.#calls.insertCall(++this.#lastId, kind, fields, timeoutMs ?? this.limits.timeoutMs, decodeResult);
   }
 
   /** Marks a range of sequences as processed. A cumulative ack has `firstSequence` 0. */
@@ -84,7 +84,7 @@ export class Driver {
     this.#ackTimer ??= setTimeout(() => {
       this.#ackTimer = undefined;
       this.scheduleFlush();
-    }, this.#limits.ackDelayMs).unref();
+    }, this.limits.ackDelayMs).unref();
   }
 
   async startSubscription(cursors: Iterable<[string, number]>, fields: { takeover?: boolean }): Promise<Inbox> {
@@ -93,10 +93,10 @@ export class Driver {
       if (!fields.takeover) throw new RefusedError("subscriber_exists", "this client has a subscription");
       this.#inbox.handleError(new RefusedError("taken_over", "another subscription of this client took over"));
     }
-    const inbox = new Inbox(++this.#lastId, cursors, fields, this.#limits.subscriptionWindowBytes, this.#acks);
+    const inbox = new Inbox(++this.#lastId, cursors, fields, this.limits.subscriptionWindowBytes, this.#acks);
     this.#inbox = inbox;
     this.scheduleFlush();
-    await inbox.waitForChange(AbortSignal.timeout(Math.ceil(this.#limits.timeoutMs)));
+    await inbox.waitForChange(AbortSignal.timeout(Math.ceil(this.limits.timeoutMs)));
     if (inbox.hasStarted) return inbox;
     const error = inbox.error;
     this.endSubscription(inbox);
@@ -140,7 +140,7 @@ export class Driver {
     const awaitsOnlyAcks = this.#refusal !== undefined && this.#calls.isEmpty;
     if (awaitsOnlyAcks) {
       this.#acks.isFlushDue = true;
-      this.#closeTimer ??= setTimeout(() => this.#finishClose(), this.#limits.timeoutMs);
+      this.#closeTimer ??= setTimeout(() => this.#finishClose(), this.limits.timeoutMs);
     }
     const connection = this.#connection;
     if (connection?.isWritable) connection.writeBatch(() => this.#writeCommands(connection));
@@ -210,7 +210,7 @@ export class Driver {
       if (signal.aborted) return;
       this.#handleDisconnect(cause);
       const reportFailure = (cause: string) => this.#setState("connecting", cause);
-      connection = await openNextConnection(this.#options, this.#limits, signal, reportFailure);
+      connection = await openNextConnection(this.#options, this.limits, signal, reportFailure);
     }
     connection.close();
   }

@@ -14,6 +14,9 @@ export type ErrorCode =
   | "subscriber_exists"
   | "taken_over"
   | "session_expired"
+  | "idempotency_conflict"
+  | "sequence_conflict"
+  | "admins_conflict"
   | (string & {});
 
 /** What a failed operation did. */
@@ -26,6 +29,8 @@ export abstract class OperationError extends Error {
   constructor(
     readonly code: ErrorCode,
     message: string,
+    /** The group's newest message, with the code `sequence_conflict`. */
+    readonly lastSequence?: number,
   ) {
     super(message);
   }

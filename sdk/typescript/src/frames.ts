@@ -1,6 +1,6 @@
 /** The JSON frames that a node sends, and their conversion to the public types. */
 
-import type { GroupEvent, GroupInfo, MemberPage } from "./types.js";
+import type { GroupEvent } from "./types.js";
 
 /** The credit that an event consumes in addition to its payload and group name. */
 const EVENT_OVERHEAD_BYTES = 64;
@@ -16,8 +16,8 @@ export type EventFrame =
 /** No event of `group` up to `event_id` will be repeated. */
 export type LeftConfirmed = { type: "left_confirmed"; group: string; event_id: number };
 export type ResultFrame = { type: "result"; id: number } & Record<string, unknown>;
-export type ErrorFrame = { type: "error"; id: number; code: string; outcome: string; message: string } & RefusedAck;
-type RefusedAck = { op?: string; group?: string; sequence?: number };
+export type ErrorFrame = { type: "error"; id: number; code: string; outcome: string; message: string } & ErrorDetails;
+type ErrorDetails = { last_sequence?: number; op?: string; group?: string; sequence?: number };
 export type AnswerFrame = ResultFrame | ErrorFrame;
 
 /** Returns undefined for a frame type of a newer node. */
@@ -63,24 +63,22 @@ export const decodeFirstSequence = (frame: ResultFrame) => frame.first_sequence 
 export const decodeLastSequence = (frame: ResultFrame) => frame.last_sequence as number;
 export const decodeDocument = ({ type: _type, id: _id, ...fields }: ResultFrame): Record<string, unknown> => fields;
 
-export function decodeGroupInfo(frame: ResultFrame): GroupInfo {
-  return {
-    memberCount: frame.member_count as number,
-    lastSequence: frame.last_sequence as number,
-    retainedMessageCount: frame.retained_message_count as number,
-    open: frame.open as boolean,
-    admins: frame.admins as string[],
-  };
-}
+/** Decodes a result whose public type has the same fields in camel case, with payloads as bytes. */
+export const decodeObject = <T>(frame: ResultFrame) => convertValue(decodeDocument(frame)) as T;
 
-export function decodeMemberPage(frame: ResultFrame): MemberPage {
-  const members = frame.members as { peer_id: string; first_sequence: number; cursor: number }[];
-  return {
-    members: members.map((member) => ({
-      peerId: member.peer_id,
-      firstSequence: member.first_sequence,
-      cursor: member.cursor,
-    })),
-    nextAfter: frame.next_after as string | null,
-  };
+const camelCaseNames = new Map<string, string>();
+
+function convertValue(value: unknown): unknown {
+  if (typeof value !== "object" || value === null) return value;
+  if (Array.isArray(value)) return value.map(convertValue);
+  const fields: Record<string, unknown> = {};
+  for (const [name, field] of Object.entries(value)) {
+    if (!camelCaseNames.has(name))
+      camelCaseNames.set(
+        name,
+        name.replace(/_(.)/g, (_, letter) => letter.toUpperCase()),
+      );
+    fields[camelCaseNames.get(name) as string] = name === "payload" ? decodePayload(field) : convertValue(field);
+  }
+  return fields;
 }

@@ -52,10 +52,71 @@ export type GroupEvent = Message | Gap | Joined | Left | LongAbsence;
 export interface GroupInfo {
   readonly memberCount: number;
   readonly lastSequence: number;
-  /** The number of messages that are stored because a peer is still owed them. */
+  /** The number of messages that are stored: those that are owed, the history, and the keys' values. */
   readonly retainedMessageCount: number;
   readonly open: boolean;
   readonly admins: readonly string[];
+  readonly retainedBytes: number;
+  readonly retentionMs: number;
+  readonly maxBytes: number | null;
+  readonly historyMs: number;
+  readonly compact: boolean;
+  /** The members that are offline and have missed messages. They are not in `backlogHolders`. */
+  readonly absentMemberCount: number;
+  /** The current and former members that are owed the most messages. */
+  readonly backlogHolders: readonly BacklogHolder[];
+}
+
+/** A peer for which a group retains messages. */
+export interface BacklogHolder {
+  readonly peerId: string;
+  readonly owedMessageCount: number;
+  readonly isMember: boolean;
+  /** Whether its node is up. */
+  readonly isLive: boolean;
+}
+
+/** A message of a group's history or state. */
+export type MessageInfo = Omit<Message, "type" | "group">;
+
+/** One page of a group's retained messages. */
+export interface MessagePage {
+  readonly messages: readonly MessageInfo[];
+  /** The oldest message that this peer can read. */
+  readonly firstAvailableSequence: number;
+  readonly nextAfter: number | null;
+}
+
+/** One page of a compact group's latest values, in key order. */
+export interface StatePage {
+  readonly entries: readonly Required<MessageInfo>[];
+  /** The page shows the state after this message. */
+  readonly lastSequence: number;
+  readonly nextAfter: string | null;
+}
+
+/** Who has acknowledged a message. */
+export interface Receipts {
+  readonly owedCount: number;
+  readonly acknowledgedCount: number;
+  /** One page of the peers that were owed the message and have not acknowledged it. */
+  readonly pending: readonly string[];
+  readonly nextAfter: string | null;
+}
+
+/** A group in a list. */
+export interface GroupSummary
+  extends Pick<GroupInfo, "memberCount" | "lastSequence" | "retainedMessageCount" | "retainedBytes"> {
+  readonly name: string;
+  readonly deleted: boolean;
+  /** The sends per second, if the list is sorted by rate. */
+  readonly sendRate?: number;
+}
+
+/** One page of the cluster's groups. */
+export interface GroupPage {
+  readonly groups: readonly GroupSummary[];
+  readonly nextAfter: string | null;
 }
 
 /** A current member of a group. */
@@ -82,13 +143,36 @@ export interface CallOptions {
 export interface SendOptions extends CallOptions {
   /** The send takes effect at most once per key, also across restarts of the application. */
   idempotencyKey?: string;
+  /** The key whose value the payload replaces, in a compact group. An empty payload removes the key. */
+  key?: string;
+  /** The send is refused as `sequence_conflict` unless it gets exactly this sequence. */
+  expectedSequence?: number;
 }
 
-export interface CreateOptions extends CallOptions {
+/** The settings that an admin can change. Null restores a default. */
+export interface UpdateOptions extends CallOptions {
+  /** How long a member may make no progress before it gets a gap. Default: the cluster's retention period. */
+  retentionMs?: number | null;
+  /** The retained bytes at which sends are refused. Default: a fair share of the disk. */
+  maxBytes?: number | null;
+  /** How long messages stay readable although nobody is owed them. Default: 0. */
+  historyMs?: number;
+}
+
+export interface CreateOptions extends UpdateOptions {
   /** Peer IDs. The creator is a member only if it is listed. */
   members?: readonly string[];
   /** Whether any peer may join by itself. Default: false. */
   open?: boolean;
+  /** Whether each send has a key, and replaces that key's earlier value. Default: false. */
+  compact?: boolean;
+  /** The admins besides the creator. */
+  admins?: readonly string[];
+}
+
+export interface AdminOptions extends CallOptions {
+  /** The operation is refused as `admins_conflict` unless these are the current admins. */
+  expectedAdmins?: readonly string[];
 }
 
 export interface MembershipOptions extends CallOptions {
@@ -97,10 +181,30 @@ export interface MembershipOptions extends CallOptions {
 }
 
 export interface PageOptions extends CallOptions {
-  /** The page starts behind this peer ID. */
+  /** The `nextAfter` of the previous page. */
   after?: string;
   /** Default: 1,000. */
   limit?: number;
+}
+
+export interface HistoryOptions extends CallOptions {
+  /** The page starts after this sequence. Default: 0. */
+  after?: number;
+  /** Default: 100. */
+  limit?: number;
+}
+
+export interface ReceiptOptions extends PageOptions {
+  /** How long to wait until no peer is pending, in addition to the timeout. Default: 0. */
+  waitMs?: number;
+}
+
+export interface ListOptions extends PageOptions {
+  /** Every listed name starts with this. */
+  prefix?: string;
+  /** Every listed group has this member. */
+  member?: string;
+  sort?: "name" | "backlog" | "rate";
 }
 
 export interface SubscribeOptions {

@@ -20,15 +20,21 @@ const operations: Record<string, (command: Command) => unknown> = {
     });
     return client.peerId;
   },
-  create: ({ group, members, open }) => client.createGroup(group, { members, open }),
+  create: ({ group, ...fields }) => client.createGroup(group, convertOptions(fields)),
+  update: ({ group, ...fields }) => client.updateGroup(group, convertOptions(fields)),
+  purge: ({ group }) => client.purgeGroup(group),
+  replace_admins: ({ group, admins, ...fields }) => client.replaceAdmins(group, admins, convertOptions(fields)),
+  messages: ({ group, ...fields }) => client.readMessages(group, convertOptions(fields)),
+  state: ({ group, ...fields }) => client.readState(group, convertOptions(fields)),
+  receipts: ({ group, sequence, ...fields }) => client.getReceipts(group, sequence, convertOptions(fields)),
+  groups: (fields) => client.listGroups(convertOptions(fields)),
   delete: ({ group }) => client.deleteGroup(group),
   join: ({ group, peer }) => client.join(group, { peer }),
   leave: ({ group, peer }) => client.leave(group, { peer }),
   set_admin: ({ group, peer, admin }) => client.setAdmin(group, peer, admin),
   show: ({ group }) => client.describeGroup(group),
   members: ({ group, after, limit }) => client.listMembers(group, { after, limit }),
-  send: ({ group, payload, idempotency_key, timeout_ms }) =>
-    client.send(group, Buffer.from(payload, "base64"), { idempotencyKey: idempotency_key, timeoutMs: timeout_ms }),
+  send: ({ group, payload, ...fields }) => client.send(group, Buffer.from(payload, "base64"), convertOptions(fields)),
   ack: ({ group, sequence }) => client.ack(group, sequence),
   ack_durably: ({ group, sequence }) => client.ackDurably(group, sequence),
   status: () => client.getStatus(),
@@ -40,9 +46,7 @@ const operations: Record<string, (command: Command) => unknown> = {
     while (events.length < count) {
       const event = await subscription.receive();
       receivedEvents.push(event);
-      events.push(
-        event.type === "message" ? { ...event, payload: Buffer.from(event.payload).toString("base64") } : event,
-      );
+      events.push(event);
     }
     return events;
   },
@@ -62,10 +66,20 @@ const operations: Record<string, (command: Command) => unknown> = {
   close: () => client.close(),
 };
 
+function convertOptions({ id: _id, op: _op, ...fields }: Command): object {
+  const convertKey = (key: string) => key.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+  return Object.fromEntries(Object.entries(fields).map(([key, value]) => [convertKey(key), value]));
+}
+
 function convertKeysToSnakeCase(_key: string, value: unknown): unknown {
   if (value === null || typeof value !== "object" || Array.isArray(value)) return value;
   const convertKey = (key: string) => key.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
-  return Object.fromEntries(Object.entries(value).map(([key, field]) => [convertKey(key), field]));
+  return Object.fromEntries(
+    Object.entries(value).map(([key, field]) => [
+      convertKey(key),
+      key === "payload" ? field.toString("base64") : field,
+    ]),
+  );
 }
 
 async function runCommand(command: Command): Promise<object> {
@@ -73,7 +87,9 @@ async function runCommand(command: Command): Promise<object> {
     return { result: (await operations[command.op]?.(command)) ?? null };
   } catch (error) {
     if (!(error instanceof OperationError)) throw error;
-    return { error: { code: error.code, outcome: error.outcome, message: error.message } };
+    return {
+      error: { code: error.code, outcome: error.outcome, message: error.message, lastSequence: error.lastSequence },
+    };
   }
 }
 

@@ -8,6 +8,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures_util::StreamExt;
+use listcast_auth::Role;
 use listcast_frames::{json, refuse_invalid};
 use listcast_group::{ErrorCode, GroupName, OperationError};
 use listcast_wire::PeerId;
@@ -25,7 +26,10 @@ pub(super) struct GroupTarget {
     pub group: GroupName,
     /// The `{peer}` of the path. `None` stands for `self`, and for a route without it.
     pub peer: Option<PeerId>,
+    /// The `{sequence}` of the path, or 0 for a route without it.
+    pub sequence: u64,
     pub timeout: Duration,
+    pub is_operator: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -35,6 +39,8 @@ pub(super) struct GroupPath {
     name: String,
     #[param(ignore)]
     peer: Option<String>,
+    #[param(ignore)]
+    sequence: Option<u64>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -55,6 +61,8 @@ impl<S: Send + Sync> FromRequestParts<S> for GroupTarget {
         Ok(Self {
             group: path.name.parse()?,
             peer: path.peer.as_deref().map_or(Ok(None), json::parse_peer)?,
+            sequence: path.sequence.unwrap_or(0),
+            is_operator: parts.extensions.get() == Some(&Role::Operator),
             timeout: json::parse_timeout(parse_query::<TimeoutQuery>(&parts.uri)?.timeout_ms)?,
         })
     }

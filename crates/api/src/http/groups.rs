@@ -13,16 +13,16 @@ use axum::{
 use listcast_frames::{
     json::{
         DEFAULT_PAGE_MEMBERS, EmptyBody, ErrorBody, FirstSequenceBody, GroupBody, LastSequenceBody, MemberPageBody,
-        ResponseBody, SequenceBody, TraceBody,
+        ResponseBody, SequenceBody, TraceBody, create_send, deserialize_nullable,
     },
     refuse_invalid,
 };
-use listcast_group::{Operation, Request};
+use listcast_group::{CreateOptions, GroupSettings, GroupUpdate, Operation, Request, SendOptions};
 use listcast_wire::PeerId;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
-type OperationResult = Result<Json<ResponseBody>, ApiError>;
+pub(super) type OperationResult = Result<Json<ResponseBody>, ApiError>;
 
 /// A new group.
 #[derive(Default, Deserialize, ToSchema)]
@@ -33,6 +33,50 @@ struct CreateBody {
     members: Vec<PeerId>,
     /// Whether any peer may join by itself.
     open: bool,
+    /// Whether each send has a `key`, and replaces that key's earlier value.
+    compact: bool,
+    /// The peer IDs of the admins besides the creator.
+    #[schema(value_type = Vec<String>)]
+    admins: Vec<PeerId>,
+    /// How long a member may make no progress before it gets a gap. Default: the cluster's retention period.
+    retention_ms: Option<u64>,
+    /// The retained bytes at which sends are refused. Default: a fair share of the disk.
+    max_bytes: Option<u64>,
+    /// How long messages stay readable although nobody is owed them.
+    history_ms: u64,
+}
+
+/// The settings to change. Null restores a default.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+struct UpdateBody {
+    #[serde(deserialize_with = "deserialize_nullable")]
+    retention_ms: Option<Option<u64>>,
+    #[serde(deserialize_with = "deserialize_nullable")]
+    max_bytes: Option<Option<u64>>,
+    #[serde(deserialize_with = "deserialize_nullable")]
+    history_ms: Option<Option<u64>>,
+}
+
+/// The new admins.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct AdminsBody {
+    /// At least one peer ID.
+    #[schema(value_type = Vec<String>)]
+    admins: Vec<PeerId>,
+    /// If given, the request is refused as `admins_conflict` unless these are the current admins.
+    #[schema(value_type = Option<Vec<String>>)]
+    expected_admins: Option<Vec<PeerId>>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct SendQuery {
+    /// The key whose value the body replaces, in a compact group. An empty body removes the key.
+    key: Option<String>,
+    /// The send is refused as `sequence_conflict` unless it gets exactly this sequence.
+    expected_sequence: Option<u64>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -49,8 +93,35 @@ struct PageQuery {
 #[utoipa::path(put, path = "/v1/groups/{name}", params(GroupPath, TimeoutQuery), request_body = CreateBody,
     responses((status = OK, body = FirstSequenceBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn create_group(state: SharedState, target: GroupTarget, body: Body) -> OperationResult {
-    let CreateBody { members, open } = read_json_body(body).await?;
-    submit_operation(&state, target, Operation::Create { members, is_open: open }).await
+    let CreateBody { members, open, compact, admins, retention_ms, max_bytes, history_ms } =
+        read_json_body(body).await?;
+    let settings = GroupSettings { retention_ms, max_bytes, history_ms };
+    let options = CreateOptions { is_open: open, is_compact: compact, admins, settings }.into();
+    submit_operation(&state, target, Operation::CreateWithOptions { members, options }).await
+}
+
+/// Changes a group's settings.
+#[utoipa::path(patch, path = "/v1/groups/{name}", params(GroupPath, TimeoutQuery), request_body = UpdateBody,
+    responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn update_group(state: SharedState, target: GroupTarget, body: Body) -> OperationResult {
+    let UpdateBody { retention_ms, max_bytes, history_ms } = read_json_body(body).await?;
+    let update = GroupUpdate { retention_ms, max_bytes, history_ms: history_ms.map(Option::unwrap_or_default) };
+    submit_operation(&state, target, Operation::Update(update)).await
+}
+
+/// Drops a group's backlog. Each member that was owed some of it gets a gap.
+#[utoipa::path(post, path = "/v1/groups/{name}/purge", params(GroupPath, TimeoutQuery),
+    responses((status = OK, body = LastSequenceBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn purge_group(state: SharedState, target: GroupTarget) -> OperationResult {
+    submit_operation(&state, target, Operation::Purge).await
+}
+
+/// Replaces all admins in one step.
+#[utoipa::path(put, path = "/v1/groups/{name}/admins", params(GroupPath, TimeoutQuery), request_body = AdminsBody,
+    responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn replace_admins(state: SharedState, target: GroupTarget, body: Body) -> OperationResult {
+    let AdminsBody { admins, expected_admins } = read_json_body(body).await?;
+    submit_operation(&state, target, Operation::ReplaceAdmins { admins, expected_admins }).await
 }
 
 /// Reads a group's summary.
@@ -114,13 +185,14 @@ pub(super) async fn remove_admin(state: SharedState, target: GroupTarget) -> Ope
 
 /// Sends the request body to every member, and answers once it is saved.
 #[utoipa::path(post, path = "/v1/groups/{name}/messages",
-    params(GroupPath, TimeoutQuery,
+    params(GroupPath, SendQuery, TimeoutQuery,
         ("Idempotency-Key" = Option<String>, Header, description = "Sends with the same key take effect once.")),
     request_body(content_type = "application/octet-stream"),
     responses((status = OK, body = SequenceBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn send_message(
     state: SharedState,
     target: GroupTarget,
+    uri: Uri,
     headers: HeaderMap,
     body: Body,
 ) -> OperationResult {
@@ -130,7 +202,9 @@ pub(super) async fn send_message(
         .map(|value| String::from_utf8(value.as_bytes().to_vec()))
         .transpose()
         .map_err(|_| refuse_invalid("the Idempotency-Key header must be UTF-8"))?;
-    submit_operation(&state, target, Operation::Send { payload, idempotency_key }).await
+    let SendQuery { key, expected_sequence } = parse_query(&uri)?;
+    submit_operation(&state, target, create_send(payload, SendOptions { idempotency_key, key, expected_sequence }))
+        .await
 }
 
 /// Sends a probe along the paths of a send from this peer, and returns its tree. No application receives the probe.
@@ -140,10 +214,15 @@ pub(super) async fn trace_group(state: SharedState, target: GroupTarget) -> Resu
     Ok(Json(run_trace(&state.node, target.group).await?))
 }
 
-async fn submit_operation(state: &ApiState, target: GroupTarget, operation: Operation) -> OperationResult {
+pub(super) async fn submit_operation(state: &ApiState, target: GroupTarget, operation: Operation) -> OperationResult {
     let timer = RequestTimer::start(&operation);
-    let request =
-        Request { group: target.group, operation, session: None, timeout: target.timeout, is_operator: false };
+    let request = Request {
+        group: target.group,
+        operation,
+        session: None,
+        timeout: target.timeout,
+        is_operator: target.is_operator,
+    };
     let result = state.node.submit(request).await;
     state.metrics.record_result(&timer, &result);
     Ok(Json(result?.into()))

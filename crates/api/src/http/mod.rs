@@ -8,6 +8,7 @@ mod extract;
 mod groups;
 mod openapi;
 mod peers;
+mod reads;
 mod secret;
 mod shards;
 mod status;
@@ -44,11 +45,22 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         ("/v1/secret/reload", post(secret::reload_secret)),
         ("/v1/shards/{shard}/recover", post(shards::recover_shard)),
         ("/v1/drain", post(peers::drain_node)),
-        ("/v1/groups/{name}", put(groups::create_group).get(groups::describe_group).delete(groups::delete_group)),
+        (
+            "/v1/groups/{name}",
+            put(groups::create_group)
+                .get(groups::describe_group)
+                .patch(groups::update_group)
+                .delete(groups::delete_group),
+        ),
         ("/v1/groups/{name}/members", get(groups::list_members)),
         ("/v1/groups/{name}/members/{peer}", put(groups::add_member).delete(groups::remove_member)),
         ("/v1/groups/{name}/admins/{peer}", put(groups::add_admin).delete(groups::remove_admin)),
-        ("/v1/groups/{name}/messages", post(groups::send_message)),
+        ("/v1/groups/{name}/messages", post(groups::send_message).get(reads::read_messages)),
+        ("/v1/groups/{name}/state", get(reads::read_state)),
+        ("/v1/groups/{name}/receipts/{sequence}", get(reads::get_receipts)),
+        ("/v1/groups/{name}/admins", put(groups::replace_admins)),
+        ("/v1/groups/{name}/purge", post(groups::purge_group)),
+        ("/v1/groups", get(reads::list_groups)),
         ("/v1/groups/{name}/trace", get(groups::trace_group)),
         ("/v1/stream", get(stream::open_stream)),
     ];

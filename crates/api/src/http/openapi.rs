@@ -1,6 +1,6 @@
 //! The OpenAPI description. It is also the list of the query parameters that each route accepts.
 
-use super::{ApiError, cluster, groups, peers, secret, shards, status};
+use super::{ApiError, cluster, groups, peers, reads, secret, shards, status};
 use crate::stream;
 use axum::{
     extract::{MatchedPath, Request},
@@ -63,6 +63,13 @@ static QUERY_PARAMETERS: LazyLock<HashMap<(Method, String), Vec<String>>> = Lazy
         groups::remove_admin,
         groups::send_message,
         groups::trace_group,
+        groups::update_group,
+        groups::purge_group,
+        groups::replace_admins,
+        reads::read_messages,
+        reads::read_state,
+        reads::get_receipts,
+        reads::list_groups,
         stream::open_stream,
     )
 )]

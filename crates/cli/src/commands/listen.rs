@@ -2,7 +2,7 @@
 
 use crate::{
     connection::ConnectionArguments,
-    output::{Output, escape_bytes, escape_json},
+    output::{Output, escape_bytes, escape_json, ignore_broken_pipe},
     signal::StopSignal,
     unread_output::measure_unread_output,
 };
@@ -71,12 +71,6 @@ pub async fn run_listen(mut arguments: ListenArguments, output: Output) -> anyho
     ignore_broken_pipe(result)
 }
 
-/// A reader such as `head` has seen enough.
-pub fn ignore_broken_pipe(result: anyhow::Result<()>) -> anyhow::Result<()> {
-    let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
-    result.or_else(|error| if error.downcast_ref().is_some_and(is_broken_pipe) { Ok(()) } else { Err(error) })
-}
-
 async fn print_events(
     acknowledger: &mut Acknowledger,
     subscription: &mut Subscription,
@@ -143,8 +137,9 @@ impl Acknowledger {
 pub fn format_event(event: &Event, output: Output) -> String {
     match event {
         _ if output.is_json => escape_json(encode_event(event)),
-        Event::Message { group, sequence, sender, payload, .. } => {
-            format!("{group:?} {sequence} from {sender}: {}", escape_bytes(payload))
+        Event::Message { group, sequence, sender, key, payload } => {
+            let key = key.as_ref().map(|key| format!(" key {key:?}")).unwrap_or_default();
+            format!("{group:?} {sequence}{key} from {sender}: {}", escape_bytes(payload))
         }
         Event::Gap { group, first_sequence, last_sequence, reason } => {
             let reason = match reason {

@@ -15,4 +15,5 @@ pub mod send;
 pub mod settings;
 pub mod shard;
 pub mod status;
+pub mod tail;
 pub mod trace;

@@ -4,7 +4,7 @@ use crate::{connection::ConnectionArguments, output::Output};
 use anyhow::{Context, anyhow};
 use clap::builder::FalseyValueParser;
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
-use listcast_client::{Client, ErrorCode, GroupName, OperationError, Outcome, Sequence};
+use listcast_client::{Client, ErrorCode, GroupName, OperationError, Outcome, SendOptions, Sequence};
 use listcast_frames::json::SequenceBody;
 use std::{
     ffi::OsString,
@@ -35,6 +35,12 @@ pub struct SendArguments {
     /// Sends with the same key take effect once, so that an unknown outcome can be retried
     #[arg(long, env = "LISTCAST_IDEMPOTENCY_KEY", value_name = "KEY", conflicts_with = "lines")]
     idempotency_key: Option<String>,
+    /// The key whose value the payload replaces, in a compact group; an empty payload removes it
+    #[arg(long, env = "LISTCAST_KEY", conflicts_with = "lines")]
+    key: Option<String>,
+    /// Save the message only if it gets exactly this sequence
+    #[arg(long, env = "LISTCAST_EXPECTED_SEQUENCE", value_name = "SEQUENCE", conflicts_with = "lines")]
+    expected_sequence: Option<Sequence>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -148,9 +154,11 @@ async fn send_payload(
         return Err(OperationError::refused(ErrorCode::PayloadTooLarge, message).into());
     }
     let group = &arguments.group;
-    let sequence = match &arguments.idempotency_key {
-        Some(key) => client.send_with_key(group, payload, key).await?,
-        None => client.send(group, payload).await?,
+    let options = SendOptions {
+        idempotency_key: arguments.idempotency_key.clone(),
+        key: arguments.key.clone(),
+        expected_sequence: arguments.expected_sequence,
     };
+    let sequence = client.send_with_options(group, payload, options).await?;
     Ok(write_sequence(&mut io::stdout(), group, sequence, output)?)
 }

@@ -13,17 +13,17 @@ use tokio::{
     process::{Child, Command},
 };
 
-async fn run_on_node(cluster: &LocalCluster, arguments: &[&str]) -> Output {
+pub async fn run_on_node(cluster: &LocalCluster, arguments: &[&str]) -> Output {
     run_command(create_command(arguments).env("LISTCAST_DATA_DIR", cluster.get_data_directory(0))).await
 }
 
 #[track_caller]
-fn get_stdout(output: Output) -> String {
+pub fn get_stdout(output: Output) -> String {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
 }
 
-async fn run_json(cluster: &LocalCluster, arguments: &[&str]) -> Vec<Value> {
+pub async fn run_json(cluster: &LocalCluster, arguments: &[&str]) -> Vec<Value> {
     let stdout = get_stdout(run_on_node(cluster, &[arguments, &["--json"]].concat()).await);
     stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }

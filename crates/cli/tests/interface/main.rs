@@ -3,6 +3,7 @@
 mod client;
 mod commands;
 mod connections;
+mod group_features;
 mod http;
 mod positions;
 mod shared_subscriptions;

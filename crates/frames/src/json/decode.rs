@@ -6,15 +6,20 @@ use super::{
     payload::decode_payload,
 };
 use crate::{Command, MalformedCommand, refuse_invalid, validate_timeout};
-use listcast_group::{DEFAULT_TIMEOUT, Operation, OperationError, Request, SessionId, SessionTag, SubscribeOptions};
+use listcast_group::{
+    CreateOptions, DEFAULT_TIMEOUT, GroupQuery, GroupSettings, GroupUpdate, Operation, OperationError, Request,
+    SendOptions, SessionId, SessionTag, SubscribeOptions,
+};
 use listcast_wire::PeerId;
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use std::time::Duration;
 
 /// The size of a page of members if the request names none.
 pub const DEFAULT_PAGE_MEMBERS: u32 = 1000;
 
+/// The size of a page of messages if the request names none.
+pub const DEFAULT_PAGE_MESSAGES: u32 = 100;
 /// The size limit of an `id`, which the node keeps while its request is in flight.
 const MAX_ID_BYTES: usize = 256;
 
@@ -65,6 +70,16 @@ pub fn parse_timeout(timeout_ms: Option<u64>) -> Result<Duration, OperationError
     validate_timeout(timeout_ms.map_or(DEFAULT_TIMEOUT, Duration::from_millis))
 }
 
+/// Returns the smallest operation that has `options`.
+pub fn create_send(payload: bytes::Bytes, options: SendOptions) -> Operation {
+    match options {
+        SendOptions { idempotency_key, key: None, expected_sequence: None } => {
+            Operation::Send { payload, idempotency_key }
+        }
+        _ => Operation::SendWithOptions { payload, options: options.into() },
+    }
+}
+
 impl Fields<'_> {
     fn into_command(mut self) -> Result<Command, OperationError> {
         let command = self.take_command()?;
@@ -103,10 +118,7 @@ impl Fields<'_> {
                 Operation::Ack { sequence, event_id }
             }
             OperationName::Send => self.take_send()?,
-            OperationName::Create => {
-                let members = self.members.take().unwrap_or_default();
-                Operation::Create { members, is_open: self.open.take().unwrap_or(false) }
-            }
+            OperationName::Create => self.take_create(),
             OperationName::Delete => Operation::Delete,
             OperationName::Join => Operation::Join { peer: self.take_peer()? },
             OperationName::Leave => Operation::Leave { peer: self.take_peer()? },
@@ -115,10 +127,28 @@ impl Fields<'_> {
                 is_admin: take_field(&mut self.admin, "admin")?,
             },
             OperationName::Show => Operation::Describe,
-            OperationName::Members => Operation::ListMembers {
-                after: self.after.take(),
-                limit: self.limit.take().unwrap_or(DEFAULT_PAGE_MEMBERS),
+            OperationName::Members => Operation::ListMembers { after: self.take_after()?, limit: self.take_limit() },
+            OperationName::Update => Operation::Update(self.take_update()),
+            OperationName::Purge => Operation::Purge,
+            OperationName::ReplaceAdmins => Operation::ReplaceAdmins {
+                admins: take_field(&mut self.admins, "admins")?,
+                expected_admins: self.expected_admins.take(),
             },
+            OperationName::Messages => Operation::ReadMessages {
+                after: self.take_after()?.unwrap_or(0),
+                limit: self.limit.take().unwrap_or(DEFAULT_PAGE_MESSAGES),
+            },
+            OperationName::State => Operation::ReadState { after: self.take_after()?, limit: self.take_limit() },
+            OperationName::Receipts => Operation::GetReceipts {
+                sequence: take_field(&mut self.sequence, "sequence")?,
+                after: self.take_after()?,
+                limit: self.take_limit(),
+                wait: Duration::from_millis(self.wait_ms.take().unwrap_or(0)),
+            },
+            OperationName::Groups => {
+                let request = Request::list_groups(self.take_group_query()?);
+                return Ok(Command::Request(Request { timeout: parse_timeout(self.timeout_ms)?, ..request }));
+            }
         };
         Ok(Command::Request(Request {
             is_operator: false,
@@ -144,7 +174,53 @@ impl Fields<'_> {
     fn take_send(&mut self) -> Result<Operation, OperationError> {
         let payload = decode_payload(&take_field(&mut self.payload, "payload")?)
             .map_err(|error| refuse_invalid(format!("the field \"payload\" must be standard base64: {error}")))?;
-        Ok(Operation::Send { payload: payload.into(), idempotency_key: self.idempotency_key.take() })
+        let options = SendOptions {
+            idempotency_key: self.idempotency_key.take(),
+            key: self.key.take(),
+            expected_sequence: self.expected_sequence.take(),
+        };
+        Ok(create_send(payload.into(), options))
+    }
+
+    fn take_create(&mut self) -> Operation {
+        let (members, is_open) = (self.members.take().unwrap_or_default(), self.open.take().unwrap_or(false));
+        let options = CreateOptions {
+            is_open,
+            is_compact: self.compact.take().unwrap_or(false),
+            admins: self.admins.take().unwrap_or_default(),
+            settings: GroupSettings::default().apply_update(&self.take_update()),
+        };
+        if options == (CreateOptions { is_open, ..CreateOptions::default() }) {
+            return Operation::Create { members, is_open };
+        }
+        Operation::CreateWithOptions { members, options: options.into() }
+    }
+
+    fn take_update(&mut self) -> GroupUpdate {
+        GroupUpdate {
+            retention_ms: self.retention_ms.take(),
+            max_bytes: self.max_bytes.take(),
+            history_ms: self.history_ms.take(),
+        }
+    }
+
+    fn take_group_query(&mut self) -> Result<GroupQuery, OperationError> {
+        Ok(GroupQuery {
+            prefix: self.prefix.take().unwrap_or_default(),
+            member: self.member.take(),
+            order: self.sort.take().unwrap_or_default(),
+            after: self.take_after()?,
+            limit: self.take_limit(),
+        })
+    }
+
+    fn take_after<T: DeserializeOwned>(&mut self) -> Result<Option<T>, OperationError> {
+        let after = self.after.take().map(|value| serde_json::from_str(value.get()));
+        after.transpose().map_err(|error| refuse_invalid(format!("invalid field \"after\": {error}")))
+    }
+
+    fn take_limit(&mut self) -> u32 {
+        self.limit.take().unwrap_or(DEFAULT_PAGE_MEMBERS)
     }
 
     fn take_peer(&mut self) -> Result<Option<PeerId>, OperationError> {

@@ -1,9 +1,9 @@
 //! The fields of a text frame.
 
 use crate::cursors::Cursors;
-use listcast_group::{GroupName, Sequence};
+use listcast_group::{GroupName, GroupOrder, Sequence};
 use listcast_wire::PeerId;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 #[derive(Clone, Copy, Deserialize)]
@@ -19,6 +19,13 @@ pub(super) enum OperationName {
     SetAdmin,
     Show,
     Members,
+    Update,
+    Purge,
+    ReplaceAdmins,
+    Messages,
+    State,
+    Receipts,
+    Groups,
     Cursors,
     Subscribe,
     Unsubscribe,
@@ -33,7 +40,7 @@ pub(super) enum OperationName {
 
 /// Declares `Fields` from the list of fields that only some commands accept.
 macro_rules! declare_fields {
-    ($($name:ident: $type:ty,)*) => {
+    ($($(#[$attribute:meta])* $name:ident: $type:ty,)*) => {
         /// The fields of all commands. A tagged enum would buffer each frame as a tree before it reads the fields.
         #[derive(Deserialize)]
         #[serde(deny_unknown_fields)]
@@ -43,7 +50,7 @@ macro_rules! declare_fields {
             pub id: Option<&'a RawValue>,
             pub timeout_ms: Option<u64>,
             pub session: Option<SessionFields>,
-            $(pub $name: Option<$type>,)*
+            $($(#[$attribute])* pub $name: Option<$type>,)*
         }
 
         impl Fields<'_> {
@@ -65,7 +72,22 @@ declare_fields! {
     open: bool,
     peer: String,
     admin: bool,
-    after: PeerId,
+    #[serde(borrow)]
+    after: &'a RawValue,
+    key: String,
+    expected_sequence: Sequence,
+    compact: bool,
+    admins: Vec<PeerId>,
+    expected_admins: Vec<PeerId>,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    retention_ms: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    max_bytes: Option<u64>,
+    history_ms: u64,
+    wait_ms: u64,
+    prefix: String,
+    member: PeerId,
+    sort: GroupOrder,
     limit: u32,
     cursors: Cursors,
     takeover: bool,
@@ -83,4 +105,9 @@ pub(super) struct SessionFields {
     pub floor: u64,
     #[serde(default)]
     pub retry: bool,
+}
+
+/// Deserializes a field for which null, `Some(None)`, differs from absent, `None`.
+pub fn deserialize_nullable<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Option<u64>>, D::Error> {
+    Option::deserialize(deserializer).map(Some)
 }

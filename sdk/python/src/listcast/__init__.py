@@ -13,14 +13,35 @@ from ._errors import OperationError, RefusedError, UnknownOutcomeError
 from ._future import OperationFuture
 from ._options import Limits
 from ._subscription import Subscription
-from ._types import ConnectionState, Event, Gap, GroupInfo, Joined, Left, LongAbsence, MemberInfo, MemberPage, Message
+from ._types import (
+    BacklogHolder,
+    ConnectionState,
+    Event,
+    Gap,
+    GroupInfo,
+    GroupPage,
+    GroupSummary,
+    Joined,
+    Left,
+    LongAbsence,
+    MemberInfo,
+    MemberPage,
+    Message,
+    MessageInfo,
+    MessagePage,
+    Receipts,
+    StatePage,
+)
 
 __all__ = [
+    "BacklogHolder",
     "Client",
     "ConnectionState",
     "Event",
     "Gap",
     "GroupInfo",
+    "GroupPage",
+    "GroupSummary",
     "Joined",
     "Left",
     "Limits",
@@ -28,9 +49,13 @@ __all__ = [
     "MemberInfo",
     "MemberPage",
     "Message",
+    "MessageInfo",
+    "MessagePage",
     "OperationError",
     "OperationFuture",
+    "Receipts",
     "RefusedError",
+    "StatePage",
     "Subscription",
     "UnknownOutcomeError",
     "connect",

@@ -6,9 +6,11 @@ from ._errors import RefusedError
 
 MAX_NAME_BYTES = 255
 FIELD_TYPES: dict[str, type] = {
-    **dict.fromkeys(["op", "group", "peer", "idempotency_key", "cluster_id"], str),
-    **dict.fromkeys(["sequence", "limit"], int),
-    **dict.fromkeys(["open", "admin", "takeover"], bool),
+    **dict.fromkeys(["op", "group", "peer", "idempotency_key", "cluster_id", "key", "prefix", "member", "sort"], str),
+    **dict.fromkeys(
+        ["sequence", "limit", "expected_sequence", "retention_ms", "max_bytes", "history_ms", "wait_ms"], int
+    ),
+    **dict.fromkeys(["open", "admin", "takeover", "compact"], bool),
 }
 
 

@@ -120,7 +120,7 @@ class CallTable:
             return
         has_earlier_effect = call.attempt_count > 1 and call.has_effect and frame.code in ATTEMPT_ERROR_CODES
         error_type = RefusedError if frame.outcome == "refused" and not has_earlier_effect else UnknownOutcomeError
-        self._fail_call(call_id, error_type(frame.code, frame.message))
+        self._fail_call(call_id, error_type(frame.code, frame.message, frame.last_sequence))
 
     def fail_all_calls(self, error: RefusedError) -> None:
         for call_id in list(self._calls):

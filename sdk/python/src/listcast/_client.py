@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping
 from os import PathLike
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 from . import _frames
 from ._arguments import check_cursors, check_position, check_type, convert_payload, create_command, list_peers
@@ -12,7 +12,19 @@ from ._future import OperationFuture
 from ._handshake import open_first_connection
 from ._options import Credentials, Limits, Target
 from ._subscription import Subscription
-from ._types import ConnectionState, Event, Gap, GroupInfo, MemberPage, Message, StateListener
+from ._types import (
+    ConnectionState,
+    Event,
+    Gap,
+    GroupInfo,
+    GroupPage,
+    MemberPage,
+    Message,
+    MessagePage,
+    Receipts,
+    StateListener,
+    StatePage,
+)
 
 
 class Client:
@@ -47,24 +59,67 @@ class Client:
         payload: bytes | bytearray | memoryview | str,
         *,
         idempotency_key: str | None = None,
+        key: str | None = None,
+        expected_sequence: int | None = None,
         timeout: float | None = None,
     ) -> OperationFuture[int]:
         """Sends a message and returns its sequence once it is saved. A string is sent as UTF-8.
 
-        With `idempotency_key`, it takes effect at most once per key, also across restarts of the application.
+        With `idempotency_key`, it takes effect at most once per key, also across restarts of the application. In a
+        compact group, it replaces the value of `key`. With `expected_sequence`, it is saved only as that sequence, and
+        is otherwise refused as `sequence_conflict`.
         """
         check_type("group", group, str)
         command: dict[str, object] = {"op": "send", "group": group, "payload": convert_payload(payload)}
-        if idempotency_key is not None:
-            command |= create_command(idempotency_key=idempotency_key)
+        if (idempotency_key, key, expected_sequence) != (None, None, None):
+            command |= create_command(idempotency_key=idempotency_key, key=key, expected_sequence=expected_sequence)
         return self._driver.start_call("write", command, timeout, _frames.decode_sequence)
 
     def create_group(
-        self, group: str, *, members: Iterable[str] = (), is_open: bool = False, timeout: float | None = None
+        self,
+        group: str,
+        *,
+        members: Iterable[str] = (),
+        is_open: bool = False,
+        is_compact: bool = False,
+        admins: Iterable[str] = (),
+        retention_ms: int | None = None,
+        max_bytes: int | None = None,
+        history_ms: int = 0,
+        timeout: float | None = None,
     ) -> OperationFuture[int]:
-        """Creates a group and returns the sequence of its first message. This peer is a member only if it is listed."""
-        command = create_command(op="create", group=group, members=list_peers("members", members), open=is_open)
+        """Creates a group and returns the sequence of its first message. This peer is a member only if it is listed.
+
+        `admins` are those besides this peer. See `update_group` for the settings.
+        """
+        command = create_command(op="create", group=group, open=is_open, compact=is_compact)
+        command |= create_command(retention_ms=retention_ms, max_bytes=max_bytes, history_ms=history_ms)
+        command |= {"members": list_peers("members", members), "admins": list_peers("admins", admins)}
         return self._driver.start_call("write", command, timeout, _frames.decode_first_sequence)
+
+    def update_group(
+        self,
+        group: str,
+        *,
+        retention_ms: int | Literal["default"] | None = None,
+        max_bytes: int | Literal["default"] | None = None,
+        history_ms: int | None = None,
+        timeout: float | None = None,
+    ) -> OperationFuture[None]:
+        """Changes the settings that are not None.
+
+        A member that makes no progress for `retention_ms` gets a gap. Sends are refused at `max_bytes` retained bytes.
+        Messages stay readable for `history_ms` although nobody is owed them.
+        """
+        command = create_command(op="update", group=group, history_ms=history_ms)
+        for name, value in {"retention_ms": retention_ms, "max_bytes": max_bytes}.items():
+            command |= {name: None} if value == "default" else create_command(**{name: value})
+        return self._driver.start_call("write", command, timeout, _frames.decode_nothing)
+
+    def purge_group(self, group: str, *, timeout: float | None = None) -> OperationFuture[int]:
+        """Drops the backlog and returns the last sequence. Each member that was owed some of it gets a gap."""
+        command = create_command(op="purge", group=group)
+        return self._driver.start_call("write", command, timeout, _frames.decode_last_sequence)
 
     def delete_group(self, group: str, *, timeout: float | None = None) -> OperationFuture[int]:
         """Deletes a group and returns the sequence of its last message."""
@@ -89,6 +144,21 @@ class Client:
         command = create_command(op="set_admin", group=group, peer=peer, admin=is_admin)
         return self._driver.start_call("write", command, timeout, _frames.decode_nothing)
 
+    def replace_admins(
+        self,
+        group: str,
+        admins: Iterable[str],
+        *,
+        expected_admins: Iterable[str] | None = None,
+        timeout: float | None = None,
+    ) -> OperationFuture[None]:
+        """Replaces all admins in one step. It is refused as `admins_conflict` if they differ from `expected_admins`."""
+        expected = None if expected_admins is None else list_peers("expected_admins", expected_admins)
+        command = create_command(
+            op="replace_admins", group=group, admins=list_peers("admins", admins), expected_admins=expected
+        )
+        return self._driver.start_call("write", command, timeout, _frames.decode_nothing)
+
     def describe_group(self, group: str, *, timeout: float | None = None) -> OperationFuture[GroupInfo]:
         """Reads a group's summary."""
         return self._driver.start_call(
@@ -101,6 +171,52 @@ class Client:
         """Reads up to `limit` members whose peer IDs follow `after`."""
         command = create_command(op="members", group=group, after=after, limit=limit)
         return self._driver.start_call("read", command, timeout, _frames.decode_member_page)
+
+    def read_messages(
+        self, group: str, *, after: int = 0, limit: int = 100, timeout: float | None = None
+    ) -> OperationFuture[MessagePage]:
+        """Reads up to `limit` retained messages that follow the sequence `after`. It moves no cursor."""
+        command = create_command(op="messages", group=group, after=after, limit=limit)
+        return self._driver.start_call("read", command, timeout, _frames.decode_message_page)
+
+    def read_state(
+        self, group: str, *, after: str | None = None, limit: int = 1000, timeout: float | None = None
+    ) -> OperationFuture[StatePage]:
+        """Reads the latest values of up to `limit` keys of a compact group that follow the key `after`."""
+        check_type("after", after or "", str)
+        command = create_command(op="state", group=group, after=after, limit=limit)
+        return self._driver.start_call("read", command, timeout, _frames.decode_state_page)
+
+    def get_receipts(
+        self,
+        group: str,
+        sequence: int,
+        *,
+        wait: float = 0,
+        after: str | None = None,
+        limit: int = 1000,
+        timeout: float | None = None,
+    ) -> OperationFuture[Receipts]:
+        """Reads who has yet to acknowledge a message, after waiting up to `wait` seconds until nobody has."""
+        command = create_command(
+            op="receipts", group=group, sequence=sequence, wait_ms=round(1000 * wait), after=after, limit=limit
+        )
+        total_timeout = wait + (self._driver.limits.timeout if timeout is None else timeout)
+        return self._driver.start_call("read", command, total_timeout, _frames.decode_receipts)
+
+    def list_groups(
+        self,
+        *,
+        prefix: str = "",
+        member: str | None = None,
+        sort: Literal["name", "backlog", "rate"] = "name",
+        after: str | None = None,
+        limit: int = 1000,
+        timeout: float | None = None,
+    ) -> OperationFuture[GroupPage]:
+        """Reads one page of the cluster's groups whose names start with `prefix`, and that have `member`."""
+        command = create_command(op="groups", prefix=prefix, member=member, sort=sort, after=after, limit=limit)
+        return self._driver.start_call("read", command, timeout, _frames.decode_group_page)
 
     async def subscribe(
         self, *, cursors: Mapping[str, int] | None = None, takeover: bool = False, cluster_id: str | None = None

@@ -31,7 +31,7 @@ class Driver:
         self.loop = asyncio.get_running_loop()
         self._thread_id = threading.get_ident()
         self._target = target
-        self._limits = limits
+        self.limits = limits
         self._listener = listener
         self._ids = itertools.count(PROBE_ID + 1)
         self._calls = CallTable(limits, self.schedule_flush)
@@ -62,7 +62,7 @@ class Driver:
         if timeout is not None and not isinstance(timeout, (int, float)):
             raise TypeError(f"timeout must be a number of seconds, got {type(timeout).__name__}")
         future: OperationFuture[Result] = OperationFuture(loop=self.loop)
-        arguments = future, kind, command, self._limits.timeout if timeout is None else timeout, decode_result
+        arguments = future, kind, command, self.limits.timeout if timeout is None else timeout, decode_result
         if threading.get_ident() == self._thread_id:
             self._insert_call(*arguments)
         else:
@@ -88,7 +88,7 @@ class Driver:
     def start_ack_timer(self) -> None:
         if not self._is_ack_scheduled:
             self._is_ack_scheduled = True
-            self.loop.call_later(self._limits.ack_delay, self._handle_ack_timer)
+            self.loop.call_later(self.limits.ack_delay, self._handle_ack_timer)
 
     async def start_subscription(self, cursors: Mapping[str, int], options: dict[str, object]) -> Inbox:
         self._check_open()
@@ -98,11 +98,11 @@ class Driver:
             elif not options.get("takeover"):
                 raise RefusedError("subscriber_exists", "this client has a subscription")
             self._inbox.handle_error(RefusedError("taken_over", "another subscription of this client took over"))
-        window_bytes = self._limits.subscription_window_bytes
+        window_bytes = self.limits.subscription_window_bytes
         self._inbox = inbox = Inbox(next(self._ids), cursors, options, window_bytes, self._acks)
         self.schedule_flush()
         try:
-            async with asyncio.timeout(self._limits.timeout):
+            async with asyncio.timeout(self.limits.timeout):
                 await inbox.wait_for_change()
             if not inbox.has_started and inbox.error is not None:
                 raise inbox.error
@@ -207,7 +207,7 @@ class Driver:
         awaits_only_acks = self._refusal is not None and self._calls.is_empty
         if awaits_only_acks:
             self._acks.is_flush_due = True
-            self._close_timer = self._close_timer or self.loop.call_later(self._limits.timeout, self._finish_close)
+            self._close_timer = self._close_timer or self.loop.call_later(self.limits.timeout, self._finish_close)
         if self._connection is not None and self._connection.is_writable:
             self._write_commands(self._connection)
             self._connection.flush()
@@ -251,7 +251,7 @@ class Driver:
         while not self._is_finished:
             try:
                 self._connection = self._connection or await open_next_connection(
-                    self._target, self._limits, self.peer_id, lambda cause: self._set_state("connecting", cause)
+                    self._target, self.limits, self.peer_id, lambda cause: self._set_state("connecting", cause)
                 )
             except RefusedError as error:
                 self._fail_permanently(error)

@@ -8,10 +8,12 @@ class OperationError(Exception):
 
     outcome: ClassVar[Literal["refused", "unknown"]]
 
-    def __init__(self, code: str, message: str) -> None:
+    def __init__(self, code: str, message: str, last_sequence: int | None = None) -> None:
         super().__init__(code, message)
         self.code = code
         self.message = message
+        # The group's newest message, with the code `sequence_conflict`.
+        self.last_sequence = last_sequence
 
     def __str__(self) -> str:
         return f"{self.message} ({self.code})"

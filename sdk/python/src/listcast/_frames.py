@@ -6,7 +6,7 @@ from typing import Any
 from msgspec import Struct, ValidationError, json
 
 from ._errors import RefusedError
-from ._types import Event, GroupInfo, MemberPage
+from ._types import Event, GroupInfo, GroupPage, MemberPage, MessagePage, Receipts, StatePage
 
 
 class ResultFrame(Struct, tag="result", gc=False):
@@ -20,6 +20,7 @@ class ErrorFrame(Struct, tag="error"):
     outcome: str
     message: str
     id: int | None = None
+    last_sequence: int | None = None
     # The refused ack, if it had no ID.
     group: str = ""
     sequence: int = 0
@@ -53,6 +54,10 @@ FRAME_DECODER: json.Decoder[Frame] = json.Decoder(Frame)
 decode_scalar_result = json.Decoder(ScalarResult).decode
 decode_group_info = json.Decoder(GroupInfo).decode
 decode_member_page = json.Decoder(MemberPage).decode
+decode_message_page = json.Decoder(MessagePage).decode
+decode_state_page = json.Decoder(StatePage).decode
+decode_receipts = json.Decoder(Receipts).decode
+decode_group_page = json.Decoder(GroupPage).decode
 
 
 def encode_command(command: Mapping[str, object]) -> bytes:

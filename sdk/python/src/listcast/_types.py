@@ -59,14 +59,30 @@ class LongAbsence(Struct, tag="long_absence", frozen=True):
 Event = Message | Gap | Joined | Left | LongAbsence
 
 
-class GroupInfo(Struct, frozen=True, rename={"is_open": "open"}):
-    """The summary of a group. A message is retained while a peer is still owed it."""
+class BacklogHolder(Struct, frozen=True):
+    """A current or former member for which a group retains messages. `is_live` says whether its node is up."""
+
+    peer_id: str
+    owed_message_count: int
+    is_member: bool
+    is_live: bool
+
+
+class GroupInfo(Struct, frozen=True, rename={"is_open": "open", "is_compact": "compact"}):
+    """The summary of a group. It retains the messages that are owed, its history, and its keys' values."""
 
     member_count: int
     last_sequence: int
     retained_message_count: int
     is_open: bool
     admins: list[str]
+    retained_bytes: int
+    retention_ms: int
+    max_bytes: int | None
+    history_ms: int
+    is_compact: bool
+    absent_member_count: int
+    backlog_holders: list[BacklogHolder]
 
 
 class MemberInfo(Struct, frozen=True):
@@ -81,4 +97,57 @@ class MemberPage(Struct, frozen=True):
     """One page of a group's members. `next_after` is the `after` of the next page, or None on the last page."""
 
     members: list[MemberInfo]
+    next_after: str | None
+
+
+class MessageInfo(Struct, frozen=True, gc=False, omit_defaults=True):
+    """A message of a group's history or state."""
+
+    sequence: int
+    sender: str
+    payload: bytes
+    key: str | None = None
+
+
+class MessagePage(Struct, frozen=True):
+    """One page of a group's retained messages. `first_available_sequence` is the oldest that this peer can read."""
+
+    messages: list[MessageInfo]
+    first_available_sequence: int
+    next_after: int | None
+
+
+class StatePage(Struct, frozen=True):
+    """One page of a compact group's latest values, in key order, as of `last_sequence`."""
+
+    entries: list[MessageInfo]
+    last_sequence: int
+    next_after: str | None
+
+
+class Receipts(Struct, frozen=True):
+    """Who has acknowledged a message. `pending` is one page of the peers that were owed it and have not."""
+
+    owed_count: int
+    acknowledged_count: int
+    pending: list[str]
+    next_after: str | None
+
+
+class GroupSummary(Struct, frozen=True, omit_defaults=True, rename={"is_deleted": "deleted"}):
+    """A group in a list. `send_rate` is in sends per second, and is set only when the list is sorted by it."""
+
+    name: str
+    member_count: int
+    last_sequence: int
+    retained_message_count: int
+    retained_bytes: int
+    is_deleted: bool
+    send_rate: int | None = None
+
+
+class GroupPage(Struct, frozen=True):
+    """One page of the cluster's groups."""
+
+    groups: list[GroupSummary]
     next_after: str | None

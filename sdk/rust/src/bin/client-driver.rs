@@ -7,9 +7,10 @@ use futures_util::{
     future::{BoxFuture, try_join_all},
 };
 use listcast_client::{
-    Client, ClientOptions, ConnectionState, Event, GroupName, OperationError, PeerId, SubscribeOptions, Subscription,
+    Client, ClientOptions, ConnectionState, Event, GroupName, Operation, OperationError, PeerId, Response,
+    SubscribeOptions, Subscription,
 };
-use listcast_frames::json::{ErrorBody, ResponseBody, encode_event};
+use listcast_frames::json::{ErrorBody, ResponseBody, decode_command, encode_event};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
@@ -40,7 +41,7 @@ struct Command {
     open: bool,
     peer: Option<PeerId>,
     admin: bool,
-    after: Option<PeerId>,
+    after: Value,
     limit: u32,
     payload: String,
     idempotency_key: Option<String>,
@@ -68,6 +69,7 @@ async fn main() -> anyhow::Result<()> {
                 box_answer(ready(result.map(|client| client.peer_id())))
             }
             Some(_) if command.op == "exit" => break,
+            Some(client) if let Some(request) = decode_generic_request(&line) => start_request(client, request),
             Some(client) if command.group.is_some() => start_group_command(client, command)?,
             Some(client) => start_client_command(client.clone(), subscription.clone(), command)?,
         };
@@ -90,8 +92,33 @@ async fn connect_client(command: Command) -> Result<Client, OperationError> {
     Ok(Client::connect(options).await?)
 }
 
+/// Returns the request of a command whose fields [`Command`] does not have.
+fn decode_generic_request(line: &str) -> Option<(GroupName, Operation)> {
+    use Operation::*;
+    let (_, listcast_frames::Command::Request(request)) = decode_command(line).ok()? else { return None };
+    let has_typed_command = matches!(
+        request.operation,
+        Create { .. }
+            | Delete
+            | Join { .. }
+            | Leave { .. }
+            | SetAdmin { .. }
+            | Send { .. }
+            | Ack { .. }
+            | Describe
+            | ListMembers { .. }
+    );
+    (!has_typed_command).then_some((request.group, request.operation))
+}
+
+fn start_request(client: &Client, (group, operation): (GroupName, Operation)) -> Answer {
+    box_answer(client.submit(group, operation).map_ok(|response| match json!(ResponseBody::from(response)) {
+        Value::Object(fields) if fields.len() <= 1 => fields.into_values().next().unwrap_or_default(),
+        body => body,
+    }))
+}
+
 fn start_group_command(client: &Client, command: Command) -> anyhow::Result<Answer> {
-    use listcast_client::{Operation, Response};
     let group = command.group.context("the field \"group\" is missing")?;
     let payload = STANDARD.decode(command.payload)?;
     Ok(match (command.op.as_str(), command.idempotency_key, command.timeout_ms) {
@@ -114,7 +141,7 @@ fn start_group_command(client: &Client, command: Command) -> anyhow::Result<Answ
             box_answer(client.describe_group(&group).map_ok(|info| ResponseBody::from(Response::Group(info.into()))))
         }
         ("members", ..) => {
-            let page = client.list_members(&group, command.after, command.limit);
+            let page = client.list_members(&group, serde_json::from_value(command.after)?, command.limit);
             box_answer(page.map_ok(|page| ResponseBody::from(Response::Members(page.into()))))
         }
         ("ack", ..) => {

@@ -1,0 +1,68 @@
+//! `listcast tail`: follows a group by reading its retained messages, so it needs no subscription and moves no cursor.
+
+use super::{group::GroupArguments, listen::format_event};
+use crate::{output::Output, signal::StopSignal, unread_output::measure_unread_output};
+use listcast_client::{Event, GroupName, MessageInfo, Sequence};
+use listcast_group::MAX_PAGE_LENGTH;
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
+
+/// Shorter than the time for which a shard keeps a message that all members have acknowledged at once.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct TailArguments {
+    /// Start after this sequence [default: 10 before the last]
+    #[arg(long, env = "LISTCAST_AFTER", value_name = "SEQUENCE")]
+    after: Option<Sequence>,
+    /// Exit after this many messages
+    #[arg(long, env = "LISTCAST_COUNT", value_name = "N")]
+    count: Option<usize>,
+    #[command(flatten)]
+    target: GroupArguments,
+}
+
+pub async fn run_tail(arguments: TailArguments, output: Output) -> anyhow::Result<()> {
+    let mut stop_signal = StopSignal::install()?;
+    tokio::select! {
+        result = follow_group(arguments, output) => result,
+        () = stop_signal.wait() => Ok(()),
+    }
+}
+
+async fn follow_group(TailArguments { after, count, target }: TailArguments, output: Output) -> anyhow::Result<()> {
+    let (client, group) = (target.connect().await?, &target.group);
+    let info = client.describe_group(group).await?;
+    // Without --after, it is no loss that the earlier messages are gone.
+    let mut next_expected_sequence = after.unwrap_or(info.last_sequence).saturating_add(1);
+    let mut after = after.unwrap_or(info.last_sequence.saturating_sub(10));
+    let mut remaining_count = count.unwrap_or(usize::MAX);
+    while remaining_count > 0 && !measure_unread_output()?.is_reader_closed {
+        let mut page = client.read_messages(group, after, MAX_PAGE_LENGTH).await?;
+        if page.first_available_sequence > next_expected_sequence && !info.is_compact {
+            let last_sequence = page.first_available_sequence - 1;
+            tracing::warn!(
+                "sequences {next_expected_sequence} to {last_sequence} are no longer stored; see --history of `group update`"
+            );
+        }
+        page.messages.truncate(remaining_count);
+        remaining_count -= page.messages.len();
+        after = page.next_after.or(page.messages.last().map(|message| message.sequence)).unwrap_or(after);
+        next_expected_sequence = next_expected_sequence.max(page.first_available_sequence).max(after.saturating_add(1));
+        print_messages(group, page.messages, output)?;
+        if page.next_after.is_none() && remaining_count > 0 {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}
+
+/// Prints `messages` as `listen` does.
+pub fn print_messages(group: &GroupName, messages: Vec<MessageInfo>, output: Output) -> io::Result<()> {
+    let format_message = |MessageInfo { sequence, sender, key, payload }| {
+        format_event(&Event::Message { group: group.clone(), sequence, sender, key, payload }, output) + "\n"
+    };
+    io::stdout().write_all(messages.into_iter().map(format_message).collect::<String>().as_bytes())
+}
