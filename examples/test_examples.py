@@ -1,18 +1,24 @@
 """Runs each example as a user would, and checks its output."""
 
+import base64
+import itertools
 import json
 import random
 import re
+import signal
 import sqlite3
 import subprocess
 import sys
 import threading
+import urllib.error
+import urllib.request
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
 import pytest
 
-from cluster import REPOSITORY, TIMEOUT, Cluster, get_executable, wait_until
+from cluster import HTTP_CLIENT, REPOSITORY, TIMEOUT, Cluster, get_executable, wait_until
 
 
 @pytest.fixture
@@ -142,3 +148,78 @@ def test_overlapping_consumers_apply_each_deposit_once(cluster, tmp_path):
             exit_code = first_consumer.wait()
         assert list(database.execute("SELECT * FROM balances")) == [("a", deposit_count)]
         assert exit_code == 0
+
+
+class Browser:
+    """Reads a gateway's server-sent events, and resumes after the last ID as `EventSource` does."""
+
+    def __init__(self, user):
+        self.user, self.last_event_id, self.messages, self.online_users = user, "0", [], None
+
+    def connect(self, url):
+        request = urllib.request.Request(
+            f"{url}/events?user={self.user}", headers={"Last-Event-ID": self.last_event_id}
+        )
+        self.response = HTTP_CLIENT.open(request, timeout=TIMEOUT)
+        return self.response
+
+    def read_until(self, condition):
+        while not condition():
+            header, data, _ = [self.response.readline().decode().strip().partition(": ") for _ in range(3)]
+            if header[0] == "id":
+                self.last_event_id = header[2]
+                self.messages.append(json.loads(data[2]))
+            else:
+                self.online_users = json.loads(data[2])
+
+
+def test_user_misses_and_repeats_nothing_across_gateways(cluster):
+    def start_gateway(index):
+        return start_process(
+            "node", REPOSITORY / "examples/gateway/dist/gateway.js", cluster.nodes[index].data_directory, "0"
+        )
+
+    def post_messages(url, numbers):
+        for number in numbers:
+            HTTP_CLIENT.open(f"{url}/messages?user=bob&text={number}", b"", TIMEOUT).close()
+
+    alice, bob = Browser("alice"), Browser("bob")
+    with start_gateway(0) as first_gateway, start_gateway(1) as second_gateway, ThreadPoolExecutor() as executor:
+        [first_url], [second_url] = read_lines(first_gateway, 1), read_lines(second_gateway, 1)
+        post_messages(second_url, range(150))
+        posting = executor.submit(post_messages, second_url, range(150, 450))
+        for url, message_count in [(second_url, 180), (first_url, 250), (second_url, 450)]:
+            with alice.connect(url):
+                alice.read_until(lambda count=message_count: len(alice.messages) == count)
+                if url == first_url:
+                    first_gateway.kill()
+                    first_gateway.wait()
+        posting.result()
+        assert alice.messages == [f"bob: {number}" for number in range(450)]
+
+        with start_gateway(0) as restarted_gateway, bob.connect(read_lines(restarted_gateway, 1)[0]):
+            bob.read_until(lambda: bob.online_users == ["bob"] and bob.messages == alice.messages)
+            with alice.connect(second_url):
+                bob.read_until(lambda: bob.online_users == ["alice", "bob"])
+            bob.read_until(lambda: bob.online_users == ["bob"])
+
+
+def test_match_moves_to_the_standby_while_its_host_is_paused(cluster):
+    script, (host_node, standby_node, player_node) = REPOSITORY / "examples/host-migration/host.py", cluster.nodes
+    members = ",".join(node.peer_id for node in cluster.nodes)
+    host_node.run_command("group", "create", "match", "--member", members, "--admin", standby_node.peer_id)
+    with start_process(sys.executable, script, host_node.data_directory, "match") as host:
+        assert read_lines(host, 2) == ["sent tick 1", "sent tick 2"]
+        host.send_signal(signal.SIGSTOP)
+        with start_process(sys.executable, script, standby_node.data_directory, "match", "--standby") as standby:
+            assert read_lines(standby, 2)[-1].startswith("sent tick")
+            host.send_signal(signal.SIGCONT)
+            assert host.stdout.readlines()[-1] == "another peer is the host\n"
+    with pytest.raises(urllib.error.HTTPError, match="403"):
+        host_node.call_route("DELETE", "/v1/groups/match")
+    messages = player_node.get_json("/v1/groups/match/messages?limit=10000")["messages"]
+    assert [base64.b64decode(message["payload"]) for message in messages] == [
+        b"tick %d" % (index + 1) for index in range(len(messages))
+    ]
+    senders = [sender for sender, _ in itertools.groupby(message["sender"] for message in messages)]
+    assert senders == [host_node.peer_id, standby_node.peer_id]
