@@ -5,7 +5,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
@@ -33,6 +33,13 @@ function startCommand(commandArguments, stdout = "ignore") {
   });
   children.push(child);
   return child;
+}
+
+function startRelay(name, site) {
+  const directory = join(nodes[0].data_directory, "..");
+  const paths = [`--data-dir=${join(directory, name)}`, `--secret-file=${join(directory, "secret")}`];
+  const addresses = ["--listen=127.0.0.1:0", "--api=127.0.0.1:0", `--seed=${nodes[0].listen}`];
+  return startCommand(["node", ...paths, ...addresses, `--site=${site}`, "--no-storage", "--log=error"]);
 }
 
 function runCommand(node, ...commandArguments) {
@@ -69,6 +76,10 @@ const readTile = (label) =>
     .locator(".tile", { has: page.getByText(label, { exact: true }) })
     .locator("strong")
     .textContent();
+
+async function assertNothingIsGreen() {
+  assert.deepEqual(await page.locator(":is(.good, .up):not(.stale *)").allTextContents(), []);
+}
 
 async function inspectGroup(name) {
   await page.getByLabel("Group").fill(name);
@@ -134,6 +145,7 @@ test("peers are listed by site, and the shards are healthy", async () => {
     assert.deepEqual(await Promise.all(["total", "unavailable", "under-replicated"].map(readTile)), ["8", "0", "0"]);
   });
   assert.equal(await page.locator(".peer.up").count(), PEER_COUNT);
+  await page.locator("#health:has(.good)", { hasText: /Healthy.*last report \d s ago/ }).waitFor();
 });
 
 test("sends show in the rates, in the members' lag and in the tree", async () => {
@@ -184,17 +196,7 @@ test("a narrow window needs no horizontal scrolling", async () => {
 });
 
 test("group and site names stay text", async () => {
-  const directory = join(nodes[0].data_directory, "..");
-  const paths = [`--data-dir=${join(directory, "relay")}`, `--secret-file=${join(directory, "secret")}`];
-  const relay = startCommand([
-    "node",
-    ...paths,
-    "--listen=127.0.0.1:0",
-    `--seed=${nodes[0].listen}`,
-    `--site=${MARKUP}`,
-    "--no-storage",
-    "--log=error",
-  ]);
+  const relay = startRelay("relay", MARKUP);
   const badge = page.locator("#peers tr", { hasText: MARKUP }).locator(".peer");
   const [peerId] = (await badge.getAttribute("title")).split(" ");
   await inspectGroup(MARKUP);
@@ -233,9 +235,68 @@ test("unavailable shards and an incomplete trace are shown", async () => {
   await page.unrouteAll({ behavior: "wait" });
 });
 
+test("a paused node is shown as unknown, and a blocked request delays no other panel", async () => {
+  process.kill(nodes[0].process_id, "SIGSTOP");
+  try {
+    await page
+      .getByRole("alert")
+      .getByText(/The node has not answered for \d s/)
+      .waitFor();
+    await retryUntilPassed(assertNothingIsGreen);
+  } finally {
+    process.kill(nodes[0].process_id, "SIGCONT");
+  }
+  await page.route("**/members", () => {});
+  await inspectGroup("lobby");
+  await page.locator("#health .good").waitFor();
+  assert.deepEqual(await readRows("#members"), []);
+  await page.unrouteAll();
+});
+
+test("the only lagging member of a large group is shown, and so is its group's backlog", async () => {
+  const laggingPeer = "f".repeat(32);
+  const path = join(nodes[0].data_directory, "..", "members.txt");
+  const laterPeers = Array.from({ length: 1200 }, (_, index) => index.toString(16).padStart(32, "0"));
+  writeFileSync(path, [laggingPeer, ...laterPeers].join("\n"));
+  runCommand(nodes[0], "group", "create", "large", `--member=${laggingPeer}`);
+  await sendMessage("large");
+  runCommand(nodes[0], "group", "sync", "large", path);
+  await inspectGroup("large");
+  await retryUntilPassed(async () => assert.deepEqual((await readRows("#members"))[0], ["ffffffff down", "–", "1"]));
+  await page.getByRole("button", { name: "Largest backlogs" }).click();
+  await page.locator("#groups tr", { hasText: /^large1,20137/ }).waitFor();
+});
+
+test("a peer that is down is shown among more than 200", async () => {
+  const relays = Array.from({ length: 200 }, (_, index) => startRelay(`relay-${index}`, "edge"));
+  await page.locator("#peers tr", { hasText: /^edge200/ }).waitFor();
+  const lastRelay = startRelay("last-relay", "last");
+  await page.locator("#peers tr", { hasText: /^last1/ }).waitFor();
+  lastRelay.kill("SIGKILL");
+  await page
+    .locator("#peers tr", { hasText: /^last0/ })
+    .locator(".peer.down")
+    .waitFor();
+  await saveScreenshot("large");
+  await Promise.all(relays.map((relay) => relay.kill() && once(relay, "exit")));
+});
+
+test("a node that reaches no other shows nothing as healthy", async () => {
+  for (const node of nodes.slice(1)) process.kill(node.process_id, "SIGSTOP");
+  try {
+    await page.locator(".peer.unknown").first().waitFor();
+    await retryUntilPassed(assertNothingIsGreen);
+    await saveScreenshot("partition");
+  } finally {
+    for (const node of nodes.slice(1)) process.kill(node.process_id, "SIGCONT");
+  }
+  await page.locator("#health .good").waitFor();
+});
+
 test("an outage of the controllers and of the node is shown", async () => {
   for (const node of nodes.slice(1)) process.kill(node.process_id, "SIGKILL");
-  await page.locator("#shards p.bad").waitFor();
+  await page.locator("#health", { hasText: /^(Failing|Unknown)/ }).waitFor();
+  await retryUntilPassed(assertNothingIsGreen);
   assert.ok((await page.locator("#peers .peer").count()) >= PEER_COUNT);
   process.kill(nodes[0].process_id, "SIGKILL");
   await page.getByRole("alert").getByText("The node does not answer").waitFor();

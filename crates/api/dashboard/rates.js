@@ -19,17 +19,22 @@ const TILES = [
 
 let samples = [];
 
-/** Records the Prometheus `text`, and returns the tiles for the samples in the window. */
-export function updateRates(text) {
+/** Records the Prometheus `text`, and returns the samples in the window. */
+export function recordMetrics(text) {
   const sample = { time: performance.now() / 1000, values: parseMetrics(text) };
   const getStartTime = ({ values }) => values.get("listcast_start_time_seconds");
   // A restart resets the counters.
   const isComparable = (earlier) => getStartTime(earlier) === getStartTime(sample);
   if (!samples.every(isComparable)) samples = [];
   samples = [...samples.filter(({ time }) => sample.time - time <= WINDOW_SECONDS), sample];
-  return TILES.map(([label, computeValue]) =>
-    createTile(label, formatMeasurement(computeValue(samples[0], sample)), "", createSparkline(computeValue)),
-  );
+  return samples;
+}
+
+export function describeRates() {
+  return TILES.map(([label, computeValue]) => {
+    const currentValue = computeValue(samples.at(-2) ?? samples[0], samples.at(-1));
+    return createTile(label, formatMeasurement(currentValue), "", ...createSparkline(computeValue));
+  });
 }
 
 function parseMetrics(text) {
@@ -69,8 +74,11 @@ function createSparkline(computeValue) {
     .slice(1)
     .map((sample, index) => ({ x: sample.time - samples.at(-1).time, y: computeValue(samples[index], sample) }))
     .filter(({ y }) => Number.isFinite(y));
-  const maximum = Math.max(...points.map(({ y }) => y), 0) || 1;
-  const line = createElement("polyline", { points: points.map(({ x, y }) => `${x},${1 - y / maximum}`).join(" ") });
+  const maximum = Math.max(...points.map(({ y }) => y), 0);
+  const line = createElement("polyline", {
+    points: points.map(({ x, y }) => `${x},${1 - y / (maximum || 1)}`).join(" "),
+  });
   const viewBox = `${-WINDOW_SECONDS} 0 ${WINDOW_SECONDS} 1`;
-  return createElement("svg", { viewBox, preserveAspectRatio: "none", "aria-hidden": "true" }, line);
+  const plot = createElement("svg", { viewBox, preserveAspectRatio: "none", "aria-hidden": "true" }, line);
+  return [plot, createElement("span", {}, `0 to ${formatMeasurement(maximum)}`)];
 }

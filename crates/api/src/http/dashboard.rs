@@ -8,10 +8,14 @@ use axum::{
 
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 /// The path, media type and content of each file.
-const FILES: [(&str, &str, &str); 6] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../../dashboard/index.html")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../../dashboard/style.css")),
     ("/dashboard/main.js", JAVASCRIPT, include_str!("../../dashboard/main.js")),
+    ("/dashboard/api.js", JAVASCRIPT, include_str!("../../dashboard/api.js")),
+    ("/dashboard/cluster.js", JAVASCRIPT, include_str!("../../dashboard/cluster.js")),
+    ("/dashboard/group.js", JAVASCRIPT, include_str!("../../dashboard/group.js")),
+    ("/dashboard/poller.js", JAVASCRIPT, include_str!("../../dashboard/poller.js")),
     ("/dashboard/dom.js", JAVASCRIPT, include_str!("../../dashboard/dom.js")),
     ("/dashboard/rates.js", JAVASCRIPT, include_str!("../../dashboard/rates.js")),
     ("/dashboard/tree.js", JAVASCRIPT, include_str!("../../dashboard/tree.js")),

@@ -1,0 +1,94 @@
+// Renders the state of the cluster.
+
+import { fetchJson } from "./api.js";
+import {
+  createElement,
+  createNote,
+  createPeerId,
+  createTable,
+  createTile,
+  formatInteger,
+  shortenPeerId,
+} from "./dom.js";
+
+const MAX_LISTED_PEERS = 200;
+
+/** Every site since the page was opened. The directory drops a peer some time after it has gone down. */
+const knownSites = new Set();
+
+/** Returns the first peers, and before them the first of those that are down. */
+export async function fetchPeers() {
+  const pages = await Promise.all(
+    ["&state=down", ""].map((filter) => fetchJson(`v1/peers?limit=${MAX_LISTED_PEERS}${filter}`)),
+  );
+  const peers = new Map(pages.flatMap((page) => page.peers).map((peer) => [peer.peer_id, peer]));
+  return { peers: [...peers.values()], isComplete: pages[1].next_after === null };
+}
+
+/** Returns the class and the text that summarize `cluster`. */
+export function summarizeCluster(cluster) {
+  const formatPeer = ({ peer_id, host, address }) => `${shortenPeerId(peer_id)} (${host || address || "unknown host"})`;
+  const failures = [
+    cluster.outage && `the controllers have no leader: ${cluster.outage.reason}`,
+    cluster.unavailable_shard_count && `${cluster.unavailable_shard_count} shards are unavailable`,
+    cluster.awaited_peers.length && `waiting for ${cluster.awaited_peers.map(formatPeer).join(", ")}`,
+    cluster.storage_full_peers.length &&
+      `storage is full on ${cluster.storage_full_peers.map(shortenPeerId).join(", ")}`,
+  ].filter(Boolean);
+  if (failures.length) return ["bad", `Failing: ${failures.join("; ")}`];
+  if (cluster.under_replicated_shard_count)
+    return ["warning", `Degraded: ${cluster.under_replicated_shard_count} shards lack replicas`];
+  return ["good", `Healthy: it can lose ${cluster.tolerated_host_loss_count} more hosts`];
+}
+
+/** Without a `cluster` that has a leader, nothing marks a peer down, so "up" is only its last known state. */
+export function describePeers({ peers, isComplete }, cluster) {
+  const isKnown = cluster !== undefined && !cluster.outage;
+  const liveCounts = new Map(Object.entries(cluster?.live_peers_by_site ?? {}));
+  const peersBySite = Map.groupBy(peers, (peer) => peer.site);
+  for (const site of [...liveCounts.keys(), ...peersBySite.keys()]) knownSites.add(site);
+  const createBadge = ({ peer_id, address, state: lastState }) => {
+    const liveState = !isKnown ? "unknown" : cluster.storage_full_peers.includes(peer_id) ? "full" : lastState;
+    const state = lastState === "down" ? lastState : liveState;
+    const attributes = { class: `peer ${state}`, title: `${peer_id} ${address} ${state}` };
+    return createElement("code", attributes, `${shortenPeerId(peer_id)} ${address}`);
+  };
+  const rows = [...knownSites]
+    .sort()
+    .map((site) => [
+      site,
+      isKnown
+        ? createElement("span", { class: liveCounts.get(site) ? "" : "bad" }, formatInteger(liveCounts.get(site) ?? 0))
+        : "?",
+      (peersBySite.get(site) ?? []).map(createBadge),
+    ]);
+  const note = createNote(
+    `The first ${MAX_LISTED_PEERS} peers are listed, and those that are down; listcast peer list prints all.`,
+  );
+  return [createTable(["site", "live", "peers"], rows), ...(isComplete ? [] : [note])];
+}
+
+export function describeShards(cluster) {
+  const createCount = (label, count, className) =>
+    createTile(label, formatInteger(count), count ? className : cluster.outage ? "" : "good");
+  const tiles = [
+    createTile("total", formatInteger(cluster.shard_count)),
+    createCount("unavailable", cluster.unavailable_shard_count, "bad"),
+    createCount("under-replicated", cluster.under_replicated_shard_count, "warning"),
+    createCount("moving", cluster.moving_shard_count, ""),
+  ];
+  const controllers = cluster.controllers.map(({ peer_id, is_leader, is_voter, is_live }, index) => [
+    index ? ", " : "",
+    createPeerId(peer_id),
+    is_leader ? " (leader)" : is_voter ? "" : is_live ? " (not voting yet)" : " (down)",
+  ]);
+  const outages = Map.groupBy(cluster.unavailable_shards, ({ reason, awaited_peers }) =>
+    [reason, ...awaited_peers.toSorted().map((peerId) => `awaits ${shortenPeerId(peerId)}`)].join("; "),
+  );
+  const rows = Array.from(outages, ([cause, shards]) => [formatInteger(shards.length), cause]);
+  return [
+    createElement("div", { class: "tiles" }, tiles),
+    createNote("Controllers: ", ...controllers),
+    ...(rows.length ? [createTable(["shards", "cause"], rows)] : []),
+  ];
+}
