@@ -26,20 +26,28 @@ struct PeerPageQuery {
     after: Option<u32>,
     /// The page size, 1 to 10,000. Default: 1,000.
     limit: Option<usize>,
+    /// Lists only the peers in this state: `up`, `draining` or `down`.
+    state: Option<String>,
 }
 
 /// Reads one page of the peers in this node's directory.
 #[utoipa::path(get, path = "/v1/peers", params(PeerPageQuery),
     responses((status = OK, body = PeerPageBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn list_peers(state: SharedState, uri: Uri) -> Result<Json<PeerPageBody>, ApiError> {
-    let PeerPageQuery { after, limit } = parse_query(&uri)?;
+    let PeerPageQuery { after, limit, state: selected_state } = parse_query(&uri)?;
+    let is_selected = |state| selected_state.as_ref().is_none_or(|name| name == get_state_name(state));
+    if ![PeerState::Up, PeerState::Draining, PeerState::Down].into_iter().any(is_selected) {
+        return Err(refuse_invalid("state must be up, draining or down").into());
+    }
     let limit = limit.unwrap_or(DEFAULT_PAGE_PEERS);
     if !(1..=MAX_PAGE_PEERS).contains(&limit) {
         return Err(refuse_invalid(format!("limit must be 1 to {MAX_PAGE_PEERS}, got {limit}")).into());
     }
     let directory = state.node.get_directory().await?;
     let indexes = after.map_or(0, |index| index.saturating_add(1))..directory.index_limit();
-    let mut records = indexes.filter_map(|index| Some((index, directory.get_peer(PeerIndex(index))?)));
+    let mut records = indexes
+        .filter_map(|index| Some((index, directory.get_peer(PeerIndex(index))?)))
+        .filter(|(_, record)| is_selected(record.state));
     let page: Vec<_> = records.by_ref().take(limit).collect();
     Ok(Json(PeerPageBody {
         peers: page.iter().map(|(_, record)| describe_peer(&directory, record)).collect(),
@@ -47,17 +55,20 @@ pub(super) async fn list_peers(state: SharedState, uri: Uri) -> Result<Json<Peer
     }))
 }
 
-fn describe_peer(directory: &Directory, record: &PeerRecord) -> PeerBody {
-    let state = match record.state {
+fn get_state_name(state: PeerState) -> &'static str {
+    match state {
         PeerState::Up => "up",
         PeerState::Draining => "draining",
         PeerState::Down => "down",
-    };
+    }
+}
+
+fn describe_peer(directory: &Directory, record: &PeerRecord) -> PeerBody {
     PeerBody {
         peer_id: record.peer_id,
         address: record.address,
         site: directory.get_site_name(record.site).unwrap_or_default().to_owned(),
-        state: state.to_owned(),
+        state: get_state_name(record.state).to_owned(),
         is_storage: record.is_storage,
     }
 }

@@ -164,7 +164,7 @@ async fn unknown_fields_and_query_parameters_are_refused_by_name() {
         ("PUT /v1/groups/new?open=true", "", "open"),
         ("POST /v1/groups/room/messages?idempotency_key=1", "a", "idempotency_key"),
         ("GET /v1/groups/room/members?limit=1&offset=1", "", "offset"),
-        ("GET /v1/peers?state=down", "", "state"),
+        ("GET /v1/peers?site=east", "", "site"),
     ] {
         let (_, body) = http.call(route, request_body).await;
         assert_refused(&body, "invalid_request");
