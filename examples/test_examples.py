@@ -14,7 +14,7 @@ import urllib.error
 import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 
@@ -223,3 +223,35 @@ def test_match_moves_to_the_standby_while_its_host_is_paused(cluster):
     ]
     senders = [sender for sender, _ in itertools.groupby(message["sender"] for message in messages)]
     assert senders == [host_node.peer_id, standby_node.peer_id]
+
+
+def test_shared_workers_apply_each_deposit_once_through_sigkill(cluster, tmp_path):
+    generator, node, database_path = random.Random(2), cluster.nodes[0], tmp_path / "ledger.db"
+    groups, round_count, batch_size = [f"deposits-{index}" for index in range(6)], 8, 30
+    script = REPOSITORY / "examples/sqlite-consumer/consumer.py"
+    command = sys.executable, script, "--shared", node.data_directory, *groups, database_path
+
+    def read_balance():
+        with closing(sqlite3.connect(database_path, TIMEOUT)) as database:
+            return database.execute("SELECT total(amount) FROM balances").fetchone()[0]
+
+    def send_deposits(count):
+        for group in groups:
+            node.run_command("send", group, "--lines", input='{"account": "a", "amount": 1}\n' * count)
+
+    for group in groups:
+        node.run_command("group", "create", group, "--member", "self")
+    send_deposits(1)
+    with ExitStack() as exit_stack:
+        workers = [exit_stack.enter_context(start_process(*command))]
+        assert read_lines(workers[0], 1) == ["applied 1"]
+        for round_index in range(round_count):
+            workers += [exit_stack.enter_context(start_process(*command)) for _ in range(3 - len(workers))]
+            send_deposits(batch_size)
+            threshold = (round_index + generator.random()) * batch_size * len(groups)
+            wait_until(lambda threshold=threshold: read_balance() >= threshold, "the workers to make progress")
+            workers.pop(generator.randrange(3)).kill()
+        wait_until(
+            lambda: not any(group["retained_bytes"] for group in node.get_json("/v1/groups")["groups"]), "the last acks"
+        )
+    assert read_balance() == (1 + round_count * batch_size) * len(groups)

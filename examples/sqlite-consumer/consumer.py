@@ -61,21 +61,27 @@ def load_cluster_id(database: sqlite3.Connection, client: listcast.Client) -> st
     return str(row[0])
 
 
-async def consume_deposits(data_directory: str, group: str, database: sqlite3.Connection) -> None:
+async def consume_deposits(
+    data_directory: str, groups: list[str], database: sqlite3.Connection, is_shared: bool
+) -> None:
     async with await listcast.connect(data_directory=data_directory) as client:
-        await client.join(group)
+        await asyncio.gather(*map(client.join, groups))
         cursors, cluster_id = read_cursors(database), load_cluster_id(database, client)
-        # The node may not have noticed yet that the previous process has ended.
-        subscription = await client.subscribe(cursors=cursors, cluster_id=cluster_id, takeover=True)
-        # That process may have ended between a commit and its ack.
-        client.ack(group, cursors.get(group, 0))
+        if is_shared:
+            subscription = await client.subscribe(cluster_id=cluster_id, shared=True)
+        else:
+            # The node may not have noticed yet that the previous process has ended.
+            subscription = await client.subscribe(cursors=cursors, cluster_id=cluster_id, takeover=True)
+            # That process may have ended between a commit and its ack.
+            for group, cursor in cursors.items():
+                client.ack(group, cursor)
         async for event in subscription:
             if isinstance(event, listcast.LongAbsence):
                 print("deposits of memberships that have ended may be lost", file=sys.stderr)
-            if event.group != group:
+            if event.group not in groups:
                 continue
             # A gap below the cursor only has deposits that the previous process applied and acknowledged.
-            if isinstance(event, listcast.Gap) and event.last_sequence > read_cursors(database).get(group, 0):
+            if isinstance(event, listcast.Gap) and event.last_sequence > read_cursors(database).get(event.group, 0):
                 sys.exit(f"deposits {event.first_sequence} to {event.last_sequence} are lost: {event.reason}")
             if isinstance(event, listcast.Message) and apply_message(database, event):
                 print(f"applied {event.sequence}", flush=True)
@@ -85,13 +91,14 @@ async def consume_deposits(data_directory: str, group: str, database: sqlite3.Co
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", help="the data directory of a running node")
-    parser.add_argument("group", help="an open group, or one that has the node's peer as a member")
+    parser.add_argument("groups", nargs="+", help="open groups, or ones that have the node's peer as a member")
     parser.add_argument("database", help="the SQLite file, which is created if absent")
+    parser.add_argument("--shared", action="store_true", help="divide the groups with other such workers")
     options = parser.parse_args()
     database = sqlite3.connect(options.database, timeout=60)
     database.executescript(SCHEMA)
     try:
-        asyncio.run(consume_deposits(options.data_directory, options.group, database))
+        asyncio.run(consume_deposits(options.data_directory, options.groups, database, options.shared))
     except listcast.RefusedError as error:
         if error.code != "taken_over":
             raise

@@ -1,5 +1,6 @@
 """Settings, history, compact groups, conditional changes, receipts and lists, through every client."""
 
+from cluster import wait_until
 from driver import encode_payload, get_error, get_result
 from test_scenarios import receive_sequences, send_messages
 
@@ -97,3 +98,51 @@ def test_groups_are_listed_by_prefix_member_and_backlog(environment):
     assert list_names(member=peer_id) == ["a", "c"]
     assert list_names(prefix=prefix, sort="backlog", limit=2) == ["c", "a"]
     assert list_names(prefix=prefix, after=client.call("groups", prefix=prefix, limit=1)["next_after"]) == ["b", "c"]
+
+
+def test_shared_subscribers_divide_the_groups_and_repeat_nothing(environment):
+    first, second = environment.connect_client(), environment.connect_client()
+    groups = [f"{environment.group}-{index}" for index in range(8)]
+    sequences = {group: [] for group in groups}
+    event_counts = {first: 0, second: 0}
+
+    def record_events(events):
+        for event in filter(lambda event: event["type"] == "message", events):
+            sequences[event["group"]].append(event["sequence"])
+
+    def ack_events(client, count):
+        for _ in range(count):
+            client.call("ack_message", index=event_counts[client])
+            event_counts[client] += 1
+
+    def send_round():
+        for group in groups:
+            environment.node.call_route("POST", f"/v1/groups/{group}/messages", b"")
+
+    for group in groups:
+        first.call("create", group=group, members=[environment.node.peer_id], open=False)
+    first.call("subscribe", shared=True)
+    send_round()
+    record_events(first.call("receive", count=2 * len(groups)))
+    environment.proxy.disconnect()
+    first.call("show", group=groups[0])
+    # The second subscriber arrives while the first still works on a message of each group.
+    second.call("subscribe", shared=True)
+    send_round()
+    ack_events(first, 2 * len(groups))
+    reads = {client: client.start_call("receive", count=1) for client in (first, second)}
+
+    def process_events(expected_sequences):
+        for client in [client for client, read in reads.items() if read.done()]:
+            record_events(get_result(reads[client]))
+            ack_events(client, 1)
+            reads[client] = client.start_call("receive", count=1)
+        assert all(received == expected_sequences[: len(received)] for received in sequences.values()), sequences
+        return all(received == expected_sequences for received in sequences.values())
+
+    wait_until(lambda: process_events([1, 2]), "the second round")
+    assert event_counts[second] > 0 and event_counts[first] > 2 * len(groups)
+    del reads[second]
+    second.call("close")
+    send_round()
+    wait_until(lambda: process_events([1, 2, 3]), "the first subscriber to get all groups")

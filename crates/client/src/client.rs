@@ -86,7 +86,12 @@ impl Client {
 
     /// Starts the peer's subscription.
     pub async fn subscribe(&self, options: SubscribeOptions) -> Result<Subscription, OperationError> {
-        Subscription::start(self.clone(), options).await
+        Subscription::start(self.clone(), options, false).await
+    }
+
+    /// Starts a subscription that divides the peer's groups with other shared ones. Each group resumes after its ack.
+    pub async fn subscribe_shared(&self) -> Result<Subscription, OperationError> {
+        Subscription::start(self.clone(), SubscribeOptions::default(), true).await
     }
 
     /// Marks one event as processed. Its group's cursor advances only over the messages and gaps that all are.

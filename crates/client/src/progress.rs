@@ -22,6 +22,10 @@ impl GroupProgress {
         Self { cursor: Some(cursor), ..Self::default() }
     }
 
+    pub fn is_processed(&self) -> bool {
+        self.processed_sequence >= self.verified_sequence
+    }
+
     pub fn record_delivery(&mut self, first_sequence: Sequence, last_sequence: Sequence) {
         if first_sequence.saturating_sub(1) > self.verified_sequence {
             // The subscription does not deliver these sequences, so no handler marks them.

@@ -110,6 +110,9 @@ impl State {
             if let Some(sequence) = progress.mark_processed(first_sequence, last_sequence) {
                 self.record_ack(group, sequence, 0);
             }
+            if self.inbox.as_mut().is_some_and(|inbox| inbox.try_release(group)) {
+                self.driver_waker.wake_by_ref();
+            }
         } else if first_sequence == 0 {
             self.acks.record_request(group.clone(), last_sequence);
             self.schedule_acks(Instant::now());
@@ -124,6 +127,10 @@ impl State {
     }
 
     pub fn start_subscription(&mut self, options: SubscribeOptions) -> Result<u64, OperationError> {
+        self.open_inbox(options, false)
+    }
+
+    pub(crate) fn open_inbox(&mut self, options: SubscribeOptions, is_shared: bool) -> Result<u64, OperationError> {
         let id = self.allocate_id()?;
         if let Some(inbox) = self.inbox.as_mut().filter(|inbox| !inbox.has_ended()) {
             if !options.takeover {
@@ -131,7 +138,7 @@ impl State {
             }
             inbox.wake_application();
         }
-        self.inbox = Some(Inbox::new(id, options, self.options.subscription_window_bytes));
+        self.inbox = Some(Inbox::new(id, options, is_shared, self.options.subscription_window_bytes));
         Ok(id)
     }
 
@@ -272,11 +279,16 @@ impl State {
     pub fn handle_frame(&mut self, now: Instant, mut frame: Bytes) -> Result<(), OperationError> {
         while !frame.is_empty() {
             match binary::take_server_item(&mut frame)? {
-                ServerItem::Event(event) => self.push_item(InboxItem::Event(event)),
-                ServerItem::LeftConfirmed { group, event_id } => {
-                    self.push_item(InboxItem::LeftConfirmed { group, event_id })
+                ServerItem::Event(event) => self.push_item(InboxItem { event, is_confirmation: false }),
+                ServerItem::LeftConfirmed { group, event_id } => self.push_item(InboxItem {
+                    event: Event::Left { group, last_sequence: 0, event_id },
+                    is_confirmation: true,
+                }),
+                ServerItem::Release { group } => {
+                    if let Some(inbox) = &mut self.inbox {
+                        inbox.begin_release(group);
+                    }
                 }
-                ServerItem::Release { .. } => {}
                 ServerItem::Result { id, reply } => self.handle_result(now, id, Ok(reply))?,
                 ServerItem::Error { id, error } => self.handle_result(now, id, Err(error))?,
                 ServerItem::AckError { group, sequence, error } => self.acks.handle_refusal(&group, sequence, &error),

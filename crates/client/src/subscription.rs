@@ -22,8 +22,12 @@ pub struct Subscription {
 }
 
 impl Subscription {
-    pub(crate) async fn start(client: Client, options: SubscribeOptions) -> Result<Self, OperationError> {
-        let id = client.shared().lock_state().start_subscription(options)?;
+    pub(crate) async fn start(
+        client: Client,
+        options: SubscribeOptions,
+        is_shared: bool,
+    ) -> Result<Self, OperationError> {
+        let id = client.shared().lock_state().open_inbox(options, is_shared)?;
         let mut subscription = Self { client, id, yield_deadline: Instant::now() };
         let client = subscription.client.clone();
         let shared = client.shared();

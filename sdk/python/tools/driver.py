@@ -80,8 +80,8 @@ class Operations:
     def status(self):
         return self.client.get_status()
 
-    async def subscribe(self, cursors=None, takeover=False):
-        self.subscription = await self.client.subscribe(cursors=cursors, takeover=takeover)
+    async def subscribe(self, **options):
+        self.subscription = await self.client.subscribe(**options)
 
     async def receive(self, count):
         events = [await self.subscription.receive() for _ in range(count)]

@@ -168,7 +168,10 @@ export class Client {
   async subscribe({ cursors = {}, ...options }: SubscribeOptions = {}): Promise<Subscription> {
     const entries = cursors instanceof Map ? cursors : Object.entries(checkType("cursors", cursors, "an object"));
     for (const [group, cursor] of entries) checkPosition(group, cursor);
-    const fields = convertOptions(options, { takeover: "a boolean", clusterId: "a string" });
+    if (options.shared && [...entries].length > 0) {
+      throw new TypeError("a shared subscription takes no cursors: each group resumes after its last ack");
+    }
+    const fields = convertOptions(options, { takeover: "a boolean", shared: "a boolean", clusterId: "a string" });
     return new Subscription(this.#driver, await this.#driver.startSubscription(entries, fields));
   }
 

@@ -2,7 +2,7 @@ import { AckTable } from "./acks.js";
 import { type CallKind, CallTable } from "./calls.js";
 import type { Connection } from "./connection.js";
 import { describeError, type OperationError, RefusedError, UnknownOutcomeError } from "./errors.js";
-import { type AnswerFrame, decodeEvent, type EventFrame, type ResultFrame } from "./frames.js";
+import { type AnswerFrame, decodeEvent, type EventFrame, type ReleaseFrame, type ResultFrame } from "./frames.js";
 import { openNextConnection } from "./handshake.js";
 import { Inbox } from "./inbox.js";
 import type { ClientOptions, Limits } from "./options.js";
@@ -73,6 +73,7 @@ export class Driver {
     const progress = this.#inbox?.groups.get(group);
     if (progress !== undefined && lastSequence > 0 && lastSequence <= progress.verifiedSequence) {
       if (progress.markProcessed(firstSequence, lastSequence)) this.#acks.recordAck(group, progress.processedSequence);
+      if (this.#inbox?.releasingGroups.has(group)) this.scheduleFlush();
     } else if (firstSequence === 0) {
       this.#acks.recordRequest(group, lastSequence);
       this.scheduleFlush();
@@ -228,9 +229,12 @@ export class Driver {
     this.#connection?.writeFrame(`{"op":"session","id":${PROBE_ID}}`);
   }
 
-  #handleFrame(frame: EventFrame | AnswerFrame): void {
+  #handleFrame(frame: EventFrame | ReleaseFrame | AnswerFrame): void {
     if (this.#finished.signal.aborted) return;
-    if (frame.type !== "result" && frame.type !== "error") {
+    if (frame.type === "release") {
+      this.#inbox?.beginRelease(frame.group);
+      this.scheduleFlush();
+    } else if (frame.type !== "result" && frame.type !== "error") {
       const event = decodeEvent(frame);
       if (event !== undefined) this.#inbox?.handleEvent(event);
     } else if (frame.type === "error" && frame.op === "ack" && frame.group !== undefined) {

@@ -15,6 +15,8 @@ export type EventFrame =
 
 /** No event of `group` up to `event_id` will be repeated. */
 export type LeftConfirmed = { type: "left_confirmed"; group: string; event_id: number };
+/** Asks a shared subscriber to release `group`. */
+export type ReleaseFrame = { type: "release"; group: string };
 export type ResultFrame = { type: "result"; id: number } & Record<string, unknown>;
 export type ErrorFrame = { type: "error"; id: number; code: string; outcome: string; message: string } & ErrorDetails;
 type ErrorDetails = { last_sequence?: number; op?: string; group?: string; sequence?: number };

@@ -16,6 +16,8 @@ export class Inbox {
   /** Whether the application ended it, by closing the subscription or the client. */
   isClosed = false;
   readonly groups = new Map<string, GroupProgress>();
+  /** The groups that another shared subscriber gets once the application has processed what it has read. */
+  readonly releasingGroups = new Set<string>();
   #phase: "unsent" | "requested" | "active" = "unsent";
   readonly #fields: Record<string, unknown>;
   readonly #acks: AckTable;
@@ -44,9 +46,10 @@ export class Inbox {
     return this.#consumedBytes >= this.#windowBytes / 2;
   }
 
-  /** Writes the subscribe command or a credit grant if one is due. */
+  /** Writes the subscribe command or the due credit grant and releases. */
   writeCommands(connection: Connection): void {
     if (this.error !== undefined) return;
+    this.#writeReleases(connection);
     if (this.#phase === "unsent") {
       this.#writeSubscribe(connection);
     } else if (this.#phase === "active" && this.isCreditDue) {
@@ -57,6 +60,14 @@ export class Inbox {
 
   handleDisconnect(): void {
     this.#phase = "unsent";
+    this.releasingGroups.clear();
+    if (this.#fields.shared) this.#discardEvents(({ group }) => group !== undefined);
+  }
+
+  beginRelease(group: string): void {
+    if (this.#phase !== "active") return;
+    this.#discardEvents((event) => event.group === group);
+    this.releasingGroups.add(group);
   }
 
   handleStarted(): void {
@@ -70,7 +81,7 @@ export class Inbox {
     const isReplaced = this.hasStarted && error.code === "subscriber_exists";
     this.error ??= isReplaced ? new RefusedError("taken_over", "another subscriber started during a reconnect") : error;
     // The next subscriber receives the buffered events, because they are not acknowledged.
-    this.#clearEvents();
+    this.#discardEvents(() => true);
     this.#notifyWaiters();
   }
 
@@ -118,20 +129,30 @@ export class Inbox {
     for (const finishWait of this.#waiters) finishWait();
   }
 
-  #clearEvents(): void {
-    this.#newEvents = [];
+  #discardEvents(isSelected: (event: GroupEvent | LeftConfirmed) => boolean): void {
+    const events = [...this.#reversedEvents.reverse(), ...this.#newEvents];
+    for (const event of events.filter(isSelected)) this.#consumedBytes += getEventCost(event);
+    this.#newEvents = events.filter((event) => !isSelected(event));
     this.#reversedEvents = [];
-    this.#consumedBytes = 0;
+  }
+
+  #writeReleases(connection: Connection): void {
+    for (const group of this.releasingGroups) {
+      const progress = this.groups.get(group);
+      if (progress !== undefined && progress.processedSequence < progress.verifiedSequence) continue;
+      this.releasingGroups.delete(group);
+      this.groups.delete(group);
+      connection.writeFrame(JSON.stringify({ op: "release", group }));
+    }
   }
 
   #writeSubscribe(connection: Connection): void {
     // The node repeats the buffered events of groups: the cursors cover only what the application has received.
-    const notices = [...this.#reversedEvents, ...this.#newEvents].filter(({ type }) => type === "long_absence");
-    this.#clearEvents();
-    this.#newEvents = notices;
+    this.#discardEvents(({ group }) => group !== undefined);
+    this.#consumedBytes = 0;
     this.#phase = "requested";
     let page: [string, number][] = [];
-    for (const [group, { cursor }] of this.groups) {
+    for (const [group, { cursor }] of this.#fields.shared ? [] : this.groups) {
       if (cursor === undefined || page.push([group, cursor]) < PAGE_CURSOR_COUNT) continue;
       connection.writeFrame(JSON.stringify({ op: "cursors", cursors: Object.fromEntries(page) }));
       page = [];
@@ -146,7 +167,7 @@ export class Inbox {
     this.#acks.removeGroup(group);
   }
 
-  /** Returns false for a membership event that the application has received already. */
+  /** Returns false for an event that the application has received already. */
   #recordEvent(event: GroupEvent): boolean {
     if (event.type === "long_absence") return true;
     let progress = this.groups.get(event.group);
@@ -154,13 +175,16 @@ export class Inbox {
       progress = new GroupProgress();
       this.groups.set(event.group, progress);
     }
-    if (event.type === "message") progress.recordDelivery(event.sequence, event.sequence);
-    else if (event.type === "gap") progress.recordDelivery(event.firstSequence, event.lastSequence);
-    else if (event.eventId <= progress.eventId) return false;
-    else {
-      progress.eventId = event.eventId;
-      this.#acks.recordAck(event.group, 0, event.eventId);
+    if (event.type === "message" || event.type === "gap") {
+      const lastSequence = event.type === "gap" ? event.lastSequence : event.sequence;
+      // After a reconnect, a shared subscription resumes behind the acks.
+      if (this.#fields.shared && lastSequence <= progress.verifiedSequence) return false;
+      progress.recordDelivery(event.type === "gap" ? event.firstSequence : lastSequence, lastSequence);
+      return true;
     }
+    if (event.eventId <= progress.eventId) return false;
+    progress.eventId = event.eventId;
+    this.#acks.recordAck(event.group, 0, event.eventId);
     return true;
   }
 }

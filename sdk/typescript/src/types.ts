@@ -214,4 +214,6 @@ export interface SubscribeOptions {
   takeover?: boolean;
   /** The cluster that `cursors` came from. The subscription is refused in any other cluster. */
   clusterId?: string;
+  /** Whether to divide the groups with other shared subscribers. It excludes `cursors`. Default: false. */
+  shared?: boolean;
 }

@@ -38,8 +38,8 @@ const operations: Record<string, (command: Command) => unknown> = {
   ack: ({ group, sequence }) => client.ack(group, sequence),
   ack_durably: ({ group, sequence }) => client.ackDurably(group, sequence),
   status: () => client.getStatus(),
-  async subscribe({ cursors, takeover }) {
-    subscription = await client.subscribe({ cursors, takeover });
+  async subscribe(fields) {
+    subscription = await client.subscribe(convertOptions(fields));
   },
   async receive({ count }) {
     const events = [];

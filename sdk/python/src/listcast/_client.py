@@ -219,15 +219,22 @@ class Client:
         return self._driver.start_call("read", command, timeout, _frames.decode_group_page)
 
     async def subscribe(
-        self, *, cursors: Mapping[str, int] | None = None, takeover: bool = False, cluster_id: str | None = None
+        self,
+        *,
+        cursors: Mapping[str, int] | None = None,
+        takeover: bool = False,
+        cluster_id: str | None = None,
+        shared: bool = False,
     ) -> Subscription:
         """Starts the peer's subscription. A group resumes after its entry in `cursors`, else after its last ack.
 
         With `takeover`, it ends an existing subscription instead of being refused. With `cluster_id`, the cluster that
-        `cursors` came from, it is refused in any other cluster.
+        `cursors` came from, it is refused in any other cluster. `shared` subscribers divide the groups among them.
         """
         check_cursors(cursors or {})
-        options = create_command(takeover=takeover, cluster_id=cluster_id)
+        if shared and cursors:
+            raise TypeError("a shared subscription takes no cursors: each group resumes after its last ack")
+        options = create_command(takeover=takeover, cluster_id=cluster_id, shared=shared)
         return Subscription(self._driver, await self._driver.start_subscription(cursors or {}, options))
 
     def ack_message(self, event: Event) -> None:

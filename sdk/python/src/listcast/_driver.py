@@ -11,7 +11,7 @@ from ._acks import LOGGER, AckTable
 from ._calls import CallKind, CallTable
 from ._connection import Connection
 from ._errors import OperationError, RefusedError, UnknownOutcomeError
-from ._frames import ErrorFrame, ResultFrame, decode_frame, decode_scalar_result, encode_command
+from ._frames import ErrorFrame, Release, ResultFrame, decode_frame, decode_scalar_result, encode_command
 from ._future import OperationFuture, Result
 from ._handshake import open_next_connection
 from ._inbox import Inbox
@@ -80,6 +80,8 @@ class Driver:
         if progress is not None and 0 < last_sequence <= progress.verified_sequence:
             if progress.mark_processed(first_sequence, last_sequence):
                 self._acks.record_ack(group, progress.processed_sequence)
+            if self._inbox is not None and group in self._inbox.releasing_groups:
+                self.schedule_flush()
         elif first_sequence == 0:
             self._acks.record_request(group, last_sequence)
             self.schedule_flush()
@@ -279,7 +281,12 @@ class Driver:
         if self._is_finished or frame is None:
             return
         if not isinstance(frame, (ResultFrame, ErrorFrame)):
-            if self._inbox is not None:
+            if self._inbox is None:
+                return
+            if isinstance(frame, Release):
+                self._inbox.begin_release(frame.group)
+                self.schedule_flush()
+            else:
                 self._inbox.handle_event(frame)
             return
         error = frame if isinstance(frame, ErrorFrame) else None

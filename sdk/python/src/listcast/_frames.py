@@ -33,6 +33,12 @@ class LeftConfirmed(Struct, tag="left_confirmed"):
     event_id: int
 
 
+class Release(Struct, tag="release"):
+    """Asks a shared subscriber to release `group`."""
+
+    group: str
+
+
 class FrameType(Struct):
     type: str
 
@@ -47,8 +53,8 @@ class ScalarResult(Struct, gc=False):
     cluster_id: str = ""
 
 
-FRAME_TYPES = frozenset(["result", "error", "message", "gap", "joined", "left", "left_confirmed"])
-Frame = Event | LeftConfirmed | ResultFrame | ErrorFrame
+FRAME_TYPES = frozenset(["result", "error", "message", "gap", "joined", "left", "left_confirmed", "release"])
+Frame = Event | LeftConfirmed | Release | ResultFrame | ErrorFrame
 FRAME_DECODER: json.Decoder[Frame] = json.Decoder(Frame)
 
 decode_scalar_result = json.Decoder(ScalarResult).decode

@@ -35,6 +35,9 @@ class Inbox:
         self.is_abandoned = False
         self.is_credit_due = False
         self.groups = defaultdict(GroupProgress, {group: GroupProgress(cursor) for group, cursor in cursors.items()})
+        # The groups that another shared subscriber gets once the application has processed what it has read.
+        self.releasing_groups: set[str] = set()
+        self._is_shared = bool(options.get("shared"))
         self._acks = acks
         self._phase: Literal["unsent", "requested", "active"] = "unsent"
         self._window_bytes = max(window_bytes, 2)
@@ -46,9 +49,10 @@ class Inbox:
         self._changed = asyncio.Event()
 
     def write_commands(self, connection: Connection) -> None:
-        """Writes the subscribe command or a credit grant if one is due."""
+        """Writes the subscribe command or the due credit grant and releases."""
         if self.error is not None:
             return
+        self._write_releases(connection)
         if self._phase == "unsent":
             self._write_subscribe(connection)
         elif self._phase == "active" and self.is_credit_due:
@@ -60,6 +64,16 @@ class Inbox:
 
     def handle_disconnect(self) -> None:
         self._phase = "unsent"
+        self.releasing_groups.clear()
+        if self._is_shared:
+            self._discard_group_events()
+
+    def begin_release(self, group: str) -> None:
+        if self._phase == "active":
+            self._consumed_bytes += sum(get_event_cost(event) for event in self._events if event.group == group)
+            self._events = deque(event for event in self._events if event.group != group)
+            self.is_credit_due = True
+            self.releasing_groups.add(group)
 
     def handle_started(self) -> None:
         self._phase = "active"
@@ -90,7 +104,7 @@ class Inbox:
         """Returns the next buffered event and records it in its group's progress."""
         while self._events:
             item = self._events.popleft()
-            self._consumed_bytes += EVENT_OVERHEAD_BYTES + len((item.group or "").encode())
+            self._consumed_bytes += get_event_cost(item)
             event = self._record_event(item)
             self.is_credit_due = 2 * self._consumed_bytes >= self._window_bytes
             if event is not None:
@@ -107,30 +121,51 @@ class Inbox:
         if isinstance(event, LongAbsence):
             return event
         progress = self.groups[event.group]
-        if isinstance(event, Message):
-            self._consumed_bytes += len(event.payload)
-            progress.record_delivery(event.sequence, event.sequence)
-        elif isinstance(event, Gap):
-            progress.record_delivery(event.first_sequence, event.last_sequence)
-        elif isinstance(event, LeftConfirmed):
+        if isinstance(event, (Message, Gap)):
+            first_sequence, last_sequence = (
+                (event.first_sequence, event.last_sequence)
+                if isinstance(event, Gap)
+                else (event.sequence, event.sequence)
+            )
+            # After a reconnect, a shared subscription resumes behind the acks.
+            if self._is_shared and last_sequence <= progress.verified_sequence:
+                return None
+            progress.record_delivery(first_sequence, last_sequence)
+            return event
+        if isinstance(event, LeftConfirmed):
             if progress.event_id <= event.event_id:
                 del self.groups[event.group]
                 self._acks.remove_group(event.group)
             return None
-        elif event.event_id <= progress.event_id:
+        if event.event_id <= progress.event_id:
             return None
-        else:
-            progress.event_id = event.event_id
-            self._acks.record_ack(event.group, 0, event.event_id)
+        progress.event_id = event.event_id
+        self._acks.record_ack(event.group, 0, event.event_id)
         return event
+
+    def _discard_group_events(self) -> None:
+        self._events = deque(event for event in self._events if isinstance(event, LongAbsence))
+
+    def _write_releases(self, connection: Connection) -> None:
+        for group in list(self.releasing_groups):
+            if self.groups[group].processed_sequence >= self.groups[group].verified_sequence:
+                self.releasing_groups.remove(group)
+                del self.groups[group]
+                connection.write_frame(encode_command({"op": "release", "group": group}))
 
     def _write_subscribe(self, connection: Connection) -> None:
         # The node repeats the buffered events of groups: the cursors cover only what the application has received.
-        self._events = deque(event for event in self._events if isinstance(event, LongAbsence))
+        self._discard_group_events()
         self._phase = "requested"
-        cursors = ((group, progress.cursor) for group, progress in self.groups.items() if progress.cursor is not None)
+        groups = {} if self._is_shared else self.groups
+        cursors = ((group, progress.cursor) for group, progress in groups.items() if progress.cursor is not None)
         while len(page := dict(itertools.islice(cursors, PAGE_CURSOR_COUNT))) == PAGE_CURSOR_COUNT:
             connection.write_frame(encode_command({"op": "cursors", "cursors": page}))
         connection.write_frame(
             encode_command({"op": "subscribe", "id": self.command_id, "cursors": page} | self._options)
         )
+
+
+def get_event_cost(event: Event | LeftConfirmed) -> int:
+    byte_count = EVENT_OVERHEAD_BYTES + len((event.group or "").encode())
+    return byte_count + len(event.payload) if isinstance(event, Message) else byte_count

@@ -48,6 +48,7 @@ struct Command {
     sequence: u64,
     cursors: BTreeMap<GroupName, u64>,
     takeover: bool,
+    shared: bool,
     count: usize,
     index: usize,
     work_ms: u64,
@@ -158,7 +159,9 @@ fn start_client_command(client: Client, subscription: SharedSubscription, comman
         "status" => box_answer(async move { client.get_status().await }),
         "subscribe" => box_answer(async move {
             let cursors = command.cursors.into_iter().collect();
-            let started = client.subscribe(SubscribeOptions { cursors, takeover: command.takeover }).await?;
+            let options = SubscribeOptions { cursors, takeover: command.takeover };
+            let started =
+                if command.shared { client.subscribe_shared().await } else { client.subscribe(options).await }?;
             *subscription.lock().await = Some(started);
             Ok(())
         }),
