@@ -37,6 +37,10 @@ function renderPage() {
   const silence = status.value && !status.currentValue && `The node has not answered for ${status.ageSeconds} s.`;
   replaceContent("#error", status.error?.message || silence || []);
   replaceContent("#identity", status.currentValue ? describeIdentity(status.value) : []);
+  if (!sessionStorage.getItem("token")) {
+    for (const selector of ["#health", ...panels.keys()]) replaceContent(selector);
+    return;
+  }
   const [className, summary] = cluster.currentValue
     ? summarizeCluster(cluster.value)
     : ["unknown", `Unknown: ${cluster.error?.message ?? "no answer yet"}`];
