@@ -94,6 +94,10 @@ impl Volume {
         }
     }
 
+    pub fn get_segment_bytes(&self) -> u64 {
+        self.handle.as_ref().map_or(0, |disk| disk.get_statistics().segment_bytes)
+    }
+
     pub fn scrub_files(&self) {
         self.handle.iter().for_each(MemoryDisk::scrub_files);
     }

@@ -160,6 +160,7 @@ impl Simulation {
     }
 
     fn set_disk_condition(&mut self, peer: PeerNumber, condition: DiskCondition) {
+        self.history.was_disk_full |= matches!(condition, DiskCondition::AtQuota | DiskCondition::Full);
         let machine = &mut self.cluster.machines[peer];
         machine.disk_condition = condition;
         machine.volumes.iter().for_each(|volume| volume.set_condition(condition));

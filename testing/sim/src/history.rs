@@ -5,6 +5,8 @@ use std::time::Duration;
 use listcast_group::{ErrorCode, EventId, GapReason, Response, Sequence};
 use listcast_wire::Time;
 
+use crate::features::FeatureHistory;
+
 /// A peer's position in the order of creation.
 pub type PeerNumber = usize;
 /// Identifies a group name.
@@ -167,6 +169,10 @@ pub struct History {
     pub calls: Vec<Call>,
     /// The subscribers' records, in stamp order.
     pub records: Vec<SubscriberRecord>,
+    /// The calls and events of the groups that use further features.
+    pub features: FeatureHistory,
+    /// Whether a disk has been full, which may have shortened a group's history.
+    pub was_disk_full: bool,
     /// The newest stamp.
     pub last_stamp: Stamp,
 }

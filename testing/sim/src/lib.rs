@@ -13,6 +13,7 @@ mod configuration;
 mod convergence;
 mod disk;
 mod fault;
+pub mod features;
 pub mod history;
 mod injector;
 mod machine;

@@ -12,6 +12,7 @@ use rand::RngExt;
 use crate::check::{Promise, Violation};
 use crate::client::{Client, MessageTable, format_group_name};
 use crate::cluster::Cluster;
+use crate::features::{FIRST_TOKEN, FeatureWorkload};
 use crate::history::{Action, CallResult, GroupNumber, History, Observation, PeerNumber};
 use crate::queue::EventQueue;
 use crate::subscriber::{Interruption, Subscriber};
@@ -32,6 +33,7 @@ pub struct Simulation {
     pub(crate) history: History,
     pub(crate) messages: MessageTable,
     pub(crate) workload: Workload,
+    pub(crate) feature_workload: FeatureWorkload,
     pub(crate) scheduled_faults: EventQueue<Fault>,
     /// The token of the last status query, and its answer.
     pub(crate) status_query: (u64, Option<Result<ClusterStatus, String>>),
@@ -44,6 +46,7 @@ impl Simulation {
         let mut simulation = Self {
             history: History { retention: configuration.settings.retention, ..History::default() },
             workload: Workload::new(configuration.group_count),
+            feature_workload: FeatureWorkload::new(configuration.seed),
             cluster: Cluster::new(configuration),
             applications: Vec::new(),
             messages: MessageTable::default(),
@@ -87,6 +90,11 @@ impl Simulation {
     pub fn get_counter(&self, peer: PeerNumber, name: &str) -> u64 {
         let process = self.cluster.machines[peer].process.as_ref();
         process.and_then(|process| process.peer.get_status().counters.remove(name)).unwrap_or(0)
+    }
+
+    /// Returns the size of the segments of the shard storage of `peer`.
+    pub fn get_segment_bytes(&self, peer: PeerNumber) -> u64 {
+        self.cluster.machines[peer].volumes[crate::machine::SHARD_VOLUME].get_segment_bytes()
     }
 
     /// Returns what the applications have done and seen.
@@ -143,6 +151,11 @@ impl Simulation {
         loop {
             process.flush(now);
             while let Some((token, result)) = process.poll_completion() {
+                if let Some(index) = token.checked_sub(FIRST_TOKEN) {
+                    tracing::debug!(token, ?result, "feature result");
+                    self.history.features.calls[index as usize].end = Some((self.history.create_stamp(now), result));
+                    continue;
+                }
                 let index = token as usize;
                 client.handle_completion(now, &mut self.history, index, result);
                 let call = &self.history.calls[index];

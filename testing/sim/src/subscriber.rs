@@ -12,6 +12,7 @@ use listcast_wire::Time;
 use tokio::time::Instant;
 
 use crate::client::{MessageTable, format_group_name, parse_group_name};
+use crate::features::NAME_PREFIX;
 use crate::history::{GroupNumber, History, Observation, PeerNumber};
 use crate::machine::Process;
 
@@ -183,6 +184,15 @@ impl Subscriber {
             && instance.is_reading()
             && let Some(event) = instance.client.take_event(instance.subscription_id)
         {
+            if let Some((group, sequence, _)) = event.get_ack().filter(|ack| ack.0.as_str().starts_with(NAME_PREFIX)) {
+                tracing::debug!(?event, "received");
+                if sequence > 0 {
+                    instance.client.record_ack(group, sequence, 0);
+                }
+                let stamp = history.create_stamp(now);
+                history.features.events.push((stamp, peer, event));
+                continue;
+            }
             let observation = self.process_event(event, messages);
             tracing::debug!(?observation, "received");
             history.record_observation(now, peer, observation);

@@ -74,6 +74,7 @@ impl Simulation {
         let max_interval = self.cluster.configuration.workload_interval * 2 * slowdown;
         let interval = self.cluster.random.random_range(Duration::from_micros(1)..max_interval);
         self.workload.next_step_time = Some(self.cluster.now + interval);
+        self.run_feature_step();
         let (peer, group) = (self.choose_peer(), self.choose_group());
         match self.cluster.random.random_range(0..100) {
             0..65 => self.start_random_calls(group),

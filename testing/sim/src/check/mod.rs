@@ -5,6 +5,7 @@
 //! from the direct ones.
 
 mod calls;
+mod features;
 mod group_model;
 mod linearizability;
 mod membership;
@@ -45,6 +46,12 @@ pub enum Promise {
     /// One order of each group's calls explains all results and deliveries: denials and reads are not stale, and an
     /// unknown send reaches every member or none.
     Linearizable,
+    /// Of the calls with one expected sequence or one set of expected admins, at most one takes effect, and a conflict is true.
+    OneWinner,
+    /// A history, a compact group's state, receipts and a list of groups are right at one instant of their call.
+    ExactReads,
+    /// A member of a compact group receives each key's last value within each of its memberships.
+    LastValuesAreDelivered,
     /// After the faults end, the cluster serves, restores its replicas and drains its backlogs.
     Progress,
     /// No state machine panics, spins, or stops with an error.
@@ -81,6 +88,7 @@ impl std::error::Error for Violation {}
 /// group, so an empty list checks safety only.
 pub fn check_history(history: &History, complete_peers: &[PeerNumber]) -> Result<(), Violation> {
     calls::check_calls_end(history)?;
+    features::check_features(history, complete_peers)?;
     let logs = messages::build_group_logs(history)?;
     messages::check_refused_sends(history, &logs)?;
     messages::check_send_order(history, &logs)?;

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use listcast_group::{GapReason, Sequence};
 use listcast_wire::Time;
 
+use super::membership::{get_last_sequence, is_removal};
 use super::messages::GroupLogs;
 use super::{Promise, Violation};
-use crate::history::{Action, GroupNumber, History, Observation, PeerNumber, Stamp, SubscriberRecord};
+use crate::history::{Action, Call, GroupNumber, History, Observation, PeerNumber, Stamp, SubscriberRecord};
 
 /// What one peer has seen of one group.
 #[derive(Debug, Default)]
@@ -26,6 +27,8 @@ struct Stream {
     position: Sequence,
     /// The current subscription must deliver only above this sequence, because it was acknowledged.
     ack_floor: Sequence,
+    /// Up to this sequence, what has arrived need not be repeated: its membership ended seven retention periods ago.
+    forgotten_through: Sequence,
 }
 
 /// The sequences that each peer has received.
@@ -43,7 +46,10 @@ impl Coverage {
 
     /// Returns whether `peer` has skipped `sequence`, or is complete without it.
     pub fn is_missing(&self, group: GroupNumber, peer: PeerNumber, sequence: Sequence) -> bool {
-        let next = self.streams.get(&(group, peer)).and_then(|stream| stream.retained.range(sequence..).next());
+        let next = self.streams.get(&(group, peer)).and_then(|stream| {
+            let sequences = if sequence <= stream.forgotten_through { &stream.received } else { &stream.retained };
+            sequences.range(sequence..).next()
+        });
         next.map_or(self.complete_peers.contains(&peer), |next| *next != sequence)
     }
 }
@@ -143,6 +149,12 @@ pub(super) fn check_subscriptions(history: &History, complete_peers: &[PeerNumbe
             }
             Observation::Joined { .. } | Observation::Left { .. } => {}
         }
+    }
+    for (&(group, peer), stream) in &mut streams {
+        let is_old = |call: &&Call| call.get_start().time + history.retention * 7 <= history.last_stamp.time;
+        let removals = history.iter_group_calls(group).take_while(is_old).filter(|call| is_removal(call, peer));
+        stream.forgotten_through =
+            removals.map(|call| get_last_sequence(call).unwrap_or(Sequence::MAX)).max().unwrap_or(0);
     }
     Ok(Coverage { streams, complete_peers: complete_peers.iter().copied().collect() })
 }

@@ -8,5 +8,6 @@ mod network;
 mod protocol_hazards;
 mod public_failures;
 mod replication;
+mod soak;
 mod stale_directory;
 mod support;
