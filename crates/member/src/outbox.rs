@@ -38,8 +38,10 @@ pub enum MemberOutput {
     RelayedReports {
         /// The relay, which may be the local process.
         relay: Endpoint,
-        /// Each primary, and its encoded list of [`listcast_group::delivery::Report`].
-        reports: Vec<(Endpoint, Bytes)>,
+        /// An encoded list of [`listcast_group::delivery::Report`] for each primary.
+        payloads: Bytes,
+        /// Each primary, and the offset in `payloads` at which its list ends.
+        primaries: Vec<(Endpoint, usize)>,
     },
 }
 

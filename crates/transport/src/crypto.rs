@@ -4,7 +4,9 @@ use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use aws_lc_rs::{agreement, constant_time, digest, hmac};
 use listcast_wire::{PairMac, PeerId};
+use siphasher::sip::SipHasher24;
 use std::fmt;
+use std::hash::Hasher;
 
 pub(crate) const TAG_SIZE: usize = 16;
 const SIGNATURE_LABEL: &[u8] = b"listcast 1 exchange key";
@@ -121,7 +123,6 @@ pub(crate) enum Purpose {
     ExchangeKey = 6,
     RandomGenerator = 7,
     Fingerprint = 8,
-    EndToEnd = 9,
 }
 
 /// An HMAC-SHA-256 key, for both authentication and key derivation.
@@ -178,18 +179,17 @@ pub(crate) struct PairKey {
 }
 
 impl PairKey {
-    /// Authenticates `bytes` for the end of the pair that is called `receiver`.
+    /// Authenticates `bytes` for the end of the pair that is called `receiver`. SipHash needs no key schedule, which
+    /// would dominate for a key that is used once a second.
     pub fn compute_mac(&self, receiver: &[u8], bytes: &[u8]) -> PairMac {
-        self.get_mac_key().compute_mac(Purpose::EndToEnd, &[receiver, bytes])
+        let mut hasher = SipHasher24::new_with_key(&self.mac_key);
+        hasher.write(receiver);
+        hasher.write(bytes);
+        hasher.finish().to_le_bytes()
     }
 
     pub fn verify_mac(&self, receiver: &[u8], bytes: &[u8], mac: &PairMac) -> bool {
-        self.get_mac_key().verify_mac(Purpose::EndToEnd, &[receiver, bytes], mac)
-    }
-
-    /// HMAC pads a key with zeros too.
-    fn get_mac_key(&self) -> MacKey {
-        MacKey(copy_prefix([self.mac_key, [0; 16]].as_flattened()))
+        constant_time::verify_slices_are_equal(&self.compute_mac(receiver, bytes), mac).is_ok()
     }
 }
 

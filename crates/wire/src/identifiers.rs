@@ -98,4 +98,4 @@ impl Lane {
 }
 
 /// Authenticates bytes from one process to another, whichever peers relay them.
-pub type PairMac = [u8; 16];
+pub type PairMac = [u8; 8];

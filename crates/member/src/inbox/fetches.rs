@@ -25,8 +25,8 @@ const MAX_FETCHES_PER_FRAME: usize = 128;
 /// A timeout allows for a link of 32 Mbit/s.
 const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
-/// If all members of a large group lack a message, they send 20,000 fetches a second until a multicast brings it.
-const SPREAD_PER_MEMBER: Duration = Duration::from_micros(50);
+/// If all members of a large group lack a message, they send 100,000 fetches a second until a multicast brings it.
+const SPREAD_PER_MEMBER: Duration = Duration::from_micros(10);
 const QUEUEING_PER_DOUBLING: Duration = Duration::from_millis(100);
 
 /// What a group needs from its shard.
@@ -213,6 +213,8 @@ impl Inbox {
         let skew = sites.map(|site| context.network.get_round_trip(site).get_timeout()).max().unwrap_or_default();
         let membership = &self.table.entries[key];
         let (head, hop_count) = (membership.head, 1 + membership.size_class.get_member_count().ilog(16));
+        // No multicast brings a status.
+        let hop_count = if membership.lacks_status() { 0 } else { hop_count };
         let delay = (skew + context.network.queueing_delay) * hop_count + self.choose_spread_delay(context, key);
         self.fetches.set_phase(key, Phase::Delayed(head), Some(context.now + delay));
     }

@@ -7,7 +7,7 @@ use crate::outbox::{MemberOutput, Outbox};
 use listcast_directory::Context;
 use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, Report, ReportMode, get_report_period};
 use listcast_group::protocol::ToShard;
-use listcast_wire::{Endpoint, Lane, PeerIndex, Time, encode, get_encoded_length};
+use listcast_wire::{Endpoint, Lane, PeerIndex, Time, encode_into, get_encoded_length};
 use std::time::Duration;
 
 /// Keeps a frame within one datagram.
@@ -138,7 +138,8 @@ impl Inbox {
         let mut reports = self.take_due_reports(context, outbox);
         outbox.statistics.cursor_report_count += reports.len() as u64;
         reports.sort_unstable_by_key(|(route, _)| *route);
-        let (relay, mut relayed) = (find_relay(context), Vec::new());
+        let (relay, mut relayed) = (find_relay(context), Vec::with_capacity(reports.len()));
+        let mut payloads = Vec::with_capacity(if relay.is_some() { MAX_FRAME_BYTES } else { 0 });
         let (mut frame, mut frame_bytes) = (Vec::new(), 0);
         let mut reports = reports.into_iter().peekable();
         while let Some((route @ (primary, is_direct), report)) = reports.next() {
@@ -152,13 +153,18 @@ impl Inbox {
                 let lane = if is_direct { Lane::Data } else { Lane::Recoverable };
                 outbox.send_to_shard(primary, lane, ToShard::Reports(std::mem::take(&mut frame)));
             } else {
-                relayed.push((primary, encode(&frame)));
+                encode_into(&frame, &mut payloads);
+                relayed.push((primary, payloads.len()));
                 frame.clear();
             }
             frame_bytes = 0;
         }
         if let Some(relay) = relay.filter(|_| !relayed.is_empty()) {
-            outbox.outputs.push_back(MemberOutput::RelayedReports { relay, reports: relayed });
+            outbox.outputs.push_back(MemberOutput::RelayedReports {
+                relay,
+                payloads: payloads.into(),
+                primaries: relayed,
+            });
         }
     }
 }

@@ -14,9 +14,16 @@ use std::time::Duration;
 
 impl Network {
     /// Sends the encoded reports for each primary to `relay`.
-    pub(super) fn send_reports(&mut self, context: &Context, relay: Endpoint, reports: Vec<(Endpoint, Bytes)>) {
-        let mut frames = EnvelopeMerger::default();
-        for (primary, payload) in reports {
+    pub(super) fn send_reports(
+        &mut self,
+        context: &Context,
+        relay: Endpoint,
+        payloads: Bytes,
+        primaries: Vec<(Endpoint, usize)>,
+    ) {
+        let (mut frames, mut start) = (EnvelopeMerger::default(), 0);
+        for (primary, end) in primaries {
+            let payload = payloads.slice(std::mem::replace(&mut start, end)..end);
             if let Some(mac) = self.transport.compute_pair_mac(context.directory, primary, &payload) {
                 frames.push_envelope(context.now, Duration::ZERO, relay, Envelope { peer: primary, payload, mac });
             }

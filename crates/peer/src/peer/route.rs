@@ -90,7 +90,9 @@ impl Peer {
                 MemberOutput::ToShard { to, lane, message } => {
                     self.network.send_to_endpoint(&context, to, lane, Message::ToShard(message));
                 }
-                MemberOutput::RelayedReports { relay, reports } => self.network.send_reports(&context, relay, reports),
+                MemberOutput::RelayedReports { relay, payloads, primaries } => {
+                    self.network.send_reports(&context, relay, payloads, primaries)
+                }
                 MemberOutput::Multicast { destinations, lane, body } => {
                     self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, body);
                 }

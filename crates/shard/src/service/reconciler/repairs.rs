@@ -15,8 +15,8 @@ use std::time::Duration;
 /// This many fetches from one sequence are answered directly. Later ones are collected, and share multicasts.
 const DIRECT_FETCH_COUNT: u32 = 8;
 const COLLECTION_DELAY: Duration = Duration::from_millis(25);
-/// Members spread their fetches, so this many in one collection show that a quarter of the group lacks the message.
-const WHOLE_GROUP_FETCH_COUNT: usize = 128;
+/// Members spread their fetches, so this many in one collection show that a quarter of any group lacks the message.
+const WHOLE_GROUP_FETCH_COUNT: usize = 600;
 const MAX_REPAIR_BYTES: usize = 32 << 10;
 /// The time in which a relay with 100 Mbit/s forwards the copies of one batch, twice over.
 const BATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -189,11 +189,12 @@ impl Server<'_> {
     }
 
     fn repair_largest_hole(&mut self, name: &GroupName) -> Option<()> {
+        let whole_group_count = WHOLE_GROUP_FETCH_COUNT.min(self.state.groups.get(name)?.get_member_count() / 4);
         let holes = self.find_large_group(name)?.holes.iter_mut().filter(|(_, hole)| hole.is_due());
         let (&after, hole) = holes.rev().max_by_key(|(_, hole)| (hole.is_due_for_all, hole.peers.len()))?;
         let (peers, through) = (std::mem::take(&mut hole.peers), hole.through);
-        let is_for_all = std::mem::take(&mut hole.is_due_for_all)
-            || (peers.len() >= WHOLE_GROUP_FETCH_COUNT && !hole.was_sent_to_all);
+        let is_for_all =
+            std::mem::take(&mut hole.is_due_for_all) || (peers.len() >= whole_group_count && !hole.was_sent_to_all);
         hole.was_sent_to_all |= is_for_all;
         self.schedule_task(Task::RepairHoles, name, Duration::ZERO);
         let repair = Repair { peers: (!is_for_all).then_some(peers), through };
