@@ -71,6 +71,7 @@ pub struct Controller {
     /// Peers without storage. They are in no backup, so they show if the controllers have been restored from one.
     witness_addresses: Vec<SocketAddr>,
     drain_deadline: Option<Time>,
+    is_isolated: bool,
     last_flush_time: Time,
     outputs: OutputQueue,
     statistics: ControllerStatistics,
@@ -98,6 +99,7 @@ impl Controller {
             leader: None,
             early_requests: Vec::new(),
             drain_deadline: None,
+            is_isolated: false,
             last_flush_time: now,
             outputs: OutputQueue::new(),
             statistics: ControllerStatistics::default(),
@@ -105,6 +107,11 @@ impl Controller {
         controller.set_seeds(seeds);
         controller.update_view(None);
         Ok(controller)
+    }
+
+    /// Sets whether other peers cannot reach this one at its advertised address, in which case it does not lead.
+    pub fn set_isolated(&mut self, is_isolated: bool) {
+        self.is_isolated = is_isolated;
     }
 
     fn update_view(&mut self, directory: Option<&Directory>) {
@@ -237,7 +244,7 @@ impl Controller {
             self.discard_stale_leader();
             self.start_leader_if_elected(now);
             let Some(leader) = &mut self.leader else { return };
-            if leader.transfer_if_unfit(now, &mut self.consensus, self.drain_deadline.is_some()) {
+            if leader.transfer_if_unfit(now, &mut self.consensus, self.drain_deadline.is_some() || self.is_isolated) {
                 continue;
             }
             match leader.flush(now, &mut self.consensus, &mut self.outputs) {

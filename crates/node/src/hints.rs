@@ -56,12 +56,13 @@ impl HintWriter {
             return None;
         }
         if now >= self.earliest_save_time {
-            self.earliest_save_time = now + self.backoff.next_delay(MIN_INTERVAL, MAX_INTERVAL);
             if self.write_task.as_ref().is_none_or(JoinHandle::is_finished) {
+                self.earliest_save_time = now + self.backoff.next_delay(MIN_INTERVAL, MAX_INTERVAL);
                 self.saved_version = self.seen_version;
                 self.write_task = self.start_save(peer);
                 return None;
             }
+            self.earliest_save_time = now + MIN_INTERVAL / 50;
         }
         Some(self.earliest_save_time)
     }

@@ -12,15 +12,25 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 const MAC_SIZE: usize = 16;
 const ADDRESS_SIZE: usize = 1 + 16 + 2;
-/// The size in version 1, which has no cluster ID.
+/// The size in version 1, which has no cluster IDs.
 const MIN_HELLO_SIZE: usize = 2 + 128 + COUNTER_SIZE + 2 * (ADDRESS_SIZE + MAC_SIZE) + MAC_SIZE;
-pub(crate) const HELLO_SIZE: usize = MIN_HELLO_SIZE + 16;
+pub(crate) const HELLO_SIZE: usize = MIN_HELLO_SIZE + 32;
 /// The step of the hello that completes a handshake.
 pub(crate) const FINAL_STEP: u8 = 2;
 /// A hello of another version with this step only asks whether the receiver has that version.
 pub(crate) const VERSION_QUERY_STEP: u8 = 1;
 /// A challenge is valid in the period in which it was issued, and in the next one.
 const CHALLENGE_PERIOD_MICROS: u64 = 5_000_000;
+
+/// The ID that a cluster got at `init`, and its final ID. Zeros stand for one that the process does not know.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ClusterIds(pub [[u8; 16]; 2]);
+
+impl ClusterIds {
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).any(|(left, right)| left != right && *left != [0; 16] && *right != [0; 16])
+    }
+}
 
 /// Whoever echoes a challenge has recently received a datagram that was sent to `address`.
 #[derive(Clone, Copy)]
@@ -95,8 +105,7 @@ pub(crate) struct Hello {
     pub challenge: Challenge,
     /// In step 0, a copy of `challenge`.
     pub echo: Challenge,
-    /// The cluster of the sender, unless it has never been admitted.
-    pub cluster_id: Option<[u8; 16]>,
+    pub cluster_ids: ClusterIds,
 }
 
 impl Hello {
@@ -110,7 +119,7 @@ impl Hello {
         self.challenge.encode(&mut buffer);
         self.echo.encode(&mut buffer);
         if version > 1 {
-            buffer.extend_from_slice(&self.cluster_id.unwrap_or_default());
+            buffer.extend_from_slice(self.cluster_ids.0.as_flattened());
         }
         let mac: [u8; MAC_SIZE] = secret.compute_mac(Purpose::Hello, &[&buffer]);
         buffer.extend_from_slice(&mac);
@@ -130,7 +139,7 @@ impl Hello {
             next_packet_number: read_counter(input)?,
             challenge: Challenge::decode(input)?,
             echo: Challenge::decode(input)?,
-            cluster_id: Some(read_array(input)?).filter(|&cluster_id| cluster_id != [0; 16]),
+            cluster_ids: ClusterIds([read_array(input)?, read_array(input)?]),
         })
     }
 }

@@ -254,3 +254,37 @@ async fn changed_retention_expires_an_existing_backlog_and_survives_a_restart() 
     cluster.wait_until_ready(2).await.unwrap();
     assert_eq!(parse_results(&run_on_node(&cluster, 2, &["cluster", "settings"]).await)[0]["retention_ms"], 2000);
 }
+
+#[tokio::test]
+async fn founder_image_draws_no_intact_peer_into_a_second_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    let [founder, image, secret] = ["node-0", "image", "secret"].map(|name| directory.path().join(name));
+    let mut init = create_command(&["init", "--data-dir"]);
+    assert!(run_command(init.arg(&founder).arg("--secret-file").arg(secret)).await.status.success());
+    copy_directory(&founder, &image);
+    let options = LocalClusterOptions { directory: Some(directory.path().into()), ..create_default_options(6) };
+    let cluster = start_with_backlog(options, 2).await;
+    wait_for_voters(&cluster, 0, 6).await;
+
+    // Beside its running cluster, the image rejoins.
+    cluster.kill_node(0).await.unwrap();
+    copy_directory(&image, &founder);
+    cluster.restart_node(0).await.unwrap();
+    cluster.wait_until_settled().await.unwrap();
+    wait_for_voters(&cluster, 0, 6).await;
+
+    // With an empty node, it forms a cluster of its own, whose nodes are then the first seeds of the others.
+    kill_nodes(&cluster, 0..6).await;
+    copy_directory(&image, &founder);
+    cluster.erase_node(1).await.unwrap();
+    for index in 0..2 {
+        cluster.restart_node(index).await.unwrap();
+    }
+    cluster.wait_until_settled().await.unwrap();
+    wait_for_voters(&cluster, 0, 2).await;
+    cluster.spawn_node(2).unwrap();
+    wait_for_status_text(&cluster, 2, &["ready             false".into()]).await;
+    (3..6).for_each(|index| cluster.spawn_node(index).unwrap());
+    assert_backlog_intact(&cluster, 2).await;
+    assert_eq!(wait_for_status(&cluster, 0, |_| true).await["live_peer_count"], 2);
+}

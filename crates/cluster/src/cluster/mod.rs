@@ -123,6 +123,11 @@ impl Cluster {
         self.local.and(self.follower.directory())
     }
 
+    /// Returns the directory, which before admission is the stored or downloaded one.
+    pub fn get_latest_directory(&self) -> Option<&Directory> {
+        self.follower.directory()
+    }
+
     /// Returns the local endpoint, under the same condition as [`Self::get_context`].
     #[inline]
     pub fn local_endpoint(&self) -> Option<Endpoint> {

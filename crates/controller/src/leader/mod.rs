@@ -199,10 +199,10 @@ impl Leader {
     }
 
     /// Starts handing over the leadership if this peer should not keep it. Returns whether it did.
-    pub fn transfer_if_unfit(&mut self, now: Time, consensus: &mut Consensus<State>, is_draining: bool) -> bool {
+    pub fn transfer_if_unfit(&mut self, now: Time, consensus: &mut Consensus<State>, must_resign: bool) -> bool {
         let directory = &self.draft.directory;
         let is_storage = find_peer(directory, &self.peer_id).is_some_and(|(_, record)| record.is_storage);
-        if is_storage && !is_draining && consensus.get_disk_delay(now) < MAX_DISK_DELAY {
+        if is_storage && !must_resign && consensus.get_disk_delay(now) < MAX_DISK_DELAY {
             return false;
         }
         let successor = iter_successors(&consensus.list_members(now), directory, self.peer_id).choose(&mut self.random);

@@ -91,7 +91,7 @@ impl Peer {
         let identity = Identity::from_seed(options.identity_seed);
         let mut transport = Transport::new(identity, ClusterSecret::from_bytes(&options.secret), options.random_seed);
         if let Some(cluster_id) = expected_cluster_id {
-            transport.set_cluster_id(cluster_id);
+            transport.set_cluster_ids(cluster_id, None);
         }
         let (peer_id, exchange_key) = (transport.peer_id(), transport.exchange_key());
         // The roles' generators are not secure, so they are seeded from the public key and not from the secret seed.
@@ -198,6 +198,9 @@ impl Peer {
     /// Starts from the `directory` that an earlier run has stored. Only its descendants are followed from then on.
     pub fn restore_directory(&mut self, now: Time, directory: &Directory) {
         self.cluster.restore_directory(now, directory);
+        if let Some(directory) = self.cluster.get_latest_directory() {
+            self.network.transport.set_cluster_ids(directory.cluster_id(), directory.final_id());
+        }
     }
 
     /// Returns the retained deltas that follow `version` without a gap.

@@ -139,11 +139,11 @@ impl Peer {
             Message::Cluster(message) => self.cluster.handle_peer_message(now, sender, message),
             Message::FromController(message) => self.cluster.handle_controller_message(now, sender, message),
             Message::ToController(message) => {
-                self.controller.handle_request(now, self.cluster.get_directory(), sender, message);
+                self.controller.handle_request(now, self.cluster.get_latest_directory(), sender, message);
                 self.unflushed.controller = true;
             }
             Message::Consensus(message) => {
-                self.controller.handle_consensus_message(now, self.cluster.get_directory(), sender, message);
+                self.controller.handle_consensus_message(now, self.cluster.get_latest_directory(), sender, message);
                 self.unflushed.controller = true;
             }
             Message::ToShard(_)

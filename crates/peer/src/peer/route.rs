@@ -57,6 +57,7 @@ impl Peer {
     }
 
     fn flush_controller(&mut self, now: Time) {
+        self.controller.set_isolated(self.cluster.get_context(now).is_some_and(|context| context.network.is_isolated));
         self.controller.flush(now);
         while let Some(output) = self.controller.poll_output() {
             let directory = self.cluster.get_directory();

@@ -81,7 +81,7 @@ impl Transport {
                 .map_or(self.protector.packet_counter, |id| self.neighbors[id].session.next_packet_number),
             challenge,
             echo: previous.map_or(challenge, |hello| hello.challenge),
-            cluster_id: self.keys.cluster_id,
+            cluster_ids: self.keys.cluster_ids,
         }
     }
 
@@ -104,7 +104,7 @@ impl Transport {
                 );
             }
         };
-        if hello.cluster_id.zip(self.keys.cluster_id).is_some_and(|(remote, local)| remote != local) {
+        if hello.cluster_ids.conflicts_with(&self.keys.cluster_ids) {
             return self.refuse_hello(now, from, needs_answer, TransportEvent::OtherCluster { address: from });
         }
         let address = hello.echo.address;

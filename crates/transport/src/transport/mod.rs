@@ -14,6 +14,7 @@ use crate::detour::RelaySelector;
 use crate::dialer::Dialer;
 use crate::fragments::Fragments;
 use crate::held::HeldPackets;
+use crate::hello::ClusterIds;
 use crate::late_acks::DelayEstimator;
 use crate::loss::LossDetector;
 use crate::neighbor::{Name, PacketProtector, Session};
@@ -61,7 +62,7 @@ pub struct Transport {
 }
 
 struct LocalKeys {
-    cluster_id: Option<[u8; 16]>,
+    cluster_ids: ClusterIds,
     peer_id: PeerId,
     credentials: Credentials,
     exchange_secret: ExchangeSecret,
@@ -104,7 +105,13 @@ impl Transport {
             queued_bytes: 0,
             reassembly: ReassemblyUsage::default(),
             relays: Box::new(RelaySelector::new(u64::from_le_bytes(relay_seed))),
-            keys: Box::new(LocalKeys { cluster_id: None, peer_id, credentials, exchange_secret, cookie_key }),
+            keys: Box::new(LocalKeys {
+                cluster_ids: ClusterIds::default(),
+                peer_id,
+                credentials,
+                exchange_secret,
+                cookie_key,
+            }),
         }
     }
 
@@ -119,8 +126,8 @@ impl Transport {
     }
 
     /// Refuses handshakes with the processes of any other cluster from now on, although they may have the same secret.
-    pub fn set_cluster_id(&mut self, cluster_id: [u8; 16]) {
-        self.keys.cluster_id = Some(cluster_id);
+    pub fn set_cluster_ids(&mut self, cluster_id: [u8; 16], final_id: Option<[u8; 16]>) {
+        self.keys.cluster_ids = ClusterIds([cluster_id, final_id.unwrap_or_default()]);
     }
 
     /// Sets the endpoint under which this process was admitted. A later admission gives up on all frames to admitted
@@ -154,8 +161,8 @@ impl Transport {
     /// Gives up on neighbors that are no longer live, forgets those that `directory` no longer lists, and processes the
     /// packets that waited for it. It must be called for every change of the directory.
     pub fn handle_directory_update(&mut self, now: Time, directory: &Directory, update: &DirectoryUpdate) {
+        self.set_cluster_ids(directory.cluster_id(), directory.final_id());
         if update.is_reset {
-            self.set_cluster_id(directory.cluster_id());
             self.neighbors.list_admitted().into_iter().for_each(|id| self.check_neighbor(now, directory, id));
         }
         for &index in &update.departed {
