@@ -95,7 +95,7 @@ pub(crate) struct RequiredSpace {
 }
 
 /// A log that is neither absent nor damaged.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct IntactLog {
     pub position: LogPosition,
     /// All batches after the position in the probe, or none if they are too large or do not continue it.
