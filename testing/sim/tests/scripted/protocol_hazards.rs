@@ -10,7 +10,7 @@ fn send_during_an_unanswered_proposal_needs_the_proposed_quorum_too() -> TestRes
     let mut simulation = start_cluster(1, 2, |configuration| {
         (configuration.settings.replica_count, configuration.settings.write_quorum) = (4, 2);
     })?;
-    // With seven controllers, the replicas cannot commit a configuration by themselves.
+    // With seven controllers, two replicas cannot commit a configuration by themselves.
     let added_peers = (0..6).map(|_| simulation.add_peer(true)).collect::<Result<Vec<_>, _>>()?;
     simulation.advance_time(SECOND * 30)?;
     simulation.wait_until_healthy()?;
@@ -27,7 +27,7 @@ fn send_during_an_unanswered_proposal_needs_the_proposed_quorum_too() -> TestRes
     apply_faults(&mut simulation, [set_condition(dropped, DiskCondition::Stalled)])?;
     save_message(&mut simulation)?;
     simulation.advance_time(SECOND)?;
-    apply_faults(&mut simulation, others.iter().map(|peer| set_condition(*peer, DiskCondition::Stalled)))?;
+    apply_faults(&mut simulation, others.iter().chain(&kept).map(|peer| set_condition(*peer, DiskCondition::Stalled)))?;
     let count_proposals = |simulation: &Simulation| -> u64 {
         let peers = others.iter().chain(&backups).chain([&primary]);
         peers.map(|peer| simulation.get_counter(*peer, "controller_proposal_count")).sum()
