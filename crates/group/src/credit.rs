@@ -3,7 +3,7 @@
 //! A primary grants every sender the same credit and keeps nothing per sender. It measures only its own queue: the time
 //! that a call waits for its commit. A sender never infers overload from latency. See `journal/admission-control.md`.
 
-use listcast_wire::{PeerIndex, Time};
+use listcast_wire::{Backoff, PeerIndex, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -18,6 +18,7 @@ const MIN_WINDOW_BYTES: f32 = CALL_OVERHEAD_BYTES as f32 / 8.0;
 const PIPELINE_DELAY: Duration = Duration::from_millis(4);
 /// A standing queue of this length is overload, and takes the window under the initial one.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(250);
+const SHED_PAUSE_PER_PEER: Duration = Duration::from_micros(500);
 const MAX_PAUSE: Duration = Duration::from_secs(4);
 /// The commit latency of a call behind at most this many others is distance or disk time, not queueing.
 const SHORT_QUEUE_CALL_COUNT: usize = 8;
@@ -35,6 +36,13 @@ pub struct Credit {
 impl Credit {
     /// The credit of a sender that has no recent reply.
     pub const INITIAL: Self = Self { window_bytes: 32 << 10, overload_pause_millis: None };
+
+    /// Returns the credit of a sender whose call was shed. Its pause spreads the repetitions of `peer_count` senders.
+    pub fn for_shed_call(peer_count: usize, random_value: u64) -> Self {
+        let pause = (SHED_PAUSE_PER_PEER * peer_count as u32).clamp(OVERLOAD_DELAY, MAX_PAUSE / 4);
+        let pause_millis = Backoff::add_jitter(pause, random_value).as_millis() as u16;
+        Self { window_bytes: CALL_OVERHEAD_BYTES as u32, overload_pause_millis: Some(pause_millis) }
+    }
 }
 
 #[derive(Debug)]

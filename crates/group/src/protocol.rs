@@ -134,6 +134,13 @@ pub enum ToMember {
         /// The sender's directory version.
         directory_version: DirectoryVersion,
     },
+    /// The primary has dropped a call for `group`. That is no refusal, because a delayed copy may still take effect.
+    Busy {
+        /// The group.
+        group: GroupName,
+        /// Says when to repeat the call.
+        credit: Credit,
+    },
     /// Sent after a join or a leave, and while the receiver has not reported an event.
     Statuses(Vec<GroupStatus>),
     /// The answers to fetches.

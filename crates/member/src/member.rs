@@ -162,6 +162,7 @@ impl Member {
                 self.calls.handle_redirect(context, &group);
                 self.inbox.handle_redirect(context, &group);
             }
+            ToMember::Busy { group, credit } => self.calls.handle_busy(context, &mut self.outbox, &group, credit),
             ToMember::Statuses(statuses) => {
                 statuses.into_iter().for_each(|status| self.inbox.handle_status(context, status))
             }

@@ -174,6 +174,7 @@ impl<'a> EventLoop<'a> {
         self.input_count += socket.receive_datagrams(MAX_BATCH_DATAGRAMS, |from, datagram| {
             self.instance.peer.handle_datagram(now, from, datagram, dispatcher);
         });
+        self.instance.peer.set_input_backlog(now, socket.is_readable);
         self.counters.iteration_count += 1;
         self.iteration_time = now;
         now

@@ -10,6 +10,8 @@ pub(crate) struct PeerStatistics {
     pub malformed_frame_count: u64,
     /// Frames of position reports sent, as a member or as a relay.
     pub report_frame_count: u64,
+    /// Calls answered as busy, and fetches dropped, because the socket had a backlog.
+    pub shed_request_count: u64,
 }
 
 #[derive(Serialize, DocumentedFields)]

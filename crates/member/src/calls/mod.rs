@@ -260,6 +260,15 @@ impl Calls {
         }
     }
 
+    /// Repeats the calls of `group`, which its primary has shed, once `credit` allows it.
+    pub fn handle_busy(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName, credit: Credit) {
+        if let Some(queue) = self.queues.get(group) {
+            self.windows.entry(queue.shard).or_default().set_credit(context.now, credit);
+            self.has_seen_overload = true;
+            self.restart_queue(context, outbox, group);
+        }
+    }
+
     /// Repeats the calls of each group whose primary has changed.
     pub fn reroute_calls(&mut self, context: &Context, outbox: &mut Outbox) {
         let is_moved = |(group, queue): &(&GroupName, &GroupQueue)| {
@@ -286,7 +295,7 @@ impl Calls {
         [old_shard, shard].into_iter().for_each(|shard| self.fill_window(context, outbox, shard));
     }
 
-    /// Repeats the oldest calls of `group` reliably, so that the transport finds a detour or reports a dead primary.
+    /// Repeats the oldest calls of `group`.
     fn repeat_oldest_calls(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
         let reply_timeout = self.get_reply_timeout();
         let Some(queue) = self.queues.get_mut(group) else { return };
@@ -294,7 +303,12 @@ impl Calls {
             return self.restart_queue(context, outbox, group);
         }
         queue.repeated_count = queue.sent_count.min(2 * queue.repeated_count + 1);
-        (0..queue.repeated_count).for_each(|index| send_call(&self.pending, outbox, (queue, index), Lane::Data));
+        // A reliable repetition makes the transport find a detour or report a dead primary. A sample of the senders is
+        // enough at first: the retransmissions of thousands would keep a slow primary overloaded.
+        let sample_interval = (context.directory.live_peer_count() as u64 / 128).clamp(1, 16);
+        let is_sampled = (self.last_counter + u64::from(context.local.index.0)).is_multiple_of(sample_interval);
+        let lane = if is_sampled || queue.backoff.attempt_count() >= 3 { Lane::Data } else { Lane::Recoverable };
+        (0..queue.repeated_count).for_each(|index| send_call(&self.pending, outbox, (queue, index), lane));
         outbox.statistics.call_retry_count += queue.repeated_count as u64;
         if queue.repeated_count > 0 {
             let delay = queue.backoff.next_delay(4 * reply_timeout.min(MAX_REPLY_TIMEOUT / 4), MAX_REPLY_TIMEOUT);

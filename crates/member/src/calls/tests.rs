@@ -251,6 +251,18 @@ fn pause_refuses_sends_but_not_membership_changes() {
 }
 
 #[test]
+fn shed_call_is_repeated_after_the_pause_and_is_never_refused() {
+    let mut sender = Sender::default();
+    sender.submit_request(0, create_send(0, 8));
+    sender.take_calls(0);
+    let (group, credit) = (create_send(0, 0).group, Credit::for_shed_call(3000, 256));
+    sender.calls.handle_busy(&create_context(0), &mut sender.outbox, &group, credit);
+    assert_eq!((sender.take_calls(999).len(), sender.take_calls(1000).len()), (0, 1));
+    sender.take_calls(10_000);
+    assert_eq!(sender.calls.completions.pop_front().unwrap().1.unwrap_err().outcome, Outcome::Unknown);
+}
+
+#[test]
 fn calls_after_a_split_wait_behind_earlier_ones() {
     let (mut sender, mut directory) = (Sender::default(), DIRECTORY.clone());
     (0..20).for_each(|_| sender.submit_request(0, create_send(0, 4000)));

@@ -148,6 +148,7 @@ impl Peer {
             "peer",
             PeerStatistics {
                 report_frame_count: self.network.report_frame_count,
+                shed_request_count: self.input_backlog.shed_count,
                 malformed_frame_count: self.malformed_frame_count,
             },
         );

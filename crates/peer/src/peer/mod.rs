@@ -7,6 +7,7 @@ mod inspection;
 mod receive;
 mod reports;
 mod route;
+mod shedding;
 mod subscription;
 
 use crate::PeerOptions;
@@ -67,6 +68,7 @@ pub struct Peer {
     rejections: VecDeque<(u64, OperationError)>,
     notices: VecDeque<Notice>,
     traces: Traces,
+    input_backlog: shedding::InputBacklog,
     malformed_frame_count: u64,
 }
 
@@ -134,6 +136,7 @@ impl Peer {
             rejections: VecDeque::new(),
             traces: Traces::default(),
             notices: VecDeque::new(),
+            input_backlog: shedding::InputBacklog::default(),
             malformed_frame_count: 0,
         })
     }

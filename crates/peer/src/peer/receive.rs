@@ -105,6 +105,11 @@ impl Peer {
     }
 
     fn dispatch_message(&mut self, now: Time, source: Source, message: Message) {
+        if let (Message::ToShard(message), Source::Admitted { endpoint }) = (&message, source)
+            && self.shed_message(now, endpoint, message)
+        {
+            return;
+        }
         match (message, source, self.cluster.get_context(now)) {
             (Message::ToShard(message), Source::Admitted { endpoint }, Some(context)) => {
                 let Some(peer_id) = self.network.resolve_sender(Some(context), source).map(|sender| sender.peer_id)

@@ -1,0 +1,45 @@
+//! Load shedding while datagrams arrive faster than this process can handle them.
+//!
+//! Credit slows only senders with a recent reply. The calls of the others would fill a primary's socket, which then drops
+//! its backups' acks too. See `journal/admission-control.md`.
+
+use super::Peer;
+use crate::message::Message;
+use listcast_group::credit::Credit;
+use listcast_group::protocol::{Call, ToMember, ToShard};
+use listcast_wire::{Endpoint, Lane, Time};
+use std::time::Duration;
+
+/// A backlog in the socket that has lasted this long is shed.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(200);
+
+/// The state of the driver's receive queue.
+#[derive(Default)]
+pub(super) struct InputBacklog {
+    start_time: Option<Time>,
+    pub shed_count: u64,
+}
+
+impl Peer {
+    /// Records whether the batch of datagrams that began at `now` has left others in the socket.
+    pub fn set_input_backlog(&mut self, now: Time, has_backlog: bool) {
+        self.input_backlog.start_time = has_backlog.then(|| self.input_backlog.start_time.unwrap_or(now));
+    }
+
+    /// Returns whether `message` was dropped or answered as busy. Membership changes and pipelined calls never are.
+    pub(super) fn shed_message(&mut self, now: Time, from: Endpoint, message: &ToShard) -> bool {
+        let is_shedding = self.input_backlog.start_time.is_some_and(|time| now - time >= MAX_BACKLOG_DURATION);
+        let Some(context) = is_shedding.then(|| self.cluster.get_context(now)).flatten() else { return false };
+        match message {
+            ToShard::Call(Call { previous: None, group, operation, .. }) if operation.as_send().is_some() => {
+                let credit = Credit::for_shed_call(context.directory.live_peer_count(), group.get_hash() ^ now.0);
+                let answer = Message::ToMember(ToMember::Busy { group: group.clone(), credit });
+                self.network.send_to_endpoint(&context, from, Lane::Unreliable, answer);
+            }
+            ToShard::Fetches(_) => {}
+            _ => return false,
+        }
+        self.input_backlog.shed_count += 1;
+        true
+    }
+}
