@@ -55,14 +55,18 @@ async fn send_with_a_repeated_key_takes_effect_once_across_a_restart() {
     let mut cluster = TestCluster::start(3).await;
     let group = cluster.create_group("room").await;
     assert_eq!(cluster.nodes[0].send_with_key(&group, "1", "key").await, Ok(1));
-    assert_eq!(cluster.nodes[0].send_with_key(&group, "repeated", "key").await, Ok(1));
+    assert_eq!(cluster.nodes[0].send_with_key(&group, "1", "key").await, Ok(1));
+    let error = cluster.nodes[0].send_with_key(&group, "other", "key").await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::IdempotencyConflict);
     // A key belongs to its sender.
     assert_eq!(cluster.nodes[1].send_with_key(&group, "2", "key").await, Ok(2));
 
     cluster.nodes[0].abort().await.unwrap();
     cluster.restart_node(0).await;
     cluster.wait_until_replicated().await;
-    assert_eq!(cluster.nodes[0].send_with_key(&group, "repeated", "key").await, Ok(1));
+    assert_eq!(cluster.nodes[0].send_with_key(&group, "1", "key").await, Ok(1));
+    let error = cluster.nodes[0].send_with_key(&group, "other", "key").await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::IdempotencyConflict);
     assert_eq!(cluster.nodes[0].send_with_key(&group, "3", "other key").await, Ok(3));
     expect_messages(&mut cluster.nodes[2].subscribe(SubscribeOptions::default()).await.unwrap(), &group, 1..=3).await;
     cluster.abort_nodes().await;

@@ -100,6 +100,7 @@ impl ShardHost {
                 outputs: VecDeque::new(),
                 statistics: ShardStatistics::default(),
                 multicast_source: MulticastSource::default(),
+                healthy_free_bytes: 0,
             },
             touched: Vec::new(),
             timers: Timers::default(),
@@ -280,9 +281,11 @@ impl ShardHost {
         self.replicas.is_handed_over()
     }
 
-    /// Returns whether the storage can take more data.
+    /// Returns whether the storage can take more data of every group.
     pub fn get_storage_health(&self) -> StorageHealth {
-        self.environment.storage.get_health()
+        let space = self.environment.storage.get_space();
+        let is_full = space.used_bytes.saturating_add(self.environment.healthy_free_bytes) >= space.capacity_bytes;
+        if is_full { StorageHealth::Full } else { StorageHealth::Healthy }
     }
 
     /// Returns the counters.

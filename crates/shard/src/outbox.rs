@@ -80,6 +80,9 @@ pub(crate) struct Environment {
     pub outputs: VecDeque<ShardOutput>,
     pub statistics: ShardStatistics,
     pub multicast_source: MulticastSource,
+    /// Twice the free space at the last refusal of a group that had its share of the disk. Below it, the host reports
+    /// its storage as full.
+    pub healthy_free_bytes: u64,
 }
 
 impl Environment {

@@ -88,6 +88,7 @@ impl Server<'_> {
         }
         if !self.is_backlogged() && self.append_tick() {
             self.run_reviews();
+            self.free_obsolete_entries();
             self.forget_departed_callers();
             self.reclaim_space();
             self.service.clock.deadline = None;

@@ -182,12 +182,14 @@ impl Server<'_> {
         };
         let mut stalled_peers = list_peers(&|next| group.get_expiry_clock(next, header).is_some_and(is_past));
         let outdated_peers = list_peers(&|next| group.is_outdated(next, header));
+        let unaware_peers = list_peers(&|next| !next.intervals.is_empty() && group.is_outdated(next, header));
         let can_release = group.needs_trim() || group.get_release_clock(header).is_some_and(is_past);
         stalled_peers.retain(|&peer| self.confirm_stall(name, peer));
-        let changed_peers = [&stalled_peers[..], &outdated_peers].concat();
-        if can_release || !changed_peers.is_empty() {
+        if can_release || !stalled_peers.is_empty() || !outdated_peers.is_empty() {
+            let changed_peers = [&stalled_peers[..], &unaware_peers].concat();
             self.append_untimed_entry(Entry::Expire { group: name.clone(), stalled_peers, outdated_peers });
             changed_peers.into_iter().for_each(|peer| self.handle_recipient_change(name, Some(peer)));
+            unaware_peers.into_iter().for_each(|peer| self.announce_dropped_membership(name, peer));
         }
     }
 

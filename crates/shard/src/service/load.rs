@@ -8,6 +8,8 @@ use listcast_wire::Time;
 use std::time::Duration;
 
 const WINDOW: Duration = Duration::from_secs(2);
+/// A scan takes about 100 ns per group, so this interval limits it to a thousandth of the time.
+const SCAN_INTERVAL_PER_GROUP: Duration = Duration::from_micros(100);
 /// A state of this size is copied in about 5 s at 100 Mbit/s. Smaller shards would batch less: see
 /// journal/many-groups.md.
 const MAX_STATE_BYTES: u64 = 64 << 20;
@@ -87,7 +89,8 @@ impl Server<'_> {
         if (state_bytes > MAX_STATE_BYTES || message_count > MAX_BACKLOG_COUNT)
             && self.service.load.next_scan_time <= self.context.now
         {
-            self.service.load.next_scan_time = self.context.now + WINDOW;
+            self.service.load.next_scan_time =
+                self.context.now + WINDOW.max(SCAN_INTERVAL_PER_GROUP * self.state.groups.len() as u32);
             let (largest_bytes, largest_count) =
                 self.state.groups.values().map(Group::get_sizes).fold((0, 0), |largest, sizes| {
                     (sizes.estimate_record_bytes(1).max(largest.0), sizes.message_count.max(largest.1))

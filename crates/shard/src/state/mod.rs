@@ -13,6 +13,8 @@ pub(crate) mod group;
 mod records;
 pub(crate) mod rows;
 mod sorted_set;
+#[cfg(test)]
+mod tests;
 
 use archive::{Archive, Locator};
 use call_history::CallHistory;

@@ -160,6 +160,18 @@ fn deleted_groups_leave_memory_and_then_the_disk_and_no_sequence_is_reused() {
 }
 
 #[test]
+fn live_peer_that_never_acknowledges_its_leave_is_told_when_that_is_forgotten() {
+    let mut harness = Harness::new(PERIOD);
+    harness.create_group("chat", &[CALLER_ID], GroupSettings::default());
+    harness.call_group("chat", Operation::Delete).unwrap();
+    for (period_count, interval_count) in [(7, 1), (1, 0)] {
+        harness.advance_time(period_count * PERIOD);
+        let status = harness.take_statuses(CALLER).concat().into_iter().rfind(|status| status.group.as_str() == "chat");
+        assert_eq!((status.unwrap().intervals.len() as u64, get_counts(&harness)[0]), (interval_count, interval_count));
+    }
+}
+
+#[test]
 fn restored_former_member_does_not_lower_the_sequence_of_a_deleted_name() {
     let mut harness = create_chat(PERIOD, GroupSettings::default());
     harness.call_group("chat", Operation::Leave { peer: Some(OFFLINE_PEER) }).unwrap();

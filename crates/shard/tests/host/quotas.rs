@@ -19,7 +19,7 @@ fn largest_backlog_is_refused_first_and_a_purge_frees_it_after_the_deletion() {
     for name in ["first", "second"] {
         harness.create_group(name, &[OFFLINE_PEER], GroupSettings::default());
         let saved_bytes = fill_group(&mut harness, name) * 4000;
-        assert!((QUOTA_BYTES / 2..QUOTA_BYTES * 3 / 4).contains(&saved_bytes), "{name} took {saved_bytes} bytes");
+        assert!((QUOTA_BYTES * 3 / 4..QUOTA_BYTES * 4 / 5).contains(&saved_bytes), "{name} took {saved_bytes} bytes");
         for _ in 0..1000 {
             let sequence = harness.send_text("room", &"x".repeat(4000));
             harness.call_group("room", create_ack(sequence)).unwrap();

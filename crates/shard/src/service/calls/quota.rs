@@ -9,8 +9,8 @@ use listcast_group::RefusalReason::{DiskFull, DiskShareReached, MaxBytesReached,
 use listcast_group::{GroupName, MAX_GROUP_KEYS, Refusal, SendRef};
 use std::time::Duration;
 
-/// One group can take two thirds of the disk, and `n` groups leave `1 / (2n + 1)` of it free.
-const FREE_SPACE_MULTIPLE: u64 = 2;
+/// One group can take four fifths of the disk, and `n` groups leave `1 / (4n + 1)` of it free.
+const FREE_SPACE_MULTIPLE: u64 = 4;
 /// Reclaiming scans the groups.
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 /// Folding deleted names makes new names start above sequence 1, which is not worth fewer bytes than this.
@@ -58,7 +58,10 @@ impl Server<'_> {
         match (self.state.groups[name].get_sizes().retained_bytes, max_bytes) {
             (retained_bytes, _) if retained_bytes <= allowed_bytes => Ok(()),
             (_, Some(value)) => Err(Refusal { reason: MaxBytesReached, value }),
-            (value, None) => Err(Refusal { reason: DiskShareReached, value }),
+            (value, None) => {
+                self.environment.healthy_free_bytes = 2 * self.get_free_bytes();
+                Err(Refusal { reason: DiskShareReached, value })
+            }
         }
     }
 

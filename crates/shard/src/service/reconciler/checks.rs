@@ -89,10 +89,15 @@ impl Server<'_> {
             self.append_lazy_entry(Entry::Progress(progress));
         }
         self.charge_budget(recipient_count * RECIPIENT_COST_BYTES);
-        let is_behind = |peer, name: &_| self.state.groups.get(name).is_some_and(|group| is_peer_behind(group, peer));
-        self.service.reconciler.lag_index.sweep_entries(is_behind);
-        self.service.reconciler.watches.sweep_watches(is_behind);
+        self.free_obsolete_entries();
         true
+    }
+
+    /// Frees what the reconciler holds for recipients that have caught up or left memory, in amortized constant time.
+    pub(in crate::service) fn free_obsolete_entries(&mut self) {
+        let is_behind = |peer, name: &_| self.state.groups.get(name).is_some_and(|group| is_peer_behind(group, peer));
+        self.service.reconciler.lag_index.sweep_entries(self.state.sizes.recipient_count as usize, is_behind);
+        self.service.reconciler.watches.sweep_watches(is_behind);
     }
 
     /// Adds the new acks of the group `name` to `progress`. Returns the number of recipients that it has looked at.

@@ -90,6 +90,13 @@ impl Server<'_> {
         }
     }
 
+    /// Lets the process of `peer` forget a membership that the shard has dropped without its ack.
+    pub(in crate::service) fn announce_dropped_membership(&mut self, name: &GroupName, peer: PeerId) {
+        if let Some(endpoint) = self.context.directory.find_live_endpoint(&peer) {
+            self.service.reconciler.queue_status((endpoint, peer), name, true);
+        }
+    }
+
     /// Sends one frame to the member whose turn it is, and returns whether there was one.
     pub(super) fn send_statuses(&mut self) -> bool {
         let Some((process @ (to, peer), mut queued)) = self.service.reconciler.statuses.pop_work() else {

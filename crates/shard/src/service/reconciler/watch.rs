@@ -117,6 +117,9 @@ impl Watches {
             });
             self.swept_count = self.groups.len();
         }
+        if self.groups.capacity() > 8 * self.groups.len().max(MIN_SWEEP_LENGTH) {
+            self.groups.shrink_to(2 * self.groups.len());
+        }
     }
 
     /// Makes the check of `name` due no later than `time`.

@@ -54,7 +54,8 @@ impl Group {
             self.unstored.reserve_exact(1);
         }
         self.unstored.push_back(stored);
-        if self.members.len() == 0 {
+        let is_held = || self.get_extras().hold.as_ref().is_some_and(|hold| hold.get_range().1 >= sequence);
+        if self.members.len() == 0 && self.get_history_start().is_none() && !is_held() {
             // No ack will follow.
             self.untrimmed_count = self.untrimmed_count.saturating_add(1);
             self.trim_if_due();

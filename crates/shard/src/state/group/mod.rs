@@ -245,19 +245,19 @@ impl Group {
     }
 
     pub(super) fn add_member(&mut self, peer: PeerId, index: u64, clock: ClockMillis) {
-        if self.find_member(peer).is_none() {
-            let member = self.take_joining_recipient(peer, index, clock);
-            self.members.insert(member);
-        }
+        let member = self.take_joining_recipient(peer, index, clock);
+        self.members.insert(member);
     }
 
-    /// Returns the recipient of `peer`, which is not a member, with a new open interval.
+    /// Removes the recipient of `peer`, if any, and returns it with an open interval.
     fn take_joining_recipient(&mut self, peer: PeerId, index: u64, clock: ClockMillis) -> Recipient {
         let Some(mut former) = self.remove_recipient(peer).filter(|former| !former.intervals.is_empty()) else {
             return Recipient::new(peer, self.last_sequence, index, clock);
         };
-        former.make_room_for_interval();
-        former.intervals.push(Interval::open(self.last_sequence + 1, index));
+        if former.get_open_interval().is_none() {
+            former.make_room_for_interval();
+            former.intervals.push(Interval::open(self.last_sequence + 1, index));
+        }
         former
     }
 

@@ -1,0 +1,145 @@
+//! The records of a state, under entries that need not make sense.
+
+use super::archive::ArchivedRecipient;
+use super::entry::{CallEntry, Effect, Entry, GroupProgress};
+use super::*;
+use bytes::Bytes;
+use listcast_group::{CreateOptions, GroupSettings, Position};
+use listcast_replication::StateMachine;
+use listcast_storage::{MemoryStorage, Read, Storage};
+use listcast_wire::{decode, encode};
+use proptest::prelude::*;
+use std::collections::BTreeMap;
+
+/// An action, a group and a peer.
+type Step = (u8, u8, u8);
+
+fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
+    prop::collection::vec((0..20u8, 0..4u8, 0..3u8), 0..200)
+}
+
+fn read_archived(state: &ShardState, storage: &mut dyn Storage, peer: PeerId) -> Vec<ArchivedRecipient> {
+    let read_row = |locator| {
+        storage.start_read(Read::from_key(rows::get_archive_key(locator)), 1);
+        decode(&storage.poll_read()?.1.rows.pop()?.value).ok()
+    };
+    state.archive.iter_peer_locators(peer).filter_map(read_row).collect()
+}
+
+fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, (action, number, peer): Step) -> Entry {
+    let (group, peer): (GroupName, _) = (format!("g{number}").parse().unwrap(), PeerId([peer; 16]));
+    let (last_sequence, peers) = (state.get_sequence_bound(&group), vec![peer]);
+    let settings = GroupSettings { history_ms: u64::from(number / 2) * 300, ..GroupSettings::default() };
+    let effect = match action {
+        0 | 1 => return Entry::Tick { clock: 50 * index, retention_millis: 200 },
+        2 => return Entry::Expire { group, stalled_peers: peers.clone(), outdated_peers: peers },
+        3 | 4 => return Entry::Archive { group, peers },
+        5 => return Entry::Restore(read_archived(state, storage, peer)),
+        6 => return Entry::RemovePeers { version: index, groups: vec![(group, peers)] },
+        7 => return Entry::ForgetCallers(peers),
+        8 => {
+            let recipients = vec![(peer, Position { sequence: last_sequence, event_id: index })];
+            return Entry::Progress(vec![GroupProgress { group, recipients }]);
+        }
+        _ if state.find_live_group(&group).is_none() => {
+            let options = CreateOptions { is_compact: number % 2 == 1, settings, ..CreateOptions::default() };
+            Effect::Create { members: peers, options: options.into() }
+        }
+        9 => Effect::Delete,
+        10 => Effect::Purge,
+        11 => Effect::Leave(peer),
+        12 | 13 => Effect::Join(peer),
+        _ => {
+            let (payload, key) = (vec![0; index as usize % 3].into(), (number % 2 == 1).then(|| action.to_string()));
+            Effect::Send { payload, key, idempotency_key: None }
+        }
+    };
+    let (verdict, effect) = (Ok(last_sequence + 1), Some(effect));
+    Entry::Call(CallEntry {
+        caller: peer,
+        incarnation: 1,
+        counter: index,
+        floor: index,
+        session: None,
+        group,
+        verdict,
+        effect,
+    })
+}
+
+fn encode_records(state: &ShardState) -> BTreeMap<Bytes, Bytes> {
+    state.list_record_keys().into_iter().map(|key| (key.clone(), state.encode_record(&key))).collect()
+}
+
+/// Returns `None` if a record or the header is refused.
+fn load_state(records: &BTreeMap<Bytes, Bytes>, header: &[u8]) -> Option<ShardState> {
+    let mut state = ShardState::new(ShardId::ROOT);
+    records.iter().try_for_each(|(key, value)| state.restore_record(key, value)).ok()?;
+    state.restore_header(header).ok().map(|()| state)
+}
+
+fn run_checkpoint(state: &mut ShardState, storage: &mut dyn Storage, records: &mut BTreeMap<Bytes, Bytes>) {
+    while let Some(key) = state.pop_dirty_record(storage) {
+        records.insert(key.clone(), state.encode_record(&key));
+    }
+    records.retain(|_, value| !value.is_empty());
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn restarts_and_splits_change_no_record(steps in generate_steps(), checkpoint_interval in 1..40u64) {
+        let (storage, mut records) = (&mut MemoryStorage::new(), BTreeMap::new());
+        let [mut expected, mut restarted] = [ShardId::ROOT; 2].map(ShardState::new);
+        for (index, step) in (1..).zip(steps) {
+            let entry = create_entry(&expected, storage, index, step);
+            restarted.apply_encoded_entry(storage, index, &entry.encode()).unwrap();
+            expected.apply_entry(storage, index, entry);
+            if index % checkpoint_interval == 0 {
+                run_checkpoint(&mut restarted, storage, &mut records);
+                restarted = load_state(&records, &restarted.encode_header()).unwrap();
+                prop_assert_eq!(restarted.sizes, Sizes { unstored_bytes: 0, ..expected.sizes });
+            }
+        }
+        let mut upper_half = restarted.split_off(ShardId::ROOT.get_children().unwrap());
+        let mut split_records = BTreeMap::new();
+        for half in [&mut restarted, &mut upper_half] {
+            run_checkpoint(half, storage, &mut records);
+            split_records.extend(encode_records(half));
+            prop_assert_eq!(half.sizes.unstored_bytes, 0);
+        }
+        prop_assert_eq!(&records, &split_records);
+        prop_assert!(encode_records(&expected).iter().all(|(key, value)| records.get(key) == Some(value)));
+    }
+
+    #[test]
+    fn extreme_integer_in_a_record_or_an_entry_causes_no_panic(
+        steps in generate_steps(),
+        offsets in prop::collection::vec(any::<prop::sample::Index>(), 200),
+        value in prop_oneof![0..4u64, Just(entry::MAX_COUNTER - 1), Just(u64::MAX)],
+    ) {
+        let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
+        for ((index, step), offset) in (1..).zip(steps).zip(offsets) {
+            let corrupt = |bytes: &[u8]| {
+                let (before, after) = bytes.split_at(offset.index(bytes.len()));
+                Bytes::from([before, &encode(&value), &after[1..]].concat())
+            };
+            let entry = create_entry(&state, storage, index, step).encode();
+            _ = state.apply_encoded_entry(storage, index, &if index % 5 == 0 { corrupt(&entry) } else { entry });
+            let (mut records, mut header) = (encode_records(&state), state.encode_header());
+            let target = records.values_mut().chain([&mut header]).nth(index as usize % 24);
+if let Some(bytes) = target {
+                *bytes = corrupt(bytes);
+                state = load_state(&records, &header).unwrap_or(state);
+            }
+            for group in state.groups.values() {
+                _ = group.get_release_clock(&state.header);
+                _ = group.iter_releasable_history().count() + group.iter_retained(0, Sequence::MAX).count();
+                for recipient in group.iter_recipients() {
+                    _ = (group.get_expiry_clock(recipient, &state.header), group.can_archive(recipient, &state.header));
+                }
+            }
+        }
+    }
+}
