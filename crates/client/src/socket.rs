@@ -1,7 +1,7 @@
 //! WebSocket frames on a stream whose handshake is complete.
 //!
-//! tungstenite parses and formats the frames. Its own stream would zero the read buffer twice for each event, which
-//! costs more than decoding it. See `journal/client-acks-and-cpu.md`.
+//! tungstenite parses and formats the frames. Its own stream would zero the read buffer twice for each event.
+//! See `journal/client-acks-and-cpu.md`.
 
 use crate::connect::Stream;
 use bytes::{Buf, Bytes};

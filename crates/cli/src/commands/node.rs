@@ -58,6 +58,9 @@ pub struct NodeArguments {
 
 pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let mut stop_signal = StopSignal::install()?;
+    if arguments.host.is_none() && !arguments.no_storage && std::env::var_os("KUBERNETES_SERVICE_HOST").is_some() {
+        tracing::warn!("--host defaults to the pod's name, so replicas may share a machine; pass spec.nodeName");
+    }
     // The API is bound first, so that a node that cannot serve never joins the cluster.
     let api_address = arguments.api.unwrap_or((Ipv4Addr::LOCALHOST, arguments.listen.port()).into());
     let listener = TcpListener::bind(api_address).await.with_context(|| format!("cannot bind --api {api_address}"))?;
