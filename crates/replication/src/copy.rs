@@ -20,15 +20,14 @@ pub(crate) struct ShardCopy<M> {
     open_batch: OpenBatch,
     /// The highest index that is known to be committed.
     pub commit_index: u64,
-    /// Apart from holes, the storage has exactly the committed, live rows up to this index. Later rows may be
-    /// uncommitted, only in memory, or dropped because of an uncommitted entry.
-    pub stable_index: u64,
-    /// The oldest and the newest uncommitted index at which no record was dirty. Each is stable once it is committed.
-    staged_indexes: Option<(u64, u64)>,
+    /// Apart from holes, the storage has this log's live rows up to this index. Later ones may be only in memory.
+    pub staged_index: u64,
+    /// The index that an import has given to all earlier rows, or 0.
+    pub imported_index: u64,
     /// While a snapshot is being sent, the keys of the records that were staged.
     pub staged_keys: Option<Vec<Bytes>>,
     pub is_header_dirty: bool,
-    /// Whether records or entries were lost. Such a copy supplies stable rows, and otherwise waits for a snapshot.
+    /// Whether records or entries were lost. Such a copy supplies its rows, and otherwise waits for a snapshot.
     pub is_damaged: bool,
     /// The completed checkpoint count from which the copy durably has no hole, or `None` while it has one.
     pub complete_checkpoint_count: Option<u64>,
@@ -64,8 +63,8 @@ impl<M: StateMachine> ShardCopy<M> {
             log: Log::new(history),
             open_batch: OpenBatch::default(),
             commit_index: 0,
-            stable_index: 0,
-            staged_indexes: None,
+            staged_index: 0,
+            imported_index: 0,
             staged_keys: None,
             is_header_dirty: true,
             is_damaged: false,
@@ -127,10 +126,7 @@ impl<M: StateMachine> ShardCopy<M> {
     /// Records that the entries of this log up to `index` are committed.
     pub fn advance_commit(&mut self, index: u64) {
         self.commit_index = self.commit_index.max(index.min(self.log.get_last_index()));
-        while let Some((oldest, newest)) = self.staged_indexes.take_if(|indexes| indexes.0 <= self.commit_index) {
-            (self.stable_index, self.is_header_dirty) = (oldest, true);
-            self.staged_indexes = (oldest < newest).then_some((newest, newest));
-        }
+        self.state.handle_commit(self.commit_index);
     }
 
     /// Drops the committed batches up to `index`, and those beyond `max_bytes`.
@@ -140,17 +136,15 @@ impl<M: StateMachine> ShardCopy<M> {
 
     /// Records that the storage has every row of the present state.
     pub fn mark_staged(&mut self) {
-        let index = self.get_last_index();
-        if !self.is_damaged && index > self.stable_index {
-            self.staged_indexes.get_or_insert((index, index)).1 = index;
-            self.advance_commit(0);
+        if !self.is_damaged {
+            self.staged_index = self.get_last_index();
         }
     }
 
-    /// Returns whether a checkpoint is needed before the rows up to `index` can become stable.
-    pub fn needs_staging(&self, index: u64) -> bool {
-        let staged_index = self.staged_indexes.map_or(self.stable_index, |indexes| indexes.1);
-        !self.is_damaged && staged_index < index.min(self.get_last_index())
+    /// Returns the index up to which the rows in the storage are also those of the log `other`.
+    pub fn get_reusable_index(&self, other: &LogHistory) -> u64 {
+        let index = self.log.history.estimate_common_index(other, self.commit_index).min(self.staged_index);
+        if index < self.imported_index { 0 } else { index }
     }
 
     /// Makes the present state durable once `checkpoint_count` checkpoints are complete.

@@ -103,7 +103,7 @@ impl<M: StateMachine> ReplicaHost<M> {
             Body::RowResponse { request_id, rows } => {
                 let rows = rows.map(|rows| *rows);
                 if let Some(rows) = self.remote_reads.handle_response(environment, table, (request_id, from), rows) {
-                    self.filler.handle_response(environment, from, request_id, rows);
+                    self.filler.handle_response(environment, table, from, request_id, rows);
                 }
             }
             body => {

@@ -58,12 +58,11 @@ impl LogHistory {
         self.0.iter().rev().find_map(find_end).unwrap_or(0)
     }
 
-    /// Returns how much of this log's committed prefix up to `index` is in `other`. That is all of it, unless a forced
-    /// recovery has discarded entries. A history that has forgotten the common epoch cannot show that.
-    pub fn limit_committed_index(&self, other: &Self, index: u64) -> u64 {
+    /// Like [`Self::get_common_index`]. If `other` has forgotten this log's epochs, it still has the committed entries.
+    pub fn estimate_common_index(&self, other: &Self, commit_index: u64) -> u64 {
         match self.get_common_index(other) {
-            0 if other.0.len() == MAX_HISTORY_LENGTH => index.min(other.get_last_position().index),
-            common_index => index.min(common_index),
+            0 if other.0.len() == MAX_HISTORY_LENGTH => commit_index.min(other.get_last_position().index),
+            common_index => common_index,
         }
     }
 
@@ -173,8 +172,8 @@ mod tests {
     #[test]
     fn committed_rows_stay_valid_after_more_epochs_than_a_history_holds() {
         let (old, forked) = (create_log(&[1, 1]).history, create_log(&[1, 2]).history);
-        assert_eq!(old.limit_committed_index(&create_log(&Vec::from_iter(1..100)).history, 4), 4);
-        assert_eq!(old.limit_committed_index(&forked, 4), 2);
+        assert_eq!(old.estimate_common_index(&create_log(&Vec::from_iter(1..100)).history, 4), 4);
+        assert_eq!(old.estimate_common_index(&forked, 4), 2);
     }
 
     #[test]

@@ -33,7 +33,7 @@ pub(crate) enum Body {
     /// The sender holds a copy and does not know whether it is needed.
     Inquire,
     RowRequest(Box<RowRequest>),
-    /// All committed rows of a part of the requested region, or `None` if the sender cannot vouch for any part.
+    /// All rows of a part of the requested region, or `None` if the sender cannot vouch for any part.
     RowResponse {
         request_id: u64,
         rows: Option<Box<(Region, Vec<Row>)>>,
@@ -48,9 +48,8 @@ pub(crate) struct RowRequest {
     pub region: Region,
     /// Whether a read waits for the rows.
     pub is_urgent: bool,
-    /// The sender's log and its commit index, from which a former member learns how much of its own is committed.
+    /// The sender's log. A holder whose own has diverged supplies only the rows before that point.
     pub history: LogHistory,
-    pub commit_index: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

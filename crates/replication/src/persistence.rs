@@ -21,7 +21,8 @@ struct Header {
     shard: ShardId,
     history: LogHistory,
     commit_index: u64,
-    stable_index: u64,
+    staged_index: u64,
+    imported_index: u64,
     is_damaged: bool,
     state_header: Bytes,
 }
@@ -65,9 +66,10 @@ impl<M: StateMachine> Partition for ShardCopy<M> {
         self.seal_batch(storage);
         self.mark_staged();
         if std::mem::take(&mut self.is_header_dirty) {
-            let Self { shard, commit_index, stable_index, is_damaged, .. } = *self;
+            let Self { shard, commit_index, staged_index, imported_index, is_damaged, .. } = *self;
             let (history, state_header) = (self.log.history.clone(), self.state.encode_header());
-            let header = Header { shard, history, commit_index, stable_index, is_damaged, state_header };
+            let header =
+                Header { shard, history, commit_index, staged_index, imported_index, is_damaged, state_header };
             storage.put_state(&get_header_key(shard), &encode(&header));
         }
     }
@@ -82,19 +84,13 @@ impl<M: StateMachine> Partition for ShardCopy<M> {
     }
 }
 
-/// Stages a copy that was converted from another format, with `state` at `position`. The caller puts its rows, and
-/// starts a checkpoint. The rows and entries up to `commit_index` must be committed.
-pub fn import_copy<M: StateMachine>(
-    storage: &mut dyn Storage,
-    shard: ShardId,
-    state: M,
-    position: LogPosition,
-    commit_index: u64,
-) {
+/// Stages a copy that was converted from another format, with `state` at `position`. The caller puts its rows at that index, and
+/// starts a checkpoint.
+pub fn import_copy<M: StateMachine>(storage: &mut dyn Storage, shard: ShardId, state: M, position: LogPosition) {
     let mut history = LogHistory::default();
     history.advance_to(position);
     let mut copy = ShardCopy::new(shard, state, history);
-    (copy.commit_index, copy.stable_index) = (commit_index, commit_index);
+    copy.imported_index = position.index;
     copy.mark_all_dirty();
     while copy.stage_change(storage) {}
     copy.stage_header(storage);
@@ -170,8 +166,7 @@ fn load_copies<M: StateMachine>(storage: &mut dyn Storage) -> Result<Vec<ShardCo
         let mut copy = ShardCopy::new(header.shard, state, header.history);
         copy.is_damaged = header.is_damaged || !is_restored || lost_ranges.iter().any(|lost| lost.overlaps(&keys));
         copy.advance_commit(header.commit_index);
-        copy.stable_index = header.stable_index.min(copy.commit_index);
-        copy.mark_staged();
+        (copy.staged_index, copy.imported_index) = (header.staged_index, header.imported_index);
         copy
     };
     Ok(loaded.into_iter().map(create_copy).collect())

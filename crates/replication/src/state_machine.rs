@@ -19,6 +19,10 @@ pub trait StateMachine: Sized {
     fn apply_encoded_entry(&mut self, storage: &mut dyn Storage, index: u64, entry: &Bytes)
     -> Result<(), StorageError>;
 
+    /// Reports that the entries up to `index` are committed. Until then, a row that they have made dead is still put by
+    /// [`Self::pop_dirty_record`], so a replica whose last entries never commit has all rows of the earlier ones.
+    fn handle_commit(&mut self, index: u64);
+
     /// Turns this state into that of `children[0]`, and returns that of `children[1]`.
     fn split_off(&mut self, children: [ShardId; 2]) -> Self;
 

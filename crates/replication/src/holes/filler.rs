@@ -4,6 +4,7 @@ use super::{RegionRows, get_row_bytes, request_rows};
 use crate::StateMachine;
 use crate::copy::get_shard_keys;
 use crate::environment::Environment;
+use crate::log::LogHistory;
 use crate::replica::{Replica, Role};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_replica_key};
 use listcast_directory::{ShardId, ShardReport};
@@ -30,6 +31,8 @@ struct Request {
     shard: ShardId,
     holder: Endpoint,
     region: Region,
+    /// The log for which the rows were requested. A snapshot may have replaced it since.
+    history: LogHistory,
     deadline: Time,
 }
 
@@ -59,9 +62,10 @@ impl HoleFiller {
         self.deadline
     }
 
-    pub fn handle_response(
+    pub fn handle_response<M: StateMachine>(
         &mut self,
         environment: &mut Environment,
+        table: &mut ReplicaTable<M>,
         from: Endpoint,
         request_id: u64,
         rows: Option<RegionRows>,
@@ -70,7 +74,10 @@ impl HoleFiller {
         let Some(request) = self.requests.extract_if(.., is_answered).next() else { return };
         self.is_due = true;
         let Some(task) = self.tasks.iter_mut().find(|task| task.shard == request.shard) else { return };
-        let Some((covered, rows)) = rows.filter(|(covered, _)| request.region.covers(covered)) else {
+        let copy = table.find_by_shard(task.shard).and_then(|replica| replica.copy.as_ref());
+        let is_current = copy
+            .is_some_and(|copy| copy.log.history.get_common_index(&request.history) >= *request.region.indexes.end());
+        let Some((covered, rows)) = rows.filter(|(covered, _)| is_current && request.region.covers(covered)) else {
             return task.record_failure(environment.context.now);
         };
         let row_bytes = get_row_bytes(&rows);
@@ -183,8 +190,9 @@ impl HoleFiller {
             task.record_failure(now);
             return None;
         };
-        let id = request_rows(environment, replica.copy.as_ref()?, holder, region.clone(), false);
-        self.requests.push(Request { id, shard: task.shard, holder, region, deadline: now + REQUEST_TIMEOUT });
+        let copy = replica.copy.as_ref()?;
+        let (id, history) = (request_rows(environment, copy, holder, region.clone(), false), copy.log.history.clone());
+        self.requests.push(Request { id, shard: task.shard, holder, region, history, deadline: now + REQUEST_TIMEOUT });
         Some(())
     }
 }

@@ -33,7 +33,7 @@ fn request_rows<M>(
 ) -> u64 {
     environment.host.row_request_count += 1;
     let (request_id, history) = (environment.host.row_request_count, copy.log.history.clone());
-    let request = RowRequest { request_id, region, is_urgent, history, commit_index: copy.commit_index };
+    let request = RowRequest { request_id, region, is_urgent, history };
     environment.send_message(holder, Lane::Data, copy.shard, Body::RowRequest(Box::new(request)));
     request_id
 }

@@ -4,7 +4,6 @@ use super::{RESPONSE_BYTES, RegionRows};
 use crate::StateMachine;
 use crate::environment::Environment;
 use crate::message::{Body, RowRequest};
-use crate::replica::Role;
 use crate::replica_table::{ReplicaTable, get_key_hash};
 use listcast_directory::ShardId;
 use listcast_storage::{Partition, Read, ReadId, ReadResult, Region};
@@ -37,7 +36,7 @@ impl RowServer {
     ) {
         let requester = Requester { endpoint, shard, request_id: request.request_id, is_urgent: request.is_urgent };
         let max_count = if request.is_urgent { MAX_URGENT_READ_COUNT } else { MAX_READ_COUNT };
-        match find_stable_region(environment, table, &request).filter(|_| self.reads.len() < max_count) {
+        match find_complete_region(environment, table, &request).filter(|_| self.reads.len() < max_count) {
             Some(region) => {
                 _ = self.reads.insert(environment.storage.start_read(Read::Scan(region), RESPONSE_BYTES), requester)
             }
@@ -57,9 +56,9 @@ impl RowServer {
         // The copy may have been deleted during the read.
         let copy =
             table.find_by_hash(get_key_hash(&result.covered.keys.start)).and_then(|replica| replica.copy.as_ref());
-        let is_stable = copy.is_some_and(|copy| copy.stable_index >= *result.covered.indexes.end());
+        let is_staged = copy.is_some_and(|copy| copy.staged_index >= *result.covered.indexes.end());
         requester
-            .send_response(environment, (result.is_complete && is_stable).then_some((result.covered, result.rows)));
+            .send_response(environment, (result.is_complete && is_staged).then_some((result.covered, result.rows)));
         None
     }
 }
@@ -72,26 +71,18 @@ impl Requester {
     }
 }
 
-/// Returns a part of the requested region of which this host has all committed rows.
-fn find_stable_region<M: StateMachine>(
+/// Returns a part of the requested region of which this host has all rows.
+fn find_complete_region<M: StateMachine>(
     environment: &mut Environment,
     table: &mut ReplicaTable<M>,
     request: &RowRequest,
 ) -> Option<Region> {
-    let replica = table.find_by_hash(get_key_hash(&request.region.keys.start))?;
-    let copy = replica.copy.as_mut()?;
-    let common_index = request.history.is_valid().then(|| copy.log.history.get_common_index(&request.history))?;
-    if !matches!(replica.role, Role::Primary(_)) {
-        copy.advance_commit(common_index.min(request.commit_index));
-    }
-    if copy.needs_staging(*request.region.indexes.start()) {
+    let copy = table.find_by_hash(get_key_hash(&request.region.keys.start))?.copy.as_ref()?;
+    if !copy.is_damaged && (copy.staged_index + 1..=copy.get_last_index()).contains(request.region.indexes.start()) {
         environment.host.scheduler.request_checkpoint();
     }
-    let stable = Region {
-        keys: copy.get_keys(),
-        indexes: 0..=copy.log.history.limit_committed_index(&request.history, copy.stable_index),
-    };
-    let mut regions = vec![request.region.intersect(&stable)?];
+    let reusable = Region { keys: copy.get_keys(), indexes: 0..=copy.get_reusable_index(&request.history) };
+    let mut regions = vec![request.region.intersect(&reusable)?];
     for hole in environment.storage.get_holes() {
         regions = regions.iter().flat_map(|region| region.subtract(hole)).collect();
     }

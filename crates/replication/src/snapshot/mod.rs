@@ -34,6 +34,7 @@ struct Summary {
     commit_index: u64,
     /// The snapshot has all rows after this index. That is `commit_index`, unless those are damaged or too many.
     omitted_index: u64,
+    imported_index: u64,
     state_header: Bytes,
 }
 

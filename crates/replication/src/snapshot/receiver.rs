@@ -123,20 +123,16 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         &mut self,
         environment: &mut Environment,
         copy: &mut Option<ShardCopy<M>>,
-        Summary { history, commit_index, omitted_index, state_header }: Summary,
+        Summary { history, commit_index, omitted_index, imported_index, state_header }: Summary,
     ) -> Option<()> {
         let (keys, index) = (get_shard_keys(self.shard), history.get_last_position().index);
         let mut state = self.state.take().filter(|_| history.is_valid() && omitted_index <= index)?;
         state.restore_header(&state_header).ok()?;
-        let (mut stable_index, mut kept_index) = (0, 0);
-        if let Some(mut old_copy) = copy.take() {
+        let kept_index = copy.take().map_or(0, |mut old_copy| {
             while old_copy.stage_change(environment.storage) {}
-            let common_index = old_copy.log.history.get_common_index(&history);
-            old_copy.advance_commit(common_index.min(commit_index));
-            let is_prefix = !old_copy.is_damaged && common_index == old_copy.get_last_index();
-            stable_index = old_copy.log.history.limit_committed_index(&history, old_copy.stable_index);
-            kept_index = if is_prefix { common_index } else { stable_index };
-        }
+            old_copy.mark_staged();
+            old_copy.get_reusable_index(&history)
+        });
         let storage = &mut *environment.storage;
         storage.delete_state(keys.clone());
         storage.discard_rows(Region { keys: keys.clone(), indexes: kept_index + 1..=u64::MAX });
@@ -151,8 +147,8 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         if storage.get_holes().iter().any(|hole| hole.keys.overlaps(&keys)) {
             installed.complete_checkpoint_count = None;
         }
-        installed.stable_index = stable_index;
-        installed.advance_commit(commit_index.max(stable_index));
+        installed.imported_index = imported_index;
+        installed.advance_commit(commit_index);
         installed.mark_staged();
         installed.mark_all_dirty();
         installed.reset_durability(environment.host.scheduler.request_checkpoint());

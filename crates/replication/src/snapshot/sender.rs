@@ -179,7 +179,13 @@ impl SnapshotSender {
         copy.mark_staged();
         let (index, commit_index) = (copy.get_last_index(), copy.commit_index);
         let (history, state_header) = (copy.log.history.clone(), copy.state.encode_header());
-        let summary = Summary { history, commit_index, omitted_index: commit_index, state_header };
+        let summary = Summary {
+            history,
+            commit_index,
+            omitted_index: commit_index,
+            imported_index: copy.imported_index,
+            state_header,
+        };
         let region =
             (commit_index < index).then(|| Region { keys: copy.get_keys(), indexes: commit_index + 1..=index });
         (self.phase, self.index) = (Phase::Rows(summary, Vec::from_iter(region), None), Some(index));

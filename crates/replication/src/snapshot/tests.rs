@@ -37,6 +37,8 @@ impl StateMachine for KeyValueState {
         self.restore_record(&key, &vec![entry[1]; 40_000 * usize::from(entry[1])])
     }
 
+    fn handle_commit(&mut self, _: u64) {}
+
     fn split_off(&mut self, _: [ShardId; 2]) -> Self {
         unreachable!("a snapshot ends with its epoch")
     }

@@ -34,7 +34,7 @@ pub fn import_shards(source: &dyn Version1Storage, target: &mut dyn ImportTarget
         import_deleted_names(source, &copy, &mut state, target)?;
         import_idempotency_keys(source, &copy, &mut state, target)?;
         let position = LogPosition { epoch: copy.summary.epoch, index: copy.summary.index };
-        listcast_replication::import_copy(target.get_storage()?, copy.shard, state, position, 0);
+        listcast_replication::import_copy(target.get_storage()?, copy.shard, state, position);
     }
     target.run_checkpoint()
 }

@@ -63,6 +63,7 @@ impl ShardState {
         let Some(group) = self.groups.get_mut(name) else { return };
         let old_sizes = group.get_sizes();
         change(group, &self.header);
+        group.drain_trimmed(|stored| self.trimmed_messages.push_back((index, name.clone(), stored)));
         self.sizes.replace_part(old_sizes, group.get_sizes());
         if !std::mem::replace(&mut group.is_dirty, true) {
             self.dirty_keys.push_back(RecordKey::Group(name.clone()));

@@ -57,6 +57,8 @@ pub(crate) struct ShardState {
     pub sizes: Sizes,
     /// The records that were changed or removed since they were last stored.
     dirty_keys: VecDeque<RecordKey>,
+    /// Messages without a row, each with the index of the uncommitted entry that has trimmed it.
+    trimmed_messages: VecDeque<(u64, GroupName, group::StoredMessage)>,
 }
 
 impl ShardState {

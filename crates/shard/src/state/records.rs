@@ -73,8 +73,8 @@ impl ShardState {
 
 impl StateMachine for ShardState {
     fn new(shard: ShardId) -> Self {
-        let (header, groups, history, archive, sizes, dirty_keys) = Default::default();
-        Self { shard, header, groups, history, archive, sizes, dirty_keys }
+        let (header, groups, history, archive, sizes, dirty_keys, trimmed_messages) = Default::default();
+        Self { shard, header, groups, history, archive, sizes, dirty_keys, trimmed_messages }
     }
 
     fn apply_encoded_entry(
@@ -85,6 +85,13 @@ impl StateMachine for ShardState {
     ) -> Result<(), StorageError> {
         self.apply_entry(storage, index, Entry::decode(entry).map_err(convert_error)?);
         Ok(())
+    }
+
+    fn handle_commit(&mut self, index: u64) {
+        while self.trimmed_messages.pop_front_if(|(trim_index, ..)| *trim_index <= index).is_some() {}
+        if self.trimmed_messages.is_empty() {
+            self.trimmed_messages.shrink_to(256);
+        }
     }
 
     fn split_off(&mut self, [low, high]: [ShardId; 2]) -> Self {
@@ -101,6 +108,8 @@ impl StateMachine for ShardState {
             RecordKey::Locator(locator) => high.contains_hash(locator.get_group_hash()),
             RecordKey::Caller(_) => false,
         });
+        (other.trimmed_messages, self.trimmed_messages) =
+            self.trimmed_messages.drain(..).partition(|(_, name, _)| high.contains_hash(name.get_hash()));
         // Both halves keep every caller, and those of the upper half have new keys.
         for (&peer, caller) in &mut other.history.callers {
             caller.is_dirty = true;
@@ -164,6 +173,9 @@ impl StateMachine for ShardState {
         let key = self.dirty_keys.pop_front()?;
         if self.dirty_keys.is_empty() {
             self.dirty_keys.shrink_to(1024);
+        }
+        for (_, name, stored) in self.trimmed_messages.drain(..) {
+            rows::put_message(storage, &name, stored.log_index, &stored.message);
         }
         if let RecordKey::Group(name) = &key
             && let Some(group) = self.groups.get_mut(name)

@@ -78,9 +78,6 @@ fn uncommitted_tail_costs_neither_the_backlog_nor_the_unchanged_groups() -> Test
     for group in 1..=GROUP_COUNT {
         simulation.complete_call(SENDER, group, Action::Create { members: (0..RECEIVER).collect(), is_open: true })?;
     }
-    // A start writes a checkpoint, up to which a diverged replica keeps its rows.
-    simulation.advance_time(SECOND * 20)?;
-    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::Kill).chain(STORAGE_PEERS.map(Fault::Start)))?;
     simulation.advance_time(SECOND * 20)?;
     let primary = list_replicas(&simulation)[0];
     let partition = block_links(primary, 0..=SENDER);
@@ -156,6 +153,21 @@ fn former_member_supplies_the_backlog_that_no_member_has() -> TestResult {
     let (mut simulation, holder) = stop_all_holders()?;
     simulation.apply_fault(Fault::Start(holder))?;
     simulation.advance_time(SECOND * 300)?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn deposed_primary_with_an_uncommitted_tail_supplies_the_backlog_that_no_member_has() -> TestResult {
+    let mut simulation = start_with_backlog(400, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (2, 2);
+        configuration.uplink_bytes_per_second = 100_000;
+    })?;
+    let primary = list_replicas(&simulation)[0];
+    let backup = add_storage_peers(&mut simulation, 0)?.0.into_iter().find(|peer| *peer != primary).unwrap();
+    simulation.apply_fault(Fault::AddPartition(block_links(primary, 0..=SENDER)))?;
+    save_message(&mut simulation)?;
+    simulation.apply_fault(Fault::DamageDisk(backup, DiskDamage::Erase))?;
+    save_message(&mut simulation)?;
     simulation.check_convergence()
 }
 

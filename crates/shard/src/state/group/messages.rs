@@ -85,10 +85,10 @@ impl Group {
         Some(&self.unstored[index].message)
     }
 
-    /// Removes and returns the retained messages that have no row yet.
+    /// Removes and returns the messages that have no row yet, trimmed ones included.
     pub(in crate::state) fn take_unstored(&mut self) -> impl Iterator<Item = StoredMessage> {
         self.unstored_bytes = 0;
-        std::mem::take(&mut self.unstored).into_iter().filter(|stored| self.is_retained(stored.message.sequence))
+        std::mem::take(&mut self.unstored).into_iter()
     }
 
     /// Returns the sequence after which the history starts, if the group has one.
@@ -126,9 +126,13 @@ impl Group {
                 compaction.sizes.is_empty()
             });
         }
+    }
+
+    /// Passes the oldest messages in memory to `consume`, as far as they are no longer retained.
+    pub(in crate::state) fn drain_trimmed(&mut self, mut consume: impl FnMut(StoredMessage)) {
         while let Some(first) = self.unstored.front().filter(|first| !self.is_retained(first.message.sequence)) {
             self.unstored_bytes -= first.message.get_size() as u64;
-            self.unstored.pop_front();
+            self.unstored.pop_front().into_iter().for_each(&mut consume);
         }
         if self.unstored.capacity() > 4 * self.unstored.len() {
             self.unstored.shrink_to(2 * self.unstored.len());
