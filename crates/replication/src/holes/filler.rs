@@ -17,8 +17,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// The requests in flight for one shard and for the host. Each is answered by up to [`super::RESPONSE_BYTES`].
 const MAX_SHARD_REQUEST_COUNT: usize = 4;
 const MAX_REQUEST_COUNT: usize = 8;
-/// Responses yield to all other traffic, and a holder's death cancels a request sooner.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Responses yield to all other traffic, and a holder's death cancels a request sooner. Each timeout doubles the
+/// shard's next ones, because on a slow link every response would come too late.
+const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// Parallel requests only queue behind each other on a link that takes longer than this for one response.
+const MAX_PARALLEL_LATENCY: Duration = Duration::from_secs(1);
 /// Each round of this many failures doubles a shard's delay, within these limits.
 const FAILURES_PER_ROUND: u32 = 4;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
@@ -33,15 +37,17 @@ struct Request {
     region: Region,
     /// The log for which the rows were requested. A snapshot may have replaced it since.
     history: LogHistory,
+    start_time: Time,
     deadline: Time,
 }
 
 /// A copy with holes.
 struct Task {
     shard: ShardId,
-    /// Whether the last response had to stop early, so that parallel requests pay.
+    /// Whether the last response was prompt and had to stop early, so that parallel requests pay.
     is_large: bool,
     failure_count: u32,
+    timeout_count: u32,
     retry_time: Time,
 }
 
@@ -82,8 +88,12 @@ impl HoleFiller {
         };
         let row_bytes = get_row_bytes(&rows);
         environment.host.statistics.received_copy_bytes += row_bytes as u64;
-        (task.failure_count, task.retry_time, task.is_large) =
-            (0, Time::default(), row_bytes >= super::RESPONSE_BYTES / 2);
+        (task.failure_count, task.retry_time, task.is_large) = (
+            0,
+            Time::default(),
+            row_bytes >= super::RESPONSE_BYTES / 2
+                && environment.context.now - request.start_time < MAX_PARALLEL_LATENCY,
+        );
         let storage = &mut *environment.storage;
         let regions: Vec<_> = storage.get_holes().iter().filter_map(|hole| hole.intersect(&covered)).collect();
         for row in rows.iter().filter(|row| regions.iter().any(|region| region.contains(&row.key, row.index))) {
@@ -105,11 +115,10 @@ impl HoleFiller {
             return;
         }
         self.update_tasks(environment, table, touched);
-        let tasks = &self.tasks;
         self.requests.retain(|request| {
-            now < request.deadline
-                && directory.is_live(request.holder)
-                && tasks.iter().any(|task| task.shard == request.shard)
+            let Some(task) = self.tasks.iter_mut().find(|task| task.shard == request.shard) else { return false };
+            task.timeout_count += u32::from(request.deadline <= now);
+            now < request.deadline && directory.is_live(request.holder)
         });
         let storage = &*environment.storage;
         let delay = if storage.get_health() == StorageHealth::Full { MAX_RETRY_DELAY } else { 5 * MIN_RETRY_DELAY };
@@ -152,7 +161,8 @@ impl HoleFiller {
         unowned_holes.iter().for_each(|hole| environment.storage.fill_hole(hole));
         self.known_holes = environment.storage.get_holes().to_vec();
         self.tasks.retain(|task| shards.extract_if(.., |shard| *shard == task.shard).count() > 0);
-        let create_task = |shard| Task { shard, is_large: false, failure_count: 0, retry_time: Time::default() };
+        let create_task =
+            |shard| Task { shard, is_large: false, failure_count: 0, timeout_count: 0, retry_time: Time::default() };
         self.tasks.extend(shards.into_iter().map(create_task));
     }
 
@@ -192,7 +202,8 @@ impl HoleFiller {
         };
         let copy = replica.copy.as_ref()?;
         let (id, history) = (request_rows(environment, copy, holder, region.clone(), false), copy.log.history.clone());
-        self.requests.push(Request { id, shard: task.shard, holder, region, history, deadline: now + REQUEST_TIMEOUT });
+        let deadline = now + Backoff::compute_delay(MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT, task.timeout_count);
+        self.requests.push(Request { id, shard: task.shard, holder, region, history, start_time: now, deadline });
         Some(())
     }
 }
