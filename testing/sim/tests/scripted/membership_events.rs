@@ -68,3 +68,15 @@ fn empty_membership_survives_a_new_subscription_and_a_crash_after_the_previous_l
     simulation.apply_fault(Fault::Kill(RECEIVER))?;
     simulation.check_convergence()
 }
+
+#[test]
+fn message_does_not_overtake_the_lost_events_of_a_leave_and_a_rejoin() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    simulation.advance_time(SECOND)?;
+    simulation.apply_fault(Fault::AddPartition(block_links(list_replicas(&simulation)[0], [RECEIVER])))?;
+    acknowledge_call(&mut simulation, SENDER, Action::Leave { peer: RECEIVER })?;
+    acknowledge_call(&mut simulation, SENDER, Action::Join { peer: RECEIVER })?;
+    save_message(&mut simulation)?;
+    simulation.advance_time(MILLISECOND * 10)?;
+    simulation.check_convergence()
+}
