@@ -15,7 +15,7 @@ pub(crate) use manifest::ManifestError;
 pub(crate) use manifest::{FORMAT_VERSION, MANIFEST_NAMES};
 
 use crate::directory::Directory;
-use crate::segment::{Condition, FILE_PREFIX, Finding, SegmentId, SegmentWriter, get_file_name};
+use crate::segment::{BlockCache, Condition, FILE_PREFIX, Finding, SegmentId, SegmentWriter, get_file_name};
 use crate::{Liveness, MaintenanceRequest, Read, Region, Row, Space};
 use bytes::{Buf, BufMut, Bytes};
 use checkpoint::Checkpoint;
@@ -184,6 +184,7 @@ impl<D: Directory> Engine<D> {
 
     /// Executes `commands`. A read that fails stays at their front.
     pub fn run_commands(&mut self) -> io::Result<()> {
+        let mut cache = BlockCache::new();
         while let Some(command) = self.commands.pop_front() {
             match command {
                 Command::Wake => {}
@@ -194,7 +195,7 @@ impl<D: Directory> Engine<D> {
                     layer.masks.push(region);
                 }
                 Command::Read(read, max_bytes) => {
-                    if let Err(error) = self.execute_read(&read, max_bytes) {
+                    if let Err(error) = self.execute_read(&read, max_bytes, &mut cache) {
                         self.commands.push_front(Command::Read(read, max_bytes));
                         return Err(error);
                     }

@@ -2,7 +2,7 @@
 
 use super::{Engine, Event, Layer, Table};
 use crate::directory::Directory;
-use crate::segment::{Cursor, hash_key_prefix};
+use crate::segment::{BlockCache, Cursor, hash_key_prefix};
 use crate::{KeyRange, Read, Region, Row, StateItem};
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -63,14 +63,16 @@ impl<D: Directory> Engine<D> {
         cursor
     }
 
-    pub(super) fn execute_read(&mut self, read: &Read, max_bytes: usize) -> io::Result<()> {
+    pub(super) fn execute_read(&mut self, read: &Read, max_bytes: usize, cache: &mut BlockCache) -> io::Result<()> {
         let (mut region, prefix_hash) = match read {
             Read::Lookup { first_key, .. } => (read.get_region(), Some(hash_key_prefix(first_key))),
             Read::Scan(region) => (self.narrow_scan(region), None),
         };
         let mut cursor = self.create_cursor(&region, prefix_hash, max_bytes);
         let mut page = Page::new(max_bytes);
+        cursor.cache = std::mem::take(cache);
         while cursor.read_row(&self.directory)?.is_some_and(|row| page.add_row(row)) {}
+        *cache = cursor.cache;
         if let Some(last) = page.rows.back().filter(|_| page.remaining_bytes == 0) {
             region.keys = KeyRange::from_inclusive(&region.keys.start, &last.key);
         }

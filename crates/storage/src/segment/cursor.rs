@@ -1,13 +1,18 @@
 //! Merges segments and rows in memory into one sequence, by ascending key and descending index.
 
-use super::{Condition, Segment, SegmentId};
+use super::{Block, Condition, Segment, SegmentId};
 use crate::directory::Directory;
 use crate::{Region, Row};
 use bytes::Bytes;
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
+
+const MAX_CACHED_BLOCK_COUNT: usize = 32;
+
+/// The last block that was read from each segment, with its number.
+pub(crate) type BlockCache = BTreeMap<SegmentId, (usize, Block)>;
 
 /// A block that was not intact.
 #[derive(Clone, Copy)]
@@ -40,11 +45,12 @@ pub(crate) struct Cursor {
     sources: Vec<Source>,
     previous: Option<(Bytes, u64)>,
     pub findings: Vec<Finding>,
+    pub cache: BlockCache,
 }
 
 impl Cursor {
     pub fn new(region: Region) -> Self {
-        Self { region, sources: Vec::new(), previous: None, findings: Vec::new() }
+        Self { region, sources: Vec::new(), previous: None, findings: Vec::new(), cache: BlockCache::new() }
     }
 
     /// Adds sorted rows of the cursor's region.
@@ -73,14 +79,19 @@ impl Cursor {
                 }
             } else if let Some((segment, block)) = next_block.clone() {
                 if !masks.iter().any(|mask| mask.covers(&segment.get_block_region(block))) {
-                    let (block_rows, condition) = segment.read_block(directory, block)?;
+                    let (mut reader, condition) = match self.cache.remove(&segment.summary.id) {
+                        Some((cached_block, reader)) if cached_block == block => (reader, Condition::Intact),
+                        _ => segment.read_block(directory, block)?,
+                    };
+                    let block_rows = reader.decode_rows(&self.region);
+                    let condition = if block_rows.is_some() { condition } else { Condition::Lost };
                     if condition != Condition::Intact {
                         self.findings.push(Finding { segment_id: segment.summary.id, block, condition });
+                    } else if self.cache.len() < MAX_CACHED_BLOCK_COUNT {
+                        self.cache.insert(segment.summary.id, (block, reader));
                     }
-                    *rows = block_rows.into();
-                    rows.retain(|Row { key, index, .. }| {
-                        self.region.contains(key, *index) && !masks.iter().any(|mask| mask.contains(key, *index))
-                    });
+                    *rows = block_rows.unwrap_or_default().into();
+                    rows.retain(|Row { key, index, .. }| !masks.iter().any(|mask| mask.contains(key, *index)));
                 }
                 *next_block = segment.find_block(&self.region, block + 1).map(|block| (segment, block));
             }

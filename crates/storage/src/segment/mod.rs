@@ -1,16 +1,18 @@
 //! A segment: an immutable file of sealed blocks of sorted rows, followed by their sealed index.
 
+mod block;
 mod cursor;
 mod filter;
 mod writer;
 
-pub(crate) use cursor::{Cursor, Finding};
+pub(crate) use cursor::{BlockCache, Cursor, Finding};
 pub(crate) use writer::SegmentWriter;
 
 use crate::directory::Directory;
 use crate::integrity::unseal;
 use crate::interface::get_key_prefix;
-use crate::{KeyRange, Region, Row};
+use crate::{KeyRange, Region};
+use block::Block;
 use bytes::Bytes;
 use filter::Filter;
 use serde::{Deserialize, Serialize};
@@ -183,24 +185,7 @@ impl Segment {
             .filter(|&block| *self.get_lower_bound(block) < *region.keys.end)
     }
 
-    pub fn read_block(&self, directory: &dyn Directory, block: usize) -> io::Result<(Vec<Row>, Condition)> {
-        read_sealed(directory, self.summary.id, self.get_block_offsets(block), decode_block)
+    pub fn read_block(&self, directory: &dyn Directory, block: usize) -> io::Result<(Block, Condition)> {
+        read_sealed(directory, self.summary.id, self.get_block_offsets(block), |bytes| Some(Block::new(bytes)))
     }
-}
-
-/// A row is the length of the prefix that its key shares with the previous one, the rest of the key, its index and value.
-fn decode_block(block: Bytes) -> Option<Vec<Row>> {
-    let (mut rest, mut keys, mut rows, mut key_offsets) = (&block[..], Vec::new(), Vec::new(), 0..0);
-    while !rest.is_empty() {
-        let (shared_bytes, suffix, index, value): (usize, &[u8], u64, &[u8]);
-        ((shared_bytes, suffix, index, value), rest) = postcard::take_from_bytes(rest).ok()?;
-        let start = keys.len();
-        keys.extend_from_within(key_offsets.start..key_offsets.start + shared_bytes.min(key_offsets.len()));
-        keys.extend_from_slice(suffix);
-        key_offsets = start..keys.len();
-        rows.push((key_offsets.clone(), index, value));
-    }
-    let keys = Bytes::from(keys);
-    let create_row = |(offsets, index, value)| Row { key: keys.slice(offsets), index, value: block.slice_ref(value) };
-    Some(rows.into_iter().map(create_row).collect())
 }
