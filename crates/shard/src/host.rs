@@ -100,6 +100,7 @@ impl ShardHost {
                 outputs: VecDeque::new(),
                 statistics: ShardStatistics::default(),
                 multicast_source: MulticastSource::default(),
+                overload_time: None,
                 healthy_free_bytes: 0,
             },
             touched: Vec::new(),
@@ -107,6 +108,11 @@ impl ShardHost {
             primary_active_until: Time::default(),
             replica_active_until: Time::default(),
         })
+    }
+
+    /// Records that this process sheds input, so that it does not take the missing reports for lost messages.
+    pub fn record_overload(&mut self, now: Time) {
+        self.environment.overload_time = Some(now);
     }
 
     /// Selects who multicasts the messages of the shards that this host leads.

@@ -7,7 +7,7 @@ use listcast_group::delivery::FanOut;
 use listcast_group::protocol::ToMember;
 use listcast_replication::ReplicaMessage;
 use listcast_storage::Storage;
-use listcast_wire::{DestinationSet, Endpoint, Lane, PeerIndex};
+use listcast_wire::{DestinationSet, Endpoint, Lane, PeerIndex, Time};
 use std::collections::VecDeque;
 
 /// A message that the driver must send. An endpoint may be the local process.
@@ -80,6 +80,8 @@ pub(crate) struct Environment {
     pub outputs: VecDeque<ShardOutput>,
     pub statistics: ShardStatistics,
     pub multicast_source: MulticastSource,
+    /// When this process last shed an input or made senders pause.
+    pub overload_time: Option<Time>,
     /// Twice the free space at the last refusal of a group that had its share of the disk. Below it, the host reports
     /// its storage as full.
     pub healthy_free_bytes: u64,

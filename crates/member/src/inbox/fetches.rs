@@ -1,8 +1,8 @@
 //! Asks the shards for statuses, missing messages and confirmations, with a bound on the size of the answers in flight.
 
-use super::Inbox;
 use super::membership::CursorState;
 use super::table::Key;
+use super::{Inbox, get_reliable_stride};
 use crate::outbox::Outbox;
 use listcast_directory::{Context, DirectoryUpdate, SiteId};
 use listcast_group::delivery::{Fetch, FetchAnswer};
@@ -27,6 +27,10 @@ const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 /// If all members of a large group lack a message, they send 100,000 fetches a second until a multicast brings it.
 const SPREAD_PER_MEMBER: Duration = Duration::from_micros(10);
+/// The bounds on the pause after a primary has not answered, per live peer up to `MAX_PAUSE_PEER_COUNT`.
+const MIN_PAUSE_PER_PEER: Duration = Duration::from_micros(50);
+const MAX_PAUSE_PER_PEER: Duration = Duration::from_millis(2);
+const MAX_PAUSE_PEER_COUNT: u32 = 4000;
 const QUEUEING_PER_DOUBLING: Duration = Duration::from_millis(100);
 
 /// What a group needs from its shard.
@@ -60,6 +64,21 @@ struct PendingFetch {
     byte_count: usize,
 }
 
+/// Holds back all fetches for one primary.
+#[derive(Default)]
+struct Pause {
+    backoff: Backoff,
+    end_time: Time,
+}
+
+impl Pause {
+    fn restart(&mut self, context: &Context) {
+        let peer_count = MAX_PAUSE_PEER_COUNT.min(context.directory.live_peer_count() as u32);
+        self.end_time =
+            context.now + self.backoff.next_delay(MIN_PAUSE_PER_PEER * peer_count, MAX_PAUSE_PER_PEER * peer_count);
+    }
+}
+
 #[derive(Default)]
 pub(super) struct FetchQueue {
     pending: FxHashMap<Key, PendingFetch>,
@@ -67,6 +86,8 @@ pub(super) struct FetchQueue {
     holes: VecDeque<Key>,
     backlogs: VecDeque<Key>,
     timers: Timers<Key>,
+    /// The primaries that have not answered since a timeout.
+    pauses: FxHashMap<Endpoint, Pause>,
     in_flight_bytes: usize,
     fetch_count: u64,
     round_trip: RoundTripEstimator,
@@ -225,11 +246,22 @@ impl Inbox {
         self.fetches.timers.set(key, context.now + delay + spread_delay);
     }
 
+    fn handle_fetch_timeout(&mut self, context: &Context, key: Key) {
+        // A primary may leave the fetch of a hole in a large group unanswered, and multicast the messages.
+        let expects_answer = |need: Need| !need.is_hole || !self.table.entries[key].size_class.is_large();
+        if let Some((_, primary)) = self.fetches.pending[&key].request.filter(|&(need, _)| expects_answer(need))
+            && !self.fetches.pauses.contains_key(&primary)
+        {
+            self.fetches.pauses.entry(primary).or_default().restart(context);
+        }
+        self.back_off(context, key);
+    }
+
     fn run_fetch_timers(&mut self, context: &Context) {
         while let Some(key) = self.fetches.timers.pop_due(context.now) {
             match (self.fetches.pending[&key].phase, self.find_need(key)) {
                 (_, None) => self.fetches.cancel_fetch(key),
-                (Phase::InFlight, _) => self.back_off(context, key),
+                (Phase::InFlight, _) => self.handle_fetch_timeout(context, key),
                 (Phase::Delayed(awaited), Some(Need { range: Some((first, _)), needs_commit: false, .. }))
                     if first > awaited =>
                 {
@@ -254,17 +286,29 @@ impl Inbox {
                 self.back_off(context, key);
                 continue;
             };
-            // A repetition is acknowledged, so that it finds a detour. The retransmissions of thousands of members would
-            // bring down a primary that is merely busy, so in a very large group only some are.
-            let (fetch, stride) = (&self.fetches.pending[&key], self.table.entries[key].size_class.get_report_stride());
+            if let Some(&Pause { end_time, .. }) =
+                self.fetches.pauses.get(&primary).filter(|pause| pause.end_time > context.now)
+            {
+                self.fetches.set_phase(key, Phase::BackingOff, Some(end_time));
+                continue;
+            }
+            let stride = get_reliable_stride(context).max(self.table.entries[key].size_class.get_report_stride());
+            let fetch = &self.fetches.pending[&key];
             let route = (primary, fetch.request.is_some() && fetch.backoff.attempt_count().is_multiple_of(stride));
             let frame = frames.entry(route).or_default();
             frame.push(self.start_fetch(context, key, need, primary));
             if frame.len() == MAX_FETCHES_PER_FRAME {
-                send_frame(outbox, route, frames.remove(&route).unwrap_or_default());
+                send_frame(outbox, route, std::mem::take(frame));
             }
         }
-        frames.into_iter().for_each(|(route, fetches)| send_frame(outbox, route, fetches));
+        for (route @ (primary, _), fetches) in frames {
+            if let Some(pause) = self.fetches.pauses.get_mut(&primary).filter(|pause| pause.end_time <= context.now) {
+                pause.restart(context);
+            }
+            if !fetches.is_empty() {
+                send_frame(outbox, route, fetches);
+            }
+        }
     }
 
     fn start_fetch(&mut self, context: &Context, key: Key, need: Need, primary: Endpoint) -> Fetch {
@@ -294,7 +338,8 @@ impl Inbox {
         // The answer to a cancelled fetch may come from a deposed primary, or predate the subscription.
         let Some(key) = self.table.find_key(status.group.as_str()) else { return };
         let Some(fetch) = self.fetches.pending.get(&key).filter(|fetch| fetch.id == id) else { return };
-        let Some((requested, _)) = fetch.request else { return };
+        let Some((requested, primary)) = fetch.request else { return };
+        self.fetches.pauses.remove(&primary);
         // One sample can only double the timeout, so that an outage does not leave a long one behind.
         let sample = (context.now - fetch.start_time).min(2 * self.fetches.round_trip.get_timeout());
         self.fetches.round_trip.add_sample(sample.min(MAX_RETRY_DELAY));
@@ -321,6 +366,7 @@ impl Inbox {
         let is_in_flight =
             |key: &Key| self.fetches.pending.get(key).is_some_and(|fetch| fetch.phase == Phase::InFlight);
         if let Some(key) = self.table.find_key(group.as_str()).filter(is_in_flight) {
+            self.fetches.pending[&key].request.inspect(|(_, primary)| _ = self.fetches.pauses.remove(primary));
             self.back_off(context, key);
         }
     }

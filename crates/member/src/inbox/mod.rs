@@ -78,6 +78,12 @@ pub(crate) struct Inbox {
     rng: SmallRng,
 }
 
+/// Returns the interval between the repetitions that are sent reliably, so that the transport finds a detour. The
+/// retransmissions of thousands of members would keep a slow primary overloaded.
+fn get_reliable_stride(context: &Context) -> u32 {
+    (context.directory.live_peer_count() as u32 / 128).clamp(1, 4)
+}
+
 impl Inbox {
     pub fn new(random_seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(random_seed);
@@ -120,6 +126,8 @@ impl Inbox {
             (membership.is_streaming, membership.is_blocked, membership.is_changed) = (false, false, true);
             self.changed.push_back(key);
         }
+        // This is the order of the rows on the shards' disks.
+        self.changed.make_contiguous().sort_by_cached_key(|&key| self.table.entries[key].name.get_hash());
     }
 
     pub fn resume_subscriber(&mut self, id: SubscriberId) {

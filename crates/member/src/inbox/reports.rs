@@ -1,13 +1,14 @@
 //! Reports the positions that have changed, once per period and in one frame to a relay.
 
-use super::Inbox;
 use super::membership::Membership;
 use super::table::Key;
+use super::{Inbox, get_reliable_stride};
 use crate::outbox::{MemberOutput, Outbox};
 use listcast_directory::Context;
 use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, Report, ReportMode, get_report_period};
 use listcast_group::protocol::ToShard;
 use listcast_wire::{Endpoint, Lane, PeerIndex, Time, encode_into, get_encoded_length};
+use rand::RngExt;
 use std::time::Duration;
 
 /// Keeps a frame within one datagram.
@@ -150,7 +151,11 @@ impl Inbox {
             }
             // A relay saves no datagram for a frame that fills most of one.
             if relay.is_none() || is_direct || primary == context.local || frame_bytes >= MAX_FRAME_BYTES / 2 {
-                let lane = if is_direct { Lane::Data } else { Lane::Recoverable };
+                let lane = if is_direct && self.rng.random_ratio(1, get_reliable_stride(context)) {
+                    Lane::Data
+                } else {
+                    Lane::Recoverable
+                };
                 outbox.send_to_shard(primary, lane, ToShard::Reports(std::mem::take(&mut frame)));
             } else {
                 encode_into(&frame, &mut payloads);

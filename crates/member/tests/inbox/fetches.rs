@@ -88,6 +88,17 @@ fn unanswered_fetch_is_repeated_with_backoff() {
 }
 
 #[test]
+fn fetches_of_all_groups_share_the_backoff_from_a_silent_primary() {
+    let mut harness = Harness::new();
+    harness.admit_peers();
+    for number in 0..200 {
+        harness.deliver_multicast(number, 2, 6, BehindMask::ALL);
+        harness.advance_time(SECOND / 10);
+    }
+    assert!(harness.fetch_times.len() < 70, "{}", harness.fetch_times.len());
+}
+
+#[test]
 fn member_of_a_large_group_names_its_hole_and_backs_off_until_a_repair_arrives() {
     let mut harness = create_backlogs(1, 0, usize::MAX);
     [3, 5].into_iter().for_each(|sequence| harness.deliver_multicast(0, sequence, 40_000, BehindMask::ALL));

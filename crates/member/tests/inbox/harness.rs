@@ -9,7 +9,7 @@ use listcast_group::protocol::{Interval, Message, ToMember, ToShard};
 use listcast_group::{EventRef, EventSink, GroupName, Position, Sequence, SubscribeOptions, SubscriberId};
 use listcast_member::{Member, MemberOutput, Notice};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub const PRIMARY: Endpoint = Endpoint { index: PeerIndex(0), incarnation: 1 };
@@ -47,6 +47,7 @@ pub struct Harness {
     /// The state of the shard, from which fetches are answered.
     pub statuses: BTreeMap<GroupName, GroupStatus>,
     pub fetches: Vec<Fetch>,
+    pub fetch_times: BTreeSet<Time>,
     pub reports: Vec<Report>,
     directory: Directory,
     now: Time,
@@ -78,10 +79,17 @@ impl Harness {
         let mut directory = Directory::new([1; 16], settings);
         directory.apply_changes(vec![admit_peer(0), admit_peer(1), set_primary]).unwrap();
         let (member, sink) = (Member::new(1), Sink { events: Vec::new(), capacity: usize::MAX });
-        let (statuses, fetches, reports) = Default::default();
-        let mut harness = Self { member, sink, statuses, fetches, reports, directory, now: Time(0) };
+        let (statuses, fetches, fetch_times, reports) = Default::default();
+        let mut harness = Self { member, sink, statuses, fetches, fetch_times, reports, directory, now: Time(0) };
         harness.subscribe(None);
         harness
+    }
+
+    /// Grows the cluster to 256 peers.
+    pub fn admit_peers(&mut self) {
+        self.directory
+            .apply_changes((2..=255).map(|number| create_admission(number, "main", number)).collect())
+            .unwrap();
     }
 
     /// Applies `input` and flushes.
@@ -93,7 +101,10 @@ impl Harness {
         self.member.flush(&context, &mut self.sink);
         while let Some(output) = self.member.poll_output() {
             match output {
-                MemberOutput::ToShard { message: ToShard::Fetches(fetches), .. } => self.fetches.extend(fetches),
+                MemberOutput::ToShard { message: ToShard::Fetches(fetches), .. } => {
+                    self.fetch_times.insert(self.now);
+                    self.fetches.extend(fetches);
+                }
                 MemberOutput::ToShard { message: ToShard::Reports(reports), .. } => self.reports.extend(reports),
                 _ => {}
             }

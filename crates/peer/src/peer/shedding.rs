@@ -40,6 +40,7 @@ impl Peer {
             _ => return false,
         }
         self.input_backlog.shed_count += 1;
+        self.shards.record_overload(now);
         true
     }
 }

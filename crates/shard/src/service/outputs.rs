@@ -33,6 +33,9 @@ impl Service {
             self.held_destination_count -= output.count_destinations();
             if let ShardOutput::ToMember { message: ToMember::Reply { credit, .. }, .. } = &mut output {
                 *credit = self.credit.get_credit();
+                if credit.overload_pause_millis.is_some() {
+                    environment.overload_time = Some(now);
+                }
             }
             environment.outputs.push_back(output);
         }

@@ -146,3 +146,18 @@ fn messages_of_a_live_member_expire_only_once_it_reports_a_stall() {
         assert_eq!(harness.host.statistics().retained_messages, retained_count, "{is_stalled:?}");
     }
 }
+
+#[test]
+fn overloaded_primary_defers_its_reminders_but_not_forever() {
+    let mut harness = Harness::new(DAY);
+    harness.admit_peer(MEMBER);
+    create_groups(&mut harness, 1);
+    harness.take_statuses(MEMBER);
+    for expected_count in [0, 1] {
+        for _ in 0..35 {
+            harness.call_host(|host, context| host.record_overload(context.now));
+            harness.advance_time(SECOND / 10);
+        }
+        assert_eq!(harness.take_statuses(MEMBER).len(), expected_count);
+    }
+}

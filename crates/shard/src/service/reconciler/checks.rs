@@ -16,6 +16,8 @@ use std::time::Duration;
 const MAX_REMINDER_INTERVAL: Duration = Duration::from_secs(30);
 /// From this reminder on, a member is also asked if it has only an ack to report, because that report may be lost.
 const FIRST_POLL_ATTEMPT: u32 = 2;
+/// An overloaded primary defers a reminder this often, because it has probably delayed the multicast or the report itself.
+const MAX_DEFERRAL_COUNT: u8 = 8;
 /// The recipients that one turn looks at, unless one group has more.
 const TURN_RECIPIENT_COUNT: usize = 4096;
 
@@ -112,6 +114,16 @@ impl Server<'_> {
             return 0;
         }
         let (recipients, laggards) = review_recipients(self.context, (&name, group), watch, &mut reconciler.lag_index);
+        let timeout = get_report_timeout(self.context, get_size_class(group));
+        if watch.reminder_time <= now {
+            let is_overloaded = self.environment.overload_time.is_some_and(|time| now < time + timeout);
+            let has_laggards = laggards.is_receipt_missing || laggards.is_ack_missing;
+            if is_overloaded && has_laggards && watch.deferral_count < MAX_DEFERRAL_COUNT {
+                (watch.reminder_time, watch.deferral_count) = (now + timeout, watch.deferral_count + 1);
+            } else {
+                watch.deferral_count = 0;
+            }
+        }
         let (is_reminder_due, is_repeat) = (watch.reminder_time <= now, watch.backoff.attempt_count() > 0);
         let is_settled =
             is_reminder_due && watch.change_time.is_none() && !laggards.is_receipt_missing && !laggards.is_ack_missing;
@@ -121,7 +133,6 @@ impl Server<'_> {
             let max_interval = self.context.directory.settings().retention / 16;
             let max_interval =
                 if laggards.is_receipt_missing { max_interval.min(MAX_REMINDER_INTERVAL) } else { max_interval };
-            let timeout = get_report_timeout(self.context, get_size_class(group));
             watch.reminder_time = now + watch.backoff.next_delay(timeout, max_interval);
         }
         if let Some(large_group) = &mut watch.large_group {

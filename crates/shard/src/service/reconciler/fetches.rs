@@ -16,6 +16,8 @@ const MAX_QUEUED_FETCH_COUNT: usize = 1 << 16;
 const MAX_ANSWER_BYTES: usize = 256 << 10;
 /// A larger frame is catch-up, and yields to live traffic.
 const MAX_DATA_LANE_BYTES: usize = 16 << 10;
+/// The windows of this many members bound the answers in flight well enough, so the budget does not count their bytes.
+const UNMETERED_READER_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct QueuedFetches {
@@ -25,11 +27,23 @@ pub(super) struct QueuedFetches {
     fetches: TurnQueue<VecDeque<Fetch>>,
     answers: TurnQueue<Vec<FetchAnswer>>,
     answer_bytes: usize,
+    /// The members that last got a large answer.
+    recent_readers: VecDeque<Endpoint>,
 }
 
 impl QueuedFetches {
     pub fn get_answer_bytes(&self) -> usize {
         self.answer_bytes
+    }
+
+    /// Returns whether `member` is one of few that read a backlog.
+    fn record_reader(&mut self, member: Endpoint) -> bool {
+        let is_recent = self.recent_readers.contains(&member);
+        if !is_recent {
+            self.recent_readers.truncate(UNMETERED_READER_COUNT - 1);
+            self.recent_readers.push_front(member);
+        }
+        is_recent
     }
 }
 
@@ -123,8 +137,9 @@ impl Server<'_> {
         for answers in [small, large].into_iter().filter(|answers| !answers.is_empty()) {
             let byte_count: usize = answers.iter().map(get_answer_bytes).sum();
             self.service.reconciler.fetches.answer_bytes -= byte_count;
-            self.charge_budget(FRAME_COST_BYTES + byte_count);
             let lane = if byte_count <= MAX_DATA_LANE_BYTES { Lane::Data } else { Lane::Bulk };
+            let is_unmetered = lane == Lane::Bulk && self.service.reconciler.fetches.record_reader(to);
+            self.charge_budget(FRAME_COST_BYTES + if is_unmetered { 0 } else { byte_count });
             self.hold_answer(to, lane, answers[0].status.group.clone(), ToMember::Answers(answers));
         }
         true

@@ -17,7 +17,8 @@ const MAX_STATUSES_PER_FRAME: usize = 128;
 /// The groups whose status one member gets at its next turn.
 #[derive(Default)]
 pub(super) struct QueuedStatuses {
-    names: BTreeSet<GroupName>,
+    /// With their hashes, so that the member fetches them in the order of the rows on disk.
+    names: BTreeSet<(u64, GroupName)>,
     /// Whether an earlier notification may have been lost.
     is_repeat: bool,
 }
@@ -25,7 +26,7 @@ pub(super) struct QueuedStatuses {
 impl Reconciler {
     pub(super) fn queue_status(&mut self, process: Process, name: &GroupName, is_repeat: bool) {
         let queued = self.statuses.get_or_insert(process);
-        queued.names.insert(name.clone());
+        queued.names.insert((name.get_hash(), name.clone()));
         queued.is_repeat |= is_repeat;
     }
 }
@@ -105,7 +106,7 @@ impl Server<'_> {
         // A new process takes its position from its first status, so a deposed primary must not send one.
         self.append_barrier();
         let names = std::iter::from_fn(|| queued.names.pop_first()).take(MAX_STATUSES_PER_FRAME);
-        let statuses: Vec<_> = names.filter_map(|name| self.find_status(&name, peer)).collect();
+        let statuses: Vec<_> = names.filter_map(|(_, name)| self.find_status(&name, peer)).collect();
         self.charge_budget(FRAME_COST_BYTES + statuses.len() * GROUP_COST_BYTES);
         let lane = Lane::select_for_attempt(queued.is_repeat.into());
         self.hold_output(ShardOutput::ToMember { to, lane, message: ToMember::Statuses(statuses) }, None);

@@ -56,6 +56,8 @@ pub(super) struct Watch {
     pub reminder_time: Time,
     /// Counts the reminders since `expected` was set.
     pub backoff: Backoff,
+    /// How often overload has deferred the next reminder.
+    pub deferral_count: u8,
     /// The time of the last event after `expected`.
     pub change_time: Option<Time>,
     pub large_group: Option<Box<LargeGroup>>,
