@@ -60,6 +60,4 @@ def measure_rate(worker_count: int) -> float:
 if __name__ == "__main__":
     for _ in range(3):
         single_rate, shared_rate = measure_rate(1), measure_rate(4)
-        print(
-            f"messages/s: 1 worker {single_rate:.0f}, 4 workers {shared_rate:.0f}, ratio {shared_rate / single_rate:.2f}"
-        )
+        print(f"messages/s: 1 worker {single_rate:.0f}, 4 workers {shared_rate:.0f} ({shared_rate / single_rate:.2f}x)")
