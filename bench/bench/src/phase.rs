@@ -30,8 +30,8 @@ pub struct Phase {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum NodeSelector {
     Index(u32),
-    /// The node of machine 0 that has saved the most sends as a primary.
-    BusiestPrimary,
+    /// The primary of the shard with the lowest hashes.
+    FirstPrimary,
 }
 
 impl FromStr for NodeSelector {
@@ -39,7 +39,7 @@ impl FromStr for NodeSelector {
 
     fn from_str(text: &str) -> Result<Self> {
         match text {
-            "primary" => Ok(Self::BusiestPrimary),
+            "primary" => Ok(Self::FirstPrimary),
             _ => text
                 .parse()
                 .map(Self::Index)
@@ -140,7 +140,7 @@ mod tests {
     fn phase_is_parsed_from_key_value_pairs() {
         let phase: Phase = "name=peak, duration=2m,rate=500,churn=2%,kill=1,kill=primary".parse().unwrap();
         assert_eq!((phase.name.as_str(), phase.seconds, phase.load.rate, phase.churn), ("peak", 120, 500.0, 0.02));
-        assert_eq!(phase.killed_peers, [NodeSelector::Index(1), NodeSelector::BusiestPrimary]);
+        assert_eq!(phase.killed_peers, [NodeSelector::Index(1), NodeSelector::FirstPrimary]);
     }
 
     #[test]

@@ -30,6 +30,8 @@ pub struct PeerStatus {
     pub directory_version: DirectoryVersion,
     /// What the peer does besides forwarding and membership.
     pub roles: PeerRoles,
+    /// The shards that the directory lists this peer as the primary of.
+    pub primary_shards: Vec<listcast_directory::ShardId>,
     /// What a drain of this peer waits for.
     pub drain: Option<crate::DrainProgress>,
     /// The statistics of every role, named `<role>_<statistic>`.

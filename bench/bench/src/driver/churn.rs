@@ -53,7 +53,7 @@ impl ChurnOptions {
         for (named_peers, is_kill) in [(&phase.killed_peers, true), (&phase.terminated_peers, false)] {
             let indexes = named_peers.iter().filter_map(|selector| match selector {
                 NodeSelector::Index(peer) => peers.contains(peer).then(|| Some((peer - peers.start) as usize)),
-                NodeSelector::BusiestPrimary => (machine.index == 0).then_some(None),
+                NodeSelector::FirstPrimary => Some(None),
             });
             departures.extend(indexes.map(|index| Departure { index, is_kill, ..midway }));
         }
@@ -106,7 +106,10 @@ impl Driver {
         let node_count = self.applications.len();
         let first_index = match departure.index {
             Some(index) => index,
-            None => self.find_busiest_primary().await.context("no node has saved a send as a primary")?,
+            None => match self.find_first_primary().await {
+                Some(index) => index,
+                None => return Ok(()),
+            },
         };
         let candidates =
             (0..if departure.may_substitute { node_count } else { 1 }).map(|step| (first_index + step) % node_count);

@@ -106,14 +106,18 @@ impl Driver {
         status["roles"]["is_controller"] == true
     }
 
-    /// Returns the index of the local node that has saved the most sends as a primary.
-    pub(super) async fn find_busiest_primary(&self) -> Option<usize> {
-        let send_counts = (0..self.applications.len()).map(|index| async move {
+    /// Returns the index of the local node that leads the shard with the lowest hashes, whose ID is a power of two.
+    pub(super) async fn find_first_primary(&self) -> Option<usize> {
+        let matches = (0..self.applications.len()).map(|index| async move {
             let application = Some(self.get_application(index)).filter(|application| application.is_online())?;
             let status = timeout(STATUS_TIMEOUT, application.connection.get_status()).await.ok()?.ok()?;
-            Some((status["counters"]["shard_send_count"].as_u64().filter(|&count| count > 0)?, index))
+            status["primary_shards"]
+                .as_array()?
+                .iter()
+                .any(|shard| shard.as_u64().is_some_and(u64::is_power_of_two))
+                .then_some(index)
         });
-        join_all(send_counts).await.into_iter().flatten().max().map(|(_, index)| index)
+        join_all(matches).await.into_iter().flatten().next()
     }
 
     async fn print_progress(&self, phases: &[ScheduledPhase]) {

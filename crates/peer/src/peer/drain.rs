@@ -1,7 +1,7 @@
 //! The orderly exit: hand over the roles, finish the calls in flight, then tell the controllers.
 
 use super::Peer;
-use listcast_directory::{Context, PeerState};
+use listcast_directory::{Context, PeerState, ShardId};
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -80,5 +80,12 @@ fn has_successor(context: &Context) -> bool {
 }
 
 fn is_listed_as_primary(context: &Context) -> bool {
-    context.directory.iter_shards().any(|(_, primary)| primary == Some(context.local.index))
+    iter_primary_shards(context).next().is_some()
+}
+
+pub(super) fn iter_primary_shards(context: &Context) -> impl Iterator<Item = ShardId> {
+    context
+        .directory
+        .iter_shards()
+        .filter_map(|(shard, primary)| (primary == Some(context.local.index)).then_some(shard))
 }

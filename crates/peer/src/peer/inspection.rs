@@ -65,6 +65,12 @@ impl Peer {
             host: request.host.clone(),
             live_peer_count: directory.map_or(0, Directory::live_peer_count),
             directory_version: directory.map_or(0, Directory::version),
+            primary_shards: self
+                .cluster
+                .get_context(Time::default())
+                .iter()
+                .flat_map(super::drain::iter_primary_shards)
+                .collect(),
             drain: self.is_evacuating.then(|| self.get_drain_progress()).flatten(),
             roles: self.get_roles(),
             counters: self.collect_counters(),
