@@ -1,0 +1,57 @@
+# Holes instead of whole copies
+
+## Problem
+
+At `bfec22c` a member had to hold the whole shard, and a replica that the log's tail could not continue received a whole new copy
+beside its old one. Only the primary sent it, and a failover aborted it. So a restart cost the backlog in traffic and twice in space,
+full disks passed shards around without end, and replacements could not keep up with departures. A drain moved no data at all.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| The backlog | Keep a longer log | Not built. No length covers a day's absence |
+| | Transfer segment files | Not built. Replicas checkpoint and compact at different times, so their files differ |
+| | **Rows carry their log index; what a replica lacks is a rectangle of keys and indexes** | Chosen. One stateless request serves new replicas, returning ones, damaged blocks and a primary's reads |
+| The groups' state | An index of the last change in each record | Not built. Removals and diverged logs need more, and every record type must maintain it |
+| | **The receiver lists 8-byte digests of its records** | Chosen. It is generic, and right for damaged and diverged copies. Both sides still encode the whole state |
+| Changes during a snapshot | Copy on write, as before | A hook in every mutation, and the log must be kept for the whole transfer |
+| | **Send changed records again until none is left** | Chosen. It reuses the checkpoint's dirty set. After three times the initial records, the rest is encoded at once |
+| A copy under overload | [Throttle the sends](copy-priority.md) | Deleted. Backups supply the rows, so the primary's uplink does not matter |
+| Batches | A fixed 5 ms, as in the send path's model | Not built. It would limit a sequential sender to 200 sends/s |
+| | **Wait for the previous commit, at most 5 ms** | Chosen. It replaces two rules and an input from the run queue |
+
+## Results
+
+Measured with real processes on one shared machine, data on tmpfs, 4,000-byte messages. One run each unless stated.
+
+| Case | `bfec22c` | Now |
+|---|---|---|
+| 104 MB backlog; a node misses ten 2-byte messages: bytes that it receives | 90 MB | 19 kB |
+| The same, and it misses 20 MB | 132 MB | 21.3 MB |
+| 8 nodes with a quota of 128 MiB, one full group: copies and traffic in 30 idle seconds | 331, 10.6 GB | 0, 0.6 MB. The group is now also refused before a disk is full |
+| 9 nodes at 100 Mbit/s, 208 MB; the oldest is replaced every 3 s, 18 times: messages read of 52,000 | 35,750 | All, in three runs |
+| 10 nodes, 440 MB; the five holders drain at once and lose their disks: messages read of 110,000 | 0 | All, after 5.4 s |
+
+## What was wrong at first
+
+- **A hole may hold only committed rows.** In the first design a snapshot's hole reached to its last index. The new replica would
+  then have voted for sends whose payloads it lacked. Uncommitted rows now travel in the snapshot.
+- **A deposed primary vouched for nothing after its last committed checkpoint,** because an uncommitted ack may have dropped a
+  message before it had a row. That looked like a corner case. The simulator found a shard whose only holder was such a primary. The
+  state now keeps those messages until the ack commits, which also removed the tracking of committed checkpoints.
+- **Unacknowledged appends have no congestion control.** On a simulated 10 Mbit/s uplink, 130 and 88 of 200 sends arrived, probably
+  because later appends overtook repeated ones and were reported as gaps. Beyond 48 KiB in flight, appends use the acknowledged lane.
+- **A fixed timeout of 5 s for row requests** never let a copy finish at 2 Mbit/s. It doubles now, and only a fast link gets
+  parallel requests.
+- **A history of 64 epochs** let a holder that had been away for longer conclude that its rows had diverged.
+- **A slow primary** was first detected from the smoothed latency, which took 7.3 s at one send per round trip (simulated). The
+  last sample now starts the measurement.
+
+## Failover
+
+From the controllers' verdict to a saved send takes 7.5 round trips (simulated): 1.5 to commit and send the appointment, one to
+fence, one for the first entry, two for the activation, and two for the call. A better log used to cost a resignation and three
+more; its last 256 KiB now come with the answer to the fence. Detection comes on top, so the target of 0.5 s plus 8 round trips is
+missed at 160 ms. Appointing on the first suspicion would be safe and would save the witnesses' round trips, but overload would then
+move primaries. It was not tried.
