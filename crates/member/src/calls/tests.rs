@@ -257,7 +257,8 @@ fn shed_call_is_repeated_after_the_pause_and_is_never_refused() {
     sender.take_calls(0);
     let (group, credit) = (create_send(0, 0).group, Credit::for_shed_call(3000, 256));
     sender.calls.handle_busy(&create_context(0), &mut sender.outbox, &group, credit);
-    assert_eq!((sender.take_calls(999).len(), sender.take_calls(1000).len()), (0, 1));
+    let pause_ms = u64::from(credit.overload_pause_millis.unwrap());
+    assert_eq!((sender.take_calls(pause_ms - 1).len(), sender.take_calls(pause_ms).len()), (0, 1));
     sender.take_calls(10_000);
     assert_eq!(sender.calls.completions.pop_front().unwrap().1.unwrap_err().outcome, Outcome::Unknown);
 }
