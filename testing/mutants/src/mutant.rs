@@ -15,6 +15,8 @@ pub struct Mutant {
     edits: Vec<(String, String)>,
     /// The test in `testing/sim/tests/scripted` that catches a bug whose history is too rare for random seeds.
     pub script: Option<String>,
+    /// The package and the test target of a `script` that is elsewhere.
+    test_target: Option<(String, String)>,
 }
 
 #[derive(Deserialize)]
@@ -38,7 +40,9 @@ impl Mutant {
 
     /// Returns the package and the test target that have `script`.
     pub fn get_test_target(&self) -> (&str, &str) {
-        if self.file.starts_with("consensus") {
+        if let Some((package, target)) = &self.test_target {
+            (package, target)
+        } else if self.file.starts_with("consensus") {
             ("listcast-controller", "cluster")
         } else {
             ("listcast-sim", "scripted")

@@ -161,3 +161,13 @@ fn overloaded_primary_defers_its_reminders_but_not_forever() {
         assert_eq!(harness.take_statuses(MEMBER).len(), expected_count);
     }
 }
+
+#[test]
+fn each_status_waits_for_a_new_entry_which_a_deposed_primary_cannot_commit() {
+    let mut harness = Harness::new(DAY);
+    harness.admit_peer(MEMBER);
+    create_groups(&mut harness, 1);
+    harness.advance_time(SECOND * 10);
+    let log_indexes: Vec<u64> = harness.take_statuses(MEMBER).concat().iter().map(|status| status.log_index).collect();
+    assert!(log_indexes.len() > 3 && log_indexes.is_sorted_by(|earlier, later| earlier < later), "{log_indexes:?}");
+}
