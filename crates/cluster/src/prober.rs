@@ -4,7 +4,7 @@ use crate::outbox::{Outbox, find_recipient};
 use crate::ring::get_watched_peers;
 use crate::spreader::get_spread_interval;
 use listcast_directory::control::{Recipient, ToController};
-use listcast_directory::{Directory, SiteId};
+use listcast_directory::{Context, Directory};
 use listcast_wire::{Endpoint, Time};
 use rand::RngExt;
 use std::collections::VecDeque;
@@ -13,7 +13,7 @@ use std::time::Duration;
 /// The interval between ring pings grows with the cluster, in which a larger share of the peers is idle.
 const RING_INTERVAL_PER_PEER: Duration = Duration::from_millis(25);
 const MIN_RING_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_RING_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_RING_INTERVAL: Duration = Duration::from_secs(8);
 /// After this many spread intervals, the neighbors know of a new process. Its first round then reveals the deltas that
 /// followed its admission in the same batch, which relays do not forward to it.
 const FIRST_ROUND_SPREAD_INTERVALS: u32 = 4;
@@ -21,11 +21,10 @@ const FIRST_ROUND_SPREAD_INTERVALS: u32 = 4;
 const MAX_PROBE_COUNT: usize = 256;
 /// A failed probe is forgotten after this time.
 const LATE_PONG_TIMEOUT: Duration = Duration::from_secs(6);
-/// The round-trip time that is assumed for another site until one is measured.
-const DEFAULT_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(100);
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
-/// A witness must answer within the leader's round. It reports a longer round trip instead of waiting for it.
-const MAX_WITNESS_ROUND_TRIP: Duration = Duration::from_millis(110);
+/// A probe fails if none of this many pings is answered within a timeout of the last one.
+const PING_COUNT: u32 = 3;
+/// A witness must answer within the leader's round. It reports the rest of a longer timeout instead of waiting for it.
+const MAX_PING_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Who needs the result of a probe.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,11 +34,13 @@ enum Purpose {
 }
 
 impl Purpose {
-    /// Returns the number of pings, and the time to wait for each one.
-    fn get_schedule(self, round_trip: Duration) -> (u32, Duration) {
+    /// Returns the time to wait after the `ping_count`-th ping, if an answer is overdue after `timeout`. A witness does
+    /// not wait for one ping's answer before the next, because a failover waits for its result.
+    fn get_wait_time(self, ping_count: u32, timeout: Duration) -> Duration {
         match self {
-            Self::Watch => (4, Duration::from_millis(150) + round_trip),
-            Self::Witness { .. } => (3, Duration::from_millis(70) + round_trip.min(MAX_WITNESS_ROUND_TRIP)),
+            Self::Watch => Duration::from_millis(200) + timeout,
+            Self::Witness { .. } if ping_count < PING_COUNT => Duration::from_millis(50),
+            Self::Witness { .. } => Duration::from_millis(50) + timeout,
         }
     }
 }
@@ -64,13 +65,10 @@ impl Probe {
 /// The probes in progress.
 #[derive(Default)]
 pub(crate) struct Prober {
-    pub late_ack_delay: Duration,
     probes: Vec<Probe>,
     /// The latest witness probes that have failed. A late pong still shows that its sender is only slow.
     failed_probes: VecDeque<Probe>,
     next_round_time: Option<Time>,
-    /// A slowly decaying maximum per site. Late answers raise it, so timeouts stretch under overload.
-    round_trip_times: Vec<(SiteId, Duration)>,
 }
 
 impl Prober {
@@ -83,32 +81,32 @@ impl Prober {
         self.probes.iter_mut().for_each(|probe| (probe.ping_count, probe.deadline) = (0, now));
     }
 
-    pub fn handle_pong(&mut self, directory: &Directory, from: Endpoint, round_trip: Duration, outbox: &mut Outbox) {
+    pub fn handle_pong(&mut self, context: &Context, from: Endpoint, round_trip: Duration, outbox: &mut Outbox) {
         let failed_probe = self.failed_probes.iter().rfind(|probe| probe.target == from).copied();
         self.failed_probes.retain(|probe| probe.target != from);
         for probe in self.probes.extract_if(.., |probe| probe.target == from).chain(failed_probe) {
-            probe.report_result(Some(round_trip), self.late_ack_delay, outbox);
-        }
-        let Some(location) = directory.get_live_location(from.index) else { return };
-        let sample = round_trip.min(MAX_ROUND_TRIP);
-        match self.round_trip_times.iter_mut().find(|(site, _)| *site == location.site) {
-            Some((_, estimate)) => *estimate = sample.max((*estimate * 3 + sample) / 4),
-            None => self.round_trip_times.push((location.site, sample)),
+            let delay = round_trip.saturating_sub(context.get_round_trip(from).smoothed_time());
+            probe.report_result(Some(round_trip), delay, outbox);
         }
     }
 
     /// Sends the pings that are due, and returns the watched peers that have answered none.
-    pub fn flush(&mut self, now: Time, directory: &Directory, local: Endpoint, outbox: &mut Outbox) -> Vec<Endpoint> {
+    pub fn flush(&mut self, context: &Context, outbox: &mut Outbox) -> Vec<Endpoint> {
+        let &Context { now, directory, .. } = context;
         let mut silent_peers = Vec::new();
         let mut probes = std::mem::take(&mut self.probes);
         probes.retain_mut(|probe| {
             if now < probe.deadline {
                 return true;
             }
-            let round_trip = self.estimate_round_trip(directory, local, probe.target);
-            let (ping_limit, wait_time) = probe.purpose.get_schedule(round_trip);
-            if probe.ping_count == ping_limit {
-                probe.report_result(None, self.late_ack_delay.max(round_trip), outbox);
+            let timeout = context.get_round_trip(probe.target).get_timeout();
+            let wait_time = probe.purpose.get_wait_time(probe.ping_count + 1, timeout.min(MAX_PING_TIMEOUT));
+            if probe.ping_count == PING_COUNT {
+                probe.report_result(
+                    None,
+                    context.network.queueing_delay.max(timeout.saturating_sub(MAX_PING_TIMEOUT)),
+                    outbox,
+                );
                 match probe.purpose {
                     Purpose::Watch => silent_peers.push(probe.target),
                     Purpose::Witness { .. } => self.failed_probes.push_back(*probe),
@@ -118,14 +116,19 @@ impl Prober {
             let Some(recipient) = find_recipient(directory, probe.target) else {
                 // A target that is not in the local directory yet is no evidence: wait for the catch-up, then abstain.
                 (probe.ping_count, probe.deadline) = (probe.ping_count + 1, now + wait_time);
-                return probe.ping_count < ping_limit;
+                return probe.ping_count < PING_COUNT;
             };
-            outbox.send_ping(now, recipient, directory, false);
+            // The transport retransmits the second ping, and searches for a detour.
+            outbox.send_ping(now, recipient, directory, probe.ping_count == 1);
             probe.ping_count += 1;
             probe.deadline = now + wait_time;
             true
         });
         self.probes = probes;
+        if !silent_peers.is_empty() {
+            // After a partition, their answers tell this process that it has been marked down.
+            self.next_round_time = self.next_round_time.min(Some(now + MIN_RING_INTERVAL));
+        }
         self.failed_probes.drain(..self.failed_probes.len().saturating_sub(MAX_PROBE_COUNT));
         silent_peers
     }
@@ -159,15 +162,5 @@ impl Prober {
         let interval = interval.clamp(MIN_RING_INTERVAL, MAX_RING_INTERVAL);
         self.next_round_time = Some(now + interval.mul_f64(outbox.random.random_range(0.9..1.1)));
         true
-    }
-
-    fn estimate_round_trip(&self, directory: &Directory, local: Endpoint, target: Endpoint) -> Duration {
-        let get_site = |endpoint: Endpoint| directory.get_live_location(endpoint.index).map(|location| location.site);
-        let target_site = get_site(target);
-        match self.round_trip_times.iter().find(|(site, _)| Some(*site) == target_site) {
-            Some(&(_, estimate)) => estimate,
-            None if target_site == get_site(local) => Duration::ZERO,
-            None => DEFAULT_REMOTE_ROUND_TRIP,
-        }
     }
 }

@@ -1,6 +1,6 @@
 //! Batching the leader's deltas for the multicast to all peers.
 
-use listcast_directory::Delta;
+use listcast_directory::{Change, Delta, PeerState};
 use listcast_wire::{DirectoryVersion, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,6 +9,10 @@ use std::time::Duration;
 const MAX_BATCH_CHANGES: usize = 512;
 /// A controller that does not lead keeps at most this many changes. The oldest are dropped.
 const MAX_STANDBY_CHANGES: usize = 4 * MAX_BATCH_CHANGES;
+/// From this size on, a batch that only has departures waits this long for an arrival or a new primary. A peer that is
+/// listed for longer costs a few unanswered datagrams, and a batch costs one for every peer.
+const MIN_DEFERRING_PEER_COUNT: usize = 2000;
+const DEPARTURE_DELAY: Duration = Duration::from_secs(1);
 
 /// Returns the usual time between two batches: 10 ms up to 16 peers, 100 ms at 1,000 and 1 s from 10,000. Every
 /// batch wakes every peer, so a large fleet, whose directory changes all the time, trades latency for idle CPU.
@@ -21,26 +25,40 @@ pub(crate) fn get_spread_interval(peer_count: usize) -> Duration {
 pub(crate) struct Spreader {
     deltas: Vec<Delta>,
     change_count: usize,
+    is_urgent: bool,
+    /// Set while the batch is not urgent.
+    deferral_end: Option<Time>,
     next_batch_time: Time,
 }
 
 impl Spreader {
     pub fn add_delta(&mut self, delta: Delta) {
         self.change_count += delta.changes.len().max(1);
+        let is_departure = |change: &Change| {
+            matches!(
+                change,
+                Change::Remove { .. } | Change::SetState { state: PeerState::Down | PeerState::Draining, .. }
+            )
+        };
+        self.is_urgent |= !delta.changes.iter().all(is_departure);
         self.deltas.push(delta);
     }
 
     /// Returns the batch that is due.
     pub fn poll_batch(&mut self, now: Time, peer_count: usize) -> Option<Vec<Delta>> {
-        if self.deltas.is_empty() || (now < self.next_batch_time && self.change_count < MAX_BATCH_CHANGES) {
+        let is_deferred = !self.is_urgent && !self.deltas.is_empty() && peer_count >= MIN_DEFERRING_PEER_COUNT;
+        self.deferral_end = is_deferred.then(|| self.deferral_end.unwrap_or(now + DEPARTURE_DELAY));
+        if now < self.poll_timeout()? && self.change_count < MAX_BATCH_CHANGES {
             return None;
         }
-        (self.next_batch_time, self.change_count) = (now + get_spread_interval(peer_count), 0);
-        Some(std::mem::take(&mut self.deltas))
+        Some(
+            std::mem::replace(self, Self { next_batch_time: now + get_spread_interval(peer_count), ..Self::default() })
+                .deltas,
+        )
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        (!self.deltas.is_empty()).then_some(self.next_batch_time)
+        (!self.deltas.is_empty()).then(|| self.deferral_end.unwrap_or(self.next_batch_time))
     }
 }
 
@@ -84,7 +102,6 @@ impl StandbyDeltas {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use listcast_directory::Change;
     use listcast_wire::PeerIndex;
 
     /// Commits `rate` restarts a second for ten seconds, and returns the batches of a fleet.

@@ -1,7 +1,7 @@
 //! Reporting silent peers to the controllers at a limited rate.
 
 use listcast_directory::Directory;
-use listcast_wire::{Endpoint, RateBudget, Time};
+use listcast_wire::{Backoff, Endpoint, RateBudget, Time};
 use std::time::Duration;
 
 /// Further suspicions are dropped. A peer that suspects this many others is probably the one that is cut off.
@@ -23,9 +23,10 @@ const SUSPICION_LIFETIME: Duration = Duration::from_secs(10);
 
 struct Suspicion {
     endpoint: Endpoint,
+    answer_delay: Duration,
     evidence_time: Time,
     next_report_time: Time,
-    repeat_interval: Duration,
+    backoff: Backoff,
     is_pending: bool,
 }
 
@@ -38,16 +39,17 @@ pub(crate) struct Suspicions {
 }
 
 impl Suspicions {
-    pub fn add_evidence(&mut self, now: Time, endpoint: Endpoint) {
+    pub fn add_evidence(&mut self, now: Time, endpoint: Endpoint, answer_delay: Duration) {
         if let Some(entry) = self.entries.iter_mut().find(|entry| entry.endpoint == endpoint) {
             entry.evidence_time = now;
             entry.is_pending |= now >= entry.next_report_time;
         } else if self.entries.len() < MAX_SUSPECT_COUNT {
             self.entries.push(Suspicion {
                 endpoint,
+                answer_delay,
                 evidence_time: now,
                 next_report_time: now,
-                repeat_interval: FIRST_REPEAT_INTERVAL,
+                backoff: Backoff::default(),
                 is_pending: true,
             });
         }
@@ -60,12 +62,12 @@ impl Suspicions {
     /// Schedules the recent suspicions again, for a new leader.
     pub fn repeat_reports(&mut self, now: Time) {
         for entry in self.entries.iter_mut().filter(|entry| now - entry.evidence_time <= EVIDENCE_LIFETIME) {
-            (entry.is_pending, entry.repeat_interval) = (true, FIRST_REPEAT_INTERVAL);
+            (entry.is_pending, entry.backoff) = (true, Backoff::default());
         }
     }
 
-    /// Returns the processes to report now.
-    pub fn poll_batch(&mut self, now: Time, directory: &Directory) -> Option<Vec<Endpoint>> {
+    /// Returns the processes to report now, and the longest of their answer delays.
+    pub fn poll_batch(&mut self, now: Time, directory: &Directory) -> Option<(Vec<Endpoint>, Duration)> {
         self.entries
             .retain(|entry| directory.is_live(entry.endpoint) && now - entry.evidence_time < SUSPICION_LIFETIME);
         self.poll_timeout().filter(|&time| time <= now)?;
@@ -73,18 +75,19 @@ impl Suspicions {
         let burst = (interval * REPORT_BURST_COUNT).max(MIN_BATCH_INTERVAL * REPORT_BURST_COUNT);
         self.next_batch_time =
             now + MIN_BATCH_INTERVAL.max(BATCH_INTERVAL_PER_PEER * directory.live_peer_count() as u32);
-        let mut endpoints = Vec::new();
+        let (mut endpoints, mut answer_delay) = (Vec::new(), Duration::ZERO);
         for entry in self.entries.iter_mut().filter(|entry| entry.is_pending) {
             if !self.report_budget.try_charge_cost(now, interval, burst) {
                 // If the peer stays silent, new evidence comes.
                 entry.is_pending = false;
                 continue;
             }
-            (entry.is_pending, entry.next_report_time) = (false, now + entry.repeat_interval);
-            entry.repeat_interval = (entry.repeat_interval * 2).min(MAX_REPEAT_INTERVAL);
+            (entry.is_pending, entry.next_report_time) =
+                (false, now + entry.backoff.next_delay(FIRST_REPEAT_INTERVAL, MAX_REPEAT_INTERVAL));
+            answer_delay = answer_delay.max(entry.answer_delay);
             endpoints.push(entry.endpoint);
         }
-        (!endpoints.is_empty()).then_some(endpoints)
+        (!endpoints.is_empty()).then_some((endpoints, answer_delay))
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -263,7 +263,8 @@ fn silent_neighbors_are_reported_only_by_a_peer_that_runs_on_time() {
             requests.extend(list_requests(take_outputs(&mut cluster, now)));
         }
         let endpoints = [3, 53].map(|index| create_sender(index).endpoint.unwrap()).to_vec();
-        let expected_request = (create_sender(0).address, ToController::Suspect { endpoints });
+        let expected_request =
+            (create_sender(0).address, ToController::Suspect { endpoints, answer_delay: Default::default() });
         assert_eq!(requests.first(), is_report_expected.then_some(&expected_request));
     }
 }

@@ -80,6 +80,8 @@ pub enum ToController {
     Suspect {
         /// The silent processes.
         endpoints: Vec<Endpoint>,
+        /// By how much the slowest of them has been slower than the others of its site.
+        answer_delay: Duration,
     },
     /// The answer to [`FromController::Probe`].
     ProbeResult {
@@ -89,7 +91,7 @@ pub enum ToController {
         target: Endpoint,
         /// The time until the target answered, or `None` if it did not. A late answer causes a second result.
         round_trip_time: Option<Duration>,
-        /// How late the sender's live neighbors have recently answered.
+        /// How much later than usual the target has answered or, if it has not, the sender's live neighbors.
         answer_delay: Duration,
     },
     /// The sender is alive, and this is its condition. It clears a suspicion and reverts a `Down` state. Sent in answer

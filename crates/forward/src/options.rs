@@ -8,6 +8,9 @@ use std::time::Duration;
 pub struct ForwardOptions {
     /// The most copies that one hop sends inside its own site, and separately the most that it sends to other sites.
     pub max_fan_out: usize,
+    /// The fan-out limit for a list without a relay seed that has at most this many destinations, which then needs no relay in its site. A
+    /// relay costs a hop and an acknowledgment.
+    pub max_flat_fan_out: usize,
     /// Lowers the fan-out limit for large bodies to `max_fan_out_bytes / body length`, but not below 4.
     pub max_fan_out_bytes: usize,
     /// A frame that has taken this many hops is not forwarded. At most 31.
@@ -31,6 +34,7 @@ impl Default for ForwardOptions {
     fn default() -> Self {
         Self {
             max_fan_out: 32,
+            max_flat_fan_out: 96,
             max_fan_out_bytes: 48 * 1024,
             hop_limit: 16,
             max_retry_count: 6,
@@ -44,6 +48,12 @@ impl Default for ForwardOptions {
 }
 
 impl ForwardOptions {
+    pub(crate) fn get_list_fan_out_limit(&self, body_length: usize, destination_count: usize) -> usize {
+        let is_flat =
+            destination_count <= self.max_flat_fan_out && destination_count * body_length <= self.max_fan_out_bytes;
+        self.get_fan_out_limit(body_length).max(if is_flat { destination_count } else { 0 })
+    }
+
     pub(crate) fn get_fan_out_limit(&self, body_length: usize) -> usize {
         (self.max_fan_out_bytes / body_length.max(1)).max(4).min(self.max_fan_out).max(2)
     }

@@ -185,6 +185,7 @@ async fn founder_that_starts_first_on_its_initial_image_loses_no_message() {
     cluster.abort_nodes().await;
     initial_files.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
     fs::remove_dir_all(cluster.get_data_directory(0).join("shards")).unwrap();
+    fs::remove_file(cluster.get_data_directory(0).join("directory.log")).unwrap();
     for index in 0..5 {
         let mut options = cluster.create_node_options(index);
         options.listen = cluster.nodes[index].local_address();

@@ -63,7 +63,8 @@ impl Network {
         self.send_message(context.now, Some(context.directory), Destination::Admitted(to), lane, &message)
     }
 
-    /// Uses the admitted link if `directory` has the recipient's process as live, and its address otherwise.
+    /// Uses the admitted link if `directory` has the recipient's process as live, and its address otherwise. An
+    /// unreliable message needs no retransmission, so it takes that link to a process that is marked down too.
     pub fn send_to_recipient(
         &mut self,
         now: Time,
@@ -75,7 +76,11 @@ impl Network {
         if to.address == self.local_address {
             return self.loopback.push_back(message);
         }
-        let endpoint = to.endpoint.filter(|&endpoint| directory.is_some_and(|directory| directory.is_live(endpoint)));
+        let endpoint = to.endpoint.filter(|&endpoint| {
+            directory.is_some_and(|directory| {
+                directory.is_live(endpoint) || (lane == Lane::Unreliable && is_listed(directory, endpoint))
+            })
+        });
         let destination = endpoint.map_or(Destination::Address(to.address), Destination::Admitted);
         self.send_message(now, directory, destination, lane, &message);
     }
@@ -144,4 +149,8 @@ impl Network {
             self.transport.write_frame(now, directory, to, lane, |buffer| listcast_wire::encode_into(message, buffer));
         result.inspect_err(|error| tracing::debug!(?to, ?lane, %error, "dropped a message")).is_ok()
     }
+}
+
+fn is_listed(directory: &Directory, endpoint: Endpoint) -> bool {
+    directory.get_peer(endpoint.index).is_some_and(|record| record.incarnation == endpoint.incarnation)
 }

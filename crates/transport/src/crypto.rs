@@ -1,9 +1,9 @@
 //! Identities, key derivation and packet encryption.
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use aws_lc_rs::{agreement, constant_time, digest, hmac};
 use listcast_wire::{PairMac, PeerId};
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use siphasher::sip::SipHasher24;
 use std::fmt;
 use std::hash::Hasher;
@@ -191,38 +191,25 @@ impl PairKey {
     pub fn verify_mac(&self, receiver: &[u8], bytes: &[u8], mac: &PairMac) -> bool {
         constant_time::verify_slices_are_equal(&self.compute_mac(receiver, bytes), mac).is_ok()
     }
-}
 
-/// Encrypts and decrypts packets. Only the most recent key is kept expanded, because that takes 640 bytes.
-#[derive(Default)]
-pub(crate) struct Cipher(Option<(u128, LessSafeKey)>);
-
-impl Cipher {
     /// Encrypts `payload` in place and returns the tag.
-    pub fn seal_payload(&mut self, key: &PairKey, number: u64, header: &[u8], payload: &mut [u8]) -> [u8; TAG_SIZE] {
-        let nonce = build_nonce(key.is_local_lower, number);
-        let tag = self.expand_key(key).seal_in_place_separate_tag(nonce, Aad::from(header), payload);
+    pub fn seal_payload(&self, number: u64, header: &[u8], payload: &mut [u8]) -> [u8; TAG_SIZE] {
+        let nonce = build_nonce(self.is_local_lower, number);
+        let tag = self.expand_key().seal_in_place_separate_tag(nonce, Aad::from(header), payload);
         copy_prefix(tag.expect("a datagram is below the AES-GCM size limit").as_ref())
     }
 
     /// Decrypts `sealed`, which ends with the tag, in place.
-    pub fn open_payload<'a>(
-        &mut self,
-        key: &PairKey,
-        number: u64,
-        header: &[u8],
-        sealed: &'a mut [u8],
-    ) -> Option<&'a [u8]> {
-        let nonce = build_nonce(!key.is_local_lower, number);
-        Some(self.expand_key(key).open_in_place(nonce, Aad::from(header), sealed).ok()?)
+    pub fn open_payload<'a>(&self, number: u64, header: &[u8], sealed: &'a mut [u8]) -> Option<&'a [u8]> {
+        let nonce = build_nonce(!self.is_local_lower, number);
+        Some(self.expand_key().open_in_place(nonce, Aad::from(header), sealed).ok()?)
     }
 
-    fn expand_key(&mut self, key: &PairKey) -> &LessSafeKey {
-        // The comparison of two integers takes constant time.
-        let value = u128::from_ne_bytes(key.cipher_key);
-        self.0.take_if(|(expanded_value, _)| *expanded_value != value);
-        let expand = || UnboundKey::new(&AES_128_GCM, &key.cipher_key).expect("AES-128 takes 16 bytes");
-        &self.0.get_or_insert_with(|| (value, LessSafeKey::new(expand()))).1
+    /// An expanded key has over 500 bytes, so it is computed for each packet. `ring` does that on the stack, where
+    /// `aws-lc-rs` would allocate. See `journal/unacknowledged-frames.md`.
+    #[inline]
+    fn expand_key(&self) -> LessSafeKey {
+        LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &self.cipher_key).expect("AES-128 takes 16 bytes"))
     }
 }
 
@@ -253,11 +240,11 @@ mod tests {
         let sending_key = sender.derive_pair_key(&receiver.compute_public_key(), b"a", b"b").unwrap();
         let derive_receiving_key =
             |local: &ExchangeSecret| local.derive_pair_key(&sender.compute_public_key(), b"b", b"a").unwrap();
-        let (mut cipher, mut sealed) = (Cipher::default(), b"text".to_vec());
-        let tag = cipher.seal_payload(&sending_key, 1, b"header", &mut sealed);
+        let mut sealed = b"text".to_vec();
+        let tag = sending_key.seal_payload(1, b"header", &mut sealed);
         sealed.extend(tag);
         let keys = [derive_receiving_key(&receiver), derive_receiving_key(&third), sending_key];
-        let can_open = keys.map(|key| cipher.open_payload(&key, 1, b"header", &mut sealed.clone()).is_some());
+        let can_open = keys.map(|key| key.open_payload(1, b"header", &mut sealed.clone()).is_some());
         assert_eq!(can_open, [true, false, false]);
     }
 }

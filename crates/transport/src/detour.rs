@@ -8,6 +8,7 @@ use listcast_directory::Directory;
 use listcast_wire::{PeerIndex, RateBudget, Time};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use smallvec::SmallVec;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// The search starts at this number of consecutive retransmission timeouts or lost acknowledgments.
@@ -21,14 +22,14 @@ const SCAN_LENGTH: u32 = 64;
 /// an overloaded machine makes all of its neighbors search at once.
 const PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(1);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// Acknowledgments that are later than this suggest a slow neighbor, which probes would slow down further. The interval
 /// then grows with the square of their delay.
 const TOLERATED_ACK_DELAY: Duration = Duration::from_millis(100);
-const MAX_STRETCHED_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_STRETCHED_INTERVAL: Duration = Duration::from_secs(30);
 /// A burst lasts this long, and has at least [`MIN_BURST_COUNT`] probes.
 const PROBE_BURST: Duration = Duration::from_millis(500);
-const MIN_BURST_COUNT: u32 = 6;
+const MIN_BURST_COUNT: u32 = 2;
 const DIRECT_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -46,6 +47,7 @@ pub(crate) struct PathState {
     pub is_direct_confirmed: bool,
     /// Relays were probed, and neither a reply nor an acknowledgment has arrived since.
     pub is_searching: bool,
+    detour_start: Time,
     next_direct_probe: Time,
     /// The relays tried in the current search.
     tried_relays: Vec<PeerIndex>,
@@ -55,10 +57,17 @@ impl PathState {
     pub fn select_path(&mut self, now: Time, path: Path) {
         if self.current == Path::Direct {
             // A short stall can start a detour while the direct path works.
-            self.next_direct_probe = now;
+            (self.detour_start, self.next_direct_probe) = (now, now);
         }
         self.current = path;
         self.is_direct_confirmed = path == Path::Direct;
+    }
+
+    /// Returns whether the current detour has outlasted two probes of the direct path, which `queueing_delay` does not
+    /// explain.
+    pub fn is_direct_path_cut(&self, now: Time, queueing_delay: Duration) -> bool {
+        let has_two_probes = self.next_direct_probe - self.detour_start >= 2 * DIRECT_PROBE_INTERVAL;
+        has_two_probes && now >= self.next_direct_probe && queueing_delay < TOLERATED_ACK_DELAY
     }
 
     /// Returns whether a probe of the direct path is due, and schedules the next one if so.
@@ -90,7 +99,9 @@ impl<const N: usize> RecentPeers<N> {
 /// Chooses the relays to probe, for all links.
 pub(crate) struct RelaySelector {
     pub working_relays: RecentPeers<3>,
-    pub recent_senders: RecentPeers<6>,
+    pub recent_senders: RecentPeers<3>,
+    /// The peer that last relayed a handshake, or else one that completed a handshake directly.
+    pub hello_relay: Option<SocketAddr>,
     random: SmallRng,
     probe_budget: RateBudget,
 }
@@ -100,9 +111,26 @@ impl RelaySelector {
         Self {
             working_relays: RecentPeers::default(),
             recent_senders: RecentPeers::default(),
+            hello_relay: None,
             random: SmallRng::seed_from_u64(seed),
             probe_budget: RateBudget::default(),
         }
+    }
+
+    /// Returns a few relays for a repeated hello.
+    pub fn select_hello_relays(
+        &mut self,
+        now: Time,
+        directory: &Directory,
+        local: PeerIndex,
+        late_ack_delay: Duration,
+    ) -> Vec<PeerIndex> {
+        // Of the known relays only the latest is tried, so that repetitions reach different random ones.
+        let known = self.working_relays.0.iter().chain(&self.recent_senders.0).copied();
+        let first = known.clone().next();
+        let mut path =
+            PathState { tried_relays: known.filter(|&index| Some(index) != first).collect(), ..PathState::default() };
+        self.select_relays(now, directory, [local; 2], FIRST_SEARCH_FAILURE_COUNT, late_ack_delay, &mut path)
     }
 
     /// Returns the relays to probe at a link's `failure_count`-th failure. `ends` are the link's own peers.

@@ -5,13 +5,12 @@
 //! have one size. Those of every version start with the kind and the step, and end with the MAC.
 
 use crate::crypto::{ClusterSecret, Credentials, MacKey, Purpose};
-use crate::packet::{COUNTER_SIZE, KeyId, kind, read_array, read_counter};
+use crate::packet::{ADDRESS_SIZE, COUNTER_SIZE, KeyId, encode_address, kind, read_address, read_array, read_counter};
 use bytes::{Buf, BufMut};
 use listcast_wire::Time;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 
 const MAC_SIZE: usize = 16;
-const ADDRESS_SIZE: usize = 1 + 16 + 2;
 /// The size in version 1, which has no cluster IDs.
 const MIN_HELLO_SIZE: usize = 2 + 128 + COUNTER_SIZE + 2 * (ADDRESS_SIZE + MAC_SIZE) + MAC_SIZE;
 pub(crate) const HELLO_SIZE: usize = MIN_HELLO_SIZE + 32;
@@ -60,10 +59,7 @@ impl Challenge {
     }
 
     fn decode(input: &mut &[u8]) -> Option<Self> {
-        let is_ipv4 = input.try_get_u8().ok()? == 4;
-        let ip = Ipv6Addr::from(read_array::<16>(input)?);
-        let ip = if is_ipv4 { IpAddr::V4(ip.to_ipv4_mapped()?) } else { IpAddr::V6(ip) };
-        Some(Self { address: SocketAddr::new(ip, input.try_get_u16().ok()?), cookie: read_array(input)? })
+        Some(Self { address: read_address(input)?, cookie: read_array(input)? })
     }
 }
 
@@ -73,16 +69,6 @@ fn encode_cookie_input(period: u64, address: SocketAddr, occupant: Option<KeyId>
     encode_address(address, &mut input);
     input.extend(occupant.iter().flat_map(|key_id| key_id.0));
     input
-}
-
-fn encode_address(address: SocketAddr, buffer: &mut Vec<u8>) {
-    let (family, ip) = match address.ip() {
-        IpAddr::V4(ip) => (4, ip.to_ipv6_mapped()),
-        IpAddr::V6(ip) => (6, ip),
-    };
-    buffer.push(family);
-    buffer.extend_from_slice(&ip.octets());
-    buffer.put_u16(address.port());
 }
 
 /// Returns the protocol version and the step of `datagram`, if it starts like a hello.

@@ -63,7 +63,7 @@ pub enum TransportEvent {
         /// The neighbor.
         endpoint: Endpoint,
     },
-    /// A live neighbor acknowledged nothing, directly or over a detour, for 130 ms plus two retransmission timeouts
+    /// A live neighbor acknowledged nothing, directly or over a detour, for 150 ms plus a retransmission timeout
     /// during which this process was running. Repeated with backoff.
     Unresponsive {
         /// The neighbor.

@@ -15,8 +15,9 @@ pub(crate) const MAX_COUNTED_GAP: u64 = 2;
 pub(crate) const MAX_GAP_AGE: Duration = Duration::from_secs(2);
 /// A gap is a loss if no late packet has filled it by the end of the next interval.
 const REORDERING_INTERVAL: Duration = Duration::from_millis(100);
-/// Loss is measured when two intervals with a loss are at most this many packets apart.
-const MAX_LOSS_DISTANCE: u32 = 4096;
+/// Loss is measured when two intervals with a loss are at most this many packets apart. It ends after as many without one,
+/// or after [`MEASUREMENT_LIFETIME`].
+const MAX_LOSS_DISTANCE: u32 = 6000;
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(10);
 /// A batch of this many datagrams may have overflowed the socket's buffer.
 const OVERFLOW_BATCH_LENGTH: u32 = 128;
@@ -33,6 +34,7 @@ pub(crate) struct LossDetector {
     /// The packets for which the last loss is still remembered.
     remaining_distance: u32,
     measured_until: Time,
+    cut_path_until: Time,
     batch_time: Time,
     batch_length: u32,
     ignored_until: Time,
@@ -76,17 +78,26 @@ impl LossDetector {
         (self.gap_counts, self.interval_end) = ([open_count, 0], now + REORDERING_INTERVAL);
     }
 
+    /// Records that a neighbor is reachable only over a detour. Others may be too, which only acknowledgments show.
+    pub fn record_cut_path(&mut self, now: Time) {
+        self.cut_path_until = now + MEASUREMENT_LIFETIME;
+    }
+
+    fn is_loss_measured(&self, now: Time) -> bool {
+        now < self.measured_until && self.remaining_distance > 0
+    }
+
     fn get_received_signal(&self, now: Time) -> u8 {
         if now < self.received_signal_until { self.received_signal } else { 0 }
     }
 
     /// Returns whether recoverable frames need acknowledgments.
     pub fn is_lossy(&self, now: Time) -> bool {
-        now < self.measured_until || self.get_received_signal(now) > 0
+        self.is_loss_measured(now) || now < self.cut_path_until || self.get_received_signal(now) > 0
     }
 
     /// Returns the loss signal of outgoing segments. Zero means none.
     pub fn get_signal(&self, now: Time) -> u8 {
-        if now < self.measured_until { MAX_SIGNAL } else { self.get_received_signal(now).saturating_sub(1) }
+        if self.is_loss_measured(now) { MAX_SIGNAL } else { self.get_received_signal(now).saturating_sub(1) }
     }
 }

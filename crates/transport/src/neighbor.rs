@@ -1,7 +1,7 @@
 //! The record of one neighbor, which is all that an unacknowledged packet reads and writes.
 
 use crate::Source;
-use crate::crypto::{Cipher, ClusterSecret, PairKey};
+use crate::crypto::{ClusterSecret, PairKey};
 use crate::detour::Path;
 use crate::link::Link;
 use crate::packet::{ENVELOPE_SIZE, Header, KeyId, Token, write_envelope};
@@ -28,6 +28,10 @@ pub(crate) struct Introduction {
     pub address: SocketAddr,
     /// The addresses that lead, or once led, to the process, the oldest first.
     pub known_addresses: Vec<SocketAddr>,
+    /// The peer through which the handshake has completed, unless it did directly.
+    pub relay: Option<SocketAddr>,
+    /// Until this time, a relayed handshake is only the slower copy of a direct one.
+    pub direct_until: Time,
     pub next_hello_at: Time,
     /// False if a secret has been withdrawn since the last handshake.
     pub is_confirmed: bool,
@@ -35,7 +39,6 @@ pub(crate) struct Introduction {
 
 /// The process-wide state that packet protection needs.
 pub(crate) struct PacketProtector {
-    pub cipher: Cipher,
     /// Advances with every packet to any neighbor, so it is above every packet number and sequence used so far.
     pub packet_counter: u64,
     pub local: Option<Endpoint>,
@@ -137,16 +140,20 @@ impl Session {
         sample: Duration,
         is_direct: bool,
     ) -> Option<Duration> {
-        if let Name::Admitted { site, .. } = self.name {
-            if !self.round_trip.has_sample() {
-                self.round_trip = conditions.get_round_trip(site);
-            }
-            if is_direct {
-                conditions.add_round_trip_sample(site, sample);
-            }
+        let Name::Admitted { site, .. } = self.name else {
+            self.round_trip.add_sample(sample);
+            return None;
+        };
+        let site_round_trip = conditions.get_round_trip(site);
+        if !self.round_trip.has_sample() {
+            self.round_trip = site_round_trip;
         }
-        let excess = self.round_trip.has_sample().then(|| sample.saturating_sub(self.round_trip.smoothed_time()));
+        let usual_time = self.round_trip.smoothed_time().max(site_round_trip.smoothed_time());
+        let excess = (is_direct && self.round_trip.has_sample()).then(|| sample.saturating_sub(usual_time));
         self.round_trip.add_sample(sample);
+        if is_direct {
+            conditions.add_round_trip_sample(site, sample);
+        }
         excess
     }
 
@@ -156,6 +163,16 @@ impl Session {
         let estimates = [self.round_trip, conditions.get_round_trip(site)].into_iter();
         let timeouts = estimates.filter(RoundTripEstimator::has_sample).map(|estimate| estimate.get_timeout());
         timeouts.max().unwrap_or(RoundTripEstimator::INITIAL.get_timeout())
+    }
+
+    /// Returns by how much this neighbor has been slower than its site, with a margin of one half.
+    pub fn get_excess_delay(&self, conditions: &NetworkConditions) -> Duration {
+        match self.name {
+            Name::Admitted { site, .. } if self.round_trip.has_sample() => {
+                self.round_trip.smoothed_time().saturating_sub(conditions.get_round_trip(site).smoothed_time()) * 3 / 2
+            }
+            _ => Duration::ZERO,
+        }
     }
 
     /// Returns the payload header of the next packet.
@@ -197,7 +214,7 @@ impl Session {
         payload_header.encode(buffer);
         write_chunks(buffer);
         let (prefix, payload) = buffer.split_at_mut(payload_start);
-        let tag = protector.cipher.seal_payload(&self.key, number, &prefix[header_start..], payload);
+        let tag = self.key.seal_payload(number, &prefix[header_start..], payload);
         buffer.extend_from_slice(&tag);
         if let Path::Detour(relay) = path {
             write_envelope(&protector.secret, relay, &mut buffer[datagram_start..]);

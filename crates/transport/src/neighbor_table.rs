@@ -39,6 +39,8 @@ pub(crate) struct NeighborTable {
     ready_queue: VecDeque<NeighborId>,
     /// Each link with the time of its next eviction check. May contain removed neighbors.
     eviction_checks: VecDeque<(Time, NeighborId)>,
+    /// No check is due before this time, unless there are too many links.
+    next_check_time: Time,
     link_count: usize,
     by_key_id: FxHashMap<KeyId, NeighborId>,
     by_address: FxHashMap<SocketAddr, KeyId>,
@@ -197,7 +199,15 @@ impl NeighborTable {
     }
 
     /// Examines the links that are due for eviction. It runs with other work, so that eviction needs no wake-up.
+    #[inline]
     pub fn evict_idle_links(&mut self, now: Time, usage: &mut ReassemblyUsage) {
+        if now >= self.next_check_time || self.link_count > MAX_IDLE_LINKS {
+            self.run_eviction_checks(now, usage);
+            self.next_check_time = self.eviction_checks.front().map_or(now + IDLE_TIMEOUT, |&(time, _)| time);
+        }
+    }
+
+    fn run_eviction_checks(&mut self, now: Time, usage: &mut ReassemblyUsage) {
         for check_count in 0..MAX_CHECK_COUNT {
             // A call adds at most one link, so two early checks are enough to return below the limit.
             let is_over_limit = check_count < 2 && self.link_count > MAX_IDLE_LINKS + self.by_key_id.len();

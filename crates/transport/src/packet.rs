@@ -3,6 +3,7 @@
 use crate::crypto::{ClusterSecret, Purpose, copy_prefix};
 use bytes::{Buf, BufMut};
 use listcast_wire::{Endpoint, PeerIndex};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 /// The version of all protocols between peers. Processes with different versions refuse each other.
 pub const PROTOCOL_VERSION: u8 = 2;
@@ -16,6 +17,9 @@ const ENDPOINT_SIZE: usize = 4 + COUNTER_SIZE;
 const MAC_SIZE: usize = 8;
 pub(crate) const MAX_HEADER_SIZE: usize = 1 + 2 * ENDPOINT_SIZE + MAC_SIZE + COUNTER_SIZE;
 pub(crate) const ENVELOPE_SIZE: usize = 1 + 4 + MAC_SIZE;
+pub(crate) const ADDRESS_SIZE: usize = 1 + 16 + 2;
+/// With the header of an introduced packet, it is smaller than an admitted packet's header and envelope.
+pub(crate) const ADDRESS_ENVELOPE_SIZE: usize = 1 + MAC_SIZE + ADDRESS_SIZE;
 
 /// The first byte of a datagram: the protocol version in the high four bits, the kind in the low four.
 pub(crate) mod kind {
@@ -26,6 +30,8 @@ pub(crate) mod kind {
     pub const HELLO: u8 = PROTOCOL_VERSION << 4 | 2;
     pub const TO_RELAY: u8 = PROTOCOL_VERSION << 4 | 3;
     pub const FROM_RELAY: u8 = PROTOCOL_VERSION << 4 | 4;
+    pub const TO_ADDRESS_RELAY: u8 = PROTOCOL_VERSION << 4 | 5;
+    pub const FROM_ADDRESS_RELAY: u8 = PROTOCOL_VERSION << 4 | 6;
 }
 
 /// Names an introduced process by the first bytes of its exchange key.
@@ -112,6 +118,45 @@ pub(crate) fn verify_envelope(secret: &ClusterSecret, datagram: &[u8]) -> Option
     let relay: [u8; 4] = read_array(input)?;
     let mac: [u8; MAC_SIZE] = read_array(input)?;
     secret.verify_mac(Purpose::Envelope, &[&relay, input], &mac).then_some(PeerIndex(u32::from_be_bytes(relay)))
+}
+
+/// Returns `content` in an envelope of `kind`. `address` is its destination on the way to the relay, and then its source.
+pub(crate) fn create_address_envelope(
+    secret: &ClusterSecret,
+    kind: u8,
+    address: SocketAddr,
+    content: &[u8],
+) -> Vec<u8> {
+    let mut body = Vec::new();
+    encode_address(address, &mut body);
+    body.extend_from_slice(content);
+    [&[kind][..], &secret.compute_mac::<MAC_SIZE>(Purpose::Envelope, &[&[kind], &body]), &body].concat()
+}
+
+/// Returns the address and the content of an authentic envelope.
+pub(crate) fn verify_address_envelope<'a>(
+    secret: &ClusterSecret,
+    mut datagram: &'a [u8],
+) -> Option<(SocketAddr, &'a [u8])> {
+    let (kind, mac): ([u8; 1], [u8; MAC_SIZE]) = (read_array(&mut datagram)?, read_array(&mut datagram)?);
+    secret.verify_mac(Purpose::Envelope, &[&kind, datagram], &mac).then_some((read_address(&mut datagram)?, datagram))
+}
+
+pub(crate) fn encode_address(address: SocketAddr, buffer: &mut Vec<u8>) {
+    let (family, ip) = match address.ip() {
+        IpAddr::V4(ip) => (4, ip.to_ipv6_mapped()),
+        IpAddr::V6(ip) => (6, ip),
+    };
+    buffer.push(family);
+    buffer.extend_from_slice(&ip.octets());
+    buffer.put_u16(address.port());
+}
+
+pub(crate) fn read_address(input: &mut &[u8]) -> Option<SocketAddr> {
+    let is_ipv4 = input.try_get_u8().ok()? == 4;
+    let ip = Ipv6Addr::from(read_array::<16>(input)?);
+    let ip = if is_ipv4 { IpAddr::V4(ip.to_ipv4_mapped()?) } else { IpAddr::V6(ip) };
+    Some(SocketAddr::new(ip, input.try_get_u16().ok()?))
 }
 
 pub(crate) fn encode_endpoint(endpoint: Endpoint) -> [u8; ENDPOINT_SIZE] {

@@ -12,8 +12,8 @@ use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A neighbor is reported after this time without progress, plus two retransmission timeouts.
-const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(130);
+/// A neighbor is reported after this time without progress, plus one retransmission timeout, or four under loss.
+const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(150);
 /// Added to every retransmission timeout but the first, after which a slow neighbor is likelier than a second loss.
 const REPEAT_MARGIN: Duration = Duration::from_millis(20);
 /// The sender gives up after this time without progress, not counting pauses of this process.
@@ -71,6 +71,7 @@ pub(crate) struct TimeoutOutcome {
 pub(crate) struct Sender {
     pub queue: SendQueue,
     pub retransmission_timeout: Duration,
+    pub is_lossy: bool,
     /// Whether the segment that empties the queue asks for an immediate acknowledgment.
     pub is_ack_urgent: bool,
     /// The segments from `base_sequence` on.
@@ -90,6 +91,7 @@ impl Sender {
         Self {
             queue: SendQueue::default(),
             retransmission_timeout: RoundTripEstimator::INITIAL.get_timeout(),
+            is_lossy: false,
             is_ack_urgent: false,
             segments: VecDeque::new(),
             base_sequence: first_sequence,
@@ -266,7 +268,7 @@ impl Sender {
         self.timers = (!self.segments.is_empty()).then(|| StallTimers {
             started_at: now,
             retransmit_at: now + self.retransmission_timeout,
-            report_at: now + UNRESPONSIVE_TIMEOUT + 2 * self.retransmission_timeout,
+            report_at: now + UNRESPONSIVE_TIMEOUT + self.retransmission_timeout * if self.is_lossy { 4 } else { 1 },
             give_up_at: now + GIVE_UP_TIMEOUT,
             timeout_count: 0,
         });
@@ -280,7 +282,7 @@ impl Sender {
         self.set_state(0, SegmentState::Pending);
     }
 
-    pub fn handle_timeout(&mut self, now: Time) -> TimeoutOutcome {
+    pub fn handle_timeout(&mut self, now: Time, is_backoff_steep: bool) -> TimeoutOutcome {
         let (mut outcome, timeout) = (TimeoutOutcome::default(), self.retransmission_timeout);
         let deadline = self.deadline().filter(|&deadline| deadline <= now);
         let (Some(deadline), Some(timers)) = (deadline, &mut self.timers) else { return outcome };
@@ -297,10 +299,14 @@ impl Sender {
         if now >= timers.retransmit_at {
             outcome.is_retransmitting = true;
             timers.timeout_count += 1;
-            // A neighbor that is merely slow must not spend its time on duplicates.
-            let max_interval = (4 * timeout).clamp(MAX_RETRANSMISSION_INTERVAL, GIVE_UP_TIMEOUT / 2);
-            // Backoff starts late, so that random loss is rarely mistaken for a failure.
-            let doubling_count = timers.timeout_count.saturating_sub(2);
+            // Otherwise backoff starts late, so that random loss is rarely mistaken for a failure.
+            let (doubling_count, max_interval) = match is_backoff_steep {
+                true => (3 * (timers.timeout_count - 1), GIVE_UP_TIMEOUT / 2),
+                false => (
+                    timers.timeout_count.saturating_sub(2),
+                    (4 * timeout).clamp(MAX_RETRANSMISSION_INTERVAL, GIVE_UP_TIMEOUT / 2),
+                ),
+            };
             timers.retransmit_at = now + Backoff::compute_delay(timeout + REPEAT_MARGIN, max_interval, doubling_count);
             if timers.timeout_count == 3 {
                 self.window.collapse();

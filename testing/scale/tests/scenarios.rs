@@ -147,7 +147,7 @@ fn idle_peer_sends_few_datagrams_and_results_do_not_depend_on_the_thread_count()
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
         pool.install(|| run_footprint(&create_fleet(400, 1))).unwrap()
     });
-    assert_figure(&serial, "idle peer: datagrams/s", 1.0..=16.0);
+    assert_figure(&serial, "idle peer: datagrams/s", 0.5..=16.0);
     assert_figure(&serial, "largest heap of a peer, MiB", 0.01..=1.0);
     for name in ["idle peer: datagrams/s", "idle peer: kB/s received", "idle peer: wake-ups/s"] {
         assert_eq!(serial.get_figure(name), parallel.get_figure(name), "{name}");

@@ -102,9 +102,11 @@ async fn directory_of_another_cluster_is_refused() {
     other_cluster.kill_node(0).await.unwrap();
     other_cluster.kill_node(1).await.unwrap();
     for index in 0..2 {
-        let output =
-            run_command(&mut create_node_command(&cluster, &other_cluster.get_data_directory(index), &[])).await;
-        assert_failure(&output, 78, "cluster");
+        let log_file = other_cluster.get_log_file(index);
+        let mut command = create_node_command(&cluster, &other_cluster.get_data_directory(index), &[]);
+        let mut node = command.stderr(fs::File::create(&log_file).unwrap()).spawn().unwrap();
+        wait_until(async || fs::read_to_string(&log_file).unwrap().contains("belongs to another cluster")).await;
+        node.kill().await.unwrap();
     }
     assert_eq!(cluster.get_json(0, "/v1/cluster").await.unwrap()["live_peer_count"], 1);
 }

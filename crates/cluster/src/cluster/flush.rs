@@ -2,8 +2,8 @@
 
 use super::Cluster;
 use crate::ClusterOutput;
-use listcast_directory::Directory;
 use listcast_directory::control::ToController;
+use listcast_directory::{Context, Directory};
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -34,6 +34,10 @@ impl Cluster {
         }
         if self.leader.poll_resend(now) {
             self.repeat_requests(now);
+        }
+        // The silence may mean that the local directory is out of date.
+        if self.reachability.is_in_doubt() {
+            self.catch_up.request_refresh(now, None);
         }
         self.catch_up.flush(now, &self.follower, self.local, &mut self.leader, &mut self.outbox);
         if self.follower.directory().is_some() && !self.is_directory_stale && !self.catch_up.is_behind(&self.follower) {
@@ -68,7 +72,8 @@ impl Cluster {
     fn detect_failures(&mut self, now: Time, requests: &mut Requests) {
         let Some((local, directory)) = self.local.zip(self.follower.directory()) else { return };
         let is_new_round = self.prober.start_round(now, directory, local, &mut self.outbox);
-        let silent_peers = self.prober.flush(now, directory, local, &mut self.outbox);
+        let context = Context { now, directory, local, local_id: self.peer_id, network: &self.network };
+        let silent_peers = self.prober.flush(&context, &mut self.outbox);
         let is_search_due = (is_new_round && self.leader.is_search_due(directory, local, &mut self.outbox.random))
             || silent_peers.iter().any(|peer| directory.controllers().contains(&peer.index));
         self.is_searching = is_search_due || (self.is_searching && !is_new_round);
@@ -76,13 +81,13 @@ impl Cluster {
             self.leader.ping_candidates(now, directory, &mut self.outbox);
         }
         for endpoint in silent_peers {
-            self.suspect_peer(now, endpoint);
+            self.suspect_peer(now, endpoint, Duration::ZERO);
         }
-        if let Some(endpoints) =
+        if let Some((endpoints, answer_delay)) =
             self.follower.directory().and_then(|directory| self.suspicions.poll_batch(now, directory))
         {
             self.outbox.statistics.suspicions_reported += endpoints.len() as u64;
-            requests.push((0, ToController::Suspect { endpoints }));
+            requests.push((0, ToController::Suspect { endpoints, answer_delay }));
         }
     }
 

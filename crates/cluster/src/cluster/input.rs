@@ -6,7 +6,7 @@ use crate::condition::Condition;
 use crate::outbox::{create_address_recipient, find_recipient};
 use crate::spreader::get_spread_interval;
 use listcast_directory::control::{FromController, Recipient, Refusal, Sender, ToController};
-use listcast_directory::{Delta, Directory, DirectoryUpdate};
+use listcast_directory::{Context, Delta, Directory, DirectoryUpdate};
 use listcast_wire::{DirectoryVersion, Endpoint, Time};
 use rand::RngExt;
 use std::net::SocketAddr;
@@ -14,6 +14,7 @@ use std::time::Duration;
 
 /// How long a batch of deltas may take to arrive after it was spread, or after a later batch has arrived.
 const MULTICAST_DELAY: Duration = Duration::from_millis(100);
+const NOTIFICATION_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Cluster {
     /// Handles a message from the cluster role of another peer.
@@ -205,18 +206,29 @@ impl Cluster {
         self.request_version(now, version, Some(create_address_recipient(address)));
     }
 
-    /// Reports `endpoint`, which does not answer, and checks whether that is because the local directory is out of date.
-    pub fn suspect_peer(&mut self, now: Time, endpoint: Endpoint) {
+    /// Reports `endpoint`, which does not answer, and checks whether that is because this process is cut off.
+    /// `answer_delay` is how much slower than its site `endpoint` has been.
+    pub fn suspect_peer(&mut self, now: Time, endpoint: Endpoint, answer_delay: Duration) {
         if self.get_directory().is_some_and(|directory| directory.is_live(endpoint)) {
             self.is_dirty = true;
-            self.suspicions.add_evidence(now, endpoint);
+            self.suspicions.add_evidence(now, endpoint, answer_delay);
             self.reachability.start_check(now);
-            self.catch_up.request_refresh(now, None);
+        }
+    }
+
+    /// Tells `endpoint`, which is marked down and so gets no deltas, that there is a newer directory.
+    pub fn notify_down_peer(&mut self, now: Time, endpoint: Endpoint) {
+        if let Some(directory) = self.follower.directory()
+            && let Some(recipient) = find_recipient(directory, endpoint)
+            && self.notification_budget.try_charge_cost(now, NOTIFICATION_INTERVAL, NOTIFICATION_INTERVAL * 100)
+        {
+            self.outbox.send_ping(now, recipient, directory, false);
+            self.is_dirty = true;
         }
     }
 
     fn handle_pong(&mut self, now: Time, from: Sender, round_trip: Duration, is_listed: bool) {
-        let Some(directory) = self.follower.directory() else { return };
+        let Some((local, directory)) = self.local.zip(self.follower.directory()) else { return };
         // A peer that has this one marked down answers by address, so only its key identifies the process.
         let endpoint = from.endpoint.or_else(|| {
             let index = directory.find_index(&from.peer_id)?;
@@ -224,7 +236,8 @@ impl Cluster {
             Some(record.get_endpoint(index))
         });
         if let Some(endpoint) = endpoint {
-            self.prober.handle_pong(directory, endpoint, round_trip, &mut self.outbox);
+            let context = Context { now, directory, local, local_id: self.peer_id, network: &self.network };
+            self.prober.handle_pong(&context, endpoint, round_trip, &mut self.outbox);
             self.suspicions.clear_suspicion(endpoint);
             if is_listed {
                 self.reachability.handle_pong(now, endpoint);

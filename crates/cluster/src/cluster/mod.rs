@@ -20,7 +20,7 @@ use crate::suspicions::Suspicions;
 use crate::{ClusterOutput, ClusterStatistics, FatalError, QueryError};
 use listcast_directory::control::{AdmissionRequest, ClusterStatus, OperatorCommand, ToController};
 use listcast_directory::{Context, Delta, Directory, DirectoryCache, DirectoryUpdate, NetworkConditions, ShardReport};
-use listcast_wire::{DirectoryVersion, Endpoint, PeerId, Time};
+use listcast_wire::{DirectoryVersion, Endpoint, PeerId, RateBudget, Time};
 use std::net::SocketAddr;
 
 /// The number of ordinary peers that are remembered besides the controllers.
@@ -65,6 +65,7 @@ pub struct Cluster {
     snapshot_server: SnapshotServer,
     spreader: Spreader,
     standby_deltas: StandbyDeltas,
+    notification_budget: RateBudget,
     prober: Prober,
     reachability: Reachability,
     suspicions: Suspicions,
@@ -96,6 +97,7 @@ impl Cluster {
             snapshot_server: SnapshotServer::default(),
             spreader: Spreader::default(),
             standby_deltas: StandbyDeltas::default(),
+            notification_budget: RateBudget::default(),
             prober: Prober::default(),
             reachability: Reachability::default(),
             suspicions: Suspicions::default(),
@@ -225,7 +227,6 @@ impl Cluster {
         let is_isolated = self.network.is_isolated;
         self.network = *measured;
         self.network.is_isolated = is_isolated;
-        self.prober.late_ack_delay = measured.queueing_delay * 3 / 2;
     }
 
     /// Records why the process at `address` is of no use to this one, for the log and [`Self::get_not_ready_reason`].

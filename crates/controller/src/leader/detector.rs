@@ -15,7 +15,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 const WITNESS_COUNT: usize = 3;
-/// The time after which a round is decided without the witnesses that have not answered.
+/// The time after which the first round is decided without the witnesses that have not answered. Each further round
+/// waits this much longer, because they may be far away.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(700);
 /// Once a round has evidence, its other witnesses have this long. In a mass failure, some of them are dead too.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(200);
@@ -46,8 +47,10 @@ struct Investigation {
     round_count: u32,
     /// When a round first ended with evidence of failure.
     evidence_time: Option<Time>,
-    /// The longest recent delay of live peers, among the witnesses' neighbors and on the suspect's host.
-    answer_delay: Duration,
+    /// The longest recent delay of the live peers on the suspect's host.
+    host_delay: Duration,
+    /// The delays that the failed witnesses of this round see in their live neighbors.
+    witness_delays: Vec<Duration>,
     /// Absent if it was opened because a ring predecessor had failed.
     reporter_host: Option<HostId>,
     /// The witnesses of this round that have not answered.
@@ -82,13 +85,25 @@ pub(super) struct Detector {
 }
 
 impl Detector {
-    pub fn add_suspicion(&mut self, now: Time, directory: &Directory, reporter: Endpoint, suspect: Endpoint) {
+    /// Starts an investigation. `reported_delay` is how much slower than its site `reporter` has found `suspect`.
+    pub fn add_suspicion(
+        &mut self,
+        now: Time,
+        directory: &Directory,
+        reporter: Endpoint,
+        suspect: Endpoint,
+        reported_delay: Duration,
+    ) {
         let Some(record) = directory.get_peer(reporter.index) else { return };
         if directory.is_live(suspect) && self.can_investigate(suspect) {
             self.schedule_investigation(
                 now,
                 suspect,
-                Investigation { reporter_host: Some(record.host), ..Investigation::default() },
+                Investigation {
+                    reporter_host: Some(record.host),
+                    host_delay: reported_delay,
+                    ..Investigation::default()
+                },
             );
         }
     }
@@ -117,11 +132,11 @@ impl Detector {
         }
     }
 
-    /// Records that `suspect` has answered a probe of any round, possibly after its verdict.
-    pub fn record_answer(&mut self, now: Time, directory: &Directory, suspect: Endpoint, round_trip_time: Duration) {
+    /// Records that `suspect` has answered a probe of any round, possibly after its verdict, `delay` later than usual.
+    pub fn record_answer(&mut self, now: Time, directory: &Directory, suspect: Endpoint, delay: Duration) {
         self.clear_suspicion(suspect);
         if let Some(record) = directory.get_peer(suspect.index) {
-            self.host_delays.record_answer(now, record.host, round_trip_time);
+            self.host_delays.record_answer(now, record.host, delay);
         }
     }
 
@@ -130,7 +145,7 @@ impl Detector {
         let Some(investigation) = self.investigations.get_mut(&suspect) else { return };
         let position = investigation.pending_witnesses.iter().position(|location| location.endpoint == witness);
         let Some(position) = position.filter(|_| investigation.probe_id == Some(probe_id)) else { return };
-        investigation.answer_delay = investigation.answer_delay.max(delay);
+        investigation.witness_delays.push(delay);
         investigation.failed_hosts.push(investigation.pending_witnesses.swap_remove(position).host);
         if investigation.failed_hosts.len() >= 2 || investigation.pending_witnesses.is_empty() {
             self.finish_round(now, suspect);
@@ -159,7 +174,9 @@ impl Detector {
         let confirmation_delay =
             (CONFIRMATION_DELAY_PER_PEER * self.live_peer_count as u32).min(MAX_CONFIRMATION_DELAY);
         let min_delay = if is_mass_failure { confirmation_delay } else { Duration::ZERO };
-        let delay = get_grace_period(investigation.answer_delay).max(min_delay);
+        // Only a delay that all witnesses see is that of the cluster. One may be slow itself.
+        let cluster_delay = investigation.witness_delays.iter().copied().min().unwrap_or_default();
+        let delay = get_grace_period(cluster_delay.max(investigation.host_delay)).max(min_delay);
         let confirmation_time = *investigation.evidence_time.get_or_insert(now) + delay;
         if now < confirmation_time {
             self.schedule_investigation(confirmation_time, suspect, investigation);
@@ -212,7 +229,8 @@ impl Detector {
             investigation.probe_id = Some(self.last_probe_id);
             investigation.round_count += 1;
             investigation.failed_hosts.clear();
-            investigation.answer_delay = investigation.answer_delay.max(self.host_delays.get_delay(now, location.host));
+            investigation.witness_delays.clear();
+            investigation.host_delay = investigation.host_delay.max(self.host_delays.get_delay(now, location.host));
             investigation.pending_witnesses = self.choose_witnesses(directory, local, location, random);
             if !self.is_busy() {
                 send_message(target, FromController::Ping);
@@ -220,7 +238,7 @@ impl Detector {
             for witness in &investigation.pending_witnesses {
                 send_message(witness.endpoint, FromController::Probe { probe_id: self.last_probe_id, target });
             }
-            self.schedule_investigation(now + ROUND_TIMEOUT, target, investigation);
+            self.schedule_investigation(now + ROUND_TIMEOUT * investigation.round_count, target, investigation);
         }
     }
 

@@ -24,21 +24,19 @@ pub(super) fn get_grace_period(delay: Duration) -> Duration {
 /// The latest answers to probes by host. One starved host thus delays no verdict on the others.
 #[derive(Default)]
 pub(super) struct HostDelays {
-    /// The longest recent round trip, and when it expires.
+    /// The longest recent delay, and when it expires.
     delays: BTreeMap<HostId, (Duration, Time)>,
     next_sweep_time: Time,
 }
 
 impl HostDelays {
-    pub fn record_answer(&mut self, now: Time, host: HostId, round_trip_time: Duration) {
+    pub fn record_answer(&mut self, now: Time, host: HostId, delay: Duration) {
         if now >= self.next_sweep_time {
             self.next_sweep_time = now + HOST_DELAY_LIFETIME;
             self.delays.retain(|_, (_, expiry_time)| now < *expiry_time);
         }
-        if round_trip_time > TOLERATED_DELAY
-            && get_grace_period(round_trip_time) >= get_grace_period(self.get_delay(now, host))
-        {
-            self.delays.insert(host, (round_trip_time, now + HOST_DELAY_LIFETIME));
+        if delay > TOLERATED_DELAY && get_grace_period(delay) >= get_grace_period(self.get_delay(now, host)) {
+            self.delays.insert(host, (delay, now + HOST_DELAY_LIFETIME));
         }
     }
 

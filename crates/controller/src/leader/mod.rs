@@ -53,8 +53,6 @@ use sweep::SiteSweep;
 const MAX_QUEUE_LENGTH: usize = 1 << 16;
 /// The limit on the items that one batch takes from each queue, which keeps an entry below 1 MiB.
 const MAX_BATCH_ITEM_COUNT: usize = 1024;
-/// Up to this cluster size, the leader's neighbors are as typical as those of any other peer.
-const MAX_SMALL_PEER_COUNT: usize = 1024;
 /// A longer gap between two flushes means that the process was paused, and that its timeouts prove nothing.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(350);
 /// A leader whose disk takes longer than this for a write hands over.
@@ -145,20 +143,16 @@ impl Leader {
                     .into_iter()
                     .all(|report| push_bounded(&mut self.shard_reports, (sender, endpoint, report)));
             }
-            (ToController::Suspect { endpoints }, Some(reporter)) => {
+            (ToController::Suspect { endpoints, answer_delay }, Some(reporter)) => {
                 for suspect in endpoints {
-                    self.detector.add_suspicion(now, &self.draft.directory, reporter, suspect);
+                    self.detector.add_suspicion(now, &self.draft.directory, reporter, suspect, answer_delay);
                 }
             }
             (ToController::ProbeResult { probe_id, target, round_trip_time, answer_delay }, Some(witness)) => {
                 self.survey.record_probe(&self.draft.directory, witness, target, round_trip_time);
-                // In a large cluster, some of the leader's many neighbors are always late.
-                let is_representative =
-                    sender.peer_id != self.peer_id || self.draft.directory.live_peer_count() <= MAX_SMALL_PEER_COUNT;
-                let delay = if is_representative { answer_delay } else { Duration::ZERO };
                 match round_trip_time {
-                    Some(time) => self.detector.record_answer(now, &self.draft.directory, target, time),
-                    None => self.detector.record_silence(now, probe_id, witness, target, delay),
+                    Some(_) => self.detector.record_answer(now, &self.draft.directory, target, answer_delay),
+                    None => self.detector.record_silence(now, probe_id, witness, target, answer_delay),
                 }
             }
             (ToController::ProbeResult { .. } | ToController::Suspect { .. }, None) => {}
@@ -172,7 +166,7 @@ impl Leader {
     pub fn suspect_peer(&mut self, now: Time, peer_id: &PeerId, outputs: &mut OutputQueue) {
         let directory = &self.draft.directory;
         if let Some((reporter, suspect)) = self.get_local_endpoint().zip(directory.find_live_endpoint(peer_id)) {
-            self.detector.add_suspicion(now, directory, reporter, suspect);
+            self.detector.add_suspicion(now, directory, reporter, suspect, Duration::ZERO);
             self.send_probes(now, outputs);
         }
     }
@@ -254,7 +248,7 @@ impl Leader {
         for failed in failures.iter().filter_map(|failed| directory.get_live_location(failed.index)) {
             let Some(reporter) = self.get_local_endpoint() else { return };
             for suspect in self.sweep.record_failure(now, &self.shards.loads, failed) {
-                self.detector.add_suspicion(now, directory, reporter, suspect);
+                self.detector.add_suspicion(now, directory, reporter, suspect, Duration::ZERO);
             }
         }
     }

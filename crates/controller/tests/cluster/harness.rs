@@ -380,7 +380,7 @@ impl Cluster {
         let expected_state = if process.is_draining { PeerState::Draining } else { PeerState::Up };
         let requests = [
             (state != Some(expected_state)).then(|| process.create_alive_message()),
-            (!endpoints.is_empty()).then_some(ToController::Suspect { endpoints }),
+            (!endpoints.is_empty()).then_some(ToController::Suspect { endpoints, answer_delay: Default::default() }),
             (!reports.is_empty()).then_some(ToController::Shards(reports)),
         ];
         requests.into_iter().flatten().for_each(|request| self.send_request(node, request));

@@ -48,7 +48,7 @@ fn one_reporter_cannot_evict_healthy_peers() {
     let version = cluster.directory.version();
     for _ in 0..20 {
         let endpoints = (0..10).filter_map(|node| cluster.get_endpoint(node)).collect();
-        cluster.send_request(9, ToController::Suspect { endpoints });
+        cluster.send_request(9, ToController::Suspect { endpoints, answer_delay: Default::default() });
         cluster.run_for(Duration::from_millis(300));
     }
     assert_eq!(cluster.directory.version(), version);

@@ -58,7 +58,10 @@ impl Forwarder {
         let local_count = usize::from(destinations.indexes().binary_search(&context.local.index).is_ok());
         let skipped_count = destinations.indexes().len() - local_count - locations.len();
         self.statistics.skipped_destination_count += skipped_count as u64;
-        let fan_out_limit = self.options.get_fan_out_limit(payload.body.len());
+        let fan_out_limit = match destinations.relay_seed() {
+            Some(_) => self.options.get_fan_out_limit(payload.body.len()),
+            None => self.options.get_list_fan_out_limit(payload.body.len(), locations.len()),
+        };
         split_destinations(get_local_placement(context), &mut locations, fan_out_limit, |branch| {
             self.send_list_branch(context, payload, branch, destinations.relay_seed());
         });

@@ -36,7 +36,7 @@ fn every_topology_delivers_exactly_once_within_the_fan_out_limit() {
     {
         for max_fan_out in [2, 3, 32] {
             let mut network = Network::new(600, site_count, host_count);
-            network.options.max_fan_out = max_fan_out;
+            (network.options.max_fan_out, network.options.max_flat_fan_out) = (max_fan_out, max_fan_out);
             let members = network.choose_members(member_count);
             network.send_multicast(&network.create_set(&members), 100);
             network.assert_delivered_once(&members);

@@ -53,7 +53,7 @@ impl Peer {
                 }
             }
             TransportEvent::Unresponsive { endpoint } => {
-                self.cluster.suspect_peer(now, endpoint);
+                self.cluster.suspect_peer(now, endpoint, self.network.transport.get_excess_delay(endpoint));
                 if let Some(context) = self.cluster.get_context(now) {
                     let frames = self.network.transport.iter_unacknowledged_frames(endpoint).cloned();
                     self.forwarder.handle_unresponsive(&context, endpoint, frames);
@@ -118,6 +118,9 @@ impl Peer {
                 };
                 self.shards.handle_member_message(&context, endpoint, peer_id, message);
                 self.unflushed.shards = true;
+                if !context.directory.is_live(endpoint) {
+                    self.cluster.notify_down_peer(now, endpoint);
+                }
             }
             (Message::Replica(message), Source::Admitted { endpoint }, Some(context)) => {
                 self.shards.handle_replica_message(&context, endpoint, message);

@@ -11,6 +11,7 @@ use crate::neighbor_table::NeighborId;
 use crate::packet::{KeyId, PROTOCOL_VERSION};
 use crate::{Source, TransportEvent};
 use bytes::Bytes;
+use listcast_directory::Directory;
 use listcast_wire::{Lane, Time};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -26,7 +27,10 @@ impl Transport {
         self.neighbors.evict_idle_links(now, &mut self.reassembly);
         let id = self.find_neighbor_at(address)?;
         self.neighbors.open_link(now, id);
-        if !lane.is_reliable() && !self.neighbors[id].session.is_heard_within(now, REVALIDATION_INTERVAL) {
+        let session = &mut self.neighbors[id].session;
+        // A direct handshake ends a detour.
+        let has_relay = session.introduction_mut().is_some_and(|introduction| introduction.relay.is_some());
+        if has_relay || (!lane.is_reliable() && !session.is_heard_within(now, REVALIDATION_INTERVAL)) {
             self.revalidate_neighbor(now, id);
         }
         Some(id)
@@ -47,7 +51,7 @@ impl Transport {
         if let Some(introduction) = introduction.filter(|introduction| now >= introduction.next_hello_at) {
             introduction.next_hello_at = now + REVALIDATION_INTERVAL;
             let address = introduction.address;
-            self.send_hello(now, address, None);
+            self.send_hello(now, address);
         }
     }
 
@@ -55,22 +59,29 @@ impl Transport {
         self.neighbors.find_introduced(self.neighbors.find_occupant(address)?)
     }
 
-    /// Opens a handshake with `address`, or answers `previous`.
-    pub(super) fn send_hello(&mut self, now: Time, address: SocketAddr, previous: Option<&Hello>) {
-        let hello = self.create_hello(now, address, previous);
+    /// Opens a handshake with `address`.
+    pub(super) fn send_hello(&mut self, now: Time, address: SocketAddr) {
+        let hello = self.create_hello(now, address, None);
         self.queue_datagram(address, hello.encode(&self.protector.secret, PROTOCOL_VERSION));
     }
 
     /// Repeats the hello to `address`, which has not answered `attempt_count` earlier ones.
-    pub(super) fn repeat_hello(&mut self, now: Time, address: SocketAddr, attempt_count: u32) {
-        self.send_hello(now, address, None);
+    pub(super) fn repeat_hello(
+        &mut self,
+        now: Time,
+        directory: Option<&Directory>,
+        address: SocketAddr,
+        attempt_count: u32,
+    ) {
+        self.send_hello(now, address);
+        self.search_address_detour(now, directory, address, attempt_count);
         if attempt_count == VERSION_QUERY_ATTEMPT {
             let query = Hello { step: VERSION_QUERY_STEP, ..self.create_hello(now, address, None) };
             self.queue_datagram(address, query.encode(&self.protector.secret, 1));
         }
     }
 
-    fn create_hello(&self, now: Time, address: SocketAddr, previous: Option<&Hello>) -> Hello {
+    pub(super) fn create_hello(&self, now: Time, address: SocketAddr, previous: Option<&Hello>) -> Hello {
         let challenge = Challenge::new(&self.keys.cookie_key, now, address, self.neighbors.find_occupant(address));
         let key_id = previous.map(|hello| KeyId::from_exchange_key(&hello.credentials.exchange_key));
         let neighbor = key_id.and_then(|key_id| self.neighbors.find_introduced(key_id));
@@ -85,7 +96,13 @@ impl Transport {
         }
     }
 
-    pub(super) fn handle_hello(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Result<(), Rejection> {
+    /// Handles a hello from the address `from`, which has come through `relay` or else directly.
+    pub(super) fn handle_hello(
+        &mut self,
+        now: Time,
+        (from, relay): (SocketAddr, Option<SocketAddr>),
+        datagram: &[u8],
+    ) -> Result<(), Rejection> {
         let (version, step) = read_hello_prefix(datagram).ok_or(Rejection::Invalid)?;
         if !verify_hello(&self.protector.secret, datagram) {
             return Err(Rejection::WrongSecret);
@@ -116,10 +133,11 @@ impl Transport {
             return Ok(());
         }
         if is_fresh {
-            self.complete_handshake(now, address, &hello).ok_or(Rejection::Invalid)?;
+            self.complete_handshake(now, address, relay, &hello).ok_or(Rejection::Invalid)?;
         }
         if hello.step < FINAL_STEP {
-            self.send_hello(now, from, Some(&hello));
+            let answer = self.create_hello(now, from, Some(&hello)).encode(&self.protector.secret, PROTOCOL_VERSION);
+            self.queue_through_relay(relay, from, answer);
         }
         Ok(())
     }
@@ -150,11 +168,24 @@ impl Transport {
     }
 
     /// Assigns `address` to the author of `hello`, along with the frames that wait for that address.
-    fn complete_handshake(&mut self, now: Time, address: SocketAddr, hello: &Hello) -> Option<()> {
+    fn complete_handshake(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        relay: Option<SocketAddr>,
+        hello: &Hello,
+    ) -> Option<()> {
         let key_id = KeyId::from_exchange_key(&hello.credentials.exchange_key);
         let id = self.neighbors.find_introduced(key_id).or_else(|| self.insert_introduced(now, address, hello))?;
-        self.neighbors.open_link(now, id);
-        self.neighbors[id].session.introduction_mut()?.is_confirmed = true;
+        let link = self.neighbors.open_link(now, id);
+        link.path_mtu.is_max_size_confirmed &= relay.is_none();
+        let introduction = self.neighbors[id].session.introduction_mut()?;
+        if relay.is_none() {
+            introduction.direct_until = now + REVALIDATION_INTERVAL;
+        }
+        (introduction.is_confirmed, introduction.relay) = (true, relay.filter(|_| now >= introduction.direct_until));
+        self.relays.hello_relay =
+            relay.or(self.relays.hello_relay.filter(|_| self.protector.local.is_some())).or(Some(address));
         if self.neighbors.find_occupant(address) != Some(key_id) {
             for (lane, frame) in self.take_frames_for(now, address) {
                 if self.push_frame(now, id, lane, frame).is_err() {
@@ -186,8 +217,16 @@ impl Transport {
         self.statistics.key_agreements += 1;
         let key = self.keys.exchange_secret.derive_pair_key(&exchange_key, &local_key, &exchange_key)?;
         let (known_addresses, next_hello_at) = (Vec::new(), now + REVALIDATION_INTERVAL);
-        let introduction =
-            Introduction { peer_id, exchange_key, address, known_addresses, next_hello_at, is_confirmed: true };
+        let introduction = Introduction {
+            peer_id,
+            exchange_key,
+            address,
+            known_addresses,
+            next_hello_at,
+            relay: None,
+            direct_until: now,
+            is_confirmed: true,
+        };
         let name = Name::Introduced(Box::new(introduction));
         Some(self.insert_neighbor(Session::new(name, key, self.protector.packet_counter, hello.next_packet_number)))
     }

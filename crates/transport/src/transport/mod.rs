@@ -1,5 +1,6 @@
 //! The transport of one process: construction, admitted neighbors and directory changes.
 
+mod address_detours;
 mod handshake;
 mod paths;
 mod receive;
@@ -9,7 +10,7 @@ mod transmit;
 
 pub use transmit::MAX_BATCH_DATAGRAMS;
 
-use crate::crypto::{Cipher, Credentials, ExchangeSecret, MacKey, Purpose};
+use crate::crypto::{Credentials, ExchangeSecret, MacKey, Purpose};
 use crate::detour::RelaySelector;
 use crate::dialer::Dialer;
 use crate::fragments::Fragments;
@@ -81,13 +82,7 @@ impl Transport {
         let relay_seed = MacKey(random_seed).compute_mac(Purpose::RandomGenerator, &[&peer_id.0]);
         let cookie_key = MacKey(derive_seed(Purpose::Cookie));
         Self {
-            protector: PacketProtector {
-                cipher: Cipher::default(),
-                packet_counter: 1,
-                local: None,
-                local_key_id,
-                secret,
-            },
+            protector: PacketProtector { packet_counter: 1, local: None, local_key_id, secret },
             neighbors: NeighborTable::default(),
             staging: Staging::default(),
             loss: LossDetector::default(),
@@ -197,6 +192,12 @@ impl Transport {
         let neighbor = self.find_or_insert_admitted(Some(directory), from).zip(self.protector.local);
         neighbor
             .is_some_and(|(id, local)| self.neighbors[id].session.key.verify_mac(&encode_endpoint(local), bytes, mac))
+    }
+
+    /// Returns about how much later than the other peers of its site `endpoint` has answered.
+    pub fn get_excess_delay(&self, endpoint: Endpoint) -> std::time::Duration {
+        let session = self.neighbors.find_admitted(endpoint).map(|id| &self.neighbors[id].session);
+        session.map(|session| session.get_excess_delay(&self.conditions)).unwrap_or_default()
     }
 
     /// Iterates over the reliable frames to `endpoint` that are in flight or queued, so that the caller can try another

@@ -41,6 +41,9 @@ impl Transport {
         if is_detour && (header.is_probe || (header.segment.is_some() && !link.path.is_direct_confirmed)) {
             link.path.select_path(now, incoming.path);
         }
+        if let Path::Detour(relay) = incoming.path {
+            self.relays.working_relays.add_peer(relay);
+        }
         match header.probe_reply {
             Some(reply) if usize::from(reply.size) == MAX_DATAGRAM_SIZE => link.path_mtu.is_max_size_confirmed = true,
             Some(ProbeReply { path, .. }) if path == Path::Direct || link.path.is_searching => {

@@ -6,7 +6,10 @@ use crate::held::Arrival;
 use crate::loss::MAX_GAP_AGE;
 use crate::neighbor::Name;
 use crate::neighbor_table::NeighborId;
-use crate::packet::{ENVELOPE_SIZE, Header, MAX_DATAGRAM_SIZE, Token, kind, verify_envelope};
+use crate::packet::{
+    ADDRESS_ENVELOPE_SIZE, ENVELOPE_SIZE, Header, MAX_DATAGRAM_SIZE, Token, kind, verify_address_envelope,
+    verify_envelope,
+};
 use crate::payload::{Ack, Chunk, PayloadHeader, ProbeReply, SegmentHeader};
 use crate::{FrameList, ReceivedFrames, TransportEvent};
 use listcast_directory::Directory;
@@ -48,7 +51,17 @@ impl Transport {
                 None => Err(Rejection::Invalid),
             },
             Some(kind::TO_RELAY) => Err(self.relay_datagram(directory, datagram).ok_or(Rejection::Invalid).err()?),
-            _ => Err(self.handle_hello(now, from, datagram).err()?),
+            Some(kind::TO_ADDRESS_RELAY) => {
+                Err(self.relay_by_address(from, datagram).ok_or(Rejection::Invalid).err()?)
+            }
+            Some(kind::FROM_ADDRESS_RELAY) => match verify_address_envelope(&self.protector.secret, datagram) {
+                Some((_, [kind::INTRODUCED, ..])) => {
+                    self.handle_packet(now, directory, arrival, &mut datagram[ADDRESS_ENVELOPE_SIZE..])
+                }
+                Some((source, hello)) => Err(self.handle_hello(now, (source, Some(from)), hello).err()?),
+                None => Err(Rejection::Invalid),
+            },
+            _ => Err(self.handle_hello(now, (from, None), datagram).err()?),
         };
         self.count_result(result)
     }
@@ -102,8 +115,7 @@ impl Transport {
         };
         let incoming = ProbeReply { path: arrival.path, size: packet.len() as u16 };
         let (associated_data, sealed) = packet.split_at_mut(header_size);
-        let payload =
-            self.protector.cipher.open_payload(&self.neighbors[id].session.key, number, associated_data, sealed);
+        let payload = self.neighbors[id].session.key.open_payload(number, associated_data, sealed);
         let (header, chunks) = payload.and_then(PayloadHeader::decode).ok_or(Rejection::Invalid)?;
         self.require_confirmation(now, id)?;
         let sample = self.record_packet(now, id, arrival, number, &header).ok_or(Rejection::Replayed)?;
@@ -194,7 +206,7 @@ impl Transport {
         let neighbor = &mut self.neighbors[id];
         let Some(link) = &mut neighbor.link else { return };
         let is_repair = link.sender.is_repair(now, ack, sample);
-        let stall_duration = link.sender.get_stall_duration(now).filter(|_| !is_repair);
+        let stall_duration = link.sender.get_stall_duration(now).filter(|_| !is_repair && path == Path::Direct);
         if !link.sender.handle_ack(now, ack, sample, &mut self.queued_bytes) {
             return;
         }

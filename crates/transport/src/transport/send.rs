@@ -106,7 +106,7 @@ impl Transport {
             (None, Destination::Admitted(endpoint)) => self.report_undelivered(Some(endpoint), vec![(lane, frame)]),
             (None, Destination::Address(address)) => {
                 if self.dialer.push_frame(now, address, lane, frame, &mut self.queued_bytes)? {
-                    self.send_hello(now, address, None);
+                    self.send_hello(now, address);
                 }
             }
         }

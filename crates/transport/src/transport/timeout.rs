@@ -3,7 +3,6 @@
 use super::Transport;
 use crate::TransportEvent;
 use crate::dialer::DialTimeout;
-use crate::link::PathMtu;
 use crate::neighbor::Neighbor;
 use crate::neighbor_table::NeighborId;
 use crate::receiver::ACK_DELAY;
@@ -15,6 +14,9 @@ use std::time::Duration;
 const DOWN_PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A link is stalled at this number of consecutive retransmission timeouts.
 const STALL_TIMEOUT_COUNT: u32 = 2;
+/// From this size on, enough peers may be waiting for one overloaded neighbor to keep it overloaded. Retransmissions then
+/// back off faster, and the search for a detour starts later.
+const LARGE_PEER_COUNT: usize = 512;
 
 impl Transport {
     /// Returns the time at which [`Self::handle_timeout`] must be called. An idle transport has none.
@@ -42,7 +44,9 @@ impl Transport {
         }
         while let Some(timeout) = self.dialer.pop_timeout(now) {
             match timeout {
-                DialTimeout::Retry { address, attempt_count } => self.repeat_hello(now, address, attempt_count),
+                DialTimeout::Retry { address, attempt_count } => {
+                    self.repeat_hello(now, directory, address, attempt_count)
+                }
                 DialTimeout::GiveUp(address) => {
                     self.statistics.handshake_timeouts += 1;
                     let frames = self.dialer.take_frames(address, &mut self.queued_bytes);
@@ -56,19 +60,17 @@ impl Transport {
     pub(super) fn update_link_timeouts(&mut self, now: Time, id: NeighborId) {
         let Neighbor { session, link: Some(link), .. } = &mut self.neighbors[id] else { return };
         let timeout = session.get_timeout(&self.conditions) + ACK_DELAY;
+        link.sender.is_lossy = self.loss.is_lossy(now);
         link.sender.retransmission_timeout = timeout.max(self.late_acks.get_delay(now));
     }
 
     fn handle_link_timeout(&mut self, now: Time, directory: Option<&Directory>, id: NeighborId) {
         self.update_link_timeouts(now, id);
         let Neighbor { session, link: Some(link), .. } = &mut self.neighbors[id] else { return };
-        let outcome = link.sender.handle_timeout(now);
+        let is_large = directory.is_some_and(|directory| directory.live_peer_count() >= LARGE_PEER_COUNT);
+        let outcome = link.sender.handle_timeout(now, is_large && !link.sender.is_lossy);
         let timeout_count = link.sender.timeout_count();
         let is_stalled = outcome.is_retransmitting && timeout_count == STALL_TIMEOUT_COUNT;
-        if timeout_count >= STALL_TIMEOUT_COUNT {
-            // The path may have begun to drop large datagrams.
-            link.path_mtu = PathMtu::default();
-        }
         let is_heard = session.is_heard_within(now, DOWN_PEER_TIMEOUT);
         match (session.endpoint(), directory) {
             _ if outcome.should_give_up => self.give_up_frames(id),
@@ -79,14 +81,15 @@ impl Transport {
                     self.events.push_back(TransportEvent::Stalled { endpoint });
                 }
                 if outcome.is_retransmitting {
-                    self.search_path(now, directory, id, timeout_count);
+                    self.search_path(now, directory, id, timeout_count - u32::from(is_large));
                 }
             }
             (Some(_), _) if outcome.is_retransmitting && !is_heard => self.give_up_frames(id),
             // The neighbor may have restarted, or evicted its link.
             (None, _) if outcome.is_retransmitting => {
                 if let Some(address) = session.introduction_mut().map(|introduction| introduction.address) {
-                    self.send_hello(now, address, None);
+                    self.send_hello(now, address);
+                    self.search_address_detour(now, directory, address, timeout_count);
                 }
             }
             _ => {}

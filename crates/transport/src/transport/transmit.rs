@@ -4,9 +4,10 @@ use super::Transport;
 use crate::Transmit;
 use crate::crypto::TAG_SIZE;
 use crate::detour::{Path, PathState};
+use crate::link::PathMtu;
 use crate::neighbor::Neighbor;
 use crate::neighbor_table::NeighborId;
-use crate::packet::{BASE_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE};
+use crate::packet::{ADDRESS_ENVELOPE_SIZE, BASE_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE};
 use crate::payload::{Chunk, PayloadHeader, SEGMENT_OVERHEAD};
 use crate::staging::Cursor;
 use listcast_directory::Directory;
@@ -32,10 +33,12 @@ impl Transport {
                 buffer.extend_from_slice(&datagram);
                 Some((destination, datagram.len()))
             } else if let Some((id, cursor)) = self.staging.pop_neighbor() {
-                self.write_staged_frames(now, directory, id, cursor, buffer)
+                let batch = self.write_staged_frames(now, directory, id, cursor, buffer);
+                batch.filter(|&(_, size)| !self.divert_to_relay(id, size, start, buffer))
             } else {
                 let id = self.neighbors.pop_ready(now)?;
-                self.write_link_packets(now, directory, id, buffer)
+                let batch = self.write_link_packets(now, directory, id, buffer);
+                batch.filter(|&(_, size)| !self.divert_to_relay(id, size, start, buffer))
             };
             if let Some(batch) = batch {
                 break batch;
@@ -54,6 +57,9 @@ impl Transport {
             let path = link.path.current;
             if let Some(address) = session.resolve_path(directory, path) {
                 link.last_used_at = now;
+                if link.path.is_direct_path_cut(now, self.queueing.get_delay(now)) {
+                    self.loss.record_cut_path(now);
+                }
                 if link.path.take_direct_probe(now) {
                     self.send_probe(now, directory, id, Path::Direct, 0);
                 }
@@ -77,16 +83,16 @@ impl Transport {
         let (path, destination) = self.select_route(now, directory, id)?;
         let Neighbor { session, link, .. } = &mut self.neighbors[id];
         let mut ack = link.as_mut().and_then(|link| link.receiver.take_cumulative_ack());
+        let size = BASE_DATAGRAM_SIZE - session.introduction_mut().map_or(0, |_| ADDRESS_ENVELOPE_SIZE);
         let start = buffer.len();
         while !cursor.is_finished() {
-            let (header, max_length) =
-                (session.take_header(now, ack.take()), buffer.len() + BASE_DATAGRAM_SIZE - TAG_SIZE);
+            let (header, max_length) = (session.take_header(now, ack.take()), buffer.len() + size - TAG_SIZE);
             session.write_datagram(&mut self.protector, path, &header, buffer, |buffer| {
                 self.staging.write_chunks(&mut cursor, max_length, buffer);
             });
         }
         self.neighbors.reschedule_link(now, id);
-        Some((destination, BASE_DATAGRAM_SIZE.min(buffer.len() - start)))
+        Some((destination, size.min(buffer.len() - start)))
     }
 
     /// Writes packets of the link to `id` while they have equal sizes. Returns their destination and that size.
@@ -139,7 +145,11 @@ impl Transport {
         };
         self.statistics.retransmissions += u64::from(segment.transmission_count > 1);
         let header = PayloadHeader { segment: Some(segment_header), loss_signal: self.loss.get_signal(now), ..header };
-        if segment.size <= capacity {
+        // The path may have begun to drop large datagrams.
+        let is_oversized = segment.transmission_count > 2 && segment.size > BASE_DATAGRAM_SIZE - SEGMENT_OVERHEAD;
+        if is_oversized {
+            link.path_mtu = PathMtu::default();
+        } else if segment.size <= capacity {
             session.write_datagram(&mut self.protector, path, &header, buffer, |buffer| segment.encode(buffer));
             return segment.size == capacity;
         }

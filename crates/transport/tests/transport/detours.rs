@@ -1,7 +1,8 @@
 //! Partial and one-way partitions.
 
 use crate::failures::create_warm_network;
-use crate::network::{Network, create_frame};
+use crate::network::{Network, create_frame, get_address};
+use listcast_transport::Destination;
 use listcast_wire::Lane;
 
 /// Sends `count` frames in each direction between nodes 0 and 1, and asserts that they arrive.
@@ -78,4 +79,27 @@ fn probes_are_rate_limited_when_many_neighbors_are_dead() {
     }
     network.run_for_millis(1000);
     assert!(network.get_statistics(0).detour_probes_sent <= 150);
+}
+
+#[test]
+fn unadmitted_peer_reaches_a_blocked_address_through_its_seed_until_the_direct_path_returns() {
+    for blocked in [&[(0, 1), (1, 0)][..], &[(0, 1)], &[(1, 0)]] {
+        let mut network = Network::new_unadmitted(3, 0);
+        network.blocked.extend(blocked);
+        network.max_datagram_size = listcast_transport::BASE_DATAGRAM_SIZE;
+        let exchange_frames = |network: &mut Network, pairs: &[(usize, usize)]| {
+            for &(from, to) in pairs {
+                for lane in [Lane::Bulk, Lane::Unreliable] {
+                    network.nodes[to].events.clear();
+                    network.send_to(from, Destination::Address(get_address(to)), lane, create_frame(0, 30_000));
+                    network.run_for_millis(600);
+                    assert!(network.list_frames(to) == [create_frame(0, 30_000)], "{blocked:?}, to {to}, {lane:?}");
+                }
+            }
+            count_relayed(network)
+        };
+        assert!(exchange_frames(&mut network, &[(0, 2), (0, 1), (1, 0)]) > 100);
+        network.blocked.clear();
+        assert_eq!(exchange_frames(&mut network, &[(0, 1)]), exchange_frames(&mut network, &[(0, 1), (1, 0)]));
+    }
 }

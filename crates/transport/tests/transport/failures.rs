@@ -23,7 +23,7 @@ fn dead_neighbor_is_reported_then_abandoned_with_few_datagrams() {
     network.send_frame(0, 1, Lane::Data, create_frame(0, 2000));
     network.run_for_millis(6000);
     let delays: Vec<_> = network.list_unresponsive_times(0).iter().map(|&time| (time - start).as_millis()).collect();
-    assert_eq!(delays[..3], [166, 332, 665]);
+    assert_eq!(delays[..3], [168, 336, 672]);
     let expected =
         TransportEvent::Undelivered { endpoint: network.nodes[1].endpoint, frames: vec![create_frame(0, 2000)] };
     assert_eq!(network.list_events(0).last(), Some(&expected));

@@ -54,3 +54,16 @@ fn busy_link_uses_large_datagrams_and_survives_a_falling_mtu() {
     assert_eq!(network.list_events(0), []);
     network.assert_quiescent();
 }
+
+#[test]
+fn acknowledgments_of_small_frames_do_not_hide_a_falling_mtu() {
+    let mut network = Network::new(2, 0);
+    network.send_frame(0, 1, Lane::Bulk, create_frame(0, 1 << 20));
+    network.run_for_millis(100);
+    network.max_datagram_size = SMALLEST_PATH_SIZE;
+    for size in [2000].into_iter().chain([10; 50]) {
+        network.send_frame(0, 1, Lane::Data, create_frame(0, size));
+        network.run_for_millis(5);
+    }
+    assert_eq!(network.list_frames(1).len(), 52);
+}

@@ -3,6 +3,7 @@
 mod backlog_copies;
 mod extra_replica;
 mod failover;
+mod load;
 mod membership_events;
 mod network;
 mod protocol_hazards;

@@ -1,7 +1,13 @@
 //! Bounds on latency and recovery under loss, distance, a small MTU and partitions.
 
-use listcast_sim::{DiskDamage, Fault};
+use std::time::Duration;
 
+use listcast_group::ErrorCode;
+use listcast_sim::check::Violation;
+use listcast_sim::history::{Action, CallResult, PeerNumber};
+use listcast_sim::{DiskDamage, Fault, LinkQuality, Partition};
+
+use crate::load::{Latencies, LoadedCluster};
 use crate::support::*;
 
 #[test]
@@ -24,4 +30,104 @@ fn sends_and_copies_work_at_every_mtu_from_1280() -> TestResult {
         simulation.check_convergence()?;
     }
     Ok(())
+}
+
+fn cut_links(
+    sources: impl IntoIterator<Item = PeerNumber>,
+    destinations: impl IntoIterator<Item = PeerNumber>,
+) -> Fault {
+    let (sources, destinations) = (sources.into_iter().collect(), destinations.into_iter().collect());
+    Fault::AddPartition(Partition { sources, destinations, is_symmetric: true })
+}
+
+fn set_loss(loss_probability: f64) -> Fault {
+    Fault::SetLinkQuality(LinkQuality { loss_probability, ..LinkQuality::default() })
+}
+
+/// Returns the datagrams per send and the latencies at `loss_probability`, from 2 s after the loss begins.
+fn measure_under_loss(cluster: &mut LoadedCluster, loss_probability: f64) -> Result<(f64, Latencies), Violation> {
+    cluster.simulation.apply_fault(set_loss(loss_probability))?;
+    cluster.offer_sends(SECOND * 2, 1000)?;
+    let initial_count = cluster.simulation.get_datagram_count();
+    let sends = cluster.offer_sends(SECOND * 3, 1000)?;
+    let datagrams_per_send = (cluster.simulation.get_datagram_count() - initial_count) as f64 / sends.len() as f64;
+    Ok((datagrams_per_send, cluster.measure_latencies(sends)?))
+}
+
+#[test]
+fn last_hops_are_acknowledged_only_under_loss_which_delays_no_delivery_for_long() -> TestResult {
+    let mut cluster = LoadedCluster::start(2, 300, 1, MILLISECOND)?;
+    let (datagrams_per_send, base) = measure_under_loss(&mut cluster, 0.0)?;
+    assert!(datagrams_per_send <= 15.0 && base.p50 < MILLISECOND * 15, "{datagrams_per_send}, {base:?}");
+    assert_eq!(cluster.sum_counter("transport_datagrams_lost"), 0);
+    let (datagrams_per_send, latencies) = measure_under_loss(&mut cluster, 0.01)?;
+    assert!(datagrams_per_send <= 27.0, "{datagrams_per_send}");
+    assert!(latencies.p99 < base.p99 + MILLISECOND * 120, "{latencies:?}");
+    assert!(latencies.p999 < MILLISECOND * 500 && latencies.max < SECOND * 2, "{latencies:?}");
+    let (_, latencies) = measure_under_loss(&mut cluster, 0.05)?;
+    assert!(latencies.p99 < MILLISECOND * 500 && latencies.p999 < Duration::MAX, "{latencies:?}");
+    Ok(())
+}
+
+#[test]
+fn failover_takes_a_bounded_number_of_round_trips() -> TestResult {
+    for (delay_millis, is_leader) in [0, 40, 80].into_iter().flat_map(|delay| [(delay, false), (delay, true)]) {
+        let mut cluster = LoadedCluster::start(2, 12, 16, MILLISECOND * delay_millis)?;
+        cluster.offer_sends(SECOND * 2, 200)?;
+        let leader = cluster.simulation.find_controller_leader().unwrap();
+        let mut primaries = (0..60).filter_map(|group| cluster.simulation.find_primary(group));
+        let victim = if is_leader { leader } else { primaries.find(|primary| *primary != leader).unwrap() };
+        cluster.simulation.apply_fault(Fault::Kill(victim))?;
+        cluster.excluded_peers.insert(victim);
+        let sends = cluster.offer_sends(SECOND * 3, 200)?;
+        let latencies = cluster.measure_latencies(sends)?;
+        // A delivery without a failover takes 2.5 round trips.
+        let limit = MILLISECOND * (500 + 16 * 2 * delay_millis);
+        assert!(latencies.max < limit, "a delay of {delay_millis} ms, is_leader {is_leader}: {latencies:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn bridge_or_ring_partition_marks_nobody_down_and_stalls_nobody() -> TestResult {
+    let bridge = vec![cut_links((0..23).step_by(2), (1..23).step_by(2))];
+    let ring = (0..24).map(|peer| cut_links([peer], (7..=12).map(|distance| (peer + distance) % 24))).collect();
+    for faults in [bridge, ring] {
+        let mut cluster = LoadedCluster::start(3, 24, 8, MILLISECOND)?;
+        cluster.offer_sends(SECOND * 2, 200)?;
+        apply_faults(&mut cluster.simulation, faults)?;
+        let [early, late] = [cluster.offer_sends(SECOND * 7, 200)?, cluster.offer_sends(SECOND * 5, 200)?];
+        assert_eq!(cluster.simulation.find_newest_directory().unwrap().live_peer_count(), 24);
+        let [early, late] = [cluster.measure_latencies(early)?, cluster.measure_latencies(late)?];
+        assert!(early.max < SECOND * 3 && late.p99 < MILLISECOND * 50, "{early:?}, {late:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn peer_that_cannot_reach_the_leader_is_admitted_through_others() -> TestResult {
+    for peer in [1, SENDER] {
+        let mut simulation = start_cluster(1, 2, |_| {})?;
+        let leader = simulation.find_controller_leader().filter(|leader| *leader != peer).unwrap();
+        apply_faults(&mut simulation, [cut_links([peer], [leader]), Fault::Kill(peer), Fault::Start(peer)])?;
+        simulation.advance_time(SECOND * 2)?;
+        assert!(simulation.start_call(peer, GROUP, Action::Describe, SECOND).is_some(), "peer {peer} is not admitted");
+        acknowledge_call(&mut simulation, peer, Action::Join { peer })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn cut_off_peer_refuses_new_sends_at_once_until_it_is_reconnected() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    simulation.apply_fault(cut_links([SENDER], STORAGE_PEERS.chain([RECEIVER])))?;
+    start_sends(&mut simulation, 1);
+    simulation.advance_time(SECOND * 3)?;
+    let (send, start_time) = (simulation.create_send(SENDER, 100, false), simulation.get_time());
+    assert_eq!(simulation.complete_call(SENDER, GROUP, send)?, CallResult::Refused(ErrorCode::Unavailable));
+    assert!(simulation.get_time() - start_time < MILLISECOND * 20);
+    simulation.heal_faults()?;
+    simulation.advance_time(SECOND * 2)?;
+    save_message(&mut simulation)?;
+    simulation.check_convergence()
 }
