@@ -5,7 +5,7 @@ use crate::environment::Environment;
 use crate::replica_table::{ReplicaTable, get_key_hash};
 use crate::{Event, StateMachine};
 use listcast_storage::{ReadId, ReadResult, Region};
-use listcast_wire::{Endpoint, Time};
+use listcast_wire::{Backoff, Endpoint, Time};
 use std::time::Duration;
 
 /// Past these limits, a read stays incomplete, and its caller tries again.
@@ -13,6 +13,7 @@ const MAX_READ_COUNT: usize = 256;
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
 /// The time for the holder's disk and the transfer, beyond two round trips.
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_READ_TIMEOUT: Duration = Duration::from_secs(16);
 
 struct RemoteRead {
     read_id: ReadId,
@@ -30,6 +31,8 @@ pub(crate) struct RemoteReads {
     reads: Vec<(RemoteRead, (u64, Endpoint), Time)>,
     /// The ordinal of the holder that answered last.
     holder_ordinal: usize,
+    /// Rises with each timeout and falls with each answer. On a slow link, repeated requests would otherwise fill it.
+    timeout_count: u32,
 }
 
 impl RemoteReads {
@@ -81,6 +84,7 @@ impl RemoteReads {
     pub fn run_timers<M: StateMachine>(&mut self, environment: &mut Environment, table: &mut ReplicaTable<M>) {
         let now = environment.context.now;
         for (mut read, ..) in self.reads.extract_if(.., |(.., deadline)| *deadline <= now).collect::<Vec<_>>() {
+            self.timeout_count = (self.timeout_count + 1).min(5);
             read.record_failure();
             self.continue_read(environment, table, read);
         }
@@ -107,7 +111,8 @@ impl RemoteReads {
             {
                 let (context, holder) = (environment.context, holders[read.holder_ordinal % holders.len()]);
                 let request_id = request_rows(environment, copy, holder, region.clone(), true);
-                let deadline = context.now + READ_TIMEOUT + 2 * context.get_round_trip(holder).get_timeout();
+                let timeout = Backoff::compute_delay(READ_TIMEOUT, MAX_READ_TIMEOUT, self.timeout_count);
+                let deadline = context.now + timeout + 2 * context.get_round_trip(holder).get_timeout();
                 return self.reads.push((read, (request_id, holder), deadline));
             }
         }

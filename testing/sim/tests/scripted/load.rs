@@ -83,8 +83,4 @@ impl LoadedCluster {
             [500, 990, 999, 1000].map(|permille| latencies[(latencies.len() - 1) * permille / 1000]);
         Ok(Latencies { p50, p99, p999, max })
     }
-
-    pub fn sum_counter(&self, name: &str) -> u64 {
-        (0..self.peer_count).map(|peer| self.simulation.get_counter(peer, name)).sum()
-    }
 }

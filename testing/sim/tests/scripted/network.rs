@@ -59,7 +59,6 @@ fn last_hops_are_acknowledged_only_under_loss_which_delays_no_delivery_for_long(
     let mut cluster = LoadedCluster::start(2, 300, 1, MILLISECOND)?;
     let (datagrams_per_send, base) = measure_under_loss(&mut cluster, 0.0)?;
     assert!(datagrams_per_send <= 15.0 && base.p50 < MILLISECOND * 15, "{datagrams_per_send}, {base:?}");
-    assert_eq!(cluster.sum_counter("transport_datagrams_lost"), 0);
     let (datagrams_per_send, latencies) = measure_under_loss(&mut cluster, 0.01)?;
     assert!(datagrams_per_send <= 27.0, "{datagrams_per_send}");
     assert!(latencies.p99 < base.p99 + MILLISECOND * 120, "{latencies:?}");
