@@ -39,15 +39,10 @@ struct DiskState {
     quota_bytes: Option<u64>,
     is_automatic: bool,
     is_full: bool,
-    has_read_errors: bool,
     are_reads_deferred: bool,
 }
 
 impl DiskState {
-    fn check_readable(&self) -> Result<(), StorageError> {
-        if self.has_read_errors { Err(StorageError("injected read error".to_owned())) } else { Ok(()) }
-    }
-
     fn run_engine(&mut self) {
         self.engine.run_commands().expect(INFALLIBLE);
         while self.engine.step_compaction().expect(INFALLIBLE) {}
@@ -184,22 +179,16 @@ impl MemoryDisk {
     pub fn set_size_shift(&self, size_shift: u32) {
         self.lock_state().engine.size_shift = size_shift;
     }
-
-    /// Sets whether loading the state and replaying the log fail.
-    pub fn set_read_errors(&self, has_read_errors: bool) {
-        self.lock_state().has_read_errors = has_read_errors;
-    }
 }
 
 impl Backend for MemoryDisk {
     fn load_state(&mut self, visit: &mut dyn FnMut(StateItem)) -> Result<(), StorageError> {
-        let mut state = self.lock_state();
-        state.check_readable().map(|()| state.engine.load_state(visit).expect(INFALLIBLE))
+        self.lock_state().engine.load_state(visit).expect(INFALLIBLE);
+        Ok(())
     }
 
     fn read_log(&mut self) -> Result<Vec<StoredRecord>, StorageError> {
         let mut state = self.lock_state();
-        state.check_readable()?;
         Ok(if std::mem::replace(&mut state.is_replayed, true) { Vec::new() } else { state.records.clone() })
     }
 

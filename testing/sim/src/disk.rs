@@ -63,6 +63,7 @@ impl Volume {
         storage.get_disk().set_size_shift(size_shift);
         (self.handle, self.is_syncing, self.is_checkpointing) = (Some(storage.get_disk()), false, false);
         self.is_reading = false;
+        storage.get_disk().set_reads_deferred(true);
         self.set_condition(condition);
         Box::new(storage)
     }
