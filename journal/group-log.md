@@ -1,5 +1,7 @@
 # The layout of the log and the index
 
+The group log described here was replaced by the state table of [the segment store](segment-store.md).
+
 ## Problem
 
 With a million groups, p99 was over 50 ms at every rate above 8,000 sends/s, while p50 stayed near 23 ms. Each group was one row of

@@ -47,6 +47,18 @@ a warm page cache.
 Reads are slower. A lookup includes two thread wake-ups, and a quiet group's messages lie in one block of each segment. In
 exchange the data thread no longer waits for any of them. The 0.1.0 reads return undecoded blocks, which flatters them.
 
+With real processes on the same machine, one run each:
+
+| Case | Result |
+|---|---|
+| Restart after SIGKILL with a 2 GB backlog, having missed 20.0 MB | Ready in 0.36 s; 20.2 MB received |
+| Three nodes on 200 MiB file systems, filled by sends, and then to the last byte by another program | Sends succeed 3 s after the member starts to read; files fall to 25 MiB |
+| 16 nodes at 5,000 sends/s with every message retained, by `perf` | The engine's threads take 2.4% of all CPU time, and the log threads 14.8% |
+
+The log threads' time is the kernel's: context switches 3.2% and the virtual disk's doorbell 2.6%, against 0.23% for copies and
+0.23% for checksums and parity. So only fewer syncs lower it. The machine was too busy to compare whole runs: the retained load
+cost 42 and 52 µs per delivery, and the plain one 60.
+
 ## Decisions, and wrong guesses
 
 - **Parity as well as replicas.** The first plan repaired everything from other replicas. But the log is shared by a node's shards,

@@ -1,5 +1,7 @@
 # The write-ahead log and the row store
 
+The way to sync still holds. The row store, the generations and the handling of damage were replaced by [the segment store](segment-store.md).
+
 ## Problem
 
 Each send is synced on four or five nodes, and with 150 nodes on two cores there is little to batch. The CPU cost of one
