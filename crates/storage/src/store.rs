@@ -14,7 +14,7 @@ const MAX_LOG_BYTES: u64 = 96 << 20;
 const MAX_ROW_BYTES: u64 = 48 << 20;
 /// The memory that a staged row takes besides its key and value.
 const ROW_OVERHEAD_BYTES: usize = 96;
-const BATCH_BYTES: usize = 240 << 10;
+const BATCH_BYTES: usize = 56 << 10;
 
 /// What a [`Backend`] has completed.
 #[derive(Clone, Copy)]

@@ -8,9 +8,9 @@ use listcast_wire::Time;
 use std::time::Duration;
 
 /// A step takes a fraction of a millisecond.
-const STEP_RECORD_COUNT: usize = 256;
-const STEP_BYTES: u64 = 1 << 20;
-const STEP_INTERVAL: Duration = Duration::from_millis(1);
+const STEP_RECORD_COUNT: usize = 64;
+const STEP_BYTES: u64 = 128 << 10;
+const STEP_INTERVAL: Duration = Duration::from_micros(250);
 
 pub(super) struct Staging {
     /// The number of records that had changed at the start of this pass, and what is left of them.
