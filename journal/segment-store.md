@@ -59,6 +59,9 @@ The log threads' time is the kernel's: context switches 3.2% and the virtual dis
 0.23% for checksums and parity. So only fewer syncs lower it. The machine was too busy to compare whole runs: the retained load
 cost 42 and 52 µs per delivery, and the plain one 60.
 
+A staging step of 256 groups or 1 MiB took 2.1 ms of the data thread at the median and 5.4 ms at p90, not the guessed fraction of
+a millisecond. With 64 groups or 128 KiB it takes 0.45 and 1.0 ms (wall time, one run each, at a load average above 50).
+
 ## Decisions, and wrong guesses
 
 - **Parity as well as replicas.** The first plan repaired everything from other replicas. But the log is shared by a node's shards,

@@ -18,7 +18,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_SCRUB_BYTES: u64 = 512 << 10;
 const MAX_PASS_DURATION: Duration = Duration::from_secs(20 * 3600);
 /// A small storage waits for its next pass, unless it has new segments.
-const MIN_PASS_INTERVAL: Duration = Duration::from_secs(60);
+const MIN_PASS_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 enum Task {
