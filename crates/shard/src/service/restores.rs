@@ -76,11 +76,15 @@ impl Server<'_> {
         let row = result.rows.last().filter(|_| result.is_complete);
         match row.and_then(|row| Some((row.index, decode(&row.value).ok()?))).filter(is_valid) {
             Some(result) => self.service.restores.results.push(result),
-            None if self.state.archive.contains(locator) => {
+            None if !self.state.archive.contains(locator) => {}
+            None if result.is_complete => {
+                tracing::error!(shard = %self.state.shard, ?locator, "the row of an archived recipient is lost");
+                self.append_entry(Entry::DropLocators(vec![locator]));
+            }
+            None => {
                 self.request_restore(locator, false);
                 self.service.restores.retry_time = Some(self.context.now + RETRY_DELAY);
             }
-            None => {}
         }
         None
     }

@@ -55,6 +55,10 @@ impl ShardState {
                 self.dirty_keys.extend(peers.into_iter().map(RecordKey::Caller));
             }
             Entry::FoldNames => self.header.generations.fold_names(index),
+            Entry::DropLocators(locators) => {
+                let dropped = locators.into_iter().filter(|&locator| self.archive.remove(locator));
+                self.dirty_keys.extend(dropped.map(RecordKey::Locator));
+            }
         }
     }
 

@@ -38,7 +38,7 @@ impl ArchivedRecipient {
 
 /// Names the row of an archived recipient: a hash of the peer, and then the first bits of the group's hash. A recipient
 /// whose locator is taken stays in memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Locator(u64);
 
 fn hash_peer(peer: PeerId) -> u32 {

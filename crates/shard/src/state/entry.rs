@@ -1,6 +1,6 @@
 //! Log entries. The primary decides; every replica applies an entry without reading its disk or the directory.
 
-use super::archive::ArchivedRecipient;
+use super::archive::{ArchivedRecipient, Locator};
 use super::call_history::RequestDigest;
 use bytes::Bytes;
 use listcast_group::{CreateOptions, EventId, GroupName, GroupSettings, Position, Refusal, Sequence, SessionTag};
@@ -56,6 +56,8 @@ pub(crate) enum Entry {
     ForgetCallers(Vec<PeerId>),
     /// Folds every deleted name into the sequence floor early, to make room.
     FoldNames,
+    /// Forgets archived recipients whose rows no replica has, which only a forced recovery can cause.
+    DropLocators(Vec<Locator>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use crate::operations::{CALLER_ID, PERIOD, SECOND, create_absent_peer, create_ac
 use listcast_directory::{Change, ShardReport};
 use listcast_group::{GroupSettings, GroupUpdate, Operation, Response};
 use listcast_shard::ShardOutput;
+use listcast_storage::{CrashOutcome, KeyRange, LogItem, MemoryStorage, Storage};
 use std::time::Duration;
 
 const OFFLINE: u8 = OFFLINE_PEER.0[0];
@@ -169,6 +170,29 @@ fn live_peer_that_never_acknowledges_its_leave_is_told_when_that_is_forgotten() 
         let status = harness.take_statuses(CALLER).concat().into_iter().rfind(|status| status.group.as_str() == "chat");
         assert_eq!((status.unwrap().intervals.len() as u64, get_counts(&harness)[0]), (interval_count, interval_count));
     }
+}
+
+#[test]
+fn lost_row_of_an_archived_member_does_not_block_its_group() {
+    let mut harness = create_chat(PERIOD, GroupSettings::default());
+    harness.advance_time(2 * PERIOD);
+    harness.restart_intact_host();
+    let mut storage = MemoryStorage::open_automatic(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+    let mut records = Vec::new();
+    storage
+        .replay_log(&mut |_, item| {
+            if let LogItem::Record(record) = item {
+                records.push(record.to_vec())
+            }
+        })
+        .unwrap();
+    storage.discard_rows(KeyRange::all().into());
+    storage.start_checkpoint();
+    records.iter().for_each(|record| _ = storage.append_record(record));
+    harness.restart_host(storage.get_disk().capture_image(CrashOutcome::KEEP_ALL));
+    assert_eq!(get_counts(&harness), [1, 0, 1]);
+    assert_eq!(harness.call_group("chat", Operation::Delete), Ok(Response::Deleted { last_sequence: 1 }));
+    assert_eq!(get_counts(&harness), [0, 0, 0]);
 }
 
 #[test]
