@@ -77,7 +77,7 @@ impl ShardState {
                 let last_sequence = group.last_sequence;
                 self.put_deleted_name(storage, index, name, last_sequence);
             }
-            self.groups.remove(name);
+            self.groups.swap_remove(name);
             if self.groups.capacity() > 8 * self.groups.len() + 64 {
                 self.groups.shrink_to(2 * self.groups.len());
             }

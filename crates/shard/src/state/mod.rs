@@ -21,10 +21,11 @@ use call_history::CallHistory;
 use entry::ClockMillis;
 use generations::Generations;
 use group::{Group, Lifecycle, Sizes};
+use indexmap::IndexMap;
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::{DirectoryVersion, PeerId};
-use rustc_hash::FxHashMap;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -49,8 +50,8 @@ enum RecordKey {
 pub(crate) struct ShardState {
     pub shard: ShardId,
     pub header: Header,
-    /// Only the methods of this module change a group.
-    pub groups: FxHashMap<GroupName, Group>,
+    /// Only the methods of this module change a group. The groups are dense, so a larger table moves only indexes.
+    pub groups: IndexMap<GroupName, Group, FxBuildHasher>,
     pub history: CallHistory,
     pub archive: Archive,
     /// The sum over `groups`.

@@ -65,7 +65,7 @@ impl ShardState {
         let new_sizes = group.as_ref().map(Group::get_sizes).unwrap_or_default();
         let replaced = match group {
             Some(group) => self.groups.insert(name, group),
-            None => self.groups.remove(&name),
+            None => self.groups.swap_remove(&name),
         };
         self.sizes.replace_part(replaced.as_ref().map(Group::get_sizes).unwrap_or_default(), new_sizes);
     }
@@ -98,7 +98,7 @@ impl StateMachine for ShardState {
         let (header, history, archive) = (self.header.clone(), self.history.clone(), self.archive.extract_shard(high));
         let mut other = Self { header, history, archive, ..Self::new(high) };
         other.groups.reserve(self.groups.len() / 2);
-        for (name, group) in self.groups.extract_if(|name, _| high.contains_hash(name.get_hash())) {
+        for (name, group) in self.groups.extract_if(.., |name, _| high.contains_hash(name.get_hash())) {
             other.replace_group(name, Some(group));
         }
         self.sizes.replace_part(other.sizes, Sizes::default());
