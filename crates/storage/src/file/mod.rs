@@ -35,7 +35,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
-/// The arguments of [`FileStorage::open`].
+/// The arguments with which a [`FileStorage`] is opened.
 pub struct FileStorageOptions {
     /// The size of the state and the rows from which the storage is full.
     pub quota_bytes: Option<u64>,
