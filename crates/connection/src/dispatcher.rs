@@ -196,6 +196,7 @@ impl<S: Stream> Dispatcher<S> {
     }
 
     /// Gives one connection a turn. Returns when it needs the next one, unless its stream will report that.
+    #[inline(never)]
     fn read_commands(&mut self, peer: &mut Peer, now: Time, id: ConnectionId) -> Option<Time> {
         let mut step_count = 0;
         while step_count < TURN_STEP_COUNT {
@@ -259,6 +260,7 @@ impl<S: Stream> Dispatcher<S> {
         }
     }
 
+    #[inline(never)]
     fn check_connections(&mut self, peer: &mut Peer, now: Time) {
         // A draining node still answers the earlier requests, and closes the connections when it has stopped.
         if !peer.get_roles().is_draining {

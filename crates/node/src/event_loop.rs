@@ -45,6 +45,7 @@ pub(crate) struct EventLoop<'a> {
     pub(crate) is_resolving_seeds: bool,
     pub(crate) new_address: Option<std::net::SocketAddr>,
     hint_writer: HintWriter,
+    hint_deadline: Option<Time>,
     absence: AbsenceTracker,
     command_batch: Vec<Command>,
     drain_deadline: Option<Time>,
@@ -70,6 +71,7 @@ impl<'a> EventLoop<'a> {
             is_resolving_seeds: false,
             new_address: None,
             command_batch: Vec::new(),
+            hint_deadline: None,
             drain_deadline: None,
             ack_deadline: None,
             iteration_time: Time::default(),
@@ -147,15 +149,19 @@ impl<'a> EventLoop<'a> {
             }
         }
         self.write_outputs(now);
-        self.update_readiness();
-        let hint_deadline = self.hint_writer.save_if_due(&self.instance.peer, now);
+        let is_status_due = self.instance.peer.take_status_change() | is_woken
+            || self.hint_deadline.is_some_and(|deadline| deadline <= now);
+        if is_status_due {
+            self.update_readiness();
+            self.hint_deadline = self.hint_writer.save_if_due(&self.instance.peer, now);
+        }
         let Supervisor { dispatcher, poller, socket, .. } = &mut *self.supervisor;
         let deadlines = [
             self.instance.peer.poll_timeout(),
             dispatcher.poll_timeout(),
             self.drain_deadline,
             self.ack_deadline,
-            hint_deadline,
+            self.hint_deadline,
             self.absence.check_time,
         ];
         let deadline = deadlines.into_iter().flatten().min();
@@ -163,7 +169,7 @@ impl<'a> EventLoop<'a> {
         if !self.has_more_work {
             poller.set_deadline(deadline);
         }
-        self.check_exit(now)
+        is_status_due.then(|| self.check_exit(now))?
     }
 
     /// Passes the received datagrams to the peer, and marks the ready connections. Returns the iteration's time.
@@ -181,6 +187,7 @@ impl<'a> EventLoop<'a> {
     }
 
     /// Applies the handles' commands, and returns their stop request.
+    #[inline(never)]
     fn apply_commands(&mut self, now: Time) -> Option<StopMode> {
         let mut batch = std::mem::take(&mut self.command_batch);
         let state = self.supervisor.inbox.take_commands(now, &mut batch, MAX_BATCH_COMMANDS);
@@ -198,15 +205,13 @@ impl<'a> EventLoop<'a> {
         let (Supervisor { dispatcher, socket, .. }, peer) = (&mut *self.supervisor, &mut *self.instance.peer);
         dispatcher.flush(peer, now);
         // Other peers go first: a relay's subtree waits for these datagrams.
-        let mut datagrams = Vec::new();
-        socket.send_datagrams(|buffer| {
-            peer.poll_transmit(now, &mut datagrams).inspect(|_| buffer.append(&mut datagrams))
-        });
+        socket.send_datagrams(|buffer| peer.append_transmit(now, buffer));
         dispatcher.write_streams(now);
         self.callers.forward_results(peer);
         self.start_queries();
     }
 
+    #[inline(never)]
     fn update_readiness(&mut self) {
         let is_ready = self.instance.peer.is_ready();
         if is_ready != self.is_ready {
@@ -229,6 +234,7 @@ impl<'a> EventLoop<'a> {
         }
     }
 
+    #[inline(never)]
     fn check_exit(&self, now: Time) -> Option<Exit> {
         let PeerInstance { peer, monitors, .. } = &*self.instance;
         if let Some(error) = peer.get_fatal_error() {

@@ -49,6 +49,7 @@ mod moderation;
 mod operator;
 mod options;
 mod poller;
+mod receive_batch;
 mod rotation;
 mod secret;
 mod socket;

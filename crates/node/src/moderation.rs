@@ -71,12 +71,18 @@ impl Moderator {
             || (self.input_count >= BURST_INPUT_COUNT && !self.is_cluster_small && !self.is_busy)
     }
 
+    #[inline(never)]
     fn finish_sample(&mut self, now: Time, peer: &mut Peer) {
+        let input_spacing = (now - self.sample_time) / self.input_count.max(1);
         self.is_cluster_small =
             peer.get_directory().is_some_and(|directory| directory.live_peer_count() < MIN_MODERATED_PEER_COUNT);
-        let delay =
-            self.scheduler.as_mut().filter(|_| !self.is_cluster_small).and_then(SchedulerStatistics::read_mean_delay);
-        self.load.add_sample(delay.unwrap_or_default(), (now - self.sample_time) / self.input_count.max(1));
+        // No delay could cause a pause between such rare inputs, so they are not worth the system call.
+        let delay = match &mut self.scheduler {
+            _ if self.is_cluster_small => None,
+            Some(scheduler) if input_spacing * MIN_INPUT_COUNT <= MAX_INTERVAL => scheduler.read_mean_delay(),
+            _ => Some(self.load.mean_delay),
+        };
+        self.load.add_sample(delay.unwrap_or_default(), input_spacing);
         (self.sample_time, self.wake_up_count, self.input_count) = (now, 0, 0);
         self.may_pause = !self.load.get_interval(ShardActivity::Idle).is_zero();
         self.is_busy = !self.load.get_full_interval().is_zero();

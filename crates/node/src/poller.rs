@@ -13,7 +13,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::task::{Wake, Waker};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// Deadlines are rounded up to a multiple of this, so that close ones share a wake-up and a system call.
 const GRANULARITY_MICROSECONDS: u64 = 250;
@@ -31,7 +31,7 @@ pub(crate) enum Readiness {
 }
 
 pub(crate) struct Poller {
-    origin: Instant,
+    origin: Duration,
     deadline: Option<Time>,
     pub(crate) epoll: Arc<OwnedFd>,
     /// A delivery leaves it alone, whereas a timeout would start and cancel a kernel timer in each wait.
@@ -44,11 +44,11 @@ impl Poller {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
         epoll::add(&epoll, socket, EventData::new_u64(SOCKET_TOKEN), READ_FLAGS)?;
         epoll::add(&epoll, &timer, EventData::new_u64(TIMER_TOKEN), READ_FLAGS)?;
-        Ok(Self { origin: Instant::now(), deadline: None, epoll, timer })
+        Ok(Self { origin: read_clock(), deadline: None, epoll, timer })
     }
 
     pub(crate) fn get_time(&self) -> Time {
-        Time::default() + self.origin.elapsed()
+        Time::default() + (read_clock() - self.origin)
     }
 
     /// Returns a waker that ends a blocking [`Self::poll_events`].
@@ -100,6 +100,12 @@ impl Poller {
         }
         events.len() == MAX_EVENT_COUNT
     }
+}
+
+/// Calls the vDSO directly. The way through the C library touches three more cold pages.
+fn read_clock() -> Duration {
+    let Timespec { tv_sec, tv_nsec } = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    Duration::new(tv_sec as u64, tv_nsec as u32)
 }
 
 /// A connection's socket, which is watched until it is dropped.

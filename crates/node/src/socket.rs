@@ -1,30 +1,28 @@
 //! The UDP socket, with batches and segmentation offload in both directions.
 
 use crate::NodeError;
+use crate::receive_batch::{ReceiveBatch, SLOT_COUNT, disable_unused_control_messages};
 use listcast_peer::Transmit;
-use quinn_udp::{RecvMeta, UdpSocketState};
+use quinn_udp::UdpSocketState;
 use rustix::io::Errno;
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg};
 use smallvec::SmallVec;
 use std::cell::RefCell;
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{self, IoSlice};
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 
 /// The requested size of each kernel buffer. Linux caps it at `net.core.rmem_max` and `net.core.wmem_max`.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
-/// The most that receive offload coalesces into one message.
-const SLOT_BYTES: usize = 64 << 10;
-const SLOT_COUNT: usize = 8;
 /// The most datagrams of one `sendmmsg`.
 const SEND_BATCH_COUNT: usize = 16;
 
 type Batch<T> = SmallVec<[T; SEND_BATCH_COUNT]>;
 
 thread_local! {
-    /// Shared by all nodes on a thread. Only the pages that the kernel writes to become resident.
-    static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; SLOT_BYTES * SLOT_COUNT]);
+    /// Shared by all nodes on a thread.
+    static RECEIVE_BUFFER: RefCell<ReceiveBatch> = RefCell::new(ReceiveBatch::new());
     static SEND_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -52,6 +50,7 @@ impl Socket {
 
     fn configure(socket: UdpSocket) -> io::Result<Self> {
         let state = UdpSocketState::new((&socket).into())?;
+        disable_unused_control_messages(&socket);
         let resized = state
             .set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)
             .and_then(|()| state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES));
@@ -65,31 +64,19 @@ impl Socket {
     pub(crate) fn receive_datagrams(&mut self, limit: usize, mut visit: impl FnMut(SocketAddr, &mut [u8])) -> usize {
         let mut datagram_count = 0;
         while self.is_readable && datagram_count < limit {
-            datagram_count += RECEIVE_BUFFER
-                .with_borrow_mut(|buffer| self.receive_batch(buffer, &mut visit))
-                .unwrap_or_else(|error| {
-                    // Another error stands for one datagram, and more may be queued behind it.
-                    self.is_readable = error.kind() != io::ErrorKind::WouldBlock;
-                    usize::from(self.is_readable)
-                });
+            let visit = |from, datagram: &mut [u8]| {
+                datagram_count += 1;
+                visit(from, datagram);
+            };
+            match RECEIVE_BUFFER.with_borrow_mut(|batch| batch.receive_datagrams(&self.socket, visit)) {
+                // A short batch has emptied the queue, so the system call that would return EAGAIN is saved.
+                Ok(message_count) => self.is_readable = message_count == SLOT_COUNT,
+                Err(error) => self.is_readable = error.kind() != io::ErrorKind::WouldBlock,
+            }
+            // Errors and empty datagrams count towards the limit too.
+            datagram_count += usize::from(self.is_readable);
         }
         datagram_count
-    }
-
-    fn receive_batch(&mut self, buffer: &mut [u8], visit: &mut impl FnMut(SocketAddr, &mut [u8])) -> io::Result<usize> {
-        let mut chunks = buffer.chunks_mut(SLOT_BYTES);
-        let mut slots = [(); SLOT_COUNT].map(|()| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        let mut metadata = [RecvMeta::default(); SLOT_COUNT];
-        let message_count = self.state.recv((&self.socket).into(), &mut slots, &mut metadata)?;
-        // A short batch has emptied the queue, so the system call that would return EAGAIN is saved.
-        self.is_readable = message_count == SLOT_COUNT;
-        let mut datagram_count = 0;
-        for (slot, meta) in slots.iter_mut().zip(&metadata).take(message_count) {
-            let from = SocketAddr::new(meta.addr.ip().to_canonical(), meta.addr.port());
-            slot[..meta.len].chunks_mut(meta.stride.max(1)).for_each(|datagram| visit(from, datagram));
-            datagram_count += meta.len.div_ceil(meta.stride.max(1)).max(1);
-        }
-        Ok(datagram_count)
     }
 
     /// Sends all that `poll_transmit` appends to its argument. A datagram that the kernel rejects, because its buffer is

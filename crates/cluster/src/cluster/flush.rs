@@ -17,9 +17,15 @@ impl Cluster {
     /// Produces the outputs that the inputs since the last call and the due timers call for.
     #[inline]
     pub fn flush(&mut self, now: Time) {
-        if self.is_dirty || self.deadline.is_some_and(|deadline| deadline <= now) {
+        if self.needs_flush(now) {
             self.run_mechanisms(now);
         }
+    }
+
+    /// Returns whether an input or a deadline has given [`Self::flush`] work.
+    #[inline]
+    pub fn needs_flush(&self, now: Time) -> bool {
+        self.is_dirty || self.deadline.is_some_and(|deadline| deadline <= now)
     }
 
     fn run_mechanisms(&mut self, now: Time) {

@@ -55,6 +55,7 @@ pub struct Peer {
     shards: ShardHost,
     controller: Controller,
     unflushed: UnflushedRoles,
+    has_status_input: bool,
     /// The timeouts as of each role's last flush. Most wake-ups then need not touch the memory of these roles.
     shard_timeout: Option<Time>,
     controller_timeout: Option<Time>,
@@ -127,6 +128,7 @@ impl Peer {
             shards: ShardHost::open(shard_storage)?,
             controller: Controller::open(now, controller_options, controller_storage)?,
             unflushed: UnflushedRoles { member: true, shards: true, controller: true },
+            has_status_input: true,
             shard_timeout: None,
             controller_timeout: None,
             shards_idle_until: Time::default(),
@@ -159,6 +161,12 @@ impl Peer {
     /// Returns whether this peer is fetching a backlog at a rate that the round-trip time limits.
     pub fn is_catching_up(&self) -> bool {
         self.member.is_catching_up()
+    }
+
+    /// Returns whether the readiness, the directory, the storages or a reason to exit may have changed since the last call.
+    /// A delivery changes none of them, so a driver need not read that memory after one.
+    pub fn take_status_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_status_input)
     }
 
     /// Returns why the process must exit, if it must.
@@ -236,6 +244,11 @@ impl Peer {
     /// Replaces the content of `buffer` with the next datagrams for one address.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
         buffer.clear();
+        self.append_transmit(now, buffer)
+    }
+
+    /// Like [`Self::poll_transmit`], but keeps the content of `buffer`.
+    pub fn append_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
         self.network.transport.poll_transmit(now, self.cluster.get_directory(), buffer)
     }
 

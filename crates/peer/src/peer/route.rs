@@ -17,8 +17,8 @@ use std::time::Duration;
 
 /// Local roles that keep answering each other yield to the driver after this many rounds.
 const MAX_FLUSH_ROUNDS: usize = 32;
-/// Idle shards are flushed again after this time, to read the storage's health. It causes no wake-up.
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A host without replicas is flushed again after this time, to read the storage's health. It causes no wake-up.
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Peer {
     /// Runs the due timers and the work that inputs and storage progress have made possible. Events go to `sink`.
@@ -56,8 +56,10 @@ impl Peer {
         self.dispatch_inputs(now, sink) || has_directory_work || self.unflushed != UnflushedRoles::default()
     }
 
+    #[inline(never)]
     fn flush_controller(&mut self, now: Time) {
         self.controller.set_isolated(self.cluster.get_context(now).is_some_and(|context| context.network.is_isolated));
+        self.has_status_input = true;
         self.controller.flush(now);
         while let Some(output) = self.controller.poll_output() {
             let directory = self.cluster.get_directory();
@@ -107,8 +109,10 @@ impl Peer {
         }
     }
 
+    #[inline(never)]
     fn flush_shards(&mut self, now: Time) {
         let Some(context) = self.cluster.get_context(now) else { return };
+        self.has_status_input = true;
         self.shards.flush(&context);
         let mut reports = Vec::new();
         while let Some(output) = self.shards.poll_output() {
@@ -134,6 +138,7 @@ impl Peer {
     }
 
     fn flush_cluster(&mut self, now: Time) {
+        self.has_status_input |= self.cluster.needs_flush(now);
         self.cluster.flush(now);
         while let Some(output) = self.cluster.poll_output() {
             let directory = self.cluster.get_directory();

@@ -1,0 +1,122 @@
+//! The arguments of `recvmmsg`, which are built once.
+//!
+//! quinn-udp builds 32 headers and control buffers for each call, which is 6 KiB of cold stack for one datagram. See
+//! `journal/data-thread.md`.
+
+#![allow(unsafe_code, reason = "rustix has no recvmmsg")]
+
+use libc::{c_int, mmsghdr, sockaddr_in, sockaddr_in6, socklen_t};
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
+
+pub(crate) const SLOT_COUNT: usize = 8;
+/// The most that receive offload coalesces into one message.
+const SLOT_BYTES: usize = 64 << 10;
+
+#[repr(C)]
+#[derive(Clone, Copy)]
+union SourceAddress {
+    v4: sockaddr_in,
+    v6: sockaddr_in6,
+}
+
+/// The one control message that the socket has enabled.
+#[repr(C)]
+struct SegmentSize {
+    header: libc::cmsghdr,
+    value: c_int,
+}
+
+struct Slot {
+    vector: libc::iovec,
+    source: SourceAddress,
+    control: SegmentSize,
+}
+
+/// `headers` point into `slots`, and those into `contents`. None of the three is ever resized.
+pub(crate) struct ReceiveBatch {
+    headers: Vec<mmsghdr>,
+    slots: Vec<Slot>,
+    /// Only the pages that the kernel writes to become resident.
+    contents: Vec<u8>,
+}
+
+/// Turns off the control messages that quinn-udp has enabled, except that of receive offload.
+pub(crate) fn disable_unused_control_messages(socket: &UdpSocket) {
+    let options = [
+        (libc::SOL_SOCKET, libc::SO_TIMESTAMPNS),
+        (libc::IPPROTO_IP, libc::IP_RECVTOS),
+        (libc::IPPROTO_IP, libc::IP_PKTINFO),
+        (libc::IPPROTO_IPV6, libc::IPV6_RECVTCLASS),
+        (libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO),
+    ];
+    let value: c_int = 0;
+    for (level, name) in options {
+        // SAFETY: The call reads one `c_int`. It fails only for an option that this socket cannot have.
+        unsafe {
+            libc::setsockopt(
+                socket.as_raw_fd(),
+                level,
+                name,
+                (&raw const value).cast(),
+                size_of::<c_int>() as socklen_t,
+            )
+        };
+    }
+}
+
+impl ReceiveBatch {
+    pub(crate) fn new() -> Self {
+        // SAFETY: Both types hold only integers and raw pointers.
+        let (mut headers, mut slots): (Vec<mmsghdr>, Vec<Slot>) =
+            (0..SLOT_COUNT).map(|_| unsafe { std::mem::zeroed::<(mmsghdr, Slot)>() }).unzip();
+        let mut contents = vec![0; SLOT_BYTES * SLOT_COUNT];
+        for ((header, slot), bytes) in headers.iter_mut().zip(&mut slots).zip(contents.chunks_mut(SLOT_BYTES)) {
+            slot.attach_to(header, bytes);
+        }
+        Self { headers, slots, contents }
+    }
+
+    /// Makes one system call, passes each datagram to `visit`, and returns the number of slots that were filled.
+    pub(crate) fn receive_datagrams(
+        &mut self,
+        socket: &UdpSocket,
+        mut visit: impl FnMut(SocketAddr, &mut [u8]),
+    ) -> io::Result<usize> {
+        let (descriptor, timeout) = (socket.as_raw_fd(), std::ptr::null::<libc::timespec>());
+        // SAFETY: Each of the `SLOT_COUNT` headers describes buffers that `self` owns.
+        let result =
+            unsafe { libc::syscall(libc::SYS_recvmmsg, descriptor, self.headers.as_mut_ptr(), SLOT_COUNT, 0, timeout) };
+        let message_count = usize::try_from(result).map_err(|_| io::Error::last_os_error())?;
+        let messages = self.headers.iter_mut().zip(&mut self.slots).zip(self.contents.chunks_mut(SLOT_BYTES));
+        for ((header, slot), bytes) in messages.take(message_count) {
+            let is_coalesced = header.msg_hdr.msg_controllen > 0 && slot.control.header.cmsg_type == libc::UDP_GRO;
+            let segment_bytes = if is_coalesced { slot.control.value.max(1) as usize } else { SLOT_BYTES };
+            let source = slot.get_source();
+            bytes[..header.msg_len as usize].chunks_mut(segment_bytes).for_each(|datagram| visit(source, datagram));
+            slot.attach_to(header, bytes);
+        }
+        Ok(message_count)
+    }
+}
+
+impl Slot {
+    /// Sets the pointers of `header`, and the lengths, which each received message overwrites.
+    fn attach_to(&mut self, mmsghdr { msg_hdr: header, .. }: &mut mmsghdr, bytes: &mut [u8]) {
+        self.vector = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+        (header.msg_iov, header.msg_iovlen) = (&raw mut self.vector, 1);
+        (header.msg_name, header.msg_namelen) = ((&raw mut self.source).cast(), size_of::<SourceAddress>() as _);
+        (header.msg_control, header.msg_controllen) = ((&raw mut self.control).cast(), size_of::<SegmentSize>() as _);
+    }
+
+    fn get_source(&self) -> SocketAddr {
+        // SAFETY: Any bytes are a value of both types, which begin with the family and the port.
+        let (v4, v6) = unsafe { (self.source.v4, self.source.v6) };
+        let ip = match c_int::from(v4.sin_family) {
+            libc::AF_INET => Ipv4Addr::from(u32::from_be(v4.sin_addr.s_addr)).into(),
+            _ => Ipv6Addr::from(v6.sin6_addr.s6_addr).to_canonical(),
+        };
+        SocketAddr::new(ip, u16::from_be(v4.sin_port))
+    }
+}
