@@ -71,6 +71,7 @@ impl RemoteReads {
                 read.missing_regions =
                     read.missing_regions.iter().flat_map(|region| region.subtract(&covered)).collect();
                 (read.failure_count, self.holder_ordinal) = (0, read.holder_ordinal);
+                self.timeout_count = self.timeout_count.saturating_sub(1);
                 if get_row_bytes(&read.result.rows) >= RESPONSE_BYTES {
                     read.result.covered.keys.end = covered.keys.end;
                 }
