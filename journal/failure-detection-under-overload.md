@@ -91,3 +91,20 @@ about 20 sequential hops. Two things lengthened that.
 
 The same runs stalled for 26 to 55 ms without any signal, and once for 197 ms, so this machine could not show whether the
 target of 50 ms is met.
+
+## Distance is not overload
+
+A witness reported its round trip as a delay, so 160 ms of distance deferred every verdict. Now only the excess over the usual round trip counts, and a witness
+sends its three pings without waiting for each. Simulated: the slowest delivery after a primary's SIGKILL among 12 peers, three seeds, in seconds.
+
+| Round trip, ms | Before | After | Before, if it also led the controllers | After |
+|--:|---|---|---|---|
+| 0 | 0.40 | 0.35 | 0.50 | 0.45 |
+| 80 | 1.8 | 1.5 | 2.4 | 1.6 |
+| 160 | 4.7 to 6.7 | 2.5 to 2.6 | 7.1 | under 3.1 (one seed) |
+
+That is 0.35 s plus about 14 round trips, and the target was 0.5 s plus 8. Of those, 8 follow the verdict, and 4 are the caller's first timeout.
+
+- Excess alone marked down a peer that was steadily 250 ms slow and then fell 1.5 s behind. The reporter now says how much slower than its site the suspect has been.
+- The largest delay among the witnesses let one slow witness defer a verdict. It is now the smallest.
+- At a distance, a relayed copy of a handshake arrived after the direct one and moved the link onto a detour, whose round trips then counted as excess.

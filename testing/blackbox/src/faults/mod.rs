@@ -65,12 +65,14 @@ pub enum Fault {
     PartialPartition,
     /// Random loss of 5% to 40% of all datagrams (needs root)
     Loss,
+    /// Silent drops of packets above 1,280 bytes, until the end of the run (needs root)
+    SmallMtu,
 }
 
 impl Fault {
     /// Whether the fault needs private network and mount namespaces.
     pub fn needs_namespaces(self) -> bool {
-        self == Self::FullDisk || self.is_network_fault()
+        matches!(self, Self::FullDisk | Self::SmallMtu) || self.is_network_fault()
     }
 
     fn is_network_fault(self) -> bool {
@@ -164,6 +166,7 @@ impl<'a> Injector<'a> {
             Fault::EmptyDisk | Fault::Rollback | Fault::Truncate | Fault::BitFlip => self.damage_disk(fault).await,
             Fault::BitRot => self.flip_bits_everywhere().await,
             Fault::LostWrites => self.lose_writes().await,
+            Fault::SmallMtu => self.lower_mtu(),
             Fault::FullDisk => self.fill_disk().await,
             Fault::Partition | Fault::OneWayPartition | Fault::PartialPartition | Fault::Loss => {
                 self.disturb_network(fault).await

@@ -1,4 +1,4 @@
-//! Partitions and loss, as nftables rules on the nodes' UDP traffic in the recorder's private network namespace.
+//! Partitions, loss and a small MTU, as nftables rules on the nodes' UDP traffic in the recorder's private network namespace.
 
 use std::process::Command;
 use std::sync::Arc;
@@ -30,6 +30,15 @@ impl Injector<'_> {
         self.sleep_randomly(500, 8_000).await;
         self.cluster.history.report_fault("heal the network".into());
         run_command(Command::new("nft").arg("delete table ip blackbox"))
+    }
+
+    /// The rule is never removed, so the cluster must recover with it.
+    pub(super) fn lower_mtu(&self) -> Result<()> {
+        self.cluster.history.report_fault("drop packets above 1280 bytes".into());
+        // Otherwise a batch of datagrams crosses the loopback interface as one packet.
+        run_command(Command::new("ip").args(["link", "set", "lo", "gso_max_segs", "1"]))?;
+        let chain = "chain input { type filter hook input priority 0; meta l4proto udp meta length > 1280 drop; }";
+        run_command(Command::new("nft").arg(format!("table ip blackbox_mtu {{ {chain}; }}")))
     }
 
     /// Returns the directed links to cut.
