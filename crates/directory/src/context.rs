@@ -37,6 +37,8 @@ pub struct NetworkConditions {
     pub is_isolated: bool,
     /// How much later than usual live neighbors have recently answered. Distance does not raise it.
     pub queueing_delay: Duration,
+    /// Packets have been lost recently, here or at a neighbor, if the current time is before this one.
+    pub lossy_until: Time,
     site_round_trips: [RoundTripEstimator; SITE_ESTIMATE_COUNT],
 }
 
@@ -45,6 +47,7 @@ impl NetworkConditions {
     pub const UNMEASURED: Self = Self {
         is_isolated: false,
         queueing_delay: Duration::ZERO,
+        lossy_until: Time(0),
         site_round_trips: [RoundTripEstimator::INITIAL; SITE_ESTIMATE_COUNT],
     };
 

@@ -25,6 +25,8 @@ const OVERFLOW_BATCH_LENGTH: u32 = 128;
 const MAX_SIGNAL: u8 = 7;
 /// A received signal applies to the frames that are sent within this time.
 const SIGNAL_LIFETIME: Duration = Duration::from_millis(20);
+/// The roles use their shorter timeouts for this long after a signal. A member may get only one signal a second.
+pub(crate) const LOSSY_CONDITION_LIFETIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct LossDetector {

@@ -23,6 +23,8 @@ use window::{MAX_BURST_BYTES, ShardWindow};
 const MAX_PENDING_BYTES: usize = 96 << 20;
 /// A shorter reply timeout would repeat calls that a scheduler or a disk has merely delayed.
 const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
+/// Applies while packet loss is measured, when a late reply is more likely lost than queued.
+const MIN_LOSSY_REPLY_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_REDIRECT_DELAY: Duration = Duration::from_millis(1);
 
@@ -185,7 +187,7 @@ impl Calls {
     }
 
     fn transmit_next_call(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
-        let reply_timeout = self.get_reply_timeout();
+        let reply_timeout = self.get_reply_timeout(context);
         let Some(queue) = self.queues.get_mut(group).filter(|queue| queue.primary.is_some()) else { return };
         let window = self.windows.entry(queue.shard).or_default();
         let call = self.pending.get_mut(&queue.counters[queue.sent_count]).expect("a queued call is pending");
@@ -202,7 +204,10 @@ impl Calls {
         queue.sent_bytes += size;
     }
 
-    fn get_reply_timeout(&self) -> Duration {
+    fn get_reply_timeout(&self, context: &Context) -> Duration {
+        if context.now < context.network.lossy_until && !self.has_seen_overload {
+            return MIN_LOSSY_REPLY_TIMEOUT.max(self.reply_latency.get_timeout());
+        }
         let min_timeout = if self.has_seen_overload { MAX_REPLY_TIMEOUT } else { MIN_REPLY_TIMEOUT };
         min_timeout.max(2 * self.reply_latency.get_timeout())
     }
@@ -230,7 +235,7 @@ impl Calls {
             && queue.counters[0] > counter
         {
             queue.backoff.reset();
-            self.retries.set(group.clone(), context.now + self.get_reply_timeout());
+            self.retries.set(group.clone(), context.now + self.get_reply_timeout(context));
         }
         self.windows.entry(shard).or_default().set_credit(context.now, credit);
         self.fill_window(context, outbox, shard);
@@ -297,7 +302,7 @@ impl Calls {
 
     /// Repeats the oldest calls of `group`.
     fn repeat_oldest_calls(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
-        let reply_timeout = self.get_reply_timeout();
+        let reply_timeout = self.get_reply_timeout(context);
         let Some(queue) = self.queues.get_mut(group) else { return };
         if queue.primary.is_none() || queue.primary != outbox.find_primary(context, group) {
             return self.restart_queue(context, outbox, group);

@@ -3,7 +3,7 @@
 use super::{Transport, find_record};
 use crate::detour::Path;
 use crate::held::Arrival;
-use crate::loss::MAX_GAP_AGE;
+use crate::loss::{LOSSY_CONDITION_LIFETIME, MAX_GAP_AGE};
 use crate::neighbor::Name;
 use crate::neighbor_table::NeighborId;
 use crate::packet::{
@@ -189,6 +189,9 @@ impl Transport {
         let order = session.replay_window.accept_number(number)?;
         let is_measurable = is_direct && session.is_heard_within(now, MAX_GAP_AGE);
         self.loss.record_packet(now, is_measurable.then_some(order), header.loss_signal);
+        if self.loss.is_lossy(now) {
+            (self.conditions.lossy_until, self.has_new_conditions) = (now + LOSSY_CONDITION_LIFETIME, true);
+        }
         session.record_timestamp(arrival.received_at, header.timestamp);
         let Some(echoed_timestamp) = header.echoed_timestamp else { return Some(Duration::ZERO) };
         // Clock drift while the neighbor held the timestamp can make the difference slightly negative.

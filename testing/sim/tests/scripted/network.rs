@@ -61,7 +61,7 @@ fn last_hops_are_acknowledged_only_under_loss_which_delays_no_delivery_for_long(
     assert!(datagrams_per_send <= 15.0 && base.p50 < MILLISECOND * 15, "{datagrams_per_send}, {base:?}");
     let (datagrams_per_send, latencies) = measure_under_loss(&mut cluster, 0.01)?;
     assert!(datagrams_per_send <= 27.0, "{datagrams_per_send}");
-    assert!(latencies.p99 < base.p99 + MILLISECOND * 120, "{latencies:?}");
+    assert!(latencies.p99 < base.p99 + MILLISECOND * 50, "{latencies:?}");
     assert!(latencies.p999 < MILLISECOND * 500 && latencies.max < SECOND * 2, "{latencies:?}");
     let (_, latencies) = measure_under_loss(&mut cluster, 0.05)?;
     assert!(latencies.p99 < MILLISECOND * 500 && latencies.p999 < Duration::MAX, "{latencies:?}");
