@@ -55,7 +55,8 @@ impl CallTable {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.deadlines.first().map(|(deadline, _)| *deadline)
+        // An emptied tree keeps its root node, which would be a cache miss for each event.
+        if self.is_empty() { None } else { self.deadlines.first().map(|(deadline, _)| *deadline) }
     }
 
     pub fn insert_call(
@@ -87,7 +88,8 @@ impl CallTable {
     }
 
     pub fn has_writable(&self) -> bool {
-        self.written_byte_count < MAX_WRITTEN_BYTES
+        !self.is_empty()
+            && self.written_byte_count < MAX_WRITTEN_BYTES
             && self.calls.last_key_value().is_some_and(|(&id, _)| id >= self.next_unsent_id)
     }
 

@@ -151,6 +151,10 @@ impl Inbox {
     pub fn push_item(&mut self, item: InboxItem) {
         // An event before the subscribe result belongs to an earlier subscription on this connection.
         if matches!(self.phase, Phase::Active) {
+            // This moves an empty ring back to its first slot, which is the only one in the cache.
+            if self.events.is_empty() {
+                self.events.clear();
+            }
             self.events.push_back(item);
             self.wake_application();
         }

@@ -7,6 +7,7 @@ use crate::connect::Stream;
 use bytes::{Buf, Bytes};
 use listcast_frames::MAX_FRAME_BYTES;
 use std::{
+    borrow::Cow,
     io::{self, Cursor},
     ops::Range,
     pin::Pin,
@@ -47,7 +48,7 @@ impl Socket {
     }
 
     /// Returns the next message. The end of the connection is an error.
-    pub fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Bytes>> {
+    pub fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Cow<'_, [u8]>>> {
         loop {
             let mut cursor = Cursor::new(&self.input[self.unparsed.clone()]);
             let Some((header, length)) = FrameHeader::parse(&mut cursor).map_err(io::Error::other)? else {
@@ -66,6 +67,11 @@ impl Socket {
             };
             self.unparsed.start += frame_bytes;
             match header.opcode {
+                OpCode::Data(_) if header.is_final && self.message.is_empty() => {
+                    return Poll::Ready(
+                        Ok(self.input[self.unparsed.start - payload.len()..self.unparsed.start].into()),
+                    );
+                }
                 OpCode::Data(_) => {
                     self.message.extend_from_slice(payload);
                     if header.is_final {

@@ -6,7 +6,7 @@ use crate::{
     calls::{CallResult, CallTable},
     inbox::{Inbox, InboxItem},
 };
-use bytes::Bytes;
+use bytes::Buf;
 use listcast_frames::{Command, Reply, ServerItem, binary};
 use listcast_group::{ErrorCode, Event, GroupName, OperationError, Sequence, SessionId, SubscribeOptions};
 use std::{collections::VecDeque, sync::LazyLock, task::Waker, time::Duration};
@@ -276,8 +276,8 @@ impl State {
     }
 
     /// Handles a frame of the node. An error ends the connection.
-    pub fn handle_frame(&mut self, now: Instant, mut frame: Bytes) -> Result<(), OperationError> {
-        while !frame.is_empty() {
+    pub fn handle_frame(&mut self, now: Instant, mut frame: impl Buf) -> Result<(), OperationError> {
+        while frame.has_remaining() {
             match binary::take_server_item(&mut frame)? {
                 ServerItem::Event(event) => self.push_item(InboxItem { event, is_confirmation: false }),
                 ServerItem::LeftConfirmed { group, event_id } => self.push_item(InboxItem {
@@ -345,7 +345,7 @@ impl State {
         if let Some(inbox) = inbox {
             inbox.write_commands(frame, &mut self.queued_frames);
         }
-        if self.queued_frames.is_empty() {
+        if self.queued_frames.is_empty() && !self.calls.is_empty() {
             self.calls.write_calls(now, self.session, frame, TARGET_FRAME_BYTES);
         }
     }

@@ -2,7 +2,7 @@
 //! The length lets a decoder skip an item that it cannot read.
 
 use crate::{Command, MalformedCommand, MessageItem, ServerItem, refuse_invalid};
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use listcast_group::OperationError;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -60,7 +60,7 @@ pub(crate) fn take_command_as<T: DeserializeOwned>(
 }
 
 /// Removes the first server item from `frame`, which always becomes shorter unless it is empty.
-pub fn take_server_item(frame: &mut Bytes) -> Result<ServerItem<u64>, OperationError> {
+pub fn take_server_item(frame: &mut impl Buf) -> Result<ServerItem<u64>, OperationError> {
     take_item(frame, |item| postcard::from_bytes(item))?
         .map_err(|error| refuse_invalid(format!("malformed binary item: {error}")))
 }

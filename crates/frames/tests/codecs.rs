@@ -118,7 +118,7 @@ proptest! {
             }
         }
         let _ = json::decode_command(&String::from_utf8_lossy(&text));
-        let _ = binary::take_server_item(&mut frame.clone().into());
+        let _ = binary::take_server_item(&mut &frame[..]);
         let mut frame = Bytes::from(frame);
         while !frame.is_empty() {
             let _ = binary::take_command(&mut frame);

@@ -52,7 +52,8 @@ impl<K: Clone + Ord + Hash> Timers<K> {
 
     /// Returns the earliest deadline.
     pub fn get_earliest(&self) -> Option<Time> {
-        self.order.first().map(|(deadline, _)| *deadline)
+        // An emptied set keeps its root node, which would be a cache miss.
+        if self.order.is_empty() { None } else { self.order.first().map(|(deadline, _)| *deadline) }
     }
 }
 

@@ -322,7 +322,8 @@ impl Calls {
     }
 
     pub fn run_timers(&mut self, context: &Context, outbox: &mut Outbox) {
-        while let Some(&(deadline, counter)) = self.deadlines.first()
+        while !self.deadlines.is_empty()
+            && let Some(&(deadline, counter)) = self.deadlines.first()
             && deadline <= context.now
         {
             let PendingCall { ref request, transmit_time, .. } = self.pending[&counter];
@@ -376,7 +377,9 @@ impl Calls {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        let deadline = self.deadlines.first().map(|(deadline, _)| *deadline);
+        // An emptied set keeps its root node, which would be a cache miss.
+        let deadline =
+            if self.deadlines.is_empty() { None } else { self.deadlines.first().map(|(deadline, _)| *deadline) };
         [deadline, self.retries.get_earliest(), self.pauses.get_earliest()].into_iter().flatten().min()
     }
 }
