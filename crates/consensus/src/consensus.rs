@@ -315,6 +315,11 @@ impl<M: StateMachine> Consensus<M> {
         self.has_forked && self.environment.disk.get_durable_count() >= self.environment.disk.synced_count
     }
 
+    /// Returns the number of durable records. A change of it needs a flush.
+    pub fn get_durable_count(&self) -> u64 {
+        self.environment.disk.get_durable_count()
+    }
+
     /// Returns whether the node has a log: it is a member, or does not know yet that it is none.
     pub fn has_log(&self) -> bool {
         self.get_log().is_some()

@@ -73,6 +73,7 @@ pub struct Controller {
     drain_deadline: Option<Time>,
     is_isolated: bool,
     last_flush_time: Time,
+    flushed_durable_count: u64,
     outputs: OutputQueue,
     statistics: ControllerStatistics,
 }
@@ -100,6 +101,7 @@ impl Controller {
             early_requests: Vec::new(),
             drain_deadline: None,
             is_isolated: false,
+            flushed_durable_count: 0,
             last_flush_time: now,
             outputs: OutputQueue::new(),
             statistics: ControllerStatistics::default(),
@@ -234,7 +236,7 @@ impl Controller {
 
     /// Acts on the inputs so far, on storage progress and on due timers.
     pub fn flush(&mut self, now: Time) {
-        self.last_flush_time = now;
+        (self.last_flush_time, self.flushed_durable_count) = (now, self.consensus.get_durable_count());
         loop {
             self.consensus.flush(now);
             self.outputs.extend(std::iter::from_fn(|| self.consensus.poll_output()).map(|output| match output {
@@ -256,6 +258,11 @@ impl Controller {
                 }
             }
         }
+    }
+
+    /// Returns whether a sync has completed since the last [`Self::flush`] started.
+    pub fn has_disk_progress(&self) -> bool {
+        self.consensus.get_durable_count() != self.flushed_durable_count
     }
 
     fn discard_stale_leader(&mut self) {

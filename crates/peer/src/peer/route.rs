@@ -32,7 +32,8 @@ impl Peer {
         self.unflushed.member = true;
         self.unflushed.shards |= is_draining || now >= self.shards_idle_until;
         // The role has a timeout whenever this peer is one of the controllers.
-        self.unflushed.controller |= is_draining || self.controller_timeout.is_some();
+        self.unflushed.controller |= is_draining
+            || self.controller_timeout.is_some_and(|timeout| timeout <= now || self.controller.has_disk_progress());
         self.resume_time = (0..MAX_FLUSH_ROUNDS).all(|_| self.run_round(now, sink)).then_some(now);
     }
 
