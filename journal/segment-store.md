@@ -80,3 +80,13 @@ a millisecond. With 64 groups or 128 KiB it takes 0.45 and 1.0 ms (wall time, on
   copy's last index.
 - Range reads and copying rows at a split were built for rows keyed by peer, and deleted when the shard's state did not need them.
 - The storage in memory runs the real engine on files in memory, so the simulator's flipped bits and lost writes hit real bytes.
+
+## A node with one busy shard
+
+`perf` on `listcast bench --nodes 64 --shards 1 --groups 8000 --rate 1250`, one run each on a busy machine. The log thread is 25 to 30% of
+the primary's CPU time and 46% of a backup's, over nine tenths of it in the kernel, at 2.1 to 2.7 syncs per send. The storage
+crate's own functions are 1.3% of the primary.
+
+The primary was also the controllers' leader, and planned a batch at every wake-up. Flushing the controller only for an input, a
+timeout or a sync took the data thread's user time from 11,194 to 8,781 samples. The node's total did not fall in that run, which had a
+third more syncs.
