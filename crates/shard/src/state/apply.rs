@@ -204,6 +204,7 @@ fn apply_effect(
             }
         }
         Effect::Create { members, options } if !is_live && sequence > group.last_sequence => {
+            group.record_predecessor(header);
             group.last_sequence = sequence - 1;
             group.admins = [caller].into_iter().chain(options.admins.iter().copied()).collect();
             group.create(members, &options, index, header.clock);
@@ -222,7 +223,7 @@ fn apply_effect(
         Effect::SetAdmin { peer, is_admin } => group.admins.set_role(peer, is_admin),
         Effect::ReplaceAdmins(peers) => group.admins = peers.into_iter().collect(),
         Effect::Configure(settings) => group.set_settings(settings),
-        Effect::Purge => group.purge_messages(header.clock),
+        Effect::Purge { kept_through } => group.purge_messages(kept_through, header.clock),
         Effect::Send { .. } | Effect::Create { .. } | Effect::Delete | Effect::Join(_) => {}
     }
 }

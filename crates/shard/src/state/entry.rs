@@ -105,7 +105,10 @@ pub(crate) enum Effect {
     },
     ReplaceAdmins(Vec<PeerId>),
     Configure(GroupSettings),
-    Purge,
+    /// Spares the recipients that are owed a message up to `kept_through`.
+    Purge {
+        kept_through: Sequence,
+    },
 }
 
 impl Entry {

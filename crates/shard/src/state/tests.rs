@@ -46,7 +46,7 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, (acti
             Effect::Create { members: peers, options: options.into() }
         }
         9 => Effect::Delete,
-        10 => Effect::Purge,
+        10 => Effect::Purge { kept_through: 0 },
         11 => Effect::Leave(peer),
         12 | 13 => Effect::Join(peer),
         _ => {

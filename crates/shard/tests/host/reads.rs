@@ -103,3 +103,37 @@ fn receipts_count_exactly_the_peers_that_were_owed_the_message() {
     }
     assert_eq!(harness.call_group("chat", create_read(2, None)), Err(ErrorCode::InvalidRequest));
 }
+
+#[test]
+fn new_group_can_neither_read_nor_drop_what_a_deleted_one_of_its_name_owes() {
+    for (creator, is_compact) in [(2, false), (2, true), (CALLER, false)] {
+        let mut harness = Harness::new(DAY);
+        harness.admit_peer(2);
+        harness.create_group("chat", &[OFFLINE_PEER], GroupSettings::default());
+        (1..=10).for_each(|sequence| _ = harness.send_text("chat", &sequence.to_string()));
+        harness.call_group("chat", Operation::Delete).unwrap();
+        for sequence in [11, 12] {
+            let settings = GroupSettings { retention_ms: Some(100), max_bytes: Some(100), history_ms: 60_000 };
+            let options = CreateOptions { settings, is_compact, ..CreateOptions::default() }.into();
+            harness
+                .call_as_peer(creator, "chat", Operation::CreateWithOptions { members: Vec::new(), options })
+                .unwrap();
+            let options = SendOptions { key: is_compact.then(|| "key".into()), ..SendOptions::default() };
+            harness.call_as_peer(creator, "chat", create_text_send(&sequence.to_string(), options)).unwrap();
+            harness.advance_time(PERIOD);
+            harness.restart_intact_host();
+            assert!(read_all_messages(&mut harness, creator, "chat").iter().all(|&next| next == sequence));
+            if creator != CALLER {
+                harness.call_as_peer(creator, "chat", Operation::Purge).unwrap();
+            }
+            harness.call_as_peer(creator, "chat", Operation::Delete).unwrap();
+        }
+        harness.announce_arrival(OFFLINE_PEER.0[0]);
+        assert_eq!(harness.fetch_backlog(OFFLINE_PEER.0[0], "chat").1, Vec::from_iter(1..=10));
+
+        let mut purge = harness.create_call("chat", Operation::Purge);
+        purge.is_operator = creator != CALLER;
+        harness.complete_call(CALLER, purge).unwrap();
+        assert_eq!(harness.fetch_backlog(OFFLINE_PEER.0[0], "chat").1, Vec::<Sequence>::new());
+    }
+}

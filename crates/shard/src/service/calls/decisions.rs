@@ -126,7 +126,11 @@ impl Server<'_> {
                 });
             }
             Operation::Delete => (group.last_sequence, Effect::Delete),
-            Operation::Purge => (group.last_sequence, Effect::Purge),
+            Operation::Purge => {
+                let protected =
+                    group.get_predecessor().filter(|next| !call.is_operator && !next.admins.contains(caller));
+                (group.last_sequence, Effect::Purge { kept_through: protected.map_or(0, |next| next.last_sequence) })
+            }
             Operation::Update(ref update) => (0, Effect::Configure(group.get_settings().apply_update(update))),
             Operation::SetAdmin { peer, is_admin: becomes_admin } => {
                 let count = group.admins.len() - usize::from(group.admins.contains(peer)) + usize::from(becomes_admin);

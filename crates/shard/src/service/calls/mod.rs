@@ -101,7 +101,7 @@ impl Server<'_> {
         let name = &call.group;
         let is_effective = effect.is_some();
         let changed_recipients = match effect {
-            Some(Effect::Create { .. } | Effect::Delete | Effect::Purge) => Some(None),
+            Some(Effect::Create { .. } | Effect::Delete | Effect::Purge { .. }) => Some(None),
             Some(Effect::Join(peer) | Effect::Leave(peer)) => Some(Some(peer)),
             _ => None,
         };

@@ -84,6 +84,7 @@ impl Server<'_> {
                 let restricted = interval.filter(|_| !is_admin && !group.is_compact);
                 let joined_after = restricted.map_or(0, |interval| interval.first_sequence.saturating_sub(1));
                 let start = joined_after.min(group.get_history_start().unwrap_or(Sequence::MAX));
+                let start = start.max(group.get_predecessor().map_or(0, |predecessor| predecessor.last_sequence));
                 let first_range = group.iter_retained(start, Sequence::MAX).next();
                 let first_available_sequence = first_range.map_or(group.last_sequence + 1, |(first, _)| first);
                 let sequences =

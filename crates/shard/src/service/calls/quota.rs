@@ -47,9 +47,13 @@ impl Server<'_> {
             require(replaced_bytes.is_some() || compaction.get_key_count() < MAX_GROUP_KEYS, TooManyKeys)?;
             added_bytes = added_bytes.saturating_sub(replaced_bytes.unwrap_or(0));
         }
-        let max_bytes = group.get_settings().max_bytes.filter(|&max_bytes| max_bytes < share);
+        let inherited_bytes = group.get_predecessor().map_or(0, |predecessor| predecessor.retained_bytes);
+        let max_bytes = group.get_settings().max_bytes.filter(|&limit| limit < share.saturating_sub(inherited_bytes));
         // An empty group takes a message of any size.
-        let allowed_bytes = max_bytes.unwrap_or(share).saturating_sub(added_bytes);
+        let allowed_bytes = match max_bytes {
+            Some(limit) => limit.saturating_sub(added_bytes) + inherited_bytes,
+            None => share.saturating_sub(added_bytes),
+        };
         let excess_bytes = group.get_sizes().retained_bytes.saturating_sub(allowed_bytes);
         if added_bytes == 0 || excess_bytes == 0 {
             return Ok(());

@@ -57,7 +57,8 @@ impl Recipient {
 
 impl Group {
     pub fn get_retention_millis(&self, header: &Header) -> u64 {
-        self.get_settings().retention_ms.unwrap_or(header.retention_millis).min(MAX_COUNTER)
+        let millis = self.get_settings().retention_ms.unwrap_or(header.retention_millis);
+        millis.max(self.get_predecessor().map_or(0, |predecessor| predecessor.retention_millis)).min(MAX_COUNTER)
     }
 
     /// Returns the retention period or, if that is shorter, the length of the history.

@@ -125,6 +125,7 @@ impl Group {
                 compaction.retain_ranges(&retained, &owed_after_leave);
                 compaction.sizes.is_empty()
             });
+            self.update_predecessor();
         }
     }
 
@@ -170,13 +171,14 @@ impl Group {
     }
 
     /// Drops the backlog and the history. The values of a compact group stay, because members that are not behind have them.
-    pub(in crate::state) fn purge_messages(&mut self, clock: ClockMillis) {
+    /// A recipient that is owed a message up to `kept_through` loses nothing, because a gap can only precede its messages.
+    pub(in crate::state) fn purge_messages(&mut self, kept_through: Sequence, clock: ClockMillis) {
         let (last_sequence, extras) = (self.last_sequence, self.extras.get_or_insert_default());
-        let is_owed = |recipient: &&mut Recipient| recipient.get_first_owed(last_sequence).is_some();
+        let is_owed = |recipient: &&mut Recipient| recipient.get_first_owed(last_sequence) > Some(kept_through);
         for recipient in self.members.iter_mut().chain(extras.former_members.iter_mut()).filter(is_owed) {
             recipient.expire_messages(last_sequence, clock);
         }
-        extras.hold.iter_mut().for_each(|hold| hold.after = last_sequence);
+        extras.hold.iter_mut().filter(|hold| hold.after >= kept_through).for_each(|hold| hold.after = last_sequence);
         extras.purged_through = last_sequence;
         self.release_history(last_sequence);
     }

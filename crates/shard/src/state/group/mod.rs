@@ -5,6 +5,7 @@ pub(crate) mod backlog;
 mod compaction;
 mod expiry;
 mod messages;
+mod predecessor;
 mod recipient;
 #[cfg(test)]
 mod tests;
@@ -57,6 +58,7 @@ struct Extras {
     last_archived_sequence: Sequence,
     hold: Option<expiry::Hold>,
     compaction: Option<Box<Compaction>>,
+    predecessor: Option<Box<predecessor::Predecessor>>,
 }
 
 /// What a group adds to its shard's totals.

@@ -1,0 +1,52 @@
+//! Protects the messages that a deleted group still owes from a new group of the same name, which anyone may create.
+
+use super::{Admins, Group};
+use crate::state::Header;
+use listcast_group::Sequence;
+use serde::{Deserialize, Serialize};
+
+/// The deleted groups of a name. It exists while one of their messages is retained.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Predecessor {
+    pub last_sequence: Sequence,
+    pub retained_bytes: u64,
+    /// The longest of their retention periods.
+    pub retention_millis: u64,
+    /// The peers that were an admin of each.
+    pub admins: Admins,
+}
+
+impl Group {
+    pub fn get_predecessor(&self) -> Option<&Predecessor> {
+        self.extras.as_ref()?.predecessor.as_deref()
+    }
+
+    /// Must precede [`Group::create`]. Takes the admins.
+    pub(in crate::state) fn record_predecessor(&mut self, header: &Header) {
+        let admins = std::mem::take(&mut self.admins);
+        let retained_bytes = self.get_sizes().retained_bytes;
+        if retained_bytes > 0 {
+            let is_earlier_admin = |&peer: &_| self.get_predecessor().is_none_or(|next| next.admins.contains(peer));
+            let predecessor = Predecessor {
+                last_sequence: self.last_sequence,
+                retained_bytes,
+                retention_millis: self.get_retention_millis(header),
+                admins: admins.iter().filter(is_earlier_admin).collect(),
+            };
+            self.extras.get_or_insert_default().predecessor = Some(predecessor.into());
+        }
+    }
+
+    /// Must follow a trim.
+    pub(super) fn update_predecessor(&mut self) {
+        let Some(extras) = &mut self.extras else { return };
+        extras.predecessor.take_if(|predecessor| {
+            let last = predecessor.last_sequence;
+            let spans = self.backlog.get_spans_after(0).iter().take_while(|span| span.first <= last);
+            let keyed = extras.compaction.iter().flat_map(|compaction| compaction.sizes.range(..=last));
+            let sizes = spans.map(|span| span.intersect_range((1, last)).byte_count);
+            predecessor.retained_bytes = sizes.chain(keyed.map(|(_, &size)| size.into())).sum();
+            predecessor.retained_bytes == 0
+        });
+    }
+}
