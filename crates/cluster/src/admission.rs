@@ -1,9 +1,9 @@
 //! Entering the directory, and the ways in which a process loses its entry.
 
 use crate::leader::LeaderLocator;
-use crate::retry::Retry;
+use crate::retry::{MAX_DELAY, Retry};
+use listcast_directory::Directory;
 use listcast_directory::control::{AdmissionRequest, MAX_NAME_BYTES, Refusal, ToController};
-use listcast_directory::{Directory, DirectoryPosition};
 use listcast_wire::{Endpoint, Incarnation, PeerId, Time};
 use rand::rngs::SmallRng;
 use std::net::SocketAddr;
@@ -14,6 +14,14 @@ const MAX_SEEDS_IN_REASON: usize = 8;
 const TAKEOVER_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// One refusal may rest on the delayed answer of a process that has ended.
 const FATAL_IDENTITY_REFUSAL_COUNT: u32 = 3;
+/// The peers of a cluster that restarts as a whole send each controller one request in this time, once backed off.
+const RETRY_DELAY_PER_PEER: Duration = Duration::from_micros(64);
+/// The limit on the backoff, which also applies while the size of the cluster is unknown.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// The limit on the backoff while other controllers name a leader that does not answer, which suggests overload.
+const MAX_OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// A directory of fewer peers has no overloaded leader.
+const MIN_OVERLOAD_PEER_COUNT: u32 = 256;
 
 /// Why this process must exit.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,6 +60,8 @@ pub(crate) struct Admission {
     request: AdmissionRequest,
     retry: Retry,
     progress: Progress,
+    /// Whether the last informed redirect named a leader.
+    is_leader_known: bool,
     endpoint: Option<Endpoint>,
     /// Whether the local directory shows that the admitted process was removed.
     is_removed: bool,
@@ -67,6 +77,7 @@ impl Admission {
             request,
             retry: Retry::new(now),
             progress: Progress::NoAnswer,
+            is_leader_known: false,
             endpoint: None,
             is_removed: false,
             identity_refusal_count: 0,
@@ -137,7 +148,10 @@ impl Admission {
     }
 
     /// Records a redirect. `is_informed` is false if it only shows that the local controller is dormant.
-    pub fn handle_redirect(&mut self, is_informed: bool) {
+    pub fn handle_redirect(&mut self, is_informed: bool, has_leader: bool) {
+        if is_informed {
+            self.is_leader_known = has_leader;
+        }
         if is_informed && matches!(self.progress, Progress::NoAnswer) {
             self.progress = Progress::Redirected;
         }
@@ -182,21 +196,28 @@ impl Admission {
 
     pub fn repeat_request(&mut self, now: Time) {
         if self.endpoint.is_none() && !self.is_fetching_directory() {
-            self.retry = Retry::new(now);
+            self.retry.expedite_attempt(now);
         }
     }
 
-    /// Returns a request that is due, with its attempt number. `position` is that of the local directory.
+    /// Returns a request that is due, with its attempt number.
     pub fn poll_request(
         &mut self,
         now: Time,
-        position: Option<DirectoryPosition>,
+        directory: Option<&Directory>,
         random: &mut SmallRng,
     ) -> Option<(u32, ToController)> {
-        Some((
-            self.retry.poll_attempt(now, random)?,
-            ToController::Admit(AdmissionRequest { position, ..self.request.clone() }),
-        ))
+        let attempt = self.retry.poll_attempt_with_limit(now, self.get_max_retry_delay(directory), random)?;
+        let position = directory.and_then(Directory::get_position);
+        Some((attempt, ToController::Admit(AdmissionRequest { position, ..self.request.clone() })))
+    }
+
+    fn get_max_retry_delay(&self, directory: Option<&Directory>) -> Duration {
+        match directory.map(Directory::index_limit) {
+            None | Some(MIN_OVERLOAD_PEER_COUNT..) if self.is_leader_known => MAX_OVERLOAD_RETRY_DELAY,
+            None => MAX_RETRY_DELAY,
+            Some(peer_count) => (RETRY_DELAY_PER_PEER * peer_count).clamp(MAX_DELAY, MAX_RETRY_DELAY),
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

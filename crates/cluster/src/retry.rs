@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use std::time::Duration;
 
 const FIRST_DELAY: Duration = Duration::from_millis(100);
-const MAX_DELAY: Duration = Duration::from_secs(2);
+pub(crate) const MAX_DELAY: Duration = Duration::from_secs(2);
 
 /// When to send the next attempt of a request. The default is stopped.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,9 +36,14 @@ impl Retry {
 
     /// If an attempt is due, schedules the next one and returns the number of earlier attempts.
     pub fn poll_attempt(&mut self, now: Time, random: &mut SmallRng) -> Option<u32> {
+        self.poll_attempt_with_limit(now, MAX_DELAY, random)
+    }
+
+    /// Like [`Self::poll_attempt`], with a backoff of up to `max_delay`.
+    pub fn poll_attempt_with_limit(&mut self, now: Time, max_delay: Duration, random: &mut SmallRng) -> Option<u32> {
         self.deadline.filter(|&deadline| deadline <= now)?;
         let attempt = self.attempt_count;
-        let delay = Backoff::compute_delay(FIRST_DELAY, MAX_DELAY, attempt);
+        let delay = Backoff::compute_delay(FIRST_DELAY, max_delay, attempt);
         self.deadline = Some(now + Backoff::add_jitter(delay, random.random()));
         self.attempt_count = attempt.saturating_add(1);
         Some(attempt)

@@ -192,13 +192,22 @@ pub enum CommandError {
 
 impl ToController {
     /// Returns the lane that carries this message in a cluster of `peer_count` peers. After the loss of a site, most
-    /// peers of a large one report at once, and their retransmissions would keep the leader's link full.
+    /// peers of a large one report at once, and their retransmissions would keep the leader's link full. So would
+    /// those of peers that start at once.
     pub fn get_lane(&self, peer_count: usize) -> Lane {
         const MAX_RELIABLE_REPORTER_COUNT: usize = 4096;
         match self {
             Self::Suspect { .. } if peer_count > MAX_RELIABLE_REPORTER_COUNT => Lane::Unreliable,
+            Self::Admit(_) => Lane::Unreliable,
             _ => Lane::Control,
         }
+    }
+}
+
+impl FromController {
+    /// Returns the lane that carries this message. A lost redirect is made up for by the answer to the next attempt.
+    pub fn get_lane(&self) -> Lane {
+        if matches!(self, Self::Redirect { .. }) { Lane::Unreliable } else { Lane::Control }
     }
 }
 

@@ -155,6 +155,8 @@ pub struct TransportStatistics {
     pub wrong_secret_datagrams: u64,
     /// Addresses that answered no handshake for seconds: nothing listens there, or it has another secret.
     pub handshake_timeouts: u64,
+    /// Handshakes left unanswered because more than 4,000 new processes a second began one. They try again.
+    pub handshakes_shed: u64,
     /// X25519 agreements.
     pub key_agreements: u64,
     /// Processes with which this one currently shares a key.

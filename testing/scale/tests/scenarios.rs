@@ -131,6 +131,16 @@ fn growth_splits_shards_and_costs_the_leader_a_few_datagrams_per_peer() {
 }
 
 #[test]
+fn peers_that_start_at_once_are_shed_and_then_admitted() {
+    let options = GrowthOptions { start_seconds: 0, offer_directory: true, skip_restart: true };
+    let report = run_growth(&create_fleet(6000, 1), &options).unwrap();
+    assert_figure(&report, "growth: transport_handshakes_shed", 1.0..=f64::MAX);
+    assert_figure(&report, "growth: all peers ready, s", 0.0..=10.0);
+    assert_figure(&report, "growth: controller_leadership_count", 1.0..=1.0);
+    assert_figure(&report, "growth: acknowledged, %", 100.0..=100.0);
+}
+
+#[test]
 fn hot_shard_splits_and_its_halves_get_primaries_on_different_hosts() {
     let fleet = FleetOptions { send_rate: 2500.0, group_count: 800, ..create_fleet(150, 1) };
     let report = run_hot_shard(&fleet, &HotShardOptions { second_count: 7 }).unwrap();

@@ -49,8 +49,8 @@ impl Cluster {
         if self.follower.directory().is_some() && !self.is_directory_stale && !self.catch_up.is_behind(&self.follower) {
             self.admission.handle_directory_fetched(now);
         }
-        let position = self.follower.directory().filter(|_| self.local.is_none()).and_then(Directory::get_position);
-        let mut requests = Requests::from_iter(self.admission.poll_request(now, position, &mut self.outbox.random));
+        let directory = self.follower.directory().filter(|_| self.local.is_none());
+        let mut requests = Requests::from_iter(self.admission.poll_request(now, directory, &mut self.outbox.random));
         self.status_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.operator_commands.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.detect_failures(now, &mut requests);

@@ -85,7 +85,8 @@ impl Cluster {
         let source = Recipient::from(from);
         match message {
             FromController::Redirect { leader, controllers } => {
-                self.admission.handle_redirect(from.peer_id != self.peer_id || !controllers.is_empty());
+                self.admission
+                    .handle_redirect(from.peer_id != self.peer_id || !controllers.is_empty(), leader.is_some());
                 self.leader.handle_redirect(now, leader, controllers);
             }
             FromController::Admitted { nonce, cluster_id, endpoint, snapshot_sources, .. } => {

@@ -66,7 +66,8 @@ impl Peer {
             let directory = self.cluster.get_directory();
             match output {
                 ControllerOutput::ToPeer { to, message } => {
-                    self.network.send_to_recipient(now, directory, to, Lane::Control, Message::FromController(message));
+                    let lane = message.get_lane();
+                    self.network.send_to_recipient(now, directory, to, lane, Message::FromController(message));
                 }
                 ControllerOutput::ToController { address, lane, message } => {
                     let to = Recipient { address, endpoint: None };

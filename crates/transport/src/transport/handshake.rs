@@ -9,6 +9,7 @@ use crate::hello::{Challenge, FINAL_STEP, HELLO_SIZE, Hello, VERSION_QUERY_STEP,
 use crate::neighbor::{Introduction, Name, Session};
 use crate::neighbor_table::NeighborId;
 use crate::packet::{KeyId, PROTOCOL_VERSION};
+use crate::staging::Content;
 use crate::{Source, TransportEvent};
 use bytes::Bytes;
 use listcast_directory::Directory;
@@ -20,6 +21,10 @@ use std::time::Duration;
 const REVALIDATION_INTERVAL: Duration = Duration::from_secs(1);
 /// Version 1 ignores the hellos of other versions, so this repetition of a hello is followed by one in its version.
 const VERSION_QUERY_ATTEMPT: u32 = 3;
+/// A new neighbor costs a signature check and a key agreement, so a process accepts one in this time on average.
+const INTRODUCTION_INTERVAL: Duration = Duration::from_micros(250);
+/// The number of new neighbors that are accepted without that interval.
+const INTRODUCTION_BURST_COUNT: u32 = 2048;
 
 impl Transport {
     /// Returns the neighbor at `address` for a frame on `lane`, if a handshake has completed.
@@ -124,6 +129,10 @@ impl Transport {
         if hello.cluster_ids.conflicts_with(&self.keys.cluster_ids) {
             return self.refuse_hello(now, from, needs_answer, TransportEvent::OtherCluster { address: from });
         }
+        if hello.step == 0 && self.should_shed_hello(now, &hello) {
+            self.statistics.handshakes_shed += 1;
+            return Ok(());
+        }
         let address = hello.echo.address;
         let is_fresh = hello.echo.is_valid(&self.keys.cookie_key, now, self.neighbors.find_occupant(address));
         if hello.credentials.exchange_key == self.exchange_key() {
@@ -140,6 +149,12 @@ impl Transport {
             self.queue_through_relay(relay, from, answer);
         }
         Ok(())
+    }
+
+    /// Only completed handshakes use up the budget, so replayed hellos cannot.
+    fn should_shed_hello(&self, now: Time, hello: &Hello) -> bool {
+        self.introduction_budget_full_at > now + INTRODUCTION_INTERVAL * INTRODUCTION_BURST_COUNT
+            && self.neighbors.find_introduced(KeyId::from_exchange_key(&hello.credentials.exchange_key)).is_none()
     }
 
     /// Reports `event` about the process at `address`. The answer lets that process report the same.
@@ -188,7 +203,9 @@ impl Transport {
             relay.or(self.relays.hello_relay.filter(|_| self.protector.local.is_some())).or(Some(address));
         if self.neighbors.find_occupant(address) != Some(key_id) {
             for (lane, frame) in self.take_frames_for(now, address) {
-                if self.push_frame(now, id, lane, frame).is_err() {
+                if lane == Lane::Unreliable && self.try_reserve_staging(now, id, lane, frame.len()) {
+                    self.staging.push_frame(id, &mut self.neighbors[id].staging, Content::Shared(frame));
+                } else if self.push_frame(now, id, lane, frame).is_err() {
                     self.statistics.frames_undelivered += 1;
                 }
             }
@@ -212,6 +229,7 @@ impl Transport {
         if !self.neighbors.can_insert_introduced() {
             return None;
         }
+        self.introduction_budget_full_at = self.introduction_budget_full_at.max(now) + INTRODUCTION_INTERVAL;
         let peer_id = hello.credentials.verify_signature()?;
         let (local_key, exchange_key) = (self.exchange_key(), hello.credentials.exchange_key);
         self.statistics.key_agreements += 1;

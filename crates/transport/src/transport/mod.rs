@@ -53,6 +53,8 @@ pub struct Transport {
     /// Follows the excess of round-trip samples over the usual time.
     queueing: DelayEstimator,
     dialer: Dialer,
+    /// When the token bucket for new introduced neighbors will have refilled.
+    introduction_budget_full_at: Time,
     held: HeldPackets,
     /// The local endpoint changed since the held packets were last examined.
     should_retry_held: bool,
@@ -95,6 +97,7 @@ impl Transport {
             late_acks: DelayEstimator::default(),
             queueing: DelayEstimator::default(),
             dialer: Dialer::default(),
+            introduction_budget_full_at: Time::default(),
             held: HeldPackets::default(),
             should_retry_held: false,
             queued_bytes: 0,

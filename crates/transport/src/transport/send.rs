@@ -77,7 +77,7 @@ impl Transport {
     }
 
     /// Returns whether a frame of `size` bytes goes unacknowledged.
-    fn try_reserve_staging(&mut self, now: Time, id: NeighborId, lane: Lane, size: usize) -> bool {
+    pub(super) fn try_reserve_staging(&mut self, now: Time, id: NeighborId, lane: Lane, size: usize) -> bool {
         let neighbor = &mut self.neighbors[id];
         // Only acknowledgments show that a detour still works. And a frame must not overtake those that are queued.
         let needs_link = neighbor

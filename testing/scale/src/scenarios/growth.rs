@@ -110,7 +110,12 @@ fn measure_start(experiment: &mut Experiment, report: &mut Report, label: &str) 
     report.add_figure(format!("{label}: kB received per peer"), get_share(total.received_bytes) / 1e3);
     let counters = experiment.fleet.sum_counters();
     tracing::debug!(?counters);
-    for name in ["cluster_suspicions_reported", "controller_leadership_count", "shard_activation_count"] {
+    for name in [
+        "cluster_suspicions_reported",
+        "controller_leadership_count",
+        "shard_activation_count",
+        "transport_handshakes_shed",
+    ] {
         report.add_figure(format!("{label}: {name}"), counters[name] as f64);
     }
     Ok(())
