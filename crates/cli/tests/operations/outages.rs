@@ -215,7 +215,10 @@ async fn cluster_that_was_stopped_node_by_node_survives_the_loss_of_the_last_two
         cluster.erase_node(index).await.unwrap();
     }
     (0..7).for_each(|index| cluster.spawn_node(index).unwrap());
-    for index in [0, 3, 6] {
+    for index in 0..7 {
+        // A node that is still starting is awaited too, and the command is refused without it.
+        let get_awaited_count = |status: &Value| status["awaited_peers"].as_array().map(Vec::len);
+        wait_for_status(&cluster, index, |status| get_awaited_count(status) == Some(2)).await;
         wait_for_status_text(&cluster, index, &lost_peers).await;
     }
     parse_results(&run_on_node(&cluster, 6, &["cluster", "recover"]).await);
