@@ -56,6 +56,25 @@ fleet, and a busy leader draws 512 witnesses up front instead of learning them f
 **A wrong guess.** The slow founders were first blamed on splits outrunning moves, and splits now wait while a peer has 64
 replicas more than the mean. That changed nothing in the run: the replicas were the empty ones. The limit stays as a bound.
 
+## Shedding
+
+At 10,000 starts a second, admission stalled at 55,000 peers: the waiting peers filled the leader's link, and Raft starved.
+Each row adds to those above it. All peers start at once, on three sites, with the directory offered.
+
+| change | outcome |
+|---|---|
+| None, 30,000 peers | Ready after 11.9 s; the leader drops 329,000 datagrams |
+| Requests and redirects are unreliable, cause one hello each, and back off to between 2 and 10 s | 9.9 s; 225,000 drops |
+| 150,000 peers; a token bucket of 4,000 new neighbors a second | 11,707 ready after 14 s, and stalled |
+| A frame that waits for a handshake stays unreliable. It used to be retransmitted | 45,263 after 35 s, at 450 a second |
+| A backoff of up to 30 s while other controllers name a silent leader | All ready after 121 s; no drop after 18 s |
+
+The bucket protects the CPU, which the simulator does not model, so its benefit is inferred: 5,000 admissions a second took a
+whole core. A "retry after" answer was not built, because the requests that need it are dropped before the leader sees them.
+
+The cost: a node with no stored directory that has waited long for its seeds notices them up to 12.5 s late. And the leader idles
+between the waves of retries, which a jitter wider than 25% would spread.
+
 ## Still slow
 
 A restart of the whole fleet takes 15 s at 10,000 peers. The directory lists every old process as live, so most random

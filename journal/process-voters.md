@@ -49,3 +49,7 @@ The model leaves out who recovers, when, and how logs move. Each choice below re
 ## Evidence
 
 Simulated. `reconfiguration_faults` now demands that every seed ends with a settled cluster, and allows a command only beyond the documented tolerance.
+Of 4,500 seeds, 3,076 settle by themselves, 301 need the command and 1,123 need accepted data loss. None forks or stops.
+
+Nine bugs were planted. Seven are in `testing/mutants/mutants.toml`. A fence without a majority is caught only by a unit test, and a
+provisional log that competes with a final one by no test, because a second check also prevents it.
