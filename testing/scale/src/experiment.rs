@@ -62,8 +62,10 @@ impl Experiment {
         let mut started_count = 0;
         while started_count < self.options.peer_count {
             let end_count = (4 * started_count).clamp(1, started_count + 20_000).min(self.options.peer_count);
-            self.start_peers(started_count..end_count, Duration::from_millis(500));
-            self.run_for(Duration::from_millis(500))?;
+            // The seeds shed the handshakes beyond 4,000 a second.
+            let duration = (Duration::from_micros(260) * (end_count - started_count)).max(Duration::from_millis(500));
+            self.start_peers(started_count..end_count, duration);
+            self.run_for(duration)?;
             self.wait_for_ready_peers(end_count - (end_count - started_count) / 2)?;
             started_count = end_count;
         }

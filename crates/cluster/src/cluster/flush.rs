@@ -2,8 +2,8 @@
 
 use super::Cluster;
 use crate::ClusterOutput;
+use listcast_directory::Context;
 use listcast_directory::control::ToController;
-use listcast_directory::{Context, Directory};
 use listcast_wire::Time;
 use std::time::Duration;
 
