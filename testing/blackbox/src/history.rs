@@ -58,6 +58,14 @@ pub enum Entry {
     Subscribe { cursors: BTreeMap<Name, u64> },
     /// An event of the peer's subscription.
     Event { group: Name, event: Event },
+    /// The answer to a read of a history or of a compact group's state.
+    Page { group: Name, page: Page },
+    /// A shared subscriber released a group.
+    Release,
+    /// A disk or a quota is about to be full, so histories may shrink.
+    DiskLimit,
+    /// The nodes ran an earlier release until now, whose membership events had no ID and were not recorded.
+    Upgrade,
     /// A fault was injected or removed.
     Fault { description: String },
     /// The peer's process, or the recorder, did not run from `start` to the record's time.
@@ -74,6 +82,53 @@ pub enum Entry {
     Anomaly { promise: Promise, description: String },
 }
 
+/// The options with which a group is created. Its name determines them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum GroupKind {
+    /// No option.
+    Plain,
+    /// A history that outlasts the recording.
+    History,
+    /// Each message has the key [`get_message_key`].
+    Compact,
+}
+
+impl GroupKind {
+    /// Returns the kind of the group `name`.
+    pub fn from_name(name: &str) -> Self {
+        match name.split_once('/') {
+            Some(("history", _)) => Self::History,
+            Some(("compact", _)) => Self::Compact,
+            _ => Self::Plain,
+        }
+    }
+}
+
+/// Returns the key of `message` in a compact group. Each key is half as frequent as the one before.
+pub fn get_message_key(message: u64) -> u32 {
+    message.trailing_zeros()
+}
+
+/// A page of a history, or the whole state of a compact group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// When it was requested.
+    pub call_time: Microseconds,
+    /// Only [`Event::Message`].
+    pub messages: Vec<Event>,
+    /// What the page claims to cover.
+    pub range: PageRange,
+}
+
+/// The fields of a page besides its messages.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the names are those of the API")]
+pub enum PageRange {
+    History { after: u64, first_available_sequence: u64, next_after: Option<u64> },
+    State { last_sequence: u64 },
+}
+
 /// A request to a group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -83,7 +138,7 @@ pub enum Operation {
     Delete,
     Join { peer: Name },
     Leave { peer: Name },
-    Send { message: u64, length: usize, digest: u32, has_key: bool },
+    Send { message: u64, length: usize, digest: u32, has_key: bool, expected_sequence: Option<u64> },
     Ack { sequence: u64, has_id: bool },
     Show,
 }
@@ -106,7 +161,8 @@ impl Outcome {
     /// Returns the error code if the call was refused because of the group's state.
     pub fn get_denial(&self) -> Option<&str> {
         let Self::Refused(code) = self else { return None };
-        matches!(code.as_str(), "not_member" | "group_not_found" | "group_exists" | "forbidden").then_some(code)
+        let denials = ["not_member", "group_not_found", "group_exists", "forbidden", "sequence_conflict"];
+        denials.contains(&code.as_str()).then_some(code)
     }
 
     /// Whether the group's shard answered: with a success or a denial.

@@ -21,6 +21,9 @@
 //! | `ExactlyOnce` | Within a subscription nothing repeats, and it resumes after the cursor given. | Sequences increase strictly from the cursor. |
 //! | `DurableAck` | An answered `ack` holds even if the node loses its disk. | A subscription without a cursor repeats nothing that an answered ack covers. |
 //! | `Gap` | A gap notice comes only if something was missed, after a whole retention period without progress. | Each notice covers owed messages and follows such a period, or lies below an earlier ack. |
+//! | `Condition` | A send with `expected_sequence` is saved only as that sequence, and refused only if it would get another. | Each saved one has its sequence, and each `sequence_conflict` fits a last sequence that the group can have had. |
+//! | `History` | A history returns every saved message, unless a disk was full. | A page is consecutive, starts where it should, and says that it is the last only at the group's end. Its messages count as deliveries for `Integrity`, `OneOrder` and `Refusal`. |
+//! | `CompactState` | The state of a compact group has each key's last value. | It equals the sends up to its `last_sequence`, which is not stale. `Delivery` demands each key's last value within each membership. |
 //! | `Timeout` | Every operation ends within its timeout. | Each call has an answer within the timeout plus 10 s, not counting pauses. |
 //! | `Recovery` | The cluster heals with no operator. | After the faults every peer saves a send, every group answers, and no shard is unavailable or under-replicated. |
 //! | `SingleSubscriber` | A second subscriber is refused unless it says `takeover`, which ends the first. | Observed by the recorder. |

@@ -28,6 +28,9 @@ pub struct CommonArguments {
     /// The listcast binary
     #[arg(long, default_value = "target/release/listcast")]
     binary: PathBuf,
+    /// The binary of an earlier release, which runs until the fault `upgrade`
+    #[arg(long)]
+    initial_binary: Option<PathBuf>,
     /// Receives the history and the nodes' logs
     #[arg(long)]
     output_directory: PathBuf,
@@ -114,6 +117,7 @@ impl CommonArguments {
     fn create_cluster_options(&self, name: &str, addresses: AddressPlan) -> ClusterOptions {
         ClusterOptions {
             binary: self.binary.clone(),
+            initial_binary: self.initial_binary.clone(),
             name: name.into(),
             data_directory: self.output_directory.join("data"),
             log_directory: self.output_directory.clone(),
@@ -127,6 +131,7 @@ impl CommonArguments {
                 group_count: self.groups as usize,
                 actions_per_second: self.rate.into(),
                 has_short_retention: self.retention < SHORT_RETENTION_LIMIT,
+                is_before_upgrade: Arc::new(self.initial_binary.is_some().into()),
             },
             seed: self.seed,
         }
@@ -143,11 +148,13 @@ impl CommonArguments {
     fn select_faults(&self, default: Vec<Fault>, has_namespaces: bool) -> Result<Vec<Fault>> {
         let is_possible = |fault: &Fault| match fault {
             Fault::Offline => self.retention < SHORT_RETENTION_LIMIT,
+            Fault::Upgrade => self.initial_binary.is_some(),
             _ => has_namespaces || !fault.needs_namespaces(),
         };
         let Some(faults) = &self.faults else { return Ok(default.into_iter().filter(is_possible).collect()) };
         match faults.iter().find(|fault| !is_possible(fault)) {
             Some(Fault::Offline) => bail!("the fault Offline needs a --retention below {SHORT_RETENTION_LIMIT:?}"),
+            Some(Fault::Upgrade) => bail!("the fault Upgrade needs --initial-binary"),
             Some(fault) => bail!("the fault {fault:?} needs `run --namespaces`"),
             None => Ok(faults.clone()),
         }

@@ -17,6 +17,9 @@ pub fn check_events(
     (joins, removals): (&[&Call], &[&Call]),
     report: &mut Report,
 ) {
+    if model.has_upgrade {
+        return;
+    }
     let end_time = model.peers[peer].last_record_time;
     let may_be_dropped = removals.iter().any(|call| end_time - call.call_time >= NOTICE_PERIOD_COUNT * model.retention);
     let (mut subscription_indexes, mut highest_position, name) = (BTreeMap::new(), (0, None), group.name);

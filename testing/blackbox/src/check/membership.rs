@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use super::features::list_last_values;
 use super::model::{Call, Group, Model, PrefixMaximum};
 use super::order::Order;
 use super::{Promise, Report};
-use crate::history::{Event, Microseconds, Operation};
+use crate::history::{Event, GroupKind, Microseconds, Operation};
 
 /// A set of sequences, as sorted, disjoint, inclusive ranges.
 #[derive(Default)]
@@ -128,8 +129,13 @@ impl<'a> Membership<'a> {
                 },
                 |operation| matches!(operation, Operation::Leave { peer: member } if member == peer),
             );
-            let required = member.find_required_sequences(model, order);
+            let mut required = member.find_required_sequences(model, order);
             let allowed = member.find_allowed_sequences(model, order);
+            if GroupKind::from_name(group.name) == GroupKind::Compact {
+                let last_values = allowed.0.iter().flat_map(|&(first, last)| list_last_values(order, first, last));
+                let owed = last_values.filter(|sequence| required.contains(*sequence));
+                required = SequenceSet::new(owed.map(|sequence| (sequence, sequence)));
+            }
             let get_end = |call: &Call| call.get_result().unwrap_or_else(|| order.get_sequence_after(call));
             let ends = member.clearers.iter().map(|call| (call.call_time, get_end(call)));
             let entitlement = Entitlement { required, allowed, membership_ends: PrefixMaximum::new(ends) };

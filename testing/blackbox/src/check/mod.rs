@@ -2,6 +2,7 @@
 
 mod delivery;
 mod events;
+mod features;
 mod liveness;
 mod membership;
 mod model;
@@ -39,6 +40,9 @@ pub enum Promise {
     ExactlyOnce,
     DurableAck,
     Gap,
+    Condition,
+    History,
+    CompactState,
     Timeout,
     Recovery,
     SingleSubscriber,
@@ -94,6 +98,7 @@ pub fn check_history(records: &[Record], clock_error: Microseconds) -> Report {
         let order = Order::check(&model, group, &mut report);
         let membership = Membership::check(&model, group, &order, &mut report);
         delivery::check_deliveries(&model, group, &order, &membership, &mut report);
+        features::check_features(&model, group, &order, &mut report);
     }
     liveness::check_timeouts(&model, &mut report);
     liveness::check_recovery(&model, &mut report);
@@ -112,6 +117,8 @@ fn summarize_records(records: &[Record], report: &mut Report) {
             Entry::Subscribe { .. } => "subscriptions",
             Entry::Event { event: Event::Message { .. }, .. } => "deliveries",
             Entry::Event { event: Event::Gap { reason, .. }, .. } => &format!("gap notices: {reason}"),
+            Entry::Page { .. } => "pages read",
+            Entry::Release => "groups released by shared subscribers",
             Entry::Fault { .. } => "fault steps",
             Entry::Retirement => "peers replaced",
             Entry::PeakMemory { bytes } => {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::history::{Entry, Event, Microseconds, Name, Operation, Outcome, Record};
+use crate::history::{Entry, Event, Microseconds, Name, Operation, Outcome, Page, Record};
 
 pub const NEVER: Microseconds = Microseconds::MAX / 2;
 
@@ -55,13 +55,19 @@ pub struct Group<'a> {
     /// In each peer's call order.
     pub calls: Vec<Call<'a>>,
     pub streams: BTreeMap<&'a str, Vec<Stream<'a>>>,
+    /// Each with its reader and the time of its answer.
+    pub pages: Vec<(&'a str, Microseconds, &'a Page)>,
 }
 
 impl<'a> Group<'a> {
+    /// Returns the events of all subscriptions and the messages of all pages.
     pub fn iter_events(&self) -> impl Iterator<Item = (&'a str, Microseconds, &'a Event)> {
-        self.streams.iter().flat_map(|(peer, streams)| {
+        let delivered = self.streams.iter().flat_map(|(peer, streams)| {
             streams.iter().flat_map(|stream| &stream.events).map(|(time, event)| (*peer, *time, *event))
-        })
+        });
+        let pages = self.pages.iter();
+        delivered
+            .chain(pages.flat_map(|&(peer, time, page)| page.messages.iter().map(move |event| (peer, time, event))))
     }
 }
 
@@ -82,6 +88,8 @@ pub struct Model<'a> {
     pub peers: BTreeMap<&'a str, Peer<'a>>,
     pub clock_error: Microseconds,
     pub retention: Microseconds,
+    pub has_disk_limit: bool,
+    pub has_upgrade: bool,
     start_time: Microseconds,
 }
 
@@ -102,8 +110,11 @@ impl<'a> Model<'a> {
 
     fn add_record(&mut self, record: &'a Record, call_locations: &mut HashMap<(&'a str, u64), (&'a str, usize)>) {
         let (time, name) = (record.time, record.peer.as_str());
-        if let Entry::Anchor { retention, .. } = record.entry {
-            self.retention = retention;
+        match record.entry {
+            Entry::Anchor { retention, .. } => self.retention = retention,
+            Entry::DiskLimit => self.has_disk_limit = true,
+            Entry::Upgrade => self.has_upgrade = true,
+            _ => {}
         }
         if name.is_empty() {
             return;
@@ -145,6 +156,7 @@ impl<'a> Model<'a> {
                     _ => streams.push(Stream { subscription_index, events: vec![(time, event)] }),
                 }
             }
+            Entry::Page { group, page } => get_group(&mut self.groups, group).pages.push((name, time, page)),
             Entry::Subscribe { cursors } => peer.subscriptions.push((time, cursors)),
             Entry::Pause { start } => peer.pauses.push((*start, time)),
             Entry::ClientStart => peer.client_start_time = time,
@@ -153,7 +165,8 @@ impl<'a> Model<'a> {
             Entry::Health { unavailable_shard_count, under_replicated_shard_count } => {
                 peer.is_cluster_healthy = *unavailable_shard_count == 0 && *under_replicated_shard_count == 0;
             }
-            Entry::Anchor { .. } | Entry::Fault { .. } | Entry::PeakMemory { .. } | Entry::Anomaly { .. } => {}
+            Entry::Anchor { .. } | Entry::DiskLimit | Entry::Upgrade | Entry::Release => {}
+            Entry::Fault { .. } | Entry::PeakMemory { .. } | Entry::Anomaly { .. } => {}
         }
     }
 

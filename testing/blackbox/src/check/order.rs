@@ -56,7 +56,12 @@ impl<'a> Order<'a> {
 
     /// Returns a lower bound of the group's last sequence when `call` was made.
     pub fn get_sequence_before(&self, call: &Call) -> u64 {
-        self.observations.find_maximum_below(call.call_time - self.clock_error).unwrap_or(0)
+        self.get_sequence_at(call.call_time)
+    }
+
+    /// Returns a lower bound of the group's last sequence at `time`.
+    pub fn get_sequence_at(&self, time: Microseconds) -> u64 {
+        self.observations.find_maximum_below(time - self.clock_error).unwrap_or(0)
     }
 
     /// Returns an upper bound of the group's last sequence when `call` took effect.

@@ -15,14 +15,15 @@ use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
 use super::{Client, OPERATION_TIMEOUT};
 use crate::check::Promise;
-use crate::history::{Entry, Name, Operation, Outcome};
+use crate::history::{Entry, Event, GroupKind, Name, Operation, Outcome, get_message_key};
 
 pub const MAXIMUM_PAYLOAD_LENGTH: usize = 4096;
 /// Longer than the limit of the timeout check, so that a hanging HTTP call is a violation.
 const HTTP_TIMEOUT: Duration = Duration::from_secs(30);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const HISTORY_MILLISECONDS: u64 = 86_400_000;
 /// The documented codes that a valid request can receive.
-const EXPECTED_CODES: [&str; 9] = [
+const EXPECTED_CODES: [&str; 11] = [
     "group_not_found",
     "group_exists",
     "not_member",
@@ -32,6 +33,8 @@ const EXPECTED_CODES: [&str; 9] = [
     "storage_full",
     "superseded",
     "session_expired",
+    "sequence_conflict",
+    "taken_over",
 ];
 
 pub type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
@@ -61,7 +64,7 @@ impl Api {
         Ok(tokio_tungstenite::connect_async_with_config(request, None, true).await?.0)
     }
 
-    fn build_request(&self, method: Method, path: &str) -> Result<RequestBuilder> {
+    pub(super) fn build_request(&self, method: Method, path: &str) -> Result<RequestBuilder> {
         let (address, token) = self.read_address_and_token()?;
         Ok(self.http.request(method, format!("http://{address}{path}")).bearer_auth(token))
     }
@@ -96,11 +99,29 @@ pub fn compute_digest(payload: &[u8]) -> u32 {
     xxhash_rust::xxh3::xxh3_64(payload) as u32
 }
 
+pub fn format_group_path(group: &str, suffix: &str) -> String {
+    let (group, timeout) = (utf8_percent_encode(group, NON_ALPHANUMERIC), OPERATION_TIMEOUT.as_millis());
+    format!("/v1/groups/{group}{suffix}?timeout_ms={timeout}")
+}
+
+fn format_message_key(group: &str, message: u64) -> Option<String> {
+    (GroupKind::from_name(group) == GroupKind::Compact).then(|| get_message_key(message).to_string())
+}
+
+/// Returns the fields of a send that are query parameters over HTTP.
+fn list_send_options(group: &str, operation: &Operation) -> Vec<(&'static str, Value)> {
+    let &Operation::Send { message, expected_sequence, .. } = operation else { return Vec::new() };
+    let fields = [("key", json!(format_message_key(group, message))), ("expected_sequence", json!(expected_sequence))];
+    fields.into_iter().filter(|(_, value)| !value.is_null()).collect()
+}
+
 impl Client {
     pub(super) fn encode_frame(&self, id: u64, group: &str, operation: &Operation) -> Value {
         let mut frame = match operation {
             Operation::Create { members, open } => {
-                json!({"op": "create", "members": self.expand_peers(members), "open": open})
+                let mut frame = self.encode_creation(group, members, *open);
+                frame["op"] = "create".into();
+                frame
             }
             Operation::Delete => json!({"op": "delete"}),
             Operation::Join { peer } => json!({"op": "join", "peer": self.get_peer_id(peer)}),
@@ -116,6 +137,9 @@ impl Client {
         };
         if let Some(key) = self.get_idempotency_key(operation) {
             frame["idempotency_key"] = key.into();
+        }
+        for (field, value) in list_send_options(group, operation) {
+            frame[field] = value;
         }
         frame["id"] = id.into();
         frame["group"] = group.into();
@@ -161,13 +185,13 @@ impl Client {
     }
 
     fn encode_http_request(&self, group: &str, operation: &Operation) -> Result<RequestBuilder> {
-        let build_request = |method, suffix: &str| {
-            let (group, timeout) = (utf8_percent_encode(group, NON_ALPHANUMERIC), OPERATION_TIMEOUT.as_millis());
-            self.api.build_request(method, &format!("/v1/groups/{group}{suffix}?timeout_ms={timeout}"))
-        };
+        let options = list_send_options(group, operation).into_iter();
+        let query: String = options.map(|(field, value)| format!("&{field}={value}").replace('"', "")).collect();
+        let build_request =
+            |method, suffix: &str| self.api.build_request(method, &(format_group_path(group, suffix) + &query));
         let request = match operation {
             Operation::Create { members, open } => {
-                build_request(Method::PUT, "")?.json(&json!({"members": self.expand_peers(members), "open": open}))
+                build_request(Method::PUT, "")?.json(&self.encode_creation(group, members, *open))
             }
             Operation::Delete => build_request(Method::DELETE, "")?,
             Operation::Join { peer } => build_request(Method::PUT, &format!("/members/{}", self.get_peer_id(peer)))?,
@@ -191,7 +215,26 @@ impl Client {
         Some(format!("{}-{message}", self.peer))
     }
 
-    fn expand_peers(&self, peers: &[Name]) -> Vec<String> {
-        peers.iter().map(|peer| self.get_peer_id(peer)).collect()
+    fn encode_creation(&self, group: &str, members: &[Name], open: bool) -> Value {
+        let members: Vec<_> = members.iter().map(|peer| self.get_peer_id(peer)).collect();
+        let mut fields = json!({"members": members, "open": open});
+        match GroupKind::from_name(group) {
+            GroupKind::Plain => {}
+            GroupKind::History => fields["history_ms"] = HISTORY_MILLISECONDS.into(),
+            GroupKind::Compact => fields["compact"] = true.into(),
+        }
+        fields
+    }
+
+    /// Decodes a message of a subscription or of a page. Returns `None` if it is malformed or has the wrong key.
+    pub(super) fn decode_message(&self, group: &str, fields: &Value) -> Option<Event> {
+        let payload = BASE64_STANDARD.decode(fields["payload"].as_str()?).ok()?;
+        let message = u64::from_le_bytes(*payload.first_chunk()?);
+        (fields["key"].as_str() == format_message_key(group, message).as_deref()).then_some(Event::Message {
+            sequence: fields["sequence"].as_u64()?,
+            sender: self.register_peer(fields["sender"].as_str()?),
+            message,
+            digest: compute_digest(&payload),
+        })
     }
 }

@@ -1,7 +1,9 @@
 //! One node's client: a request connection, a subscriber and a workload, all recorded in the history.
 
 mod api;
+mod pages;
 mod requester;
+mod shared;
 mod subscriber;
 mod workload;
 
@@ -25,12 +27,14 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 const REQUEST_QUEUE_CAPACITY: usize = 4096;
 
 /// The load that each client generates.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct WorkloadOptions {
     pub group_count: usize,
     pub actions_per_second: f64,
     /// Whether the retention period can end during the recording.
     pub has_short_retention: bool,
+    /// Whether the nodes still run `--initial-binary`, which gets only the requests of release 0.1.0.
+    pub is_before_upgrade: Arc<AtomicBool>,
 }
 
 pub struct Client {
@@ -95,13 +99,18 @@ impl Client {
     }
 
     /// Returns the send of a new message.
-    pub fn create_send(&self, length: usize, has_key: bool) -> Operation {
+    pub fn create_send(&self, length: usize, has_key: bool, expected_sequence: Option<u64>) -> Operation {
         let message = self.allocate_number();
-        Operation::Send { message, length, digest: api::compute_digest(&api::create_payload(message, length)), has_key }
+        let digest = api::compute_digest(&api::create_payload(message, length));
+        Operation::Send { message, length, digest, has_key, expected_sequence }
     }
 
     fn has_workload_ended(&self) -> bool {
         self.has_workload_ended.load(Ordering::Relaxed)
+    }
+
+    fn is_before_upgrade(&self) -> bool {
+        self.options.is_before_upgrade.load(Ordering::Relaxed)
     }
 
     fn allocate_number(&self) -> u64 {

@@ -131,6 +131,10 @@ impl Requester {
     }
 
     fn handle_answer(&self, answer: &Value) {
+        // An ack without an ID may arrive after a shared subscriber has taken its group.
+        if answer["id"].is_null() && answer["code"] == "taken_over" {
+            return;
+        }
         let call = answer["id"].as_u64().and_then(|id| self.unanswered.lock().unwrap().remove_entry(&id));
         let Some((id, request)) = call else {
             let description = format!("{answer} answers no pending request");

@@ -7,34 +7,35 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use base64::prelude::{BASE64_STANDARD, Engine};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use serde_json::{Value, json};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
-use super::api::{Socket, compute_digest, read_frame, write_frame};
+use super::api::{Socket, read_frame, write_frame};
 use super::{Client, RECONNECT_INTERVAL};
 use crate::check::Promise;
 use crate::history::{Entry, Event, Name, Operation};
 
-const ACK_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const ACK_INTERVAL: Duration = Duration::from_millis(100);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(60);
 
-type Cursors = BTreeMap<Name, u64>;
+pub(super) type Cursors = BTreeMap<Name, u64>;
 
-struct Subscriber {
-    client: Arc<Client>,
-    random: StdRng,
+pub(super) struct Subscriber {
+    pub client: Arc<Client>,
+    pub random: StdRng,
     cursors: Cursors,
     /// The cursors at the start of the previous subscription.
     old_cursors: Cursors,
     pending_acks: Cursors,
+    /// Whether an unshared subscription has ended all earlier shared ones.
+    can_share: bool,
 }
 
 pub async fn run_subscriber(client: Arc<Client>, random: StdRng) {
     let (cursors, old_cursors, pending_acks) = Default::default();
-    let mut subscriber = Subscriber { client, random, cursors, old_cursors, pending_acks };
+    let mut subscriber = Subscriber { client, random, cursors, old_cursors, pending_acks, can_share: false };
     let mut previous = None;
     loop {
         previous = subscriber.run_subscription(previous).await.ok().filter(|_| subscriber.random.random_bool(0.5));
@@ -48,12 +49,17 @@ impl Subscriber {
     /// Subscribes, taking over from `previous`, reads for a random time, and returns the still subscribed socket.
     async fn run_subscription(&mut self, previous: Option<Socket>) -> Result<Socket> {
         let mut socket = self.client.api.connect_stream().await?;
+        let is_shared = std::mem::take(&mut self.can_share) && self.random.random_bool(0.3);
         let cursors = match self.random.random_range(0..10) {
+            _ if is_shared => Cursors::new(),
             0 => self.old_cursors.clone(),
             1..4 => Cursors::new(),
             _ => self.cursors.clone(),
         };
-        let request = json!({"op": "subscribe", "id": 1, "cursors": cursors, "takeover": true});
+        let request = match is_shared {
+            true => json!({"op": "subscribe", "id": 1, "shared": true, "takeover": true}),
+            false => json!({"op": "subscribe", "id": 1, "cursors": cursors, "takeover": true}),
+        };
         let previous = match previous {
             Some(previous) => self.check_exclusion(previous, &mut socket).await?,
             None => None,
@@ -66,6 +72,10 @@ impl Subscriber {
             self.check_takeover(previous).await;
         }
         self.old_cursors = self.cursors.clone();
+        if is_shared {
+            return self.read_shared_events(socket).await;
+        }
+        self.can_share = !self.client.is_before_upgrade();
         self.read_events(&mut socket).await?;
         Ok(socket)
     }
@@ -106,12 +116,8 @@ impl Subscriber {
             tokio::select! {
                 frame = read_frame(socket) => {
                     let frame = frame.context("the connection ended")?;
-                    if frame["type"] != "left_confirmed" && frame["type"] != "long_absence" {
-                        self.handle_frame(&frame)?;
-                        if let Some(event_id) = frame.get("event_id").filter(|_| is_acknowledging_events) {
-                            write_frame(socket, &json!({"op": "ack", "group": frame["group"], "event_id": event_id})).await?;
-                        }
-                    }
+                    let ack = self.handle_frame(socket, &frame, is_acknowledging_events).await?;
+                    self.pending_acks.extend(ack);
                 }
                 _ = ticks.tick() => {
                     let has_workload_ended = self.client.has_workload_ended();
@@ -137,37 +143,42 @@ impl Subscriber {
         }
     }
 
-    fn handle_frame(&mut self, frame: &Value) -> Result<()> {
+    /// Records an event, and returns the ack that a message or a gap notice needs.
+    pub(super) async fn handle_frame(
+        &mut self,
+        socket: &mut Socket,
+        frame: &Value,
+        is_acknowledging_events: bool,
+    ) -> Result<Option<(Name, u64)>> {
+        match frame["type"].as_str() {
+            Some("left_confirmed" | "long_absence") => return Ok(None),
+            // Only an earlier release omits the ID. Without an upgrade, the checker reports the event as missing.
+            Some("joined" | "left") if frame["event_id"].is_null() => return Ok(None),
+            _ => {}
+        }
         ensure!(frame["code"] != "unavailable", "the node ended the subscription");
         let (Some(group), Some(event)) = (frame["group"].as_str().map(Name::from), self.decode_event(frame)) else {
             self.report_anomaly(Promise::Protocol, format!("the subscriber received {frame}"));
             bail!("unexpected frame");
         };
-        if let Some((_, last_sequence)) = event.get_range() {
+        let range = event.get_range();
+        self.client.record(Entry::Event { group: group.clone(), event });
+        if let Some((_, last_sequence)) = range {
             let cursor = self.cursors.entry(group.clone()).or_default();
             *cursor = last_sequence.max(*cursor);
-            self.pending_acks.insert(group.clone(), last_sequence);
+            return Ok(Some((group, last_sequence)));
         }
-        let is_membership_event = event.get_range().is_none();
-        self.client.record(Entry::Event { group, event });
-        if is_membership_event {
-            self.client.history.flush();
+        self.client.history.flush();
+        if is_acknowledging_events {
+            write_frame(socket, &json!({"op": "ack", "group": group, "event_id": frame["event_id"]})).await?;
         }
-        Ok(())
+        Ok(None)
     }
 
     fn decode_event(&self, frame: &Value) -> Option<Event> {
         let (first_sequence, last_sequence) = (frame["first_sequence"].as_u64(), frame["last_sequence"].as_u64());
         Some(match frame["type"].as_str()? {
-            "message" => {
-                let payload = BASE64_STANDARD.decode(frame["payload"].as_str()?).ok()?;
-                Event::Message {
-                    sequence: frame["sequence"].as_u64()?,
-                    sender: self.client.register_peer(frame["sender"].as_str()?),
-                    message: u64::from_le_bytes(*payload.first_chunk()?),
-                    digest: compute_digest(&payload),
-                }
-            }
+            "message" => self.client.decode_message(frame["group"].as_str()?, frame)?,
             "gap" => {
                 let reason = frame["reason"].as_str()?.into();
                 Event::Gap { first_sequence: first_sequence?, last_sequence: last_sequence?, reason }

@@ -1,7 +1,8 @@
 //! The random load of one client, and the probes that follow it.
 //!
 //! All clients share the same group names, with Zipf-distributed traffic. They need no coordination: a client creates a
-//! group that it finds missing, and learns the other peers from the messages that it receives.
+//! group that it finds missing, and learns the other peers from the messages that it receives. A quarter of the actions go
+//! to three compact groups and one with a history.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Client, MAXIMUM_PAYLOAD_LENGTH};
-use crate::history::{Entry, Name, Operation, Outcome};
+use crate::history::{Entry, GroupKind, Name, Operation, Outcome};
 
 /// Actions beyond this number are skipped.
 const CONCURRENT_ACTION_LIMIT: usize = 512;
@@ -56,7 +57,13 @@ impl Action {
     fn new(client: Arc<Client>, seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let group_index = ((client.options.group_count + 1) as f64).powf(random.random()) as usize - 1;
-        Self { client, random, group_index, group: get_group_name(group_index) }
+        let (group_index, group) = match random.random_range(0..16) {
+            _ if client.is_before_upgrade() => (group_index, get_group_name(group_index)),
+            index @ 0..3 => (index, format_compact!("compact/{index}")),
+            3 => (0, "history/0".into()),
+            _ => (group_index, get_group_name(group_index)),
+        };
+        Self { client, random, group_index, group }
     }
 
     async fn run(mut self) {
@@ -76,6 +83,13 @@ impl Action {
             15..17 => vec![join.clone(), self.create_send()],
             17..23 => vec![Operation::Show],
             23..38 => (0..self.random.random_range(2..16)).map(|_| self.create_send()).collect(),
+            38..48 if self.group_index == 0 && GroupKind::from_name(&self.group) != GroupKind::Plain => {
+                return self.read_page().await;
+            }
+            48..53 if !self.client.is_before_upgrade() => {
+                let expected_sequence = Some(self.read_last_sequence().await + 1);
+                (0..2).map(|_| self.create_conditional_send(expected_sequence)).collect()
+            }
             _ => vec![self.create_send()],
         };
         let outcomes = self.call_all(&operations).await;
@@ -122,11 +136,31 @@ impl Action {
         }
     }
 
+    /// Returns 0 if the read fails.
+    async fn read_last_sequence(&self) -> u64 {
+        match self.client.call(&self.group, Operation::Show).await {
+            Some(Outcome::Acknowledged(sequence)) => sequence,
+            _ => 0,
+        }
+    }
+
+    /// Half of the pages are at the end of the history.
+    async fn read_page(&mut self) {
+        let last_sequence = self.read_last_sequence().await;
+        let first_after = if self.random.random() { last_sequence.saturating_sub(10) } else { 0 };
+        let after = self.random.random_range(first_after..=last_sequence);
+        self.client.read_page(&self.group, after, self.random.random_range(1..100)).await;
+    }
+
     fn create_send(&mut self) -> Operation {
+        self.create_conditional_send(None)
+    }
+
+    fn create_conditional_send(&mut self, expected_sequence: Option<u64>) -> Operation {
         let length = (8.0 * 600f64.powf(self.random.random())) as usize;
         // A key is promised to hold only for the retention period.
         let has_key = !self.client.options.has_short_retention && self.random.random_bool(0.4);
-        self.client.create_send(length.min(MAXIMUM_PAYLOAD_LENGTH), has_key)
+        self.client.create_send(length.min(MAXIMUM_PAYLOAD_LENGTH), has_key, expected_sequence)
     }
 
     fn create_group(&mut self) -> Operation {
@@ -151,7 +185,7 @@ async fn probe_recovery(client: &Client) {
         let group = format_compact!("probe/{}/{index}", client.peer);
         call_until_definite(client, &group, || Operation::Create { members: vec![client.peer.clone()], open: false })
             .await;
-        call_until_definite(client, &group, || client.create_send(64, false)).await;
+        call_until_definite(client, &group, || client.create_send(64, false, None)).await;
     }
     loop {
         if let Ok(status) = client.api.get_json("/v1/cluster").await

@@ -36,6 +36,7 @@ pub enum AddressPlan {
 
 pub struct ClusterOptions {
     pub binary: PathBuf,
+    pub initial_binary: Option<PathBuf>,
     pub name: String,
     pub data_directory: PathBuf,
     pub log_directory: PathBuf,
@@ -86,10 +87,15 @@ impl Cluster {
         if directory.exists() {
             return Ok(());
         }
-        let mut command = Command::new(&self.options.binary);
+        let mut command = Command::new(self.get_binary());
         command.arg("init").arg("--data-dir").arg(directory).arg("--secret-file").arg(&self.options.secret_file);
         command.args(["--replicas", &replica_count.to_string(), "--write-quorum", &write_quorum.to_string()]);
         run_command(command.args(["--retention", &format!("{}s", retention.as_secs())]))
+    }
+
+    pub fn get_binary(&self) -> PathBuf {
+        let is_before_upgrade = self.options.workload.is_before_upgrade.load(Ordering::Relaxed);
+        self.options.initial_binary.as_ref().filter(|_| is_before_upgrade).unwrap_or(&self.options.binary).clone()
     }
 
     pub fn get_nodes(&self) -> Vec<Arc<Node>> {
@@ -119,7 +125,7 @@ impl Cluster {
         let arguments =
             ["--secret-file", &options.secret_file.to_string_lossy(), "--host", host, "--site", site].map(String::from);
         let mut process = NodeProcess {
-            binary: options.binary.clone(),
+            binary: self.get_binary(),
             data_directory: options.data_directory.join(&name),
             log_path: options.log_directory.join(format!("{name}.log")),
             arguments: arguments.into(),
@@ -153,7 +159,7 @@ impl Cluster {
         let uses_session = self.node_count.load(Ordering::Relaxed).is_multiple_of(2);
         let seed = xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), self.options.seed);
         let (client, tasks) =
-            Client::start(api, peer_id, self.history.clone(), self.options.workload, uses_session, seed);
+            Client::start(api, peer_id, self.history.clone(), self.options.workload.clone(), uses_session, seed);
         self.history.report_fault(format!("{name} is peer {}", client.peer));
         let node = Node { name, data_directory, client, process: process.map(Mutex::new), tasks: Mutex::new(tasks) };
         self.nodes.lock().unwrap().push(Arc::new(node));

@@ -55,7 +55,8 @@ impl Injector<'_> {
 async fn send_batch(sender: &Client, groups: &[Name], member: &Name) -> u64 {
     let targets = || groups.iter().cycle().take(BATCH_SIZE);
     let outcomes =
-        join_all(targets().map(|group| sender.call(group, sender.create_send(MAXIMUM_PAYLOAD_LENGTH, false)))).await;
+        join_all(targets().map(|group| sender.call(group, sender.create_send(MAXIMUM_PAYLOAD_LENGTH, false, None))))
+            .await;
     for (group, outcome) in groups.iter().zip(&outcomes) {
         if outcome.as_ref().and_then(Outcome::get_denial) == Some("group_not_found") {
             sender.call(group, Operation::Create { members: vec![member.clone()], open: false }).await;

@@ -33,6 +33,8 @@ pub enum Fault {
     CrashLoop,
     /// SIGKILL or SIGTERM of all nodes at once
     RestartAll,
+    /// A restart of all nodes with a backlog, from --initial-binary to --binary
+    Upgrade,
     /// A return with only identity.key, on a new address
     EmptyDisk,
     /// A return with an older copy of the data directory
@@ -160,6 +162,7 @@ impl<'a> Injector<'a> {
             Fault::CrashLoop => self.crash_repeatedly().await,
             Fault::RestartAll => self.restart_all_nodes().await,
             Fault::Replace | Fault::ReplaceAll => self.replace_oldest_node().await,
+            Fault::Upgrade => self.upgrade_all_nodes().await,
             Fault::Quota => self.limit_quota().await,
             Fault::Offline => self.approach_retention().await,
             Fault::Backlog => self.build_backlog().await,

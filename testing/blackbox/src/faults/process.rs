@@ -1,6 +1,7 @@
 //! Faults that stop, pause and replace processes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -48,6 +49,20 @@ impl Injector<'_> {
         self.start_nodes(&nodes)
     }
 
+    /// One node stops earlier, so that the replicas convert different logs and that node's peer is owed a backlog.
+    pub(super) async fn upgrade_all_nodes(&mut self) -> Result<()> {
+        let (first_nodes, nodes, is_graceful) = (self.choose_nodes(1), self.cluster.get_nodes(), self.random.random());
+        self.stop_nodes(&first_nodes, false).await;
+        self.sleep_randomly(3_000, 20_000).await;
+        self.stop_nodes(&nodes, is_graceful).await;
+        if self.cluster.options.workload.is_before_upgrade.swap(false, Ordering::Relaxed) {
+            self.cluster.history.append("", Entry::Upgrade);
+            self.report_step("upgrade", &nodes);
+            nodes.iter().for_each(|node| node.lock_process().binary = self.cluster.get_binary());
+        }
+        self.start_nodes(&nodes)
+    }
+
     pub(super) async fn pause_nodes(&mut self) -> Result<()> {
         for _ in 0..2 {
             let (nodes, start) = (self.choose_nodes(3), self.cluster.history.get_time());
@@ -84,6 +99,7 @@ impl Injector<'_> {
 
     pub(super) async fn limit_quota(&mut self) -> Result<()> {
         let nodes = self.choose_nodes(self.cluster.get_nodes().len());
+        self.cluster.history.append("", Entry::DiskLimit);
         for quota in [Some("64KiB"), None] {
             self.report_step(&format!("restart with disk quota {quota:?}"), &nodes);
             for node in &nodes {

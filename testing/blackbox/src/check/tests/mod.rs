@@ -1,5 +1,7 @@
 //! Each test plants one violation in a correct history, and expects exactly the promise that it breaks.
 
+mod features;
+
 use std::collections::BTreeSet;
 
 use super::{Promise, check_history};
@@ -125,7 +127,7 @@ impl History {
 }
 
 fn create_send(message: u64) -> Operation {
-    Operation::Send { message, length: 8, digest: 7, has_key: false }
+    Operation::Send { message, length: 8, digest: 7, has_key: false, expected_sequence: None }
 }
 
 fn create_unknown() -> Outcome {

@@ -1,0 +1,124 @@
+//! Planted violations of conditional sends, histories and compact groups.
+
+use super::*;
+use crate::history::{Page, PageRange};
+
+impl History {
+    fn read_page(&mut self, range: PageRange, sequences: &[u64]) {
+        let create_message =
+            |&sequence: &u64| Event::Message { sequence, sender: "a".into(), message: sequence, digest: 7 };
+        let page = Page { call_time: self.time + 1, messages: sequences.iter().map(create_message).collect(), range };
+        self.add("b", Entry::Page { group: GROUP, page });
+    }
+
+    fn rename_group(mut self, name: &str) -> Self {
+        for record in &mut self.records {
+            if let Entry::Call { group, .. } | Entry::Event { group, .. } | Entry::Page { group, .. } =
+                &mut record.entry
+            {
+                *group = name.into();
+            }
+        }
+        self
+    }
+}
+
+fn create_conditional_send(expected_sequence: u64) -> Operation {
+    Operation::Send { message: 9, length: 8, digest: 7, has_key: true, expected_sequence: Some(expected_sequence) }
+}
+
+#[test]
+fn catches_an_ignored_condition_and_a_false_conflict() {
+    for (expected_sequence, is_saved) in [(2, true), (2, false), (1, true), (1, false)] {
+        let (mut history, send) = (History::new(), create_conditional_send(expected_sequence));
+        if is_saved {
+            history.call("a", send, Outcome::Acknowledged(2));
+            history.deliver(2, 9);
+        } else {
+            history.call("a", send, Outcome::Refused("sequence_conflict".into()));
+            history.send_and_deliver(2);
+        }
+        history.recover_and_assert(if is_saved == (expected_sequence == 2) { &[] } else { &[Promise::Condition] });
+    }
+}
+
+#[test]
+fn catches_a_conflict_for_the_retry_of_a_saved_send() {
+    let mut history = History::new();
+    history.call("a", create_conditional_send(2), Outcome::Acknowledged(2));
+    history.deliver(2, 9);
+    history.call("a", create_conditional_send(2), Outcome::Refused("sequence_conflict".into()));
+    history.recover_and_assert(&[Promise::Idempotency]);
+}
+
+#[test]
+fn catches_a_history_that_lacks_or_invents_a_message() {
+    for (first_available_sequence, sequences, next_after, has_disk_limit, expected) in [
+        (1, &[1, 2, 3][..], None, false, &[][..]),
+        (1, &[1, 2], Some(2), false, &[]),
+        (2, &[2, 3], None, true, &[]),
+        (2, &[2, 3], None, false, &[Promise::History]),
+        (1, &[1, 3], None, true, &[Promise::History]),
+        (1, &[1, 2], None, true, &[Promise::History]),
+        (1, &[1], Some(2), true, &[Promise::History]),
+        (1, &[1, 2, 3, 4], None, true, &[Promise::Integrity, Promise::OneOrder, Promise::Delivery]),
+    ] {
+        let mut history = History::new();
+        (2..=3).for_each(|sequence| history.send_and_deliver(sequence));
+        if has_disk_limit {
+            history.add("", Entry::DiskLimit);
+        }
+        history.read_page(PageRange::History { after: 0, first_available_sequence, next_after }, sequences);
+        history.recover_and_assert(expected);
+    }
+}
+
+/// The messages 1 and 3 have the same key.
+#[test]
+fn catches_a_state_that_is_stale_or_lacks_a_last_value() {
+    for (last_sequence, sequences, is_correct) in
+        [(3, &[3, 2][..], true), (2, &[1, 2], false), (3, &[1, 2], false), (3, &[3], false), (3, &[1, 3, 2], false)]
+    {
+        let mut history = History::new();
+        (2..=3).for_each(|sequence| history.send_and_deliver(sequence));
+        history.read_page(PageRange::State { last_sequence }, sequences);
+        history.rename_group("compact/0").recover_and_assert(if is_correct { &[] } else { &[Promise::CompactState] });
+    }
+}
+
+/// The messages 3 and 5 have the same key.
+#[test]
+fn compact_group_may_skip_only_a_value_that_was_replaced_within_the_membership() {
+    for (name, has_left, expected) in [
+        ("compact/0", false, &[][..]),
+        ("compact/0", true, &[Promise::Delivery]),
+        ("room", false, &[Promise::Delivery]),
+    ] {
+        let mut history = History::new();
+        history.send(3, Outcome::Acknowledged(2));
+        if has_left {
+            history.leave(Outcome::Acknowledged(2));
+        }
+        history.send(5, Outcome::Acknowledged(3));
+        if !has_left {
+            history.deliver(3, 5);
+        }
+        history.rename_group(name).recover_and_assert(expected);
+    }
+}
+
+#[test]
+fn catches_a_backlog_that_an_upgrade_loses() {
+    let mut history = History::new();
+    history.send(2, Outcome::Acknowledged(2));
+    history.add("", Entry::Upgrade);
+    history.recover_and_assert(&[Promise::Delivery]);
+}
+
+#[test]
+fn catches_a_repeat_after_the_release_of_a_group() {
+    let mut history = History::new();
+    history.add("b", Entry::Release);
+    history.deliver(1, 1);
+    history.recover_and_assert(&[Promise::ExactlyOnce]);
+}
