@@ -119,6 +119,13 @@ pub enum ToController {
         /// The command.
         command: OperatorCommand,
     },
+    /// The answer to [`FromController::CheckPort`].
+    PortStatus {
+        /// The process.
+        target: Endpoint,
+        /// Whether its socket still exists.
+        is_open: bool,
+    },
 }
 
 /// An operator's request to the controllers. A repeated or delayed copy has no further effect.
@@ -289,6 +296,11 @@ pub enum FromController {
         command: OperatorCommand,
         /// Whether the command has taken effect.
         result: Result<(), CommandError>,
+    },
+    /// Asks a peer on the host of `target` whether that process still has its socket. Only one that can tell answers.
+    CheckPort {
+        /// The suspected process.
+        target: Endpoint,
     },
 }
 

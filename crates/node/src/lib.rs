@@ -49,6 +49,7 @@ mod moderation;
 mod operator;
 mod options;
 mod poller;
+mod port_check;
 mod receive_batch;
 mod rotation;
 mod secret;

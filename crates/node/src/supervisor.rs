@@ -115,6 +115,7 @@ impl Supervisor {
         let recover = move || recover_peer(&data_directory, &inbox, peer_options, disk_quota, now);
         let mut instance = run_blocking(recover).await?;
         self.secrets.apply_to_peer(&mut instance.peer);
+        instance.peer.set_port_checker(crate::port_check::check_local_port);
         instance.peer.set_multicast_source(self.multicast_source);
         if let Some(cache) = &self.directory_cache {
             instance.peer.set_directory_cache(cache.clone());

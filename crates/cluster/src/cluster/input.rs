@@ -122,6 +122,15 @@ impl Cluster {
                     self.prober.start_witness_probe(now, target, probe_id, source);
                 }
             }
+            FromController::CheckPort { target } => {
+                let record = self.get_directory().and_then(|directory| directory.get_peer(target.index));
+                let record = record.filter(|record| record.incarnation == target.incarnation);
+                if let Some(is_open) =
+                    record.zip(self.port_checker).and_then(|(record, check_port)| check_port(record.address))
+                {
+                    self.outbox.send_to_controller(source, ToController::PortStatus { target, is_open });
+                }
+            }
             FromController::AliveConfirmed { is_draining, is_storage_full, directory_version } => {
                 self.reporter.handle_alive_confirmed(Condition { is_draining, is_storage_full }, directory_version);
                 self.request_version(now, directory_version, Some(source));

@@ -69,6 +69,8 @@ pub struct Cluster {
     prober: Prober,
     reachability: Reachability,
     suspicions: Suspicions,
+    /// Answers [`listcast_directory::control::FromController::CheckPort`].
+    pub port_checker: Option<fn(std::net::SocketAddr) -> Option<bool>>,
     shard_relay: ShardRelay,
     status_queries: Queries<ClusterStatus>,
     operator_commands: Queries<()>,
@@ -101,6 +103,7 @@ impl Cluster {
             prober: Prober::default(),
             reachability: Reachability::default(),
             suspicions: Suspicions::default(),
+            port_checker: None,
             shard_relay: ShardRelay::default(),
             status_queries: Queries::new(),
             operator_commands: Queries::new(),

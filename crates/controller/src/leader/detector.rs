@@ -3,6 +3,7 @@
 use super::MAX_BATCH_ITEM_COUNT;
 use super::draft::find_recipient;
 use super::grace::{HostDelays, get_grace_period};
+use super::load_index::LoadIndex;
 use crate::ControllerOutput;
 use crate::output::OutputQueue;
 use listcast_directory::control::FromController;
@@ -15,6 +16,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 const WITNESS_COUNT: usize = 3;
+/// The peers on the host of a suspected replica or controller that check its port.
+const PORT_WITNESS_COUNT: usize = 3;
+/// A process that still has its socket is probably busy, as a new primary is when all senders reach it at once.
+const OPEN_PORT_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// The time after which the first round is decided without the witnesses that have not answered. Each further round
 /// waits this much longer, because they may be far away.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(700);
@@ -49,6 +54,7 @@ struct Investigation {
     evidence_time: Option<Time>,
     /// The longest recent delay of the live peers on the suspect's host.
     host_delay: Duration,
+    is_port_open: bool,
     /// The delays that the failed witnesses of this round see in their live neighbors.
     witness_delays: Vec<Duration>,
     /// Absent if it was opened because a ring predecessor had failed.
@@ -140,6 +146,26 @@ impl Detector {
         }
     }
 
+    /// Records what `witness` has found on the host of `suspect`. A closed port is no overload, so it needs no grace period.
+    pub fn record_port_status(&mut self, directory: &Directory, witness: Endpoint, suspect: Endpoint, is_open: bool) {
+        let [witness_host, suspect_host] =
+            [witness, suspect].map(|peer| directory.get_peer(peer.index).map(|record| record.host));
+        let Some(investigation) = self.investigations.get_mut(&suspect).filter(|_| witness_host == suspect_host) else {
+            return;
+        };
+        investigation.is_port_open = is_open;
+        // One host alone marks nobody down.
+        let has_second_host = investigation
+            .reporter_host
+            .iter()
+            .chain(&investigation.failed_hosts)
+            .any(|host| Some(*host) != witness_host);
+        if !is_open && (has_second_host || investigation.evidence_time.is_some()) {
+            self.take_investigation(suspect);
+            self.failures.insert(suspect);
+        }
+    }
+
     /// Records a failed probe. `delay` is how late the live neighbors of `witness` have answered.
     pub fn record_silence(&mut self, now: Time, probe_id: u64, witness: Endpoint, suspect: Endpoint, delay: Duration) {
         let Some(investigation) = self.investigations.get_mut(&suspect) else { return };
@@ -177,6 +203,7 @@ impl Detector {
         // Only a delay that all witnesses see is that of the cluster. One may be slow itself.
         let cluster_delay = investigation.witness_delays.iter().copied().min().unwrap_or_default();
         let delay = get_grace_period(cluster_delay.max(investigation.host_delay)).max(min_delay);
+        let delay = if investigation.is_port_open { delay.max(OPEN_PORT_GRACE_PERIOD) } else { delay };
         let confirmation_time = *investigation.evidence_time.get_or_insert(now) + delay;
         if now < confirmation_time {
             self.schedule_investigation(confirmation_time, suspect, investigation);
@@ -207,6 +234,7 @@ impl Detector {
         &mut self,
         now: Time,
         directory: &Directory,
+        loads: &LoadIndex,
         local: Option<Endpoint>,
         random: &mut SmallRng,
         outputs: &mut OutputQueue,
@@ -234,6 +262,12 @@ impl Detector {
             investigation.pending_witnesses = self.choose_witnesses(directory, local, location, random);
             if !self.is_busy() {
                 send_message(target, FromController::Ping);
+            }
+            if loads.is_named(target.index) || directory.controllers().contains(&target.index) {
+                let host_peers = loads.replicas.iter_host_peers(&location).filter(|peer| *peer != target);
+                for &witness in Vec::from_iter(host_peers).sample(random, PORT_WITNESS_COUNT) {
+                    send_message(witness, FromController::CheckPort { target });
+                }
             }
             for witness in &investigation.pending_witnesses {
                 send_message(witness.endpoint, FromController::Probe { probe_id: self.last_probe_id, target });

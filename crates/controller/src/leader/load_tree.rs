@@ -5,7 +5,7 @@
 //! Among equal recipients the oldest process comes first, because it is the least likely to leave.
 
 use listcast_directory::{HostId, Location, SiteId};
-use listcast_wire::{Incarnation, PeerIndex};
+use listcast_wire::{Endpoint, Incarnation, PeerIndex};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The fixed-point unit of marginal costs.
@@ -131,6 +131,12 @@ impl LoadTree {
     /// Returns the mean load of the candidates, rounded up.
     pub fn get_mean_load(&self) -> u32 {
         self.sites.values().map(|site| site.load).sum::<u32>().div_ceil(self.candidate_count().max(1) as u32)
+    }
+
+    /// Returns the candidates on the host of `location`.
+    pub fn iter_host_peers(&self, location: &Location) -> impl Iterator<Item = Endpoint> {
+        let peers = self.find_host(location).into_iter().flat_map(|(_, host)| &host.peers);
+        peers.map(|&(_, incarnation, index)| Endpoint { index, incarnation })
     }
 
     fn find_host(&self, location: &Location) -> Option<(&Site, &Host)> {

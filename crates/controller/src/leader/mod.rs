@@ -155,7 +155,13 @@ impl Leader {
                     None => self.detector.record_silence(now, probe_id, witness, target, answer_delay),
                 }
             }
-            (ToController::ProbeResult { .. } | ToController::Suspect { .. }, None) => {}
+            (ToController::PortStatus { target, is_open }, Some(witness)) => {
+                self.detector.record_port_status(&self.draft.directory, witness, target, is_open)
+            }
+            (
+                ToController::PortStatus { .. } | ToController::ProbeResult { .. } | ToController::Suspect { .. },
+                None,
+            ) => {}
             (request, _) => return push_bounded(&mut self.peer_requests, (sender, request)),
         }
         self.send_probes(now, outputs);
@@ -177,7 +183,7 @@ impl Leader {
 
     fn send_probes(&mut self, now: Time, outputs: &mut OutputQueue) {
         let local = self.get_local_endpoint();
-        self.detector.send_probes(now, &self.draft.directory, local, &mut self.random, outputs);
+        self.detector.send_probes(now, &self.draft.directory, &self.shards.loads, local, &mut self.random, outputs);
     }
 
     fn detect_pause(&mut self, now: Time) {

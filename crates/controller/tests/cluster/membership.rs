@@ -55,6 +55,26 @@ fn one_reporter_cannot_evict_healthy_peers() {
 }
 
 #[test]
+fn port_status_from_the_suspects_host_hastens_or_defers_the_verdict() {
+    let measure_verdict_millis = |witness_host: usize, is_open: bool| {
+        let mut cluster = Cluster::start_settled(3, 10, 1);
+        cluster.add_node(witness_host);
+        cluster.wait_until_settled();
+        let target = cluster.get_endpoint(9).unwrap();
+        cluster.nodes[9].pause_deadline = cluster.now + Duration::from_secs(20);
+        cluster.send_request(8, ToController::Suspect { endpoints: vec![target], answer_delay: Duration::ZERO });
+        cluster.run_for(Duration::from_millis(10));
+        cluster.send_request(10, ToController::PortStatus { target, is_open });
+        let start_time = cluster.now;
+        assert!(cluster.run_until(Duration::from_secs(10), |cluster| !cluster.directory.is_live(target)));
+        (cluster.now - start_time).as_millis()
+    };
+    assert!(measure_verdict_millis(9, false) < 50);
+    assert!(measure_verdict_millis(9, true) >= 3000);
+    assert!((100..1000).contains(&measure_verdict_millis(7, false)));
+}
+
+#[test]
 fn a_paused_peer_returns_with_the_same_incarnation() {
     let mut cluster = Cluster::start_settled(4, 10, 1);
     let leader = cluster.find_leader().unwrap();

@@ -185,6 +185,11 @@ impl Peer {
         self.network.transport.set_secret(secret);
     }
 
+    /// Sets the function that tells whether an address of this machine has a socket, or `None` for another machine's.
+    pub fn set_port_checker(&mut self, check_port: fn(SocketAddr) -> Option<bool>) {
+        self.cluster.port_checker = Some(check_port);
+    }
+
     /// Selects who multicasts the messages of the shards that this peer leads.
     pub fn set_multicast_source(&mut self, source: MulticastSource) {
         self.shards.set_multicast_source(source);
