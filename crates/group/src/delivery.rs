@@ -42,8 +42,15 @@ pub struct Report {
     pub acknowledged: Position,
     /// The last event that the process knows of, if that is not `acknowledged`. It fetches up to there by itself.
     pub received: Option<Position>,
-    /// Whether the application has made no progress in the group for the retention period.
-    pub is_stalled: bool,
+    /// The time since the application last made progress in this group, or `None` if it has not in this process.
+    pub idle_millis: Option<u64>,
+}
+
+impl Report {
+    /// Returns whether the member's old messages may expire, in a group with `retention_millis`.
+    pub fn is_stalled(&self, retention_millis: u64) -> bool {
+        self.idle_millis.is_none_or(|idle_millis| idle_millis >= retention_millis)
+    }
 }
 
 /// When and on which path a member reports. A later variant overrides an earlier one.

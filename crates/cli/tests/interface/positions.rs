@@ -184,3 +184,24 @@ async fn member_of_200_000_groups_that_returns_in_time_and_acks_steadily_gets_no
         }
     }
 }
+
+#[tokio::test]
+#[ignore = "takes minutes"]
+async fn restarted_member_of_a_million_groups_resumes_from_its_cursors() {
+    const GROUP_COUNT: usize = 1_000_000;
+    let mut fixture = Fixture::start(GROUP_COUNT, 1, None).await;
+    fixture.cluster.kill_node(MEMBER).await.unwrap();
+    fixture.send_messages((0..GROUP_COUNT).step_by(1000)).await;
+    fixture.cluster.restart_node(MEMBER).await.unwrap();
+    let (mut subscriber, start_time) = (JsonSocket::connect(&fixture.cluster, MEMBER).await, std::time::Instant::now());
+    for first in (0..GROUP_COUNT).step_by(1000) {
+        let cursors: Value = (first..first + 1000).map(|number| (number.to_string(), 1)).collect();
+        subscriber.write_frame(json!({"op": "cursors", "cursors": cursors})).await;
+    }
+    subscriber.call_ok(json!({"op": "subscribe"})).await;
+    println!("subscribed after {:?}", start_time.elapsed());
+    for _ in 0..GROUP_COUNT / 1000 {
+        assert_eq!(subscriber.read_message().await["sequence"], 2);
+    }
+    println!("caught up after {:?}", start_time.elapsed());
+}

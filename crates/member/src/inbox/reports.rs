@@ -92,7 +92,7 @@ impl Inbox {
             group: membership.name.clone(),
             acknowledged: membership.acknowledged,
             received: Some(membership.get_received()).filter(|&received| received != membership.acknowledged),
-            is_stalled: progress_time.is_none_or(|time| context.now - time >= context.directory.settings().retention),
+            idle_millis: progress_time.map(|time| (context.now - time).as_millis() as u64),
         }
     }
 

@@ -90,7 +90,7 @@ fn application_is_stalled_only_in_a_group_whose_messages_it_has_ignored_for_the_
         harness.push_statuses();
         harness.advance_time(SECOND);
         harness.reports.sort_by_key(|report| report.group.clone());
-        harness.reports.iter().map(|report| report.is_stalled).collect::<Vec<_>>()
+        harness.reports.iter().map(|report| report.is_stalled(RETENTION.as_millis() as u64)).collect::<Vec<_>>()
     };
     assert_eq!(list_stalls(&mut harness), [false, false, false]);
     harness.ack(1, 1, 0);

@@ -72,8 +72,12 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
         };
         assert_eq!((answered, refusal.into_error(&get_group_name()).code), (counter, code));
     }
-    let report =
-        Report { group: get_group_name(), acknowledged: Position::from_sequence(1), received: None, is_stalled: false };
+    let report = Report {
+        group: get_group_name(),
+        acknowledged: Position::from_sequence(1),
+        received: None,
+        idle_millis: Some(0),
+    };
     ask_shard(&mut harness, index, true, ToShard::Reports(vec![report.clone()]));
     let fetch =
         ToShard::Fetches(vec![Fetch { id: 1, report, after: 0, through: 1, max_bytes: 1000, needs_commit: true }]);
@@ -95,7 +99,7 @@ fn relay_can_neither_forge_nor_alter_a_report() {
             group: get_group_name(),
             acknowledged: Position::from_sequence(sequence),
             received: None,
-            is_stalled: false,
+            idle_millis: Some(0),
         }])
     };
     for (author, authenticated_sequence, expected_cursor) in [(relay, 2, 1), (member, 1, 1), (member, 2, 2)] {

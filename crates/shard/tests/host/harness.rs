@@ -246,5 +246,5 @@ impl Harness {
 }
 
 pub fn create_report(group: GroupName, acknowledged: Position) -> Report {
-    Report { group, acknowledged, received: None, is_stalled: false }
+    Report { group, acknowledged, received: None, idle_millis: Some(0) }
 }

@@ -26,7 +26,12 @@ fn report_statuses(harness: &mut Harness, number: u8, is_acknowledged: bool, is_
     let reports = statuses.iter().map(|status| {
         let head = get_head_position(&status.intervals, status.last_sequence);
         let acknowledged = if is_acknowledged { head } else { status.acknowledged };
-        Report { group: status.group.clone(), acknowledged, received: Some(head), is_stalled }
+        Report {
+            group: status.group.clone(),
+            acknowledged,
+            received: Some(head),
+            idle_millis: (!is_stalled).then_some(0),
+        }
     });
     harness.send_as_peer(number, ToShard::Reports(reports.collect()));
     statuses.len()

@@ -175,8 +175,11 @@ impl Server<'_> {
         let reported = watch.reports.entry(peer).or_default();
         let received = (endpoint.incarnation, report.received.unwrap_or(report.acknowledged));
         (reported.incarnation, reported.received) = received.max((reported.incarnation, reported.received));
-        if reported.stall != Stall::NotAsked {
-            reported.stall = if report.is_stalled { Stall::Confirmed } else { Stall::Denied };
+        if reported.stall != Stall::NotAsked
+            && let Some(group) = self.state.groups.get(name)
+        {
+            let is_stalled = report.is_stalled(group.get_retention_millis(&self.state.header));
+            reported.stall = if is_stalled { Stall::Confirmed } else { Stall::Denied };
         }
         let needs_entry = report.acknowledged > reported.acknowledged || reported.stall == Stall::Denied;
         reported.acknowledged = reported.acknowledged.max(report.acknowledged);
