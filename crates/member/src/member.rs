@@ -247,9 +247,10 @@ impl Member {
         self.inbox.has_unsaved_acks()
     }
 
-    /// Returns whether a subscriber has been given every event that this process knows of.
-    pub fn is_caught_up(&self) -> bool {
-        self.inbox.is_caught_up()
+    /// Returns whether a subscriber has been given every event that this process knows of, and has acknowledged every
+    /// ended membership. With a `notice_time`, it must also have shown by an ack since then that it is reading.
+    pub fn is_caught_up(&self, notice_time: Option<Time>) -> bool {
+        self.inbox.ack_time >= notice_time && self.inbox.is_caught_up()
     }
 
     /// Returns whether an operation has yet to end.

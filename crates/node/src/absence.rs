@@ -12,12 +12,14 @@ const ABSENCE_PERIOD_COUNT: u32 = 7;
 /// The time is checked and stored this many times per retention period, and at least once per `MAX_CHECK_INTERVAL`.
 const CHECKS_PER_PERIOD: u32 = 4;
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
-/// While the notice is due, a subscriber that is caught up at one of these checks counts as having read it.
+/// While the notice is due, a subscriber has read it if it has sent an ack and is caught up at one of these checks.
 const ABSENT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct AbsenceTracker {
     pub(crate) check_time: Option<Time>,
     caught_up_time: Option<SystemTime>,
+    /// Since when the notice has been due.
+    notice_time: Option<Time>,
     data_directory: Arc<DataDirectory>,
     write_task: Option<JoinHandle<()>>,
 }
@@ -27,6 +29,7 @@ impl AbsenceTracker {
         Self {
             check_time: None,
             caught_up_time: data_directory.read_caught_up_time(),
+            notice_time: None,
             data_directory,
             write_task: None,
         }
@@ -41,13 +44,14 @@ impl AbsenceTracker {
         let (interval, wall_time) = (MAX_CHECK_INTERVAL.min(retention / CHECKS_PER_PERIOD), SystemTime::now());
         // After a pause, the peer does not know yet what it has missed.
         let is_punctual = self.check_time.is_some_and(|time| now - time < interval);
-        if is_punctual && peer.is_caught_up() {
+        if is_punctual && peer.is_caught_up(self.notice_time) {
             self.save_time(wall_time);
         }
         let absence = self.caught_up_time.and_then(|time| wall_time.duration_since(time).ok());
         let is_absent =
             absence.is_none_or(|absence| absence + interval >= retention.saturating_mul(ABSENCE_PERIOD_COUNT));
         self.check_time = Some(now + if is_absent { interval.min(ABSENT_CHECK_INTERVAL) } else { interval });
+        self.notice_time = is_absent.then(|| self.notice_time.unwrap_or(now));
         Some(is_absent)
     }
 

@@ -8,6 +8,7 @@ use futures_util::{SinkExt, StreamExt, future::join_all};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use serde_json::{Value, json};
 use std::io::Write;
+use std::time::Duration;
 use tokio::{io::AsyncReadExt, net::TcpStream, process::Command};
 use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message, protocol::frame::coding::CloseCode};
 
@@ -278,15 +279,27 @@ async fn subscription_ends_when_its_packets_are_dropped_and_not_when_it_is_unrea
 async fn subscription_starts_with_long_absence_if_the_caught_up_time_is_old_or_unknown() {
     let cluster = start_cluster(1).await;
     let members = json!([cluster.get_peer_id(0).await.unwrap()]);
-    create_groups(&mut JsonSocket::connect(&cluster, 0).await, 1, members).await;
     let path = cluster.get_data_directory(0).join("caught-up.time");
-    for contents in [None, Some("0000000000000001"), None, Some("damaged")] {
+    for (number, contents) in [None, Some("0000000000000001"), None, Some("damaged")].into_iter().enumerate() {
         cluster.kill_node(0).await.unwrap();
         contents.inspect(|contents| std::fs::write(&path, contents).unwrap());
         cluster.restart_node(0).await.unwrap();
         let mut socket = JsonSocket::connect(&cluster, 0).await;
         socket.call_ok(json!({"op": "subscribe"})).await;
-        assert_eq!(socket.read_frame().await["type"], if contents.is_some() { "long_absence" } else { "joined" });
+        let create = json!({"op": "create", "group": number.to_string(), "members": members});
+        JsonSocket::connect(&cluster, 0).await.call_ok(create).await;
+        if contents.is_some() {
+            // A subscriber that acknowledges nothing may not have read the notice.
+            tokio::time::sleep(Duration::from_millis(2500)).await;
+            socket = JsonSocket::connect(&cluster, 0).await;
+            socket.call_ok(json!({"op": "subscribe", "takeover": true})).await;
+            assert_eq!(socket.read_frame().await["type"], "long_absence");
+        }
+        let joined = socket.read_frame().await;
+        assert_eq!(joined["type"], "joined");
+        socket
+            .call_ok(json!({"op": "ack", "group": joined["group"], "sequence": 0, "event_id": joined["event_id"]}))
+            .await;
         wait_until(async || std::fs::read_to_string(&path).ok().as_deref() != contents).await;
     }
 }

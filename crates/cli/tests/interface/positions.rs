@@ -86,6 +86,23 @@ async fn unread_events_of_memberships_without_messages_survive_a_restart_and_a_t
 }
 
 #[tokio::test]
+async fn subscriber_that_hangs_while_an_ended_membership_is_dropped_counts_as_absent() {
+    let mut fixture = Fixture::start(1, 1, Some(Duration::from_secs(1))).await;
+    let _unread = fixture.subscribe(json!({})).await;
+    fixture.call_for_groups([0], json!({"op": "delete"})).await;
+    tokio::time::sleep(Duration::from_secs(14)).await;
+    assert_eq!(fixture.subscribe(json!({})).await.read_frame().await["type"], "long_absence");
+}
+
+#[tokio::test]
+async fn unacknowledged_message_of_a_live_member_expires_after_its_groups_retention_period() {
+    let mut fixture = Fixture::start(1, 1, None).await;
+    fixture.call_for_groups([0], json!({"op": "update", "retention_ms": 1000})).await;
+    fixture.subscribe(json!({})).await.read_message().await;
+    wait_until(async || fixture.get_counter(0, "shard_retained_messages").await == 0).await;
+}
+
+#[tokio::test]
 async fn cursor_beyond_the_last_sequence_ends_the_subscription_with_an_error() {
     let mut fixture = Fixture::start(1, 3, None).await;
     let error = fixture.subscribe(json!({"0": 1000})).await.read_frame().await;

@@ -83,7 +83,7 @@ impl Inbox {
         if !membership.apply_ack(context.now, sequence, event_id) {
             return;
         }
-        self.activity_time = Some(context.now);
+        (self.activity_time, self.ack_time) = (Some(context.now), Some(context.now));
         self.reports.queue_report(context, key, membership);
         self.acks.set_unsaved(membership, true);
         if membership.acknowledged > membership.delivered {

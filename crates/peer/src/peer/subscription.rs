@@ -49,9 +49,9 @@ impl Peer {
         self.member.has_subscriber()
     }
 
-    /// Returns whether the peer is ready, and a subscriber has been given every event that it knows of.
-    pub fn is_caught_up(&self) -> bool {
-        self.is_ready() && self.member.is_caught_up()
+    /// Returns whether the peer is ready, and its application is caught up as [`listcast_member::Member::is_caught_up`] says.
+    pub fn is_caught_up(&self, notice_time: Option<Time>) -> bool {
+        self.is_ready() && self.member.is_caught_up(notice_time)
     }
 
     /// Acknowledges the messages of `group` up to `sequence` and its membership events up to `event_id`, and replicates
