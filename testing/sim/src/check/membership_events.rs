@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use listcast_group::{EventId, Sequence};
 
 use super::membership::{get_added_peers, get_first_sequence, get_last_sequence, is_before, is_removal};
+use super::subscriptions::Coverage;
 use super::{Promise, Violation};
 use crate::history::{Call, GroupNumber, History, Observation, PeerNumber, SubscriberRecord};
 
@@ -89,7 +90,7 @@ pub(super) fn check_event_count(history: &History, group: GroupNumber, peer: Pee
 
 /// Fails on an event that its subscription has had before, that first arrives after something later, or that does not
 /// change the membership which the earlier events describe.
-pub(super) fn check_event_order(history: &History) -> Result<(), Violation> {
+pub(super) fn check_event_order(history: &History, coverage: &Coverage) -> Result<(), Violation> {
     #[derive(Default)]
     struct Stream {
         highest_position: (Sequence, EventId),
@@ -106,6 +107,7 @@ pub(super) fn check_event_order(history: &History) -> Result<(), Violation> {
         let problem = match (event_id > 0).then(|| stream.subscription_numbers.insert(position, *number)) {
             Some(Some(previous_number)) if previous_number == *number => "a subscription repeated",
             Some(None) if position < stream.highest_position => "something later preceded",
+            Some(None) if coverage.may_miss_events(group, record.peer) => "",
             Some(None) if is_member == matches!(record.observation, Observation::Joined { .. }) => {
                 "an event is missing before"
             }

@@ -98,11 +98,11 @@ pub fn check_history(history: &History, complete_peers: &[PeerNumber]) -> Result
         membership::check_saved_is_delivered(history, group, &coverage)?;
         membership::check_boundaries(history, group, &coverage)?;
         linearizability::check_group(history, group, log, &coverage)?;
-        for &peer in complete_peers {
+        for &peer in complete_peers.iter().filter(|&&peer| !coverage.may_miss_events(group, peer)) {
             membership_events::check_event_arrival(history, group, peer)?;
             membership_events::check_event_count(history, group, peer)?;
         }
     }
-    membership_events::check_event_order(history)?;
+    membership_events::check_event_order(history, &coverage)?;
     membership_events::check_event_causes(history)
 }

@@ -1,8 +1,9 @@
 //! The promises about what one subscriber sees: no duplicates, acks hold, and gap notices are justified.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use listcast_group::{GapReason, Sequence};
+use listcast_group::{GapReason, Response, Sequence};
 use listcast_wire::Time;
 
 use super::membership::{get_last_sequence, is_removal};
@@ -29,6 +30,8 @@ struct Stream {
     ack_floor: Sequence,
     /// Up to this sequence, what has arrived need not be repeated: its membership ended seven retention periods ago.
     forgotten_through: Sequence,
+    /// These need not arrive at all: their membership ended, and the peer then read nothing for seven retention periods.
+    dropped_ranges: Vec<RangeInclusive<Sequence>>,
 }
 
 /// The sequences that each peer has received.
@@ -44,9 +47,18 @@ impl Coverage {
         self.streams.range((group, 0)..(group + 1, 0)).map(|((_, peer), stream)| (*peer, &stream.received))
     }
 
+    /// Returns whether `peer` may have got a `long_absence` instead of the events of an ended membership.
+    pub fn may_miss_events(&self, group: GroupNumber, peer: PeerNumber) -> bool {
+        self.streams.get(&(group, peer)).is_some_and(|stream| !stream.dropped_ranges.is_empty())
+    }
+
     /// Returns whether `peer` has skipped `sequence`, or is complete without it.
     pub fn is_missing(&self, group: GroupNumber, peer: PeerNumber, sequence: Sequence) -> bool {
-        let next = self.streams.get(&(group, peer)).and_then(|stream| {
+        let stream = self.streams.get(&(group, peer));
+        if stream.is_some_and(|stream| stream.dropped_ranges.iter().any(|range| range.contains(&sequence))) {
+            return false;
+        }
+        let next = stream.and_then(|stream| {
             let sequences = if sequence <= stream.forgotten_through { &stream.received } else { &stream.retained };
             sequences.range(sequence..).next()
         });
@@ -151,12 +163,44 @@ pub(super) fn check_subscriptions(history: &History, complete_peers: &[PeerNumbe
         }
     }
     for (&(group, peer), stream) in &mut streams {
-        let is_old = |call: &&Call| call.get_start().time + history.retention * 7 <= history.last_stamp.time;
-        let removals = history.iter_group_calls(group).take_while(is_old).filter(|call| is_removal(call, peer));
-        stream.forgotten_through =
-            removals.map(|call| get_last_sequence(call).unwrap_or(Sequence::MAX)).max().unwrap_or(0);
+        stream.forgotten_through = find_last_forgotten(history, group, peer, history.last_stamp.time).unwrap_or(0);
+        stream.dropped_ranges = list_dropped_ranges(history, group, peer);
     }
     Ok(Coverage { streams, complete_peers: complete_peers.iter().copied().collect() })
+}
+
+/// Returns an upper bound of the sequences in the memberships of `peer` that ended seven retention periods before `time`.
+fn find_last_forgotten(history: &History, group: GroupNumber, peer: PeerNumber, time: Time) -> Option<Sequence> {
+    let is_old = |call: &&Call| call.get_start().time + history.retention * 7 <= time;
+    let get_previous_sequence = |call: &Call| match (&call.action, call.get_response()?) {
+        (Action::Send { is_keyed: false, .. }, Response::Sent { sequence }) => Some(sequence - 1),
+        _ => None,
+    };
+    let limit = history.iter_group_calls(group).skip_while(is_old).filter_map(get_previous_sequence).min();
+    let removals = history.iter_group_calls(group).take_while(is_old).filter(|call| is_removal(call, peer));
+    removals.map(|call| get_last_sequence(call).or(limit).unwrap_or(Sequence::MAX)).max()
+}
+
+/// Returns, for each time that `peer` read no event for seven retention periods, the sequences that were forgotten meanwhile.
+fn list_dropped_ranges(history: &History, group: GroupNumber, peer: PeerNumber) -> Vec<RangeInclusive<Sequence>> {
+    let events =
+        history.records.iter().filter(|record| record.peer == peer).filter_map(|record| match record.observation {
+            Observation::Message { group: other, sequence, .. }
+            | Observation::Gap { group: other, last_sequence: sequence, .. } => {
+                Some((record.stamp.time, if other == group { sequence } else { 0 }))
+            }
+            Observation::Joined { .. } | Observation::Left { .. } => Some((record.stamp.time, 0)),
+            _ => None,
+        });
+    let (mut ranges, mut previous_time, mut received) = (Vec::new(), Time(0), 0);
+    for (time, sequence) in events.chain([(history.last_stamp.time, 0)]) {
+        if previous_time + history.retention * 7 <= time {
+            let last_forgotten = find_last_forgotten(history, group, peer, time).filter(|&last| last >= received);
+            ranges.extend(last_forgotten.map(|last| received + 1..=last));
+        }
+        (previous_time, received) = (time, sequence.max(received));
+    }
+    ranges
 }
 
 /// Fails on an expiry notice unless a whole retention period without provable progress lies between the send of its

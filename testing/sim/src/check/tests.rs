@@ -347,3 +347,12 @@ fn keyed_retry_returns_the_original_sequence() {
     builder.clone().acknowledge_call(0, keyed_send.clone(), Response::Sent { sequence: 1 }).assert_valid();
     builder.acknowledge_call(0, keyed_send, Response::Sent { sequence: 3 }).assert_broken(Promise::OneSequence);
 }
+
+#[test]
+fn ended_membership_may_be_dropped_only_after_seven_periods_without_events() {
+    let mut builder = Builder::new();
+    builder.save_message(7, 1).deliver_message(&[0], 7, 1);
+    builder.acknowledge_call(0, Action::Leave { peer: 1 }, Response::Left { last_sequence: 1 });
+    builder.advance_time(RETENTION * 6).restart_subscriber(1, None).assert_broken(Promise::SavedIsDelivered);
+    builder.advance_time(RETENTION).restart_subscriber(1, None).assert_valid();
+}
