@@ -63,8 +63,7 @@ impl Volume {
         storage.get_disk().set_size_shift(size_shift);
         (self.handle, self.is_syncing, self.is_checkpointing) = (Some(storage.get_disk()), false, false);
         self.is_reading = false;
-        // The seeded runs scale their sizes. Scripts that do not, time their faults against reads that take no time.
-        storage.get_disk().set_reads_deferred(size_shift > 0);
+        storage.get_disk().set_reads_deferred(true);
         self.set_condition(condition);
         Box::new(storage)
     }

@@ -18,6 +18,8 @@ pub(super) struct LoadIndex {
     pub replicas: LoadTree,
     /// For each peer, the number of targets that prefer it as primary.
     pub primaries: LoadTree,
+    /// The sites whose peers are left out of `primaries`.
+    remote_sites: Vec<SiteId>,
     /// Each of these counts as one more replica and primary.
     dedicated_controllers: Vec<PeerIndex>,
 }
@@ -38,12 +40,37 @@ impl LoadIndex {
         }
         if let Some(old_location) = old_location {
             self.replicas.remove_candidate(&old_location);
-            self.primaries.remove_candidate(&old_location);
+            if !self.is_remote(old_location.site) {
+                self.primaries.remove_candidate(&old_location);
+            }
         }
         if let Some(location) = location {
             self.replicas.insert_candidate(&location);
-            self.primaries.insert_candidate(&location);
+            if !self.is_remote(location.site) {
+                self.primaries.insert_candidate(&location);
+            }
         }
+    }
+
+    /// Returns whether `site` should have no primary.
+    pub fn is_remote(&self, site: SiteId) -> bool {
+        self.remote_sites.contains(&site)
+    }
+
+    /// Returns whether the remote sites have changed.
+    pub fn set_remote_sites(&mut self, remote_sites: Vec<SiteId>) -> bool {
+        if remote_sites == self.remote_sites {
+            return false;
+        }
+        for location in self.candidates.iter().flatten() {
+            match (self.remote_sites.contains(&location.site), remote_sites.contains(&location.site)) {
+                (false, true) => self.primaries.remove_candidate(location),
+                (true, false) => self.primaries.insert_candidate(location),
+                _ => {}
+            }
+        }
+        self.remote_sites = remote_sites;
+        true
     }
 
     /// Counts the role of `controllers` as load, if the cluster is large.
@@ -62,6 +89,7 @@ impl LoadIndex {
         let candidate = self.get_candidate(index);
         self.replicas.add_load(index, candidate.as_ref(), change);
         if is_primary {
+            let candidate = candidate.filter(|location| !self.is_remote(location.site));
             self.primaries.add_load(index, candidate.as_ref(), change);
         }
     }

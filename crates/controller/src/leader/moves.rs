@@ -38,7 +38,7 @@ pub(super) fn find_replica_move(placement: &Placement, donor: PeerIndex, target:
     if position == 0 {
         let get_gain = |position: usize| primaries.get_move_gain(&target[0], &new_target[position]);
         let successor = (0..new_target.len())
-            .filter(|&position| get_gain(position) >= 0)
+            .filter(|&position| get_gain(position) >= 0 && !placement.loads.is_remote(new_target[position].site))
             .max_by_key(|&position| (new_target[position].site == target[0].site, get_gain(position)))?;
         new_target[..=successor].rotate_right(1);
     }
@@ -53,7 +53,9 @@ pub(super) fn find_primary_move(placement: &Placement, donor: PeerIndex, target:
     let newcomers = placement.loads.iter_primary_recipients(&used_hosts);
     // The last of equal successors wins, and a backup needs no copy.
     let successors = newcomers.filter(|location| !placement.is_overloaded(location)).chain(backups.iter().copied());
-    let successor = successors.max_by_key(|successor| primaries.get_move_gain(primary, successor))?;
+    let successor = successors
+        .filter(|successor| !placement.loads.is_remote(successor.site))
+        .max_by_key(|successor| primaries.get_move_gain(primary, successor))?;
     if primaries.get_move_gain(primary, &successor) < primaries.get_min_gain(primary) {
         return None;
     }

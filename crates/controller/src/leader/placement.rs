@@ -6,6 +6,8 @@ use listcast_directory::{ClusterSettings, Location, SiteId};
 
 /// A shard is spread over this many sites, if there are that many.
 const SPREAD_SITE_COUNT: usize = 3;
+/// Smaller differences between round trips are not worth concentrating the primaries.
+const REMOTE_MARGIN_MS: u32 = 5;
 
 /// The defects of a target, the more serious first. With five replicas, a write quorum of four and three sites, the
 /// least cost is two replicas in the primary's site, two in the nearest and one in the third.
@@ -29,6 +31,22 @@ impl Placement<'_> {
         self.distances.get(&(first.min(second), first.max(second))).copied().unwrap_or(0)
     }
 
+    fn get_nearest_distance(&self, site: SiteId) -> u32 {
+        let other_sites = self.loads.iter_sites().filter(|&other| other != site);
+        other_sites.map(|other| self.get_distance(site, other)).min().unwrap_or(0)
+    }
+
+    /// Returns the sites from which a write quorum is much farther than from the best site, unless most peers are there.
+    pub fn list_remote_sites(&self) -> Vec<SiteId> {
+        let Some(best_distance) = self.loads.iter_sites().map(|site| self.get_nearest_distance(site)).min() else {
+            return Vec::new();
+        };
+        let is_remote = |site: &SiteId| self.get_nearest_distance(*site) > best_distance * 3 / 2 + REMOTE_MARGIN_MS;
+        let sites: Vec<_> = self.loads.iter_sites().filter(is_remote).collect();
+        let peer_count: usize = sites.iter().map(|&site| self.loads.replicas.count_peers_and_hosts(site).0).sum();
+        if 2 * peer_count < self.loads.candidate_count() { sites } else { Vec::new() }
+    }
+
     /// Rates `target`, whose first element is the preferred primary.
     pub fn get_cost<'a>(&self, target: impl IntoIterator<Item = &'a Location>) -> LayoutCost {
         let site_count = self.loads.site_count().clamp(1, SPREAD_SITE_COUNT);
@@ -49,8 +67,7 @@ impl Placement<'_> {
     /// Returns whether more peers could lower the cost of `target`.
     pub fn has_defect(&self, target: &[Location]) -> bool {
         let Some(primary) = target.first() else { return true };
-        let other_sites = self.loads.iter_sites().filter(|&site| site != primary.site);
-        let quorum_distance_ms = other_sites.map(|site| self.get_distance(primary.site, site)).min().unwrap_or(0);
+        let quorum_distance_ms = self.get_nearest_distance(primary.site);
         self.get_cost(target) > LayoutCost { excess_count: 0, quorum_distance_ms }
     }
 

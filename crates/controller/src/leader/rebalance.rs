@@ -70,6 +70,9 @@ impl ShardTable {
         if self.schedule.poll_timeout().is_none_or(|time| draft.now < time) {
             return;
         }
+        if self.loads.set_remote_sites(self.get_placement(&draft.directory).list_remote_sites()) {
+            self.dirty_shards.extend(self.assignments.keys());
+        }
         let schedule = &mut self.schedule;
         (schedule.is_due, schedule.next_round_time) = (false, draft.now + ROUND_INTERVAL);
         if schedule.has_new_candidate && draft.now >= schedule.next_review_time {

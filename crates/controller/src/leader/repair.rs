@@ -127,7 +127,7 @@ impl ShardTable {
     }
 
     /// Puts the preferred primary first: the previous one, else the current primary, else a member in the same site.
-    /// A peer that is slow, stalled or full comes last.
+    /// A peer that is remote, slow, full or stalled comes last.
     fn order_target(&self, directory: &Directory, assignment: &Assignment, target: &mut [Location]) {
         let preferred = assignment.target.first().copied();
         let home_site = preferred.and_then(|endpoint| directory.get_peer(endpoint.index)).map(|peer| peer.site);
@@ -135,15 +135,16 @@ impl ShardTable {
             let Location { endpoint, site, .. } = target[position];
             let is_member =
                 assignment.get_members().contains(&endpoint) && has_complete_copy(assignment, endpoint.index);
-            let primary_count = self.loads.primaries.get_load(endpoint.index);
+            let primary_cost = self.loads.primaries.get_addition_cost(&target[position]);
             (
                 self.stalled_peers.contains(endpoint.index),
                 self.slow_peers.contains(endpoint.index) || self.loads.get_candidate(endpoint.index).is_none(),
+                self.loads.is_remote(site),
                 Some(endpoint) != preferred,
                 endpoint != assignment.primary,
                 !is_member,
                 Some(site) != home_site,
-                primary_count,
+                primary_cost,
             )
         });
         if let Some(position) = best_position {

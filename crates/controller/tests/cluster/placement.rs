@@ -79,10 +79,12 @@ fn hosts_that_start_one_after_another_get_equal_shares() {
         assert!(assignment.target.iter().all(|target| !controllers.contains(&target.index)), "{assignment:?}");
     }
     println!("{duration:?}: primaries {primary_counts:?}, replicas {replica_counts:?}");
-    assert!(primary_counts.iter().all(|count| (4..=6).contains(count)), "{primary_counts:?}");
-    // The layouts give the three sites their replicas in the ratio 6 : 5 : 4.
+    for (host, count) in primary_counts.iter().enumerate() {
+        assert!([7..=9, 7..=9, 0..=0][host % 3].contains(count), "{primary_counts:?}");
+    }
+    // The layouts give the three sites their replicas in the ratio 2 : 2 : 1.
     for (host, count) in replica_counts.into_iter().enumerate() {
-        assert!([30_u32, 25, 20][host % 3].abs_diff(count) <= 2, "{replica_counts:?}");
+        assert!([30_u32, 30, 15][host % 3].abs_diff(count) <= 2, "{replica_counts:?}");
     }
     let controller_hosts: BTreeSet<_> = cluster.directory.controllers().iter().map(|index| hosts[index]).collect();
     assert_eq!(controller_hosts.len(), 7);
@@ -96,7 +98,8 @@ fn three_sites_get_two_replicas_at_home_and_two_in_the_nearest() {
         let get_site =
             |endpoint| cluster.nodes[cluster.find_nodes(|process| process.endpoint == Some(endpoint))[0]].site;
         let counts = [0, 1, 2].map(|site| assignment.target.iter().filter(|&&target| get_site(target) == site).count());
-        assert_eq!(counts, if get_site(assignment.primary) == 2 { [2, 1, 2] } else { [2, 2, 1] });
+        assert_eq!(counts, [2, 2, 1]);
+        assert_ne!(get_site(assignment.primary), 2, "the remote site has a primary");
     }
 }
 
