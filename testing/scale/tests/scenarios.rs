@@ -37,7 +37,7 @@ fn reports_cost_under_one_datagram_per_send_and_a_lost_last_message_is_repaired_
 fn large_group_gets_one_copy_per_receiver_and_remote_site() {
     let options = LargeGroupOptions { member_count: 250, send_count: 5, simultaneous_sender_count: 50 };
     let report = run_large_group(&create_fleet(300, 3), &options).unwrap();
-    assert_figure(&report, "one send: copies per receiver", 1.0..=1.02);
+    assert_figure(&report, "one send: frames per receiver", 1.0..=1.02);
     assert_figure(&report, "one send: cross-site copies", 2.0..=2.0);
     assert_figure(&report, "one send: kB from the sender", 4.0..=150.0);
     assert_figure(&report, "simultaneous sends: failed", 0.0..=0.0);

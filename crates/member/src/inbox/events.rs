@@ -13,10 +13,17 @@ use std::collections::VecDeque;
 /// The number of events in the turn of a group, and in that of a queue of [`BlockedGroups`].
 const TURN_EVENT_COUNT: usize = 32;
 
+/// Whether a group that waits for the sink has only live messages.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(super) enum BlockedQueue {
+    Backlog,
+    Live,
+}
+
 /// The groups that have an event and wait for the sink.
 #[derive(Default)]
 pub(super) struct BlockedGroups {
-    /// Those with a backlog, and those with only live messages. Each queue gets half of the events.
+    /// By [`BlockedQueue`]. Each gets half of the events.
     queues: [VecDeque<Key>; 2],
     event_count: usize,
 }
@@ -45,7 +52,7 @@ impl Inbox {
         while self.subscriber.is_some_and(|subscriber| !subscriber.is_full)
             && let Some(key) = self.blocked.pop_group()
         {
-            if self.table.entries.get_mut(key).is_some_and(|membership| std::mem::take(&mut membership.is_blocked)) {
+            if self.table.entries.get_mut(key).is_some_and(|membership| membership.blocked_queue.take().is_some()) {
                 self.advance_group(context, outbox, sink, key, TURN_EVENT_COUNT);
             }
         }
@@ -69,10 +76,15 @@ impl Inbox {
             self.fetches.cancel_fetch(key);
             return self.table.remove_membership(key);
         }
-        if has_event && !std::mem::replace(&mut membership.is_blocked, true) {
+        if has_event {
             let sequence = membership.delivered.max(membership.acknowledged).sequence;
             let is_live = (membership.announced_sequence..membership.head).contains(&sequence);
-            self.blocked.queues[usize::from(is_live)].push_back(key);
+            let queue = if is_live { BlockedQueue::Live } else { BlockedQueue::Backlog };
+            // A group whose `Joined` waits among the backlogs moves on with its first message.
+            if membership.blocked_queue < Some(queue) {
+                membership.blocked_queue = Some(queue);
+                self.blocked.queues[queue as usize].push_back(key);
+            }
         }
         self.buffers.discard_through(key, membership.delivered.max(membership.acknowledged).sequence);
         self.schedule_fetch(context, key);

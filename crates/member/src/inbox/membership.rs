@@ -1,5 +1,6 @@
 //! What this process knows of one group. The next event is a pure function of the intervals and the positions.
 
+use super::events::BlockedQueue;
 use listcast_group::delivery::{GroupStatus, ReportMode, SizeClass};
 use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{EventId, EventRef, GapReason, GroupName, Position, Sequence, get_head_position};
@@ -59,7 +60,7 @@ pub(super) struct Membership {
     /// Set while the group is in the queue of reports, of changed groups, and of those that wait for the sink.
     pub report_mode: Option<ReportMode>,
     pub is_changed: bool,
-    pub is_blocked: bool,
+    pub blocked_queue: Option<BlockedQueue>,
     pub cursor_state: CursorState,
     /// The application's last ack, here or as replicated by the shard.
     pub acknowledged: Position,
@@ -86,7 +87,7 @@ impl Membership {
             is_unsaved: false,
             report_mode: None,
             is_changed: false,
-            is_blocked: false,
+            blocked_queue: None,
             cursor_state: CursorState::Absent,
             acknowledged: Position::default(),
             intervals: Intervals::new(),

@@ -127,7 +127,7 @@ impl Inbox {
         self.changed.clear();
         for (key, membership) in &mut self.table.entries {
             membership.rewind(None);
-            (membership.is_streaming, membership.is_blocked, membership.is_changed) = (false, false, true);
+            (membership.is_streaming, membership.blocked_queue, membership.is_changed) = (false, None, true);
             self.changed.push_back(key);
         }
         // This is the order of the rows on the shards' disks.

@@ -64,6 +64,17 @@ fn live_message_waits_for_one_turn_of_any_number_of_backlogs() {
 }
 
 #[test]
+fn first_message_of_a_group_does_not_wait_for_the_joined_events_of_other_groups() {
+    let mut harness = Harness::new();
+    harness.sink.capacity = 40;
+    (0..1000).for_each(|number| _ = harness.set_status(number, 0, &[Interval::open(1, 1)]));
+    harness.push_statuses();
+    harness.deliver_multicast(999, 1, 6, BehindMask::ALL);
+    harness.take_events();
+    assert!(harness.take_events().contains(&(get_group(999).to_string(), "1".to_owned())));
+}
+
+#[test]
 fn messages_that_fit_neither_the_sink_nor_the_buffers_are_fetched_later() {
     let mut harness = create_backlogs(1, 0, 0);
     (1..=2000).for_each(|sequence| harness.deliver_multicast(0, sequence, 6, BehindMask::ALL));

@@ -153,17 +153,20 @@ fn messages_of_a_live_member_expire_only_once_it_reports_a_stall() {
 }
 
 #[test]
-fn overloaded_primary_defers_its_reminders_but_not_forever() {
+fn overloaded_primary_defers_most_reminders_but_not_forever() {
     let mut harness = Harness::new(DAY);
     harness.admit_peer(MEMBER);
-    create_groups(&mut harness, 1);
+    create_groups(&mut harness, 2000);
+    harness.advance_time(SECOND / 10);
     harness.take_statuses(MEMBER);
-    for expected_count in [0, 1] {
+    let mut reminded_groups = std::collections::BTreeSet::new();
+    for expected_counts in [50..=500, 2000..=2000] {
         for _ in 0..35 {
             harness.call_host(|host, context| host.record_overload(context.now));
             harness.advance_time(SECOND / 10);
         }
-        assert_eq!(harness.take_statuses(MEMBER).len(), expected_count);
+        reminded_groups.extend(harness.take_statuses(MEMBER).concat().into_iter().map(|status| status.group));
+        assert!(expected_counts.contains(&reminded_groups.len()), "{}", reminded_groups.len());
     }
 }
 

@@ -96,7 +96,8 @@ impl<'a> Run<'a> {
         let receiver_count = f64::from(self.experiment.workload.get_roster(self.group).size() - 1);
         let sent_bytes = self.experiment.fleet.get_machine(sender).usage.sent_bytes - start_bytes;
         self.report
-            .add_figure("one send: copies per receiver", get_increase("forward_sent_frame_count") / receiver_count);
+            .add_figure("one send: frames per receiver", get_increase("forward_sent_frame_count") / receiver_count);
+        self.report.add_figure("one send: bytes per receiver", get_increase("forward_sent_bytes") / receiver_count);
         self.report.add_figure("one send: cross-site copies", get_increase("forward_cross_site_frame_count"));
         self.report.add_figure("one send: kB from the sender", sent_bytes as f64 / 1e3);
         Ok(())

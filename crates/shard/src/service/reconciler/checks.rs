@@ -16,7 +16,9 @@ use std::time::Duration;
 const MAX_REMINDER_INTERVAL: Duration = Duration::from_secs(30);
 /// From this reminder on, a member is also asked if it has only an ack to report, because that report may be lost.
 const FIRST_POLL_ATTEMPT: u32 = 2;
-/// An overloaded primary defers a reminder this often, because it has probably delayed the multicast or the report itself.
+/// An overloaded primary has probably delayed the multicasts or the reports itself. So it reminds one member per
+/// interval, and defers the other groups up to `MAX_DEFERRAL_COUNT` times.
+const OVERLOAD_REMINDER_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_DEFERRAL_COUNT: u8 = 8;
 /// The recipients that one turn looks at, unless one group has more.
 const TURN_RECIPIENT_COUNT: usize = 4096;
@@ -117,8 +119,12 @@ impl Server<'_> {
         let timeout = get_report_timeout(self.context, get_size_class(group));
         if watch.reminder_time <= now {
             let is_overloaded = self.environment.overload_time.is_some_and(|time| now < time + timeout);
-            let has_laggards = laggards.is_receipt_missing || laggards.is_ack_missing;
-            if is_overloaded && has_laggards && watch.deferral_count < MAX_DEFERRAL_COUNT {
+            let cost = OVERLOAD_REMINDER_INTERVAL * (laggards.listed.len() + laggards.unlisted.len()) as u32;
+            if is_overloaded
+                && !cost.is_zero()
+                && watch.deferral_count < MAX_DEFERRAL_COUNT
+                && (cost > timeout || !reconciler.overload_reminder_budget.try_charge_cost(now, cost, timeout))
+            {
                 (watch.reminder_time, watch.deferral_count) = (now + timeout, watch.deferral_count + 1);
             } else {
                 watch.deferral_count = 0;

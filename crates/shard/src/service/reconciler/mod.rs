@@ -43,6 +43,7 @@ pub(super) struct Reconciler {
     reads: reads::BatchReads,
     large_group_timers: Timers<(repairs::Task, GroupName)>,
     budget: RateBudget,
+    overload_reminder_budget: RateBudget,
     /// Set while work waits for the budget or for commits.
     resume_time: Option<Time>,
 }

@@ -182,7 +182,13 @@ impl Server<'_> {
             (hole.through, hole.is_due_for_all, run_start) = (sequence, true, Some(after));
         }
         *answered_index = commit_index;
-        if !unconfirmed.is_empty() {
+        let is_waiting = !unconfirmed.is_empty();
+        // A head that arrives before the repetition would make every member fetch.
+        let (timers, key) = (&mut self.service.reconciler.large_group_timers, (Task::AnnounceHead, name.clone()));
+        if (is_waiting || run_start.is_some()) && timers.contains(&key) {
+            timers.set(key, self.context.now + 2 * timeout);
+        }
+        if is_waiting {
             self.schedule_task(Task::RepeatFanOuts, name, timeout);
         }
         run_start.map(|_| self.schedule_task(Task::RepairHoles, name, Duration::ZERO))
