@@ -72,12 +72,14 @@ impl MessageBuffers {
 
     /// Drops the messages of a group up to `sequence`.
     pub fn discard_through(&mut self, key: Key, sequence: Sequence) {
-        let is_consumed = |_: &(Key, Sequence), run: &mut Run| {
+        let mut remainder = None;
+        for (_, mut run) in self.runs.extract_if((key, 0)..=(key, sequence), |_, _| true) {
             while let Some(message) = run.messages.pop_front_if(|message| message.sequence <= sequence) {
                 self.byte_count -= message.get_size();
             }
-            run.through <= sequence
-        };
-        self.runs.extract_if((key, 0)..=(key, sequence), is_consumed).for_each(drop);
+            remainder = (run.through > sequence).then_some(run);
+        }
+        // Under its old first sequence, the run would report the dropped messages as replaced after a rewind.
+        self.runs.extend(remainder.map(|run| ((key, sequence + 1), run)));
     }
 }

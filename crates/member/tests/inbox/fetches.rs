@@ -133,3 +133,17 @@ fn replaced_messages_of_a_compact_group_are_skipped_without_a_gap() {
     harness.deliver_message(ToMember::Answers(vec![FetchAnswer { id, status, batch }]));
     assert_eq!(harness.read_events(), ["3", "6", "8", "9"]);
 }
+
+#[test]
+fn rewind_of_a_partly_delivered_batch_repeats_every_unacknowledged_message() {
+    let mut harness = create_backlogs(1, 10, 4);
+    harness.answer_fetches();
+    harness.ack(0, 1, 0);
+    harness.call_member(|member, _, sink| {
+        member.resume_group(&get_group(0), true);
+        (sink.events, sink.capacity) = (Vec::new(), usize::MAX);
+        member.resume_subscriber(SUBSCRIBER);
+    });
+    harness.answer_fetches();
+    assert!(harness.read_events().into_iter().eq((2..=10).map(|sequence| sequence.to_string())));
+}
