@@ -8,14 +8,41 @@ use serde::{Deserialize, Serialize};
 #[error("malformed encoding: {0}")]
 pub struct DecodeError(#[from] postcard::Error);
 
+/// Unlike `postcard::to_io`, appends a single byte without a call of `memcpy`.
+struct VecFlavor<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for VecFlavor<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("writing to a Vec cannot fail and every sequence has a known length");
+    postcard::serialize_with_flavor(value, VecFlavor(buffer))
+        .expect("writing to a Vec cannot fail and every sequence has a known length");
 }
 
 /// Returns the encoding of `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    let mut buffer = Vec::with_capacity(64);
+    let mut buffer = Vec::with_capacity(get_encoded_length(value));
     encode_into(value, &mut buffer);
     buffer.into()
 }
