@@ -21,6 +21,12 @@ const MAX_LOSS_DISTANCE: u32 = 6000;
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(10);
 /// A batch of this many datagrams may have overflowed the socket's buffer.
 const OVERFLOW_BATCH_LENGTH: u32 = 128;
+/// Above this mean excess of round trips over their usual time, the machines have no CPU time left for acknowledgments.
+const MAX_MEAN_EXCESS: Duration = Duration::from_millis(5);
+/// Bounds the effect of one paused neighbor.
+const MAX_EXCESS_SAMPLE: Duration = Duration::from_millis(100);
+/// The mean follows about this many samples.
+const EXCESS_SAMPLE_COUNT: u32 = 256;
 /// Covers a reply and the hops of the largest multicast.
 const MAX_SIGNAL: u8 = 7;
 /// A received signal applies to the frames that are sent within this time.
@@ -36,6 +42,7 @@ pub(crate) struct LossDetector {
     /// The packets for which the last loss is still remembered.
     remaining_distance: u32,
     measured_until: Time,
+    mean_excess: Duration,
     cut_path_until: Time,
     batch_time: Time,
     batch_length: u32,
@@ -80,6 +87,12 @@ impl LossDetector {
         (self.gap_counts, self.interval_end) = ([open_count, 0], now + REORDERING_INTERVAL);
     }
 
+    /// Records by how much a round trip has exceeded the usual time.
+    pub fn record_round_trip_excess(&mut self, excess: Duration) {
+        let sum = self.mean_excess * (EXCESS_SAMPLE_COUNT - 1) + excess.min(MAX_EXCESS_SAMPLE);
+        self.mean_excess = sum / EXCESS_SAMPLE_COUNT;
+    }
+
     /// Records that a neighbor is reachable only over a detour. Others may be too, which only acknowledgments show.
     pub fn record_cut_path(&mut self, now: Time) {
         self.cut_path_until = now + MEASUREMENT_LIFETIME;
@@ -93,13 +106,22 @@ impl LossDetector {
         if now < self.received_signal_until { self.received_signal } else { 0 }
     }
 
+    /// A process that measures loss ignores the signals of others.
+    fn get_local_signal(&self, now: Time) -> u8 {
+        match self.is_loss_measured(now) {
+            true if self.mean_excess > MAX_MEAN_EXCESS => 0,
+            true => MAX_SIGNAL + 1,
+            false => self.get_received_signal(now),
+        }
+    }
+
     /// Returns whether recoverable frames need acknowledgments.
     pub fn is_lossy(&self, now: Time) -> bool {
-        self.is_loss_measured(now) || now < self.cut_path_until || self.get_received_signal(now) > 0
+        now < self.cut_path_until || self.get_local_signal(now) > 0
     }
 
     /// Returns the loss signal of outgoing segments. Zero means none.
     pub fn get_signal(&self, now: Time) -> u8 {
-        if self.is_loss_measured(now) { MAX_SIGNAL } else { self.get_received_signal(now).saturating_sub(1) }
+        self.get_local_signal(now).saturating_sub(1)
     }
 }

@@ -199,6 +199,7 @@ impl Transport {
         let sample = Duration::from_micros(microseconds as u64);
         if let Some(excess) = session.add_round_trip_sample(&mut self.conditions, sample, is_direct) {
             self.queueing.record_delay(now, excess);
+            self.loss.record_round_trip_excess(excess);
         }
         (self.conditions.queueing_delay, self.has_new_conditions) = (self.queueing.get_delay(now), true);
         Some(sample)

@@ -92,6 +92,20 @@ fn loss_is_measured_within_two_seconds_and_forgotten_after_it_ends() {
 }
 
 #[test]
+fn loss_causes_no_acknowledgments_while_answers_are_queued() {
+    let mut network = Network::new(2, 0);
+    (network.loss_rate, network.jitter_micros) = (0.05, 0);
+    exchange_frames(&mut network, 1000);
+    assert!(is_frame_acknowledged(&mut network, 0, 1));
+    network.jitter_micros = 80_000;
+    exchange_frames(&mut network, 3000);
+    assert!(!is_frame_acknowledged(&mut network, 0, 1));
+    network.jitter_micros = 0;
+    exchange_frames(&mut network, 2000);
+    assert!(is_frame_acknowledged(&mut network, 0, 1));
+}
+
+#[test]
 fn loss_signal_follows_a_frame_for_a_bounded_number_of_hops() {
     let mut network = Network::new(12, 0);
     network.loss_rate = 0.05;
