@@ -22,7 +22,7 @@ const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(10);
 /// A batch of this many datagrams may have overflowed the socket's buffer.
 const OVERFLOW_BATCH_LENGTH: u32 = 128;
 /// Above this mean excess of round trips over their usual time, the machines have no CPU time left for acknowledgments.
-const MAX_MEAN_EXCESS: Duration = Duration::from_millis(5);
+const MAX_MEAN_EXCESS: Duration = Duration::from_millis(2);
 /// Bounds the effect of one paused neighbor.
 const MAX_EXCESS_SAMPLE: Duration = Duration::from_millis(100);
 /// The mean follows about this many samples.

@@ -40,7 +40,7 @@ pub(crate) const MAX_SEGMENTS_IN_FLIGHT: usize = 1024;
 pub(crate) struct Ack<'a> {
     /// Every segment below this sequence has arrived.
     pub next_sequence: u64,
-    /// Whether a segment arrived twice since the last acknowledgment, so that its retransmission was needless.
+    /// Whether a segment arrived again while an acknowledgment was pending, so that its retransmission was needless.
     pub has_duplicate: bool,
     /// Bit `n` is set if the segment `next_sequence + n` has arrived.
     pub bitmap: &'a [u8],

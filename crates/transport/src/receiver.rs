@@ -114,7 +114,8 @@ impl Receiver {
         let delayed = self.ack_deadline().unwrap_or(Time(latest - latest % ACK_GRANULARITY_MICROS));
         self.pending_ack = Some(PendingAck {
             deadline: if is_urgent { delayed.min(now) } else { delayed },
-            has_duplicate: is_duplicate || self.pending_ack.as_ref().is_some_and(|ack| ack.has_duplicate),
+            // A duplicate of an acknowledged segment shows a lost acknowledgment, which must not stretch the timeouts.
+            has_duplicate: self.pending_ack.as_ref().is_some_and(|ack| is_duplicate || ack.has_duplicate),
         });
     }
 
