@@ -1,5 +1,7 @@
 # Repairing a large group that has fallen behind
 
+Replaced: see [reconciler.md](reconciler.md).
+
 **Problem.** A real group of 40,000 still lacked 665,000 deliveries a minute after 15 s at 10 sends/s. A group of 8,000 on 8
 cores showed the same: 74% of the sends acknowledged, and deliveries up to 66 s late (measured). The primary answered each
 fetch by itself, with up to 256 KiB, and members repeated theirs every second. Twelve fetches of one sequence made it multicast

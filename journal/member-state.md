@@ -1,5 +1,7 @@
 # Members keep nothing on disk
 
+The greeting is replaced: see [reconciler.md](reconciler.md).
+
 ## Problem
 
 A member must deliver exactly once after a crash, also on an empty or old disk. The first message of an idle group must

@@ -1,5 +1,7 @@
 # Making `joined` level-triggered
 
+Replaced: see [reconciler.md](reconciler.md).
+
 **Problem.** A join's status was sent once. If it was lost, `joined` waited for the group's next message, which may never come.
 With a checker that demands every `joined`, 21 of the first 908 seeds failed (simulated). The fix could add nothing to a
 membership's memory or to the stored format.
