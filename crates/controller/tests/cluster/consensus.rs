@@ -215,12 +215,13 @@ fn run_random_faults(seed: u64) -> Cluster {
     cluster
 }
 
-/// `LISTCAST_CONTROLLER_SEEDS` sets the number of seeds.
+/// `LISTCAST_CONTROLLER_SEEDS` sets the number of seeds, and `LISTCAST_CONTROLLER_FIRST_SEED` the first one.
 #[test]
 fn random_faults_neither_fork_nor_stop_the_directory() {
     let seed_count = std::env::var("LISTCAST_CONTROLLER_SEEDS").map_or(60, |count| count.parse().unwrap());
     let is_failed = |&seed: &u64| std::panic::catch_unwind(|| run_random_faults(seed)).is_err();
-    let seeds = 0..seed_count;
+    let first_seed = std::env::var("LISTCAST_CONTROLLER_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let seeds = first_seed..first_seed + seed_count;
     assert_eq!(seeds.filter(is_failed).collect::<Vec<_>>(), [0_u64; 0], "these seeds failed");
 }
 
