@@ -55,3 +55,23 @@ fence, one for the first entry, two for the activation, and two for the call. A 
 more; its last 256 KiB now come with the answer to the fence. Detection comes on top, so the target of 0.5 s plus 8 round trips is
 missed at 160 ms. Appointing on the first suspicion would be safe and would save the witnesses' round trips, but overload would then
 move primaries. It was not tried.
+
+## Failover under load
+
+Measured on 20 machines with 3,000 nodes and 8 shards, at 5,000 sends/s.
+
+| Fault | Before the port check | With it |
+|---|---|---|
+| A primary is killed: longest stall | 10.1 and 10.3 s | 2.1, 1.1 and 1.7 s |
+| The same: failed sends | 1,214 and 2,824 | 102, 0 and 53 |
+| 30% of the nodes are killed for 10 s | Sends fail for at least 25 s | Sends fail for 24 s, and all have caught up 24 s after the return |
+
+Recovery itself took only 50 to 300 ms. The verdict waited for the grace period, and then the successor was marked down too, twice in
+a row, probably because 3,000 senders reached it at once. Silence cannot tell a dead process from a busy one, but its host's kernel can.
+So peers on the suspect's host check its port. That needs a second storage peer in the same network namespace.
+
+The mass restart misses its targets by far. One shard activated only after the return, probably for lack of a recovery quorum, and the
+start of 900 processes saturates the machines. Rebalancing and the detection of slow primaries then move further primaries, each of
+which must agree keys with all its senders.
+
+A split of a primary that is short of CPU was not built: shards never merge, so one burst would cost syncs for good.
