@@ -29,10 +29,8 @@ impl CongestionWindow {
         self.size = (self.size + increase).min(MAX_WINDOW);
     }
 
-    /// If `is_lossy`, replication uses links, and random loss must not reduce its throughput to that of the minimum window.
-    pub fn handle_loss(&mut self, is_lossy: bool) {
-        let min_size = if is_lossy { INITIAL_WINDOW.min(self.size) } else { MIN_WINDOW };
-        self.size = (self.size * 7 / 10).max(min_size);
+    pub fn handle_loss(&mut self) {
+        self.size = (self.size * 7 / 10).max(MIN_WINDOW);
         self.slow_start_threshold = self.size;
     }
 

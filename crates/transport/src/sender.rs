@@ -253,7 +253,7 @@ impl Sender {
                 self.set_state(index, SegmentState::Pending);
                 if transmission_number > self.recovery_transmission_number {
                     self.recovery_transmission_number = self.last_transmission_number;
-                    self.window.handle_loss(self.is_lossy);
+                    self.window.handle_loss();
                 }
             }
         }
