@@ -1,6 +1,6 @@
 # Members keep nothing on disk
 
-The greeting is replaced: see [reconciler.md](reconciler.md).
+Option 3 is replaced: see [reconciler.md](reconciler.md).
 
 ## Problem
 

@@ -6,7 +6,7 @@ A primary had six mechanisms for events that a member had missed: audit, push, n
 its own trigger and pacing. Joins and leaves were not acknowledged, so an event that was written to a socket counted as read, and a
 leave without a later message could be lost. Reports must cost under one datagram per send, also when every member talks to 300 primaries.
 
-This replaces the decisions of [membership-audit.md](membership-audit.md) and [large-group-repair.md](large-group-repair.md), and the greeting of
+This replaces the decisions of [membership-audit.md](membership-audit.md) and [large-group-repair.md](large-group-repair.md), and the pushed state of
 [member-state.md](member-state.md). [docs/delivery.md](../docs/delivery.md) describes the result.
 
 ## Decisions
