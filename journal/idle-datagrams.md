@@ -15,3 +15,5 @@ A batch used to leave early when it filled a datagram, because a larger last hop
 
 The goal was a quarter of the fleet's 760,000 datagrams a second for churn. It is out of reach while every peer learns every key: 2 to 3 kB/s of deltas are
 at least two datagrams a second for each of 150,000 peers (computed).
+
+Afterwards, at 5,000 sends/s on the slice (measured): 0.09 bare acks and 0.15 pings per send, and `churn=2%` adds 0.44 datagrams per send.

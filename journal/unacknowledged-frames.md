@@ -37,10 +37,29 @@ Simulated, with 300 peers, groups of 10, one shard, 1,000 sends/s and a round tr
 | 1% | 26.2 | 111; 205; 309 |
 | 5% | 27.7 | 430; 1,000; 1,660 |
 
-At 1%, the p99 is that of a lost call, which its sender repeated after 100 ms: it has no signal yet.
+At 1%, the p99 is that of a lost call, which its sender repeated after 100 ms. For 5 s after a signal, a call is now repeated after one estimated timeout.
+
+Measured on the slice with 3,000 nodes at fa37467, in one run with phases of 15 s:
+
+| Sends/s | Loss | Acks | Datagrams per send | Acknowledged sends | p50; p99; p99.9; slowest, ms |
+|--:|---|---|--:|--:|---|
+| 5,000 | None | | 15.7 | 100% | 20; 78; 121; 197 |
+| 2,000 | 1% | Up to 2 ms of queueing, as shipped | 29.6 | 100% | 16; 94; 410; 2,493 |
+| 2,000 | 1% | Up to 5 ms | 31.3 | 100% | 17; 76; 152; 1,697 |
+| 2,000 | 5% | As shipped | 35.0 | 100% | 22; 188; 852; 2,366 |
+| 5,000 | 1%, from second 7 | As shipped | 18.9 | 99.91% | 29; 655; 2,064; infinite |
+| 5,000 | 1% | None | 16.7 | 100% | 26; 279; 1,638; 2,536 |
+| 5,000 | 5% | As shipped | 23.1 | 99.7% | 84; 2,097; infinite |
+| 5,000 | 5% | None | 22.8 | 88.6% | 352; infinite |
+
+So the target for 1% loss at 5,000 sends/s is missed: those machines have no CPU time for an ack per delivery. The 65 refusals came in the first 4 s of the loss.
 
 ## What went wrong
 
+- The simulator charges no CPU time. On the slice at 5,000 sends/s, the acks for 0.1% loss raised p50 from 21 to 115 ms, and at 5% only 42% of the sends were acknowledged.
+  Acks now stop while round trips show queueing. Jitter of more than about 16 ms per round trip stops them too (computed).
+- A lost ack counted as a late one, and each stretched the retransmission timeout by half, up to 2 s. At 5% loss, 73% of the sends were acknowledged, against 99.7% after the fix.
+- A minimum window of 32 KiB under measured loss made status queries time out behind a slow uplink (simulated), so it was removed.
 - In a ring partition, a quarter of the last hops were lost for ever, and p99 stayed at 630 ms, the reconciler's time. No gap shows a path that carries nothing.
   A process with a lasting detour now acknowledges all its frames, which gave 13 ms (simulated).
 - The MTU fell back after two timeouts in a row. A random seed found a link that was stuck for good: acks of later small segments counted as progress,
