@@ -55,6 +55,7 @@ pub struct Application {
     /// The time at which the node last became ready, or [`OFFLINE`].
     online_since_us: AtomicU64,
     has_been_offline: AtomicBool,
+    pub joined_event_count: AtomicU64,
     departure_signal: Notify,
 }
 
@@ -79,6 +80,7 @@ impl Application {
             unfinished_call_count: AtomicUsize::new(0),
             online_since_us: AtomicU64::new(if is_replacement { OFFLINE } else { 0 }),
             has_been_offline: AtomicBool::new(is_replacement),
+            joined_event_count: AtomicU64::new(0),
             departure_signal: Notify::new(),
         }
     }
@@ -233,6 +235,8 @@ impl Application {
             }
             if let Event::Message { group, sequence, .. } | Event::Gap { group, last_sequence: sequence, .. } = event {
                 self.connection.ack_message(group, *sequence);
+            } else if let Event::Joined { .. } = event {
+                self.joined_event_count.fetch_add(1, Relaxed);
             }
         }
         recorder.measurements.get_second(now_us).delivery_count += delivery_count;

@@ -9,13 +9,17 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use listcast_group::{ErrorCode, Operation};
 use listcast_wire::PeerId;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
 };
 
 const CREATE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const JOINED_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Driver {
     pub(super) async fn connect_application(&self, index: usize, is_replacement: bool) -> Result<Arc<Application>> {
@@ -76,6 +80,21 @@ impl Driver {
     /// Subscribes every application and starts its tasks.
     pub async fn start_applications(&self) -> Result<()> {
         try_join_all((0..self.applications.len()).map(|index| self.start_application(index))).await.map(drop)
+    }
+
+    /// Waits until no `joined` event has arrived for a microsecond per event, in which the shards log their acks.
+    pub async fn wait_for_joined_events(&self) {
+        let start = Instant::now();
+        let (mut previous_count, mut last_time) = (0, start);
+        loop {
+            sleep(JOINED_POLL_INTERVAL).await;
+            let count = self.applications.iter().map(|next| next.read().joined_event_count.load(Relaxed)).sum();
+            if count != previous_count {
+                (previous_count, last_time) = (count, Instant::now());
+            } else if last_time.elapsed() >= Duration::from_micros(count) {
+                return eprintln!("received {count} joined events in {:.1?}", last_time - start);
+            }
+        }
     }
 
     pub(super) async fn start_application(&self, index: usize) -> Result<()> {

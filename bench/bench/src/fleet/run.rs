@@ -151,10 +151,10 @@ async fn set_up_machine(
     let start = Instant::now();
     let created_group_count = driver.create_groups(peer_ids, common).await?;
     driver.start_applications().await?;
-    Ok((
-        driver,
-        Setup { start_seconds, is_unsettled, create_seconds: start.elapsed().as_secs_f64(), created_group_count },
-    ))
+    let setup =
+        Setup { start_seconds, is_unsettled, create_seconds: start.elapsed().as_secs_f64(), created_group_count };
+    driver.wait_for_joined_events().await;
+    Ok((driver, setup))
 }
 
 async fn exchange_peer_ids(

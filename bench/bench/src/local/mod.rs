@@ -139,6 +139,7 @@ impl LocalBench {
             create_seconds: start.elapsed().as_secs_f64(),
             created_group_count,
         };
+        driver.wait_for_joined_events().await;
         driver.backend.wait_until_settled(common.nodes as usize).await?;
         Ok(Self {
             driver,
