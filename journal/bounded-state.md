@@ -50,9 +50,13 @@ Measured with real processes, one run each, on a machine with a load of 50 to 60
 - The scan for an oversized shard ran every 2 s, and took 44% of the CPU at a million groups.
 - An ordered set as the index of lagging peers took 7% there. It is a hash map again.
 - A hash map of groups stalled for 267 ms when it grew at 918,000 groups. An `IndexMap` takes 158 ms, and the same time per send.
+- The benchmark collapsed at a million groups, and the state was suspected. Its load overlapped the 9.7 million `joined` events of the setup.
+  Once it waits for them, 64 nodes at 5,000 sends/s have a p99 of 35 to 41 ms, and backups spend 3% of the cluster's CPU on applying entries.
 
 ## Open
 
+- Those events overload the primaries for about 10 s. A new primary with a million unacknowledged memberships is slow for 25 s more, probably
+  because the reconciler charges a lagging recipient no more than any other.
 - One shard in one process, with reports and storage, takes 3.2 µs per send among 1,000 groups, and 11 to 16 µs among 250,000 to a million.
 - A dormant membership takes 115 bytes of disk (simulated).
 - An idle caller stays in memory, at 152 bytes, while its peer is in the directory. So does an ended membership that a live peer does not acknowledge.
