@@ -132,10 +132,12 @@ impl Leader {
             return Err(CommandError::ControllerQuorum);
         }
         for shard in self.shards.loads.iter_shards(index) {
-            let members = self.shards.assignments.get(&shard).map_or(&[][..], |assignment| assignment.get_members());
-            let read_quorum = directory.settings().get_read_quorum(members.len());
-            let remaining = members.iter().filter(|&&member| is_remaining(member.index) && directory.is_live(member));
-            if members.iter().any(|member| member.index == index) && remaining.count() < read_quorum {
+            let Some(assignment) = self.shards.assignments.get(&shard) else { continue };
+            let mut holders = assignment.get_members().iter().chain(assignment.get_former_members());
+            let read_quorum = directory.settings().get_read_quorum(assignment.get_members().len());
+            // A member that is still copying has only the log's tail.
+            let remaining = assignment.iter_complete_replicas(directory).filter(|member| is_remaining(member.index));
+            if holders.any(|holder| holder.index == index) && remaining.count() < read_quorum {
                 return Err(CommandError::ShardQuorum(shard));
             }
         }

@@ -232,3 +232,23 @@ fn backlog_is_copied_only_to_where_it_fits_and_then_stays() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn decommissioning_every_holder_waits_for_copies_of_the_backlog() -> TestResult {
+    let mut simulation = start_with_backlog(4000, |configuration| configuration.uplink_bytes_per_second = 2_000_000)?;
+    let holders = add_storage_peers(&mut simulation, 5)?.0;
+    for holder in holders {
+        let peer_id = simulation.get_peer_id(holder);
+        // The simulator reports the exit of a decommissioned process as a violation.
+        let exit = (0..3000).find_map(|_| {
+            simulation.submit_command(SENDER, OperatorCommand::Decommission { peer_id });
+            simulation.advance_time(MILLISECOND * 50).err()
+        });
+        assert!(exit.as_ref().is_some_and(|exit| exit.details.contains("has been decommissioned")), "{exit:?}");
+        simulation.apply_fault(Fault::Kill(holder))?;
+    }
+    simulation.advance_time(SECOND * 60)?;
+    let status = simulation.query_cluster_status(SENDER)?.unwrap();
+    assert_eq!((status.unavailable_shard_count, status.under_replicated_shard_count), (0, 0), "{status:?}");
+    Ok(())
+}
