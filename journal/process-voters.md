@@ -53,3 +53,6 @@ Of 4,500 seeds, 3,076 settle by themselves, 301 need the command and 1,123 need 
 
 Nine bugs were planted. Seven are in `testing/mutants/mutants.toml`. A fence without a majority is caught only by a unit test, and a
 provisional log that competes with a final one by no test, because a second check also prevents it.
+
+The simulator then found an outage that those seeds had missed. A leader committed the end of a joint change, told nobody, and restarted.
+It saw a running majority and waited, while that majority needed its old process. A majority that elects nobody for 5 s is now fenced too.

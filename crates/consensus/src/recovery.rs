@@ -12,6 +12,11 @@ use listcast_wire::{PeerId, Time};
 use rand::RngExt;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
+
+/// The time that a running majority has to elect a leader. It never will if it has missed the end of a joint change,
+/// and a majority of the outgoing voters no longer runs.
+const MAX_ELECTION_DURATION: Duration = Duration::from_secs(5);
 
 /// What a recovery may assume. Each mode can do what the earlier ones can.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -144,12 +149,22 @@ impl<M: StateMachine> Consensus<M> {
         };
         has_answers
             && !survey.has_failed_recovery
-            && !log.list_voter_sets().iter().all(|voters| has_running_majority(voters, reports))
+            && survey.election_start_time.is_none_or(|time| now - time >= MAX_ELECTION_DURATION)
+    }
+
+    fn update_election_start_time(&mut self, now: Time, reports: &Reports) {
+        let sets = self.get_log().map(Log::list_voter_sets).unwrap_or_default();
+        let Some(survey) = &mut self.survey else { return };
+        let has_leader = reports.values().any(|report| report.has_leader);
+        let start_time = survey.election_start_time.filter(|_| !has_leader).unwrap_or(now);
+        survey.election_start_time =
+            sets.iter().all(|voters| has_running_majority(voters, reports)).then_some(start_time);
     }
 
     pub(crate) fn run_recovery(&mut self, now: Time, is_round_over: bool) -> Result<(), ConsensusError> {
-        let is_new = self.recovery.is_none();
-        if is_new && self.is_recovery_due(now, &self.collect_reports(now), is_round_over) {
+        let (is_new, reports) = (self.recovery.is_none(), self.collect_reports(now));
+        self.update_election_start_time(now, &reports);
+        if is_new && self.is_recovery_due(now, &reports, is_round_over) {
             self.start_recovery(now, RecoveryMode::Automatic);
         }
         let (Some(mut recovery), Some(log)) = (self.recovery.take(), self.get_log()) else { return Ok(()) };

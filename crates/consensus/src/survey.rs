@@ -24,6 +24,8 @@ pub(crate) struct Survey {
     addresses: BTreeMap<SocketAddr, bool>,
     /// Whether a recovery has been abandoned in this round.
     pub has_failed_recovery: bool,
+    /// Since when the reports have shown a running majority and no leader.
+    pub election_start_time: Option<Time>,
 }
 
 impl Survey {
@@ -181,7 +183,14 @@ impl<M: StateMachine> Consensus<M> {
             // A report from before the last leader may show a process that has become a voter since as idle.
             self.environment.contacts.clear_reports();
             let (backoff, addresses) = (Backoff::default(), BTreeMap::new());
-            Box::new(Survey { start_time: now, deadline: now, backoff, addresses, has_failed_recovery: false })
+            Box::new(Survey {
+                start_time: now,
+                deadline: now,
+                backoff,
+                addresses,
+                has_failed_recovery: false,
+                election_start_time: None,
+            })
         });
         if now >= survey.deadline {
             survey.deadline = now + survey.backoff.next_delay(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL);

@@ -108,6 +108,22 @@ fn no_fence_stops_a_generation_that_has_a_majority() {
     }
 }
 
+/// The running voters are a majority of the new set, but still need the ended process for the old one.
+#[test]
+fn restart_of_the_only_node_that_knows_the_end_of_a_joint_change_is_recovered() {
+    for step in 0..200 {
+        let mut cluster = Cluster::start_settled(1, 2, 1);
+        cluster.add_nodes(1);
+        cluster.run_for(Duration::from_micros(500) * step);
+        cluster.link_faults = [(0, 1), (0, 2)].map(|link| (link, LinkFault::Drop)).into();
+        cluster.run_for(Duration::from_secs(2));
+        cluster.kill_node(0);
+        cluster.link_faults.clear();
+        cluster.start_node(0);
+        cluster.wait_until_settled();
+    }
+}
+
 /// Nodes that cannot reach each other both take their logs for the best.
 #[test]
 fn competing_recoveries_end_with_one_generation() {
