@@ -69,8 +69,13 @@ async fn store_backlog(cluster: &LocalCluster, socket: &mut JsonSocket, first_nu
     }
 }
 
-/// Overwrites the start of each occurrence of `pattern` in the node's shard files.
-fn replace_bytes(cluster: &LocalCluster, index: usize, pattern: &str, replacement: &[u8]) {
+/// Overwrites the start of each occurrence of `pattern` in the node's shard files, once there is one. A node may
+/// still be copying the row, and a merge may move it during a scan.
+async fn replace_bytes(cluster: &LocalCluster, index: usize, pattern: &str, replacement: &[u8]) {
+    wait_until(async || try_replace_bytes(cluster, index, pattern, replacement)).await;
+}
+
+fn try_replace_bytes(cluster: &LocalCluster, index: usize, pattern: &str, replacement: &[u8]) -> bool {
     let mut replaced_count = 0;
     for path in
         fs::read_dir(cluster.get_data_directory(index).join("shards")).unwrap().map(|entry| entry.unwrap().path())
@@ -83,7 +88,7 @@ fn replace_bytes(cluster: &LocalCluster, index: usize, pattern: &str, replacemen
             replaced_count += 1;
         }
     }
-    assert!(replaced_count > 0, "node {index} has not stored {pattern}");
+    replaced_count > 0
 }
 
 async fn restart_cluster(cluster: &LocalCluster) {
@@ -98,7 +103,9 @@ async fn flipped_bit_in_a_stored_key_hides_no_idempotency_key() {
     send["idempotency_key"] = json!("<idempotency key>");
     socket.call_ok(send.clone()).await;
     store_backlog(&cluster, &mut socket, 1).await;
-    (0..NODE_COUNT).for_each(|index| replace_bytes(&cluster, index, "<idempotency key>", &[b'<' ^ 1]));
+    for index in 0..NODE_COUNT {
+        replace_bytes(&cluster, index, "<idempotency key>", &[b'<' ^ 1]).await;
+    }
     expect_messages(&cluster, MESSAGE_COUNT).await;
     assert_eq!(socket.call_ok(send).await["sequence"], 1);
 }
@@ -109,7 +116,7 @@ async fn flipped_bit_on_every_replica_loses_nothing() {
     store_backlog(&cluster, &mut socket, 0).await;
     // The first messages are in segments, and the last ones usually only in the log.
     for (index, number) in (0..NODE_COUNT).zip(0..).chain((0..NODE_COUNT).zip(MESSAGE_COUNT - 300..)) {
-        replace_bytes(&cluster, index, &create_marker(number), &[b'<' ^ 1]);
+        replace_bytes(&cluster, index, &create_marker(number), &[b'<' ^ 1]).await;
     }
     restart_cluster(&cluster).await;
     expect_messages(&cluster, MESSAGE_COUNT).await;
@@ -122,7 +129,9 @@ async fn lost_sector_on_every_replica_is_found_and_repaired_without_a_reader() {
     for index in 0..NODE_COUNT {
         wait_until(async || read_counter(&cluster, index, "storage_row_bytes").await > 2 << 20).await;
     }
-    (0..NODE_COUNT).for_each(|index| replace_bytes(&cluster, index, &create_marker(300 + index as u64), &[0; 512]));
+    for index in 0..NODE_COUNT {
+        replace_bytes(&cluster, index, &create_marker(300 + index as u64), &[0; 512]).await;
+    }
     for index in 0..NODE_COUNT {
         wait_until(async || read_counter(&cluster, index, "storage_lost_block_count").await > 0).await;
         assert_eq!(read_counter(&cluster, index, "node_restart_count").await, 0);
