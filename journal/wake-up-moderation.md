@@ -67,3 +67,21 @@ the cost falls on the process that limits a shard.
 See [acknowledgment-paths.md](acknowledgment-paths.md) for backups that acknowledge to the sender, and for the delays.
 [multicast-source.md](multicast-source.md) repeats this experiment with batching, and varies the fan-out limit by payload
 size.
+
+## Removed with the data thread
+
+[A wake-up became cheaper](data-thread.md), and primaries batch by themselves. So commit 2e34d1a was measured with and
+without the pauses, in rotating order on each of twenty 2-core virtual machines. Each cell is the median of twenty runs.
+
+| Nodes, sends/s | p50, p99 with pauses, ms | Without | CPU per delivery without, as a ratio (range) |
+|---|---|---|---|
+| 33, 800 | 11.3, 28 | **3.4, 13** | 1.06 (0.93 to 1.16) |
+| 33, 1,600 | 17.9, 34 | **6.0, 22** | 1.10 (0.91 to 1.24) |
+| 48, 2,500, nearly saturated | 27, 84 | 29, 88 | 1.03 (0.94 to 1.28) |
+
+With 64 nodes on 4 cores of a machine that other work kept busy, three pairs had a p50 of 22, 23 and 13 ms with the pauses and 9, 9 and 8
+without, for 28, 46 and 6% more CPU. With 3,000 nodes on twenty machines, one run each, the CPU was equal within 3%. There, p99 was 123 ms with
+and 76 without at half load, and 168 and 209 at three quarters. At full load both saturated, and acknowledged 99.9% with and 98.5% without.
+
+The pauses bought CPU that was idle anyway with latency, and a saturated machine batches without them. They are deleted;
+2e34d1a has the code. The case above of 256 nodes on 16 cores was not repeated for this decision.
