@@ -33,8 +33,22 @@ one before, and gives the sends saved of those submitted in 10 s, and the longes
 | **The gain falls with the loop's delay** | 10,007; 766 | 7,255; 2,300 |
 
 The wrong guess was that the window alone decides. Most of the early loss was calls that were repeated while their replies were only queued.
-With 1,000 senders of two calls a second each, the aim of 90% is missed: feedback takes a second, and the queue still oscillates. A sender
-that has no recent reply is not slowed at all, so a primary that only such senders overload has to be split.
+With 1,000 senders of two calls a second each, the aim of 90% is missed: feedback takes a second, and the queue still oscillates. Three simulator failures
+were refusals by an idle cluster, from a pause that had outlived a stall. So overload needs late commits over 125 ms, and a pause is at most
+8 ms per sender in the queue.
+
+### Shedding
+
+Credit alone was not enough on the slice (3,000 nodes on 20 machines of 2 cores, 8 shards). A saturated machine gave its primary 0.11 cores. Its socket
+overflowed and dropped the backups' acks, so it committed nothing and granted no credit. In 15 s, 27,000 repeated calls became 159,000 retransmissions.
+Now a node whose socket has not been empty for 200 ms answers sends that are not pipelined with `Busy` and drops fetches, and one sender in 16 repeats
+reliably. Measured, one run each; the two changes went in together.
+
+| Sends acknowledged | Credit only (262dfad) | With shedding (c8df34d) |
+|---|--:|--:|
+| At 10,000 sends/s | 87.2% | 99.8% |
+| At 16,000 sends/s | not run | 81.9%, or 12,300 a second |
+| At 5,000 sends/s afterwards | 86.1%, with no recovery | 90.7% for 5 s, then 99.999% |
 
 ## Options without credit
 

@@ -19,6 +19,7 @@ const PIPELINE_DELAY: Duration = Duration::from_millis(4);
 /// A standing queue of this length is overload, and takes the window under the initial one.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(250);
 const SHED_PAUSE_PER_PEER: Duration = Duration::from_micros(500);
+const MAX_PAUSE_PER_SENDER: Duration = Duration::from_millis(8);
 const MAX_PAUSE: Duration = Duration::from_secs(4);
 /// The commit latency of a call behind at most this many others is distance or disk time, not queueing.
 const SHORT_QUEUE_CALL_COUNT: usize = 8;
@@ -64,8 +65,8 @@ pub struct CreditController {
     base_latency: Duration,
     latest_latency: Duration,
     late_since: Option<Time>,
-    /// Whether one call of each sender is more than a short queue. Only then can a pause be necessary.
-    has_many_senders: bool,
+    /// Proportional to the senders in the queue, so that a few are never paused beyond the end of their overload.
+    max_pause: Duration,
     update_time: Time,
     usage_sample_time: Time,
 }
@@ -79,7 +80,7 @@ impl Default for CreditController {
             base_latency: Duration::MAX,
             latest_latency: Duration::ZERO,
             late_since: None,
-            has_many_senders: false,
+            max_pause: Duration::ZERO,
             update_time: Time::default(),
             usage_sample_time: Time::default(),
         }
@@ -134,7 +135,7 @@ impl CreditController {
         if is_queue_standing && now - self.usage_sample_time >= OVERLOAD_DELAY {
             // Most senders use little of their window, so it falls to their mean use at once.
             let senders: BTreeSet<PeerIndex> = self.uncommitted.iter().map(|call| call.sender).collect();
-            self.has_many_senders = senders.len() > SHORT_QUEUE_CALL_COUNT;
+            self.max_pause = MAX_PAUSE.min(MAX_PAUSE_PER_SENDER * senders.len() as u32);
             let used_bytes = CALL_OVERHEAD_BYTES * self.uncommitted.len() / senders.len();
             (self.window_bytes, self.usage_sample_time) = (self.window_bytes.min(used_bytes as f32), now);
         }
@@ -158,7 +159,7 @@ impl CreditController {
             let queueing_delay = self.latest_latency.saturating_sub(self.idle_latency);
             // The second term lets the excess of the queue drain, also if its senders have one call each.
             let pause = self.get_window_pause() + 2 * queueing_delay.saturating_sub(2 * OVERLOAD_DELAY);
-            if self.has_many_senders { pause.min(MAX_PAUSE).as_millis() as u16 } else { 0 }
+            pause.min(self.max_pause).as_millis() as u16
         });
         Credit { window_bytes: self.window_bytes as u32, overload_pause_millis }
     }

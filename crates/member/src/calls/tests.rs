@@ -279,3 +279,17 @@ fn calls_after_a_split_wait_behind_earlier_ones() {
     }
     assert!(counters.into_iter().eq(1..=21) && sender.calls.windows.is_empty());
 }
+
+#[test]
+fn late_commits_pause_many_senders_but_not_a_dozen() {
+    let [few, many] = [12, 1000].map(|sender_count| {
+        let mut controller = CreditController::default();
+        controller.record_call(Time(0), PeerIndex(0), 0);
+        controller.handle_commit(Time(1000), 0);
+        (1..=1000).for_each(|index| controller.record_call(Time(1000), PeerIndex(index % sender_count), index.into()));
+        controller.handle_commit(Time(2_000_000), 100);
+        controller.handle_commit(Time(2_200_000), 200);
+        controller.get_credit().overload_pause_millis.unwrap()
+    });
+    assert!(few < 500 && many > 2000, "{few} and {many} ms");
+}
