@@ -130,7 +130,7 @@ pub enum MaintenanceRequest {
     ConfirmCompaction,
     /// The stored state is damaged. Delete all of it, put it again, and start a checkpoint.
     RewriteState,
-    /// The log is old, and the scrub does not verify it. Start a checkpoint.
+    /// The log has been truncated, or is old and not verified by the scrub. Start a checkpoint.
     StartCheckpoint,
 }
 

@@ -9,6 +9,7 @@ use crate::engine::{Command, Engine, Event, MANIFEST_NAMES};
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
@@ -149,6 +150,11 @@ impl EngineThread {
         self.check_time = now + CHECK_INTERVAL;
         let Some(log_files) = self.shared.log_files.get() else { return Some(()) };
         log_files.iter().try_for_each(|file| self.shared.check_linked(file))?;
+        if let Some(file) = log_files.iter().find(|file| file.is_truncated().unwrap_or(false)) {
+            tracing::error!(path = ?file.path, "the write-ahead log has been truncated; writing a checkpoint from memory");
+            self.shared.is_log_truncated.store(true, Ordering::Release);
+            self.engine.events.push_back(Event::Maintenance(MaintenanceRequest::StartCheckpoint));
+        }
         if let Ok(names) = self.engine.directory.list_names().map(BTreeSet::from_iter) {
             if let Some(name) = self.engine.iter_intact_names().find(|name| !names.contains(name)) {
                 self.shared.report_failure(format!("{name} has been deleted"));

@@ -90,8 +90,12 @@ impl LogThread {
         }
         writer.switch_file();
         let first_frame = writer.end.next_number;
+        let is_truncated = self.shared.is_log_truncated.swap(false, Ordering::AcqRel);
         // The frame must be durable before a manifest refers to it.
         self.write_batch(writer, later)?;
+        if is_truncated {
+            self.shared.retry_write(|| writer.restore_files())?;
+        }
         self.commands.send(Command::SetFirstFrame(first_frame)).ok()
     }
 }

@@ -1,13 +1,16 @@
 //! Appends frames to the log files with direct, block-aligned writes. See `journal/write-ahead-log.md`.
 
 use super::disk::{Disk, sync_directory};
-use super::log_format::{BLOCK_BYTES, Frame, FrameLocation, LOG_NAMES, encode_version_header};
+use super::log_format::{
+    BLOCK_BYTES, Frame, FrameLocation, LOG_NAMES, VERSION_HEADER_BYTES, decode_version_header, encode_version_header,
+};
 use crate::engine::FORMAT_VERSION;
 use std::fs::{File, OpenOptions};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 /// A file grows by this much at a time, in zeros, so that no other sync has to write file system metadata.
 const GROWTH_BYTES: u64 = 256 << 10;
@@ -38,6 +41,8 @@ impl LogEnd {
 pub(super) struct FileIdentity {
     pub(super) path: PathBuf,
     inode: u64,
+    /// The length of the file after its last frame was synced.
+    synced_length: Arc<AtomicU64>,
 }
 
 impl FileIdentity {
@@ -46,6 +51,16 @@ impl FileIdentity {
         self.path
             .metadata()
             .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |found| found.ino() != self.inode)
+    }
+
+    /// Returns whether another program has truncated the file. Later frames can restore its length, but not its header.
+    pub(super) fn is_truncated(&self) -> io::Result<bool> {
+        let (mut file, mut header) = (File::open(&self.path)?, [0; VERSION_HEADER_BYTES]);
+        let synced_length = self.synced_length.load(Ordering::Acquire);
+        if file.metadata()?.len() < synced_length.min(self.synced_length.load(Ordering::Acquire)) {
+            return Ok(true);
+        }
+        file.read_exact(&mut header).map(|()| decode_version_header(&header).is_none())
     }
 }
 
@@ -71,7 +86,8 @@ impl LogFile {
         if let Err(error) = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
             tracing::debug!(?path, %error, "the file system has no direct I/O");
         }
-        Ok(Self { file, identity: FileIdentity { path, inode: metadata.ino() }, length })
+        let identity = FileIdentity { path, inode: metadata.ino(), synced_length: Arc::new(length.into()) };
+        Ok(Self { file, identity, length })
     }
 }
 
@@ -103,17 +119,29 @@ impl LogWriter {
         let cut_bytes = MIN_CUT_BYTES.max((2 * location.offset).next_multiple_of(GROWTH_BYTES));
         (location.file_index, location.offset) = (1 - location.file_index, BLOCK_BYTES as u64);
         self.end.partial_block.clear();
-        let LogFile { file, length, .. } = &mut self.files[location.file_index];
+        let LogFile { file, identity, length } = &mut self.files[location.file_index];
+        identity.synced_length.fetch_min(cut_bytes, Ordering::AcqRel);
         if *length > cut_bytes && file.set_len(cut_bytes).is_ok() {
             *length = cut_bytes;
         }
+    }
+
+    /// Restores the headers and lengths of truncated files. It must follow a frame, whose number shows the loss to an open.
+    pub(super) fn restore_files(&mut self) -> io::Result<()> {
+        let header =
+            fill_aligned(&mut self.buffer, BLOCK_BYTES, |block| block.extend(encode_version_header(FORMAT_VERSION)));
+        self.files.iter().try_for_each(|LogFile { file, length, .. }| {
+            file.set_len(*length)?;
+            self.disk.write_at(file, header, 0)?;
+            self.disk.sync_file(file)
+        })
     }
 
     /// Writes and syncs one frame. After an error it must be called again with the same payload. Every unsynced byte
     /// is then written again, because a failed sync may have dropped it.
     pub(super) fn write_frame(&mut self, payload: &[u8]) -> io::Result<()> {
         let LogEnd { location, next_number, partial_block, .. } = &mut self.end;
-        let (LogFile { file, length, .. }, buffer) = (&mut self.files[location.file_index], &mut self.buffer);
+        let (LogFile { file, identity, length }, buffer) = (&mut self.files[location.file_index], &mut self.buffer);
         let mut frame =
             Frame { location: *location, number: *next_number, payload_bytes: payload.len(), file_bytes: 0 };
         let (start_offset, end_offset) = (location.offset - partial_block.len() as u64, frame.get_end_offset());
@@ -132,6 +160,7 @@ impl LogWriter {
         });
         self.disk.write_at(file, blocks, start_offset)?;
         self.disk.sync_file(file)?;
+        identity.synced_length.store(*length, Ordering::Release);
 
         blocks[used_bytes / BLOCK_BYTES * BLOCK_BYTES..used_bytes].clone_into(partial_block);
         (location.offset, *next_number) = (end_offset, frame.number + 1);

@@ -101,6 +101,8 @@ pub(super) struct Shared {
     pub(super) queue: Mutex<Queue>,
     /// Present once the directory exists.
     pub(super) log_files: OnceLock<[FileIdentity; 2]>,
+    /// Makes the next checkpoint restore the log files.
+    pub(super) is_log_truncated: AtomicBool,
     pub(super) durable_count: AtomicU64,
     /// The number of threads whose last write failed.
     pub(super) retrying_thread_count: AtomicU64,
@@ -116,6 +118,7 @@ impl Shared {
             on_progress,
             queue: Mutex::default(),
             log_files: OnceLock::new(),
+            is_log_truncated: AtomicBool::default(),
             durable_count: AtomicU64::default(),
             retrying_thread_count: AtomicU64::default(),
             is_closing: AtomicBool::default(),

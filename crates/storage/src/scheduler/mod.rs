@@ -157,9 +157,7 @@ impl Scheduler {
                     partitions.iter_mut().for_each(|partition| partition.mark_all_dirty());
                     (self.is_checkpoint_requested, self.staging) = (true, None);
                 }
-                Some(MaintenanceRequest::StartCheckpoint) => {
-                    self.is_checkpoint_requested |= storage.get_log_bytes() > 0
-                }
+                Some(MaintenanceRequest::StartCheckpoint) => self.is_checkpoint_requested = true,
             }
         }
     }
