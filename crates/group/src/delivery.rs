@@ -91,6 +91,8 @@ pub struct FetchAnswer {
     pub status: GroupStatus,
     /// The next messages that it is owed.
     pub batch: MessageBatch,
+    /// The first and the last sequence of the messages after `batch` that no replica has.
+    pub lost_range: Option<(Sequence, Sequence)>,
 }
 
 /// All messages after `after` and up to `through`. In a compact group, those that were replaced are absent.

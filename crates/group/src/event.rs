@@ -24,6 +24,8 @@ pub enum GapReason {
     Acknowledged,
     /// An admin purged the group's backlog.
     Purged,
+    /// No replica has the messages, and an operator has accepted their loss.
+    Lost,
 }
 
 /// One item of a subscription. The events of one group arrive in the group's order.

@@ -17,7 +17,7 @@ export interface Gap {
   readonly firstSequence: number;
   readonly lastSequence: number;
   /** `expired`: no progress for the retention period. `acknowledged`: the cursor is below an earlier ack. */
-  readonly reason: "expired" | "purged" | "acknowledged" | (string & {});
+  readonly reason: "expired" | "purged" | "lost" | "acknowledged" | (string & {});
 }
 
 /** This peer became a member, and receives the messages from `firstSequence`. */

@@ -146,6 +146,7 @@ pub fn format_event(event: &Event, output: Output) -> String {
                 GapReason::Expired => "expired",
                 GapReason::Acknowledged => "acknowledged earlier",
                 GapReason::Purged => "purged",
+                GapReason::Lost => "lost",
             };
             format!("{group:?} gap: sequences {first_sequence} to {last_sequence} {reason}")
         }

@@ -329,7 +329,7 @@ impl Inbox {
         Fetch { id, report, after, through, max_bytes: max_bytes as u32, needs_commit: need.needs_commit }
     }
 
-    pub fn handle_answer(&mut self, context: &Context, FetchAnswer { id, status, batch }: FetchAnswer) {
+    pub fn handle_answer(&mut self, context: &Context, FetchAnswer { id, status, batch, lost_range }: FetchAnswer) {
         // The answer to a cancelled fetch may come from a deposed primary, or predate the subscription.
         let Some(key) = self.table.find_key(status.group.as_str()) else { return };
         let Some(fetch) = self.fetches.pending.get(&key).filter(|fetch| fetch.id == id) else { return };
@@ -339,8 +339,8 @@ impl Inbox {
         let sample = (context.now - fetch.start_time).min(2 * self.fetches.round_trip.get_timeout());
         self.fetches.round_trip.add_sample(sample.min(MAX_RETRY_DELAY));
         let membership = &mut self.table.entries[key];
-        let previous_state = (membership.has_status(), membership.saved);
-        membership.update_rare_fields(|fields| fields.is_outdated = false);
+        let previous_state = (membership.has_status(), membership.saved, membership.get_rare_fields().lost_range);
+        membership.update_rare_fields(|fields| (fields.is_outdated, fields.lost_range) = (false, lost_range));
         membership.apply_status(status);
         // Multicasts of the messages after a hole may still be on their way.
         let through = requested.range.filter(|_| requested.is_hole).map_or(membership.head, |(_, last)| last);
@@ -349,7 +349,9 @@ impl Inbox {
         self.verify_inputs(context, key, requested.needs_commit);
         self.buffer_batch(key, batch);
         let membership = &self.table.entries[key];
-        if self.find_need(key) == Some(requested) && (membership.has_status(), membership.saved) == previous_state {
+        if self.find_need(key) == Some(requested)
+            && (membership.has_status(), membership.saved, lost_range) == previous_state
+        {
             self.back_off(context, key);
         } else {
             self.fetches.cancel_fetch(key);

@@ -31,6 +31,8 @@ pub(super) enum CursorState {
 pub(super) struct RareFields {
     expired_through: Sequence,
     purged_through: Sequence,
+    /// The messages that no replica has, according to the last answer.
+    pub lost_range: Option<(Sequence, Sequence)>,
     /// A membership event that the application has acknowledged ahead of the messages before it.
     early_event_id: EventId,
     /// Whether the shard has accepted an ack beyond `head`. Nothing is delivered until a later fetch is answered.
@@ -270,12 +272,13 @@ impl Membership {
 
     /// Returns the gap at the start of the owed messages `first_sequence..=last`, and the position after it.
     pub fn find_gap(&self, first_sequence: Sequence, last: Sequence) -> Option<(EventRef<'_>, Position)> {
-        let RareFields { expired_through, purged_through, .. } = self.get_rare_fields();
-        let last = last.min(expired_through);
-        let (last_sequence, reason) = if first_sequence <= purged_through {
-            (last.min(purged_through), GapReason::Purged)
+        let RareFields { expired_through, purged_through, lost_range, .. } = self.get_rare_fields();
+        let (last_sequence, reason) = if first_sequence > expired_through {
+            (last.min(lost_range.filter(|&(first_lost, _)| first_lost <= first_sequence)?.1), GapReason::Lost)
+        } else if first_sequence <= purged_through {
+            (last.min(expired_through).min(purged_through), GapReason::Purged)
         } else {
-            (last, GapReason::Expired)
+            (last.min(expired_through), GapReason::Expired)
         };
         let gap = EventRef::Gap { group: self.name.as_str(), first_sequence, last_sequence, reason };
         (first_sequence <= last_sequence).then_some((gap, Position::from_sequence(last_sequence)))

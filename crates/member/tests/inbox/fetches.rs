@@ -130,7 +130,7 @@ fn replaced_messages_of_a_compact_group_are_skipped_without_a_gap() {
     let mut batch = create_batch(0, 7);
     batch.messages.retain(|message| message.sequence % 3 == 0);
     let (id, status) = (harness.fetches.remove(0).id, harness.statuses[&get_group(0)].clone());
-    harness.deliver_message(ToMember::Answers(vec![FetchAnswer { id, status, batch }]));
+    harness.deliver_message(ToMember::Answers(vec![FetchAnswer { id, status, batch, lost_range: None }]));
     assert_eq!(harness.read_events(), ["3", "6", "8", "9"]);
 }
 

@@ -190,7 +190,7 @@ impl Harness {
             let range = status.intervals.iter().find_map(|interval| interval.get_overlap(after, fetch.through));
             let max_count = u64::from(fetch.max_bytes).div_ceil(PAYLOAD.len() as u64);
             let batch = range.map(|(first, last)| create_batch(first - 1, last.min(first - 1 + max_count)));
-            FetchAnswer { id: fetch.id, status: status.clone(), batch: batch.unwrap_or_default() }
+            FetchAnswer { id: fetch.id, status: status.clone(), batch: batch.unwrap_or_default(), lost_range: None }
         };
         let answers: Vec<_> = std::mem::take(&mut self.fetches).into_iter().map(create_answer).collect();
         let message_count = answers.iter().map(|answer| answer.batch.messages.len()).sum();

@@ -74,7 +74,7 @@ pub(crate) fn get_idempotency_key(name: &GroupName, sender: PeerId, idempotency_
     create_key(name.get_hash(), kind::IDEMPOTENCY_KEY, &[&suffix])
 }
 
-fn get_message_key(name: &GroupName, sequence: Sequence) -> Vec<u8> {
+pub(crate) fn get_message_key(name: &GroupName, sequence: Sequence) -> Vec<u8> {
     let text = name.as_str().as_bytes();
     create_key(name.get_hash(), kind::MESSAGE, &[&[text.len() as u8], text, &sequence.to_be_bytes()])
 }

@@ -24,8 +24,8 @@ class Message(Struct, tag="message", frozen=True, gc=False, omit_defaults=True):
 class Gap(Struct, tag="gap", frozen=True):
     """Messages that this peer was owed and will not receive. Ack `last_sequence` to confirm the notice.
 
-    `reason` is `expired` (no progress for the retention period), `purged`, or `acknowledged` (the cursor is below an
-    earlier ack).
+    `reason` is `expired` (no progress for the retention period), `purged`, `lost` (given up in a forced recovery), or
+    `acknowledged` (the cursor is below an earlier ack).
     """
 
     group: str

@@ -152,7 +152,7 @@ pub(super) fn check_subscriptions(history: &History, complete_peers: &[PeerNumbe
                 let limit = match reason {
                     GapReason::Acknowledged => stream.declared_sequence,
                     GapReason::Expired => history.calls.len() as Sequence,
-                    GapReason::Purged => 0,
+                    GapReason::Purged | GapReason::Lost => 0,
                 };
                 if last_sequence > limit {
                     return Promise::GapOnlyIfExpired.fail(format!("expected no sequence above {limit}: {record:?}"));

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use listcast_directory::control::OperatorCommand;
-use listcast_group::DEFAULT_TIMEOUT;
+use listcast_group::{DEFAULT_TIMEOUT, GapReason};
 use listcast_sim::check::Violation;
-use listcast_sim::history::{Action, PeerNumber};
+use listcast_sim::history::{Action, Observation, PeerNumber};
 use listcast_sim::{DiskCondition, DiskDamage, Fault, RunConfiguration, Simulation};
 
 use crate::support::*;
@@ -145,7 +145,26 @@ fn backlog_that_no_live_peer_has_is_reported_until_an_operator_gives_it_up() -> 
     let status = simulation.query_cluster_status(SENDER)?.unwrap();
     assert_eq!((status.unavailable_shard_count, status.under_replicated_shard_count), (0, 0));
     let keyed_send = simulation.create_send(SENDER, 100, true);
-    acknowledge_call(&mut simulation, SENDER, keyed_send)
+    acknowledge_call(&mut simulation, SENDER, keyed_send)?;
+
+    simulation.apply_fault(Fault::Start(RECEIVER))?;
+    simulation.advance_time(SECOND * 100)?;
+    let (mut next_sequence, mut lost_count) = (1, 0);
+    for record in simulation.get_history().records.iter().filter(|record| record.peer == RECEIVER) {
+        let (first, last) = match record.observation {
+            Observation::Message { sequence, .. } => (sequence, sequence),
+            Observation::Gap { first_sequence, last_sequence, reason, .. } => {
+                assert_eq!(reason, GapReason::Lost);
+                lost_count += last_sequence + 1 - first_sequence;
+                (first_sequence, last_sequence)
+            }
+            _ => continue,
+        };
+        assert_eq!(first, std::mem::replace(&mut next_sequence, last + 1));
+    }
+    assert_eq!(next_sequence, 3003);
+    assert!((1..3000).contains(&lost_count), "{lost_count} messages were lost");
+    Ok(())
 }
 
 #[test]

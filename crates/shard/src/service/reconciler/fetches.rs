@@ -118,7 +118,9 @@ impl Server<'_> {
                 MAX_ANSWER_BYTES.min(max_bytes as usize),
                 Purpose::Answer(process, id, status),
             ),
-            None => self.queue_answer(process, FetchAnswer { id, status, batch: MessageBatch::default() }),
+            None => {
+                self.queue_answer(process, FetchAnswer { id, status, batch: MessageBatch::default(), lost_range: None })
+            }
         }
     }
 

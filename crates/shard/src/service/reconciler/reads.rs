@@ -29,6 +29,8 @@ struct BatchRead {
     /// The rest of the messages that existed at the start. One that is dropped meanwhile ends the batch, so that it is
     /// not taken for replaced.
     ranges: VecDeque<(Sequence, Sequence)>,
+    /// The messages from this one on had no row yet when the running disk read started.
+    first_unstored_sequence: Sequence,
     remaining_bytes: usize,
     max_bytes: usize,
 }
@@ -77,6 +79,7 @@ impl Server<'_> {
             purpose,
             batch,
             ranges,
+            first_unstored_sequence: 0,
             remaining_bytes: max_bytes,
             max_bytes,
         });
@@ -88,20 +91,28 @@ impl Server<'_> {
             read.push_message(message.clone());
         }
         let Some((first, &(_, last))) = read.get_next_sequence().zip(read.ranges.back()) else {
-            return self.finish_read(read);
+            return self.finish_read(read, None);
         };
         if !self.can_start_read() && read.batch.messages.is_empty() {
             return self.service.reconciler.reads.waiting.push_back(read);
         }
+        read.first_unstored_sequence = group.map_or(0, |group| group.get_first_unstored_sequence());
         let id = self.start_read(rows::get_message_read(&read.name, first, last), read.remaining_bytes);
         self.service.reconciler.reads.running_bytes += read.max_bytes;
         self.service.reconciler.reads.running.insert(id, read);
     }
 
-    fn finish_read(&mut self, BatchRead { name, purpose, batch, .. }: BatchRead) {
+    fn finish_read(
+        &mut self,
+        BatchRead { name, purpose, batch, .. }: BatchRead,
+        lost_range: Option<(Sequence, Sequence)>,
+    ) {
         match purpose {
-            Purpose::Answer(process, id, status) => self.queue_answer(process, FetchAnswer { id, status, batch }),
+            Purpose::Answer(process, id, status) => {
+                self.queue_answer(process, FetchAnswer { id, status, batch, lost_range })
+            }
             Purpose::Repair(repair) if batch.through > batch.after => _ = self.multicast_repair(&name, repair, batch),
+            Purpose::Repair(_) if lost_range.is_some() => self.mark_hole_lost(&name, batch.after),
             Purpose::Repair(_) => {}
         }
     }
@@ -115,9 +126,26 @@ impl Server<'_> {
         if read.batch.through > previous_through {
             self.continue_read(read);
         } else {
-            self.finish_read(read);
+            let lost_range = self.find_lost_range(&read, &result);
+            self.finish_read(read, lost_range);
         }
         None
+    }
+
+    /// Returns the next messages of `read` if they are retained and have no row on any replica, as after a forced recovery.
+    fn find_lost_range(&self, read: &BatchRead, result: &ReadResult) -> Option<(Sequence, Sequence)> {
+        let (group, &(first, last)) = self.state.groups.get(&read.name).zip(read.ranges.front())?;
+        let is_lost = |&sequence: &Sequence| {
+            let key = rows::get_message_key(&read.name, sequence);
+            result.is_complete
+                && result.covered.keys.contains(&key)
+                && result.rows.iter().all(|row| row.key != key)
+                && group.is_retained(sequence)
+                && sequence < read.first_unstored_sequence
+        };
+        let last = (first..=last).take_while(is_lost).last()?;
+        tracing::warn!(group = ?read.name, first, last, "no replica has these messages, so a member gets a gap");
+        Some((first, last))
     }
 
     fn can_start_read(&self) -> bool {

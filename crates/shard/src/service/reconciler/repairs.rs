@@ -32,6 +32,8 @@ struct Hole {
     through: Sequence,
     is_due_for_all: bool,
     was_sent_to_all: bool,
+    /// Whether no replica has the message, which only a direct answer can say.
+    is_lost: bool,
 }
 
 impl Hole {
@@ -91,13 +93,19 @@ impl Server<'_> {
         let Some(watch) = reconciler.watches.groups.get_mut(name) else { return false };
         let hole = watch.large_group.get_or_insert_default().holes.entry(fetch.after).or_default();
         hole.fetch_count = hole.fetch_count.saturating_add(1);
-        if hole.fetch_count <= DIRECT_FETCH_COUNT {
+        if hole.fetch_count <= DIRECT_FETCH_COUNT || hole.is_lost {
             return false;
         }
         hole.through = if hole.peers.is_empty() { through } else { hole.through.min(through) };
         hole.peers.insert(peer);
         self.schedule_task(Task::RepairHoles, name, COLLECTION_DELAY);
         true
+    }
+
+    pub(super) fn mark_hole_lost(&mut self, name: &GroupName, after: Sequence) {
+        if let Some(large_group) = self.find_large_group(name) {
+            large_group.holes.entry(after).or_default().is_lost = true;
+        }
     }
 
     fn find_large_group(&mut self, name: &GroupName) -> Option<&mut LargeGroup> {

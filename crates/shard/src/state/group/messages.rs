@@ -85,6 +85,11 @@ impl Group {
         Some(&self.unstored[index].message)
     }
 
+    /// Returns the sequence before which all retained messages are in rows.
+    pub fn get_first_unstored_sequence(&self) -> Sequence {
+        self.unstored.iter().map(|stored| stored.message.sequence).next().unwrap_or(self.last_sequence + 1)
+    }
+
     /// Removes and returns the messages that have no row yet, trimmed ones included.
     pub(in crate::state) fn take_unstored(&mut self) -> impl Iterator<Item = StoredMessage> {
         self.unstored_bytes = 0;
