@@ -34,7 +34,7 @@ pub struct Configuration {
     pub incomplete_members: Vec<Endpoint>,
     /// Dropped members, which keep and serve their backlog until the shard has enough complete copies again.
     pub former_members: Vec<Endpoint>,
-    /// The epoch whose primary an operator has told to give up the part of the backlog that it lacks.
+    /// The epoch whose primary an operator has told to give up the rows or the entries that it lacks.
     pub accepted_loss_epoch: Option<Epoch>,
 }
 
@@ -85,6 +85,11 @@ pub struct Assignment {
 }
 
 impl Assignment {
+    /// Returns whether an operator has accepted the loss of what this epoch's primary lacks.
+    pub fn is_loss_accepted(&self) -> bool {
+        self.active.as_ref().is_some_and(|active| active.accepted_loss_epoch == Some(self.epoch))
+    }
+
     /// Creates the first record of `shard`, which has no live primary and no target.
     pub fn new(shard: ShardId) -> Self {
         Self {

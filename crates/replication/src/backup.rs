@@ -130,6 +130,9 @@ impl<M: StateMachine> Backup<M> {
         primary_position: Option<LogPosition>,
     ) {
         (self.snapshot, self.is_matched) = (None, false);
+        if let Some(position) = copy.and_then(ShardCopy::get_truncated_position) {
+            self.send_message(environment, Lane::Control, ToPrimary::Truncated(position));
+        }
         let log = copy.filter(|copy| !copy.is_damaged).map(|ShardCopy { log, .. }| {
             let start = primary_position.filter(|start| {
                 log.get_position(start.index) == Some(*start)

@@ -29,6 +29,8 @@ pub(crate) struct ShardCopy<M> {
     pub is_header_dirty: bool,
     /// Whether records or entries were lost. Such a copy supplies its rows, and otherwise waits for a snapshot.
     pub is_damaged: bool,
+    /// Whether the only damage is lost entries. The state is then that of a prefix of the log.
+    pub is_truncated: bool,
     /// The completed checkpoint count from which the copy durably has no hole, or `None` while it has one.
     pub complete_checkpoint_count: Option<u64>,
     durability: Durability,
@@ -68,6 +70,7 @@ impl<M: StateMachine> ShardCopy<M> {
             staged_keys: None,
             is_header_dirty: true,
             is_damaged: false,
+            is_truncated: false,
             complete_checkpoint_count: Some(0),
             durability: Durability::default(),
         }
@@ -85,6 +88,10 @@ impl<M: StateMachine> ShardCopy<M> {
 
     pub fn get_intact_position(&self) -> Option<LogPosition> {
         (!self.is_damaged).then(|| self.log.get_last_position())
+    }
+
+    pub fn get_truncated_position(&self) -> Option<LogPosition> {
+        self.is_truncated.then(|| self.log.get_last_position())
     }
 
     /// Returns the state, and the writer that appends the entries which the caller applies to it.

@@ -123,4 +123,6 @@ pub(crate) enum ToPrimary {
     NoSpace,
     /// The backup's longest round trip to the named members.
     RoundTrip { token: u64, microseconds: u32 },
+    /// Precedes the answer to a probe if the log has lost the entries after this position. Only a forced recovery uses it.
+    Truncated(LogPosition),
 }

@@ -23,8 +23,15 @@ struct Header {
     commit_index: u64,
     staged_index: u64,
     imported_index: u64,
-    is_damaged: bool,
+    damage: Damage,
     state_header: Bytes,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Damage {
+    None,
+    State,
+    LogOnly,
 }
 
 fn get_header_key(shard: ShardId) -> Vec<u8> {
@@ -68,8 +75,12 @@ impl<M: StateMachine> Partition for ShardCopy<M> {
         if std::mem::take(&mut self.is_header_dirty) {
             let Self { shard, commit_index, staged_index, imported_index, is_damaged, .. } = *self;
             let (history, state_header) = (self.log.history.clone(), self.state.encode_header());
-            let header =
-                Header { shard, history, commit_index, staged_index, imported_index, is_damaged, state_header };
+            let damage = match (is_damaged, self.is_truncated) {
+                (false, _) => Damage::None,
+                (true, false) => Damage::State,
+                (true, true) => Damage::LogOnly,
+            };
+            let header = Header { shard, history, commit_index, staged_index, imported_index, damage, state_header };
             storage.put_state(&get_header_key(shard), &encode(&header));
         }
     }
@@ -128,7 +139,9 @@ pub(crate) fn load_replicas<M: StateMachine>(storage: &mut dyn Storage) -> Resul
         }
     })?;
     for copy in table.iter_copies_mut() {
-        copy.is_damaged |= continued_shards.as_ref().is_some_and(|shards| !shards.contains(&copy.shard));
+        if !copy.is_damaged && continued_shards.as_ref().is_some_and(|shards| !shards.contains(&copy.shard)) {
+            (copy.is_damaged, copy.is_truncated) = (true, true);
+        }
         if copy.is_damaged {
             tracing::error!(shard = %copy.shard, "the copy is damaged, and waits for a snapshot");
         }
@@ -143,7 +156,11 @@ fn load_copies<M: StateMachine>(storage: &mut dyn Storage) -> Result<Vec<ShardCo
     storage.load_state(&mut |item| match item {
         StateItem::Lost(keys) => lost_ranges.push(keys),
         StateItem::Record(key, value) => match loaded.last_mut().filter(|(.., keys)| keys.contains(key)) {
-            Some((header, state, _)) => header.is_damaged |= state.restore_record(key, value).is_err(),
+            Some((header, state, _)) => {
+                if state.restore_record(key, value).is_err() {
+                    header.damage = Damage::State;
+                }
+            }
             None => match decode::<Header>(value) {
                 Ok(header @ Header { shard, .. }) if key == get_header_key(shard) && header.history.is_valid() => {
                     loaded.push((header, M::new(shard), get_shard_keys(shard)));
@@ -164,7 +181,9 @@ fn load_copies<M: StateMachine>(storage: &mut dyn Storage) -> Result<Vec<ShardCo
     let create_copy = |(header, mut state, keys): (Header, M, KeyRange)| {
         let is_restored = state.restore_header(&header.state_header).is_ok();
         let mut copy = ShardCopy::new(header.shard, state, header.history);
-        copy.is_damaged = header.is_damaged || !is_restored || lost_ranges.iter().any(|lost| lost.overlaps(&keys));
+        let is_state_lost = !is_restored || lost_ranges.iter().any(|lost| lost.overlaps(&keys));
+        copy.is_damaged = header.damage != Damage::None || is_state_lost;
+        copy.is_truncated = header.damage == Damage::LogOnly && !is_state_lost;
         copy.advance_commit(header.commit_index);
         (copy.staged_index, copy.imported_index) = (header.staged_index, header.imported_index);
         copy

@@ -1,6 +1,7 @@
 //! Damaged and deleted files, and lagging checkpoints. `LISTCAST_BINARY` selects another release's executable.
 
-use crate::support::{HttpClient, JsonSocket, create_options, wait_until};
+use crate::support::{HttpClient, JsonSocket, assert_failure, create_options, wait_until};
+use crate::{parse_results, run_on_node};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures_util::future::try_join_all;
 use listcast_local_cluster::LocalCluster;
@@ -137,6 +138,49 @@ async fn lost_sector_on_every_replica_is_found_and_repaired_without_a_reader() {
         assert_eq!(read_counter(&cluster, index, "node_restart_count").await, 0);
     }
     expect_messages(&cluster, 1500).await;
+}
+
+fn truncate_logs(cluster: &LocalCluster, directory_name: &str) {
+    for (index, name) in (0..NODE_COUNT).flat_map(|index| [(index, "log-0"), (index, "log-1")]) {
+        let path = cluster.get_data_directory(index).join(directory_name).join(name);
+        fs::File::options().write(true).open(path).unwrap().set_len(0).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn logs_that_are_truncated_under_running_nodes_are_restored_from_memory() {
+    let (cluster, mut socket) = start_cluster().await;
+    send_messages(&mut socket, 0..160).await;
+    truncate_logs(&cluster, "shards");
+    send_messages(&mut socket, 160..320).await;
+    for index in 0..NODE_COUNT {
+        let path = cluster.get_data_directory(index).join("shards/log-1");
+        wait_until(async || fs::read(&path).unwrap().starts_with(b"LISTCAST")).await;
+        wait_until(async || read_counter(&cluster, index, "storage_row_bytes").await > 160 * 4000).await;
+    }
+    restart_cluster(&cluster).await;
+    expect_messages(&cluster, 320).await;
+}
+
+#[tokio::test]
+async fn shards_whose_logs_are_all_truncated_continue_from_a_checkpoint_after_a_forced_recovery() {
+    let (cluster, mut socket) = start_cluster().await;
+    store_backlog(&cluster, &mut socket, 0).await;
+    try_join_all((0..NODE_COUNT).map(|index| cluster.kill_node(index))).await.unwrap();
+    truncate_logs(&cluster, "shards");
+    try_join_all((0..NODE_COUNT).map(|index| cluster.restart_node(index))).await.unwrap();
+    wait_until(async || {
+        let status = cluster.get_json(0, "/v1/cluster").await.unwrap_or_default();
+        let outages = status["unavailable_shards"].as_array().into_iter().flatten();
+        status["shard_count"] == outages.filter(|outage| outage["recoverable_epoch"].is_u64()).count()
+    })
+    .await;
+    assert_failure(&run_on_node(&cluster, 0, &["cluster", "recover"]).await, 3, "--accept-data-loss");
+    parse_results(&run_on_node(&cluster, 0, &["cluster", "recover", "--accept-data-loss"]).await);
+    cluster.wait_until_settled().await.unwrap();
+    restart_cluster(&cluster).await;
+    expect_messages(&cluster, 400).await;
+    HttpClient::new(&cluster, 0).call_ok("POST /v1/groups/0/messages?timeout_ms=60000", "next").await;
 }
 
 #[tokio::test]

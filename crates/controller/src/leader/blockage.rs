@@ -48,7 +48,8 @@ impl ShardTable {
         let mut active = previous.clone();
         active.members.retain(|member| !missing_replicas.contains(member));
         if active.members.iter().all(|member| member.index != primary.index) {
-            // The best log is a former member's, or has been rolled back.
+            // The best log is a former member's, or has been rolled back or truncated.
+            active.accepted_loss_epoch = Some(epoch + 1);
             (active.members, active.start) = (vec![primary], LogPosition::default());
         }
         active.incomplete_members.retain(|member| active.members.contains(member));

@@ -62,6 +62,8 @@ pub(super) struct Follower {
     pub latency: RoundTripEstimator,
     pub last_latency: Duration,
     pub is_stalled: bool,
+    /// The end of its log, if that has lost entries.
+    pub truncated_position: Option<LogPosition>,
 }
 
 /// Returns the batches of one append after `index` and up to `through`, and advances `index` past them.
@@ -104,6 +106,7 @@ impl Follower {
             latency: RoundTripEstimator::new(context.get_round_trip(endpoint).smoothed_time()),
             last_latency: Duration::ZERO,
             is_stalled: false,
+            truncated_position: None,
         }
     }
 
@@ -165,6 +168,7 @@ impl Follower {
                     self.record_progress(now);
                 }
             }
+            (ToPrimary::Truncated(position), _) => self.truncated_position = Some(position),
             (ToPrimary::NoSpace, Mode::Snapshot(_)) => {
                 (self.mode, self.waiting_since, self.is_stalled) = (Mode::Full(now + POLL_INTERVAL), None, true);
             }

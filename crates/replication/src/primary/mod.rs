@@ -126,10 +126,7 @@ impl Primary {
             (self.next_report_time, self.phase_start) = (environment.context.now, environment.context.now);
             environment.host.statistics.activation_count += 1;
         }
-        let is_loss_accepted = |record: &Assignment| {
-            record.active.as_ref().is_some_and(|active| active.accepted_loss_epoch == Some(record.epoch))
-        };
-        if is_loss_accepted(&assignment) && !is_loss_accepted(&self.assignment) {
+        if assignment.is_loss_accepted() && !self.assignment.is_loss_accepted() {
             environment.storage.fill_hole(&get_shard_keys(assignment.shard).into());
         }
         let (was_activated, holders) = (self.is_activated(), self.list_holders());

@@ -41,6 +41,11 @@ impl Primary {
         copy: &mut Option<ShardCopy<M>>,
     ) {
         let context = environment.context;
+        let is_forced = self.assignment.is_loss_accepted();
+        if let Some(copy) = copy.as_mut().filter(|copy| copy.is_truncated && is_forced) {
+            (copy.is_damaged, copy.is_truncated, copy.is_header_dirty) = (false, false, true);
+            copy.reset_durability(environment.host.scheduler.request_checkpoint());
+        }
         let own_position = copy.as_ref().and_then(ShardCopy::get_intact_position);
         self.followers.iter_mut().for_each(|follower| follower.send_probe(environment, own_position));
         let Some(active) = &self.assignment.active else { return self.adopt_log(environment, copy, Vec::new()) };
@@ -62,11 +67,18 @@ impl Primary {
         let best = logs.iter().max_by_key(|log| log.position).copied();
         let Some(best) = best.filter(|_| is_recovery_safe(context.directory, active, &logs)) else {
             let is_missing = |member: &&Endpoint| logs.iter().all(|log| log.holder.index != member.index);
+            let truncated_logs = self.followers.iter().map(|next| (next.truncated_position, next.endpoint));
+            let own_log = (copy.as_ref().and_then(ShardCopy::get_truncated_position), context.local);
+            let truncated_holder =
+                truncated_logs.chain([own_log]).max().and_then(|(position, holder)| position.and(Some(holder)));
             let report = ShardReport::Blocked {
                 shard: self.assignment.shard,
                 epoch: self.assignment.epoch,
                 missing_replicas: active.members.iter().filter(is_missing).copied().collect(),
-                best_holder: best.or_else(|| all_logs.max_by_key(|log| log.position)).map(|log| log.holder),
+                best_holder: best
+                    .or_else(|| all_logs.max_by_key(|log| log.position))
+                    .map(|log| log.holder)
+                    .or(truncated_holder),
             };
             return self.repeat_report(environment, BLOCKED_REPORT_INTERVAL, report);
         };
