@@ -182,11 +182,15 @@ impl Detector {
         }
     }
 
+    pub fn detect_mass_failure(&mut self, now: Time) -> bool {
+        while self.recent_failure_times.pop_front_if(|time| now - *time > MASS_FAILURE_WINDOW).is_some() {}
+        self.recent_failure_times.len() >= MIN_MASS_FAILURE_COUNT.max(self.live_peer_count / 20)
+    }
+
     fn finish_round(&mut self, now: Time, suspect: Endpoint) {
         let Some(mut investigation) = self.take_investigation(suspect) else { return };
         investigation.probe_id = None;
-        while self.recent_failure_times.pop_front_if(|time| now - *time > MASS_FAILURE_WINDOW).is_some() {}
-        let is_mass_failure = self.recent_failure_times.len() >= MIN_MASS_FAILURE_COUNT.max(self.live_peer_count / 20);
+        let is_mass_failure = self.detect_mass_failure(now);
         if investigation.has_evidence() && investigation.evidence_time.is_none() {
             self.pending_inferences
                 .push((suspect, if investigation.reporter_host.is_none() { SUCCESSOR_FAN_OUT } else { 1 }));

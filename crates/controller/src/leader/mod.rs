@@ -6,6 +6,7 @@
 mod admission;
 mod blockage;
 mod commands;
+mod cooldowns;
 mod detector;
 mod draft;
 mod grace;
@@ -278,6 +279,9 @@ impl Leader {
         self.plan_commands(&voters)?;
         let failures = self.detector.take_failures();
         self.sweep_sites(&failures);
+        if !failures.is_empty() && self.detector.detect_mass_failure(self.draft.now) {
+            self.shards.cooldowns.start_cooldown(&self.draft, None);
+        }
         let Self { draft, roster, shards, random, .. } = self;
         for queue in [&mut self.peer_requests, &mut self.admissions] {
             for (sender, request) in take_batch(queue) {

@@ -19,6 +19,10 @@ impl Penalties {
         self.peers.get(&index).is_some_and(|(is_running, _)| *is_running)
     }
 
+    pub fn iter_peers(&self) -> impl Iterator<Item = PeerIndex> {
+        self.peers.iter().filter(|(_, (is_running, _))| *is_running).map(|(index, _)| *index)
+    }
+
     /// Returns false if the peer's penalty is running already.
     pub fn start_penalty(&mut self, now: Time, index: PeerIndex) -> bool {
         let (is_running, backoff) = self.peers.entry(index).or_default();

@@ -49,6 +49,9 @@ impl ShardTable {
             && let Some(&primary) = self.rank_primary_candidates(directory, &assignment).first()
         {
             appoint_primary(&mut assignment, primary, true);
+            if assignment.active.is_some() {
+                self.cooldowns.start_cooldown(draft, Some(shard));
+            }
         }
         self.store_assignment(draft.now, assignment, true);
     }
@@ -132,13 +135,13 @@ impl ShardTable {
         let preferred = assignment.target.first().copied();
         let home_site = preferred.and_then(|endpoint| directory.get_peer(endpoint.index)).map(|peer| peer.site);
         let best_position = (0..target.len()).min_by_key(|&position| {
-            let Location { endpoint, site, .. } = target[position];
+            let Location { endpoint, site, host } = target[position];
             let is_member =
                 assignment.get_members().contains(&endpoint) && has_complete_copy(assignment, endpoint.index);
             let primary_cost = self.loads.primaries.get_addition_cost(&target[position]);
             (
                 self.stalled_peers.contains(endpoint.index),
-                self.slow_peers.contains(endpoint.index) || self.loads.get_candidate(endpoint.index).is_none(),
+                self.is_host_slow(directory, host) || self.loads.get_candidate(endpoint.index).is_none(),
                 self.loads.is_remote(site),
                 Some(endpoint) != preferred,
                 endpoint != assignment.primary,

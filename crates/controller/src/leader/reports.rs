@@ -63,7 +63,9 @@ impl ShardTable {
                 self.mark_stalled(draft, replica.index);
                 self.dirty_shards.insert(shard);
             }
+            ShardReport::Slow { replica, .. } if replica == from && self.cooldowns.contains(shard) => {}
             ShardReport::Slow { replica, .. } if assignment.target.contains(&replica) => {
+                self.cooldowns.start_cooldown(draft, Some(shard));
                 self.mark_slow(draft, replica.index)
             }
             ShardReport::Oversized { .. } if assignment.is_activated() => self.split_oversized_shard(draft, shard),

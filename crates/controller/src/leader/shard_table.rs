@@ -1,6 +1,7 @@
 //! The leader's draft of the assignments, with the indexes and timers that keep its work proportional to events.
 
 use super::blockage::Blockage;
+use super::cooldowns::Cooldowns;
 use super::draft::{Draft, find_recipient};
 use super::load_index::{LoadIndex, iter_named_endpoints};
 use super::penalties::Penalties;
@@ -8,7 +9,7 @@ use super::placement::Placement;
 use super::rebalance::RebalanceSchedule;
 use crate::state::{SiteDistances, State};
 use listcast_directory::control::FromController;
-use listcast_directory::{Assignment, Directory, PeerState, ShardDirective, ShardId};
+use listcast_directory::{Assignment, Directory, HostId, PeerState, ShardDirective, ShardId};
 use listcast_wire::{Endpoint, PeerIndex, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -36,8 +37,9 @@ pub(super) struct ShardTable {
     full_peers: BTreeSet<PeerIndex>,
     /// These receive no replica.
     pub stalled_peers: Penalties,
-    /// These are no preferred primaries.
-    pub slow_peers: Penalties,
+    /// The hosts of these have no preferred primaries.
+    slow_peers: Penalties,
+    pub cooldowns: Cooldowns,
     /// Shards that name a peer whose state has changed.
     pub dirty_shards: BTreeSet<ShardId>,
     /// Shards whose target an additional storage peer could improve.
@@ -125,7 +127,13 @@ impl ShardTable {
         self.dirty_shards.extend(self.loads.iter_shards(index));
     }
 
+    /// The peers of a host share its link, its CPU and usually its disk.
+    pub fn is_host_slow(&self, directory: &Directory, host: HostId) -> bool {
+        self.slow_peers.iter_peers().any(|index| directory.get_peer(index).is_some_and(|record| record.host == host))
+    }
+
     pub fn expire_penalties(&mut self, draft: &Draft) {
+        self.schedule.is_due |= self.cooldowns.remove_expired(draft.now);
         while let Some(index) =
             self.stalled_peers.pop_expired(draft.now).or_else(|| self.slow_peers.pop_expired(draft.now))
         {
@@ -167,6 +175,7 @@ impl ShardTable {
             }
         }
         assignment.revision += 1;
+        tracing::debug!(?assignment, "changed an assignment");
         self.loads.replace_assignment(previous.as_deref(), Some(&assignment));
         self.send_assignment(assignment.primary.index, shard);
         *self.changed_shards.entry(shard).or_default() |= needs_directory;
@@ -262,6 +271,8 @@ impl ShardTable {
 
     pub fn poll_timeout(&self, now: Time) -> Option<Time> {
         let repair_time = (!self.dirty_shards.is_empty()).then_some(now);
-        [repair_time, self.get_watch_deadline(), self.schedule.poll_timeout()].into_iter().flatten().min()
+        let deadlines =
+            [repair_time, self.get_watch_deadline(), self.schedule.poll_timeout(), self.cooldowns.poll_timeout()];
+        deadlines.into_iter().flatten().min()
     }
 }

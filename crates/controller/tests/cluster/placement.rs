@@ -267,6 +267,24 @@ fn a_stalled_or_full_replica_is_replaced_only_if_there_is_a_substitute() {
 }
 
 #[test]
+fn a_slow_primary_keeps_its_role_during_the_cooldown_of_a_failover() {
+    let mut cluster = Cluster::new(3, 1, ClusterSettings::default());
+    (0..400).for_each(|node| cluster.add_node(node % 20));
+    cluster.wait_until_settled();
+    let (Assignment { shard, epoch: old_epoch, .. }, old_primary) = get_first_shard(&cluster);
+    cluster.kill_node(old_primary);
+    cluster.wait_until_settled();
+    let (Assignment { epoch, primary: replica, .. }, primary) = get_first_shard(&cluster);
+    assert_eq!(epoch, old_epoch + 1);
+    for is_move_expected in [false, true] {
+        cluster.send_request(primary, ToController::Shards(vec![ShardReport::Slow { shard, epoch, replica }]));
+        cluster.run_for(Duration::from_millis(500));
+        assert_eq!(cluster.assignments[&shard].target[0] != replica, is_move_expected);
+        cluster.run_for(Duration::from_secs(4));
+    }
+}
+
+#[test]
 fn an_oversized_shard_is_replaced_by_its_halves() {
     let mut cluster = Cluster::start_settled(7, 5, 1);
     let (parent, primary) = get_first_shard(&cluster);
