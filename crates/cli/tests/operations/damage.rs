@@ -4,6 +4,7 @@ use crate::support::{HttpClient, JsonSocket, assert_failure, create_options, wai
 use crate::{parse_results, run_on_node};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures_util::future::try_join_all;
+use listcast_group::GroupName;
 use listcast_local_cluster::LocalCluster;
 use serde_json::{Value, json};
 use std::{collections::BTreeMap, fs, ops::Range, os::unix::fs::FileExt};
@@ -72,18 +73,18 @@ async fn store_backlog(cluster: &LocalCluster, socket: &mut JsonSocket, first_nu
 
 /// Overwrites the start of each occurrence of `pattern` in the node's shard files, once there is one. A node may
 /// still be copying the row, and a merge may move it during a scan.
-async fn replace_bytes(cluster: &LocalCluster, index: usize, pattern: &str, replacement: &[u8]) {
-    wait_until(async || try_replace_bytes(cluster, index, pattern, replacement)).await;
+async fn replace_bytes(cluster: &LocalCluster, index: usize, pattern: impl AsRef<[u8]>, replacement: &[u8]) {
+    wait_until(async || try_replace_bytes(cluster, index, pattern.as_ref(), replacement)).await;
 }
 
-fn try_replace_bytes(cluster: &LocalCluster, index: usize, pattern: &str, replacement: &[u8]) -> bool {
+fn try_replace_bytes(cluster: &LocalCluster, index: usize, pattern: &[u8], replacement: &[u8]) -> bool {
     let mut replaced_count = 0;
     for path in
         fs::read_dir(cluster.get_data_directory(index).join("shards")).unwrap().map(|entry| entry.unwrap().path())
     {
         let (Ok(file), Ok(bytes)) = (fs::File::options().write(true).open(&path), fs::read(&path)) else { continue };
         for offset in
-            (0..bytes.len()).filter(|&offset| bytes[offset] == b'<' && bytes[offset..].starts_with(pattern.as_bytes()))
+            (0..bytes.len()).filter(|&offset| bytes[offset] == pattern[0] && bytes[offset..].starts_with(pattern))
         {
             file.write_all_at(replacement, offset as u64).unwrap();
             replaced_count += 1;
@@ -104,8 +105,10 @@ async fn flipped_bit_in_a_stored_key_hides_no_idempotency_key() {
     send["idempotency_key"] = json!("<idempotency key>");
     socket.call_ok(send.clone()).await;
     store_backlog(&cluster, &mut socket, 1).await;
+    // The row's key starts with the group's hash and the kind `k`. A segment may omit its first bytes.
+    let key_part = [&"0".parse::<GroupName>().unwrap().get_hash().to_be_bytes()[2..], b"k"].concat();
     for index in 0..NODE_COUNT {
-        replace_bytes(&cluster, index, "<idempotency key>", &[b'<' ^ 1]).await;
+        replace_bytes(&cluster, index, &key_part, &[key_part[0] ^ 1]).await;
     }
     expect_messages(&cluster, MESSAGE_COUNT).await;
     assert_eq!(socket.call_ok(send).await["sequence"], 1);
@@ -117,7 +120,7 @@ async fn flipped_bit_on_every_replica_loses_nothing() {
     store_backlog(&cluster, &mut socket, 0).await;
     // The first messages are in segments, and the last ones usually only in the log.
     for (index, number) in (0..NODE_COUNT).zip(0..).chain((0..NODE_COUNT).zip(MESSAGE_COUNT - 300..)) {
-        replace_bytes(&cluster, index, &create_marker(number), &[b'<' ^ 1]).await;
+        replace_bytes(&cluster, index, create_marker(number), &[b'<' ^ 1]).await;
     }
     restart_cluster(&cluster).await;
     expect_messages(&cluster, MESSAGE_COUNT).await;
@@ -131,7 +134,7 @@ async fn lost_sector_on_every_replica_is_found_and_repaired_without_a_reader() {
         wait_until(async || read_counter(&cluster, index, "storage_row_bytes").await > 2 << 20).await;
     }
     for index in 0..NODE_COUNT {
-        replace_bytes(&cluster, index, &create_marker(300 + index as u64), &[0; 512]).await;
+        replace_bytes(&cluster, index, create_marker(300 + index as u64), &[0; 512]).await;
     }
     for index in 0..NODE_COUNT {
         wait_until(async || read_counter(&cluster, index, "storage_lost_block_count").await > 0).await;
