@@ -1,12 +1,14 @@
-//! The OpenAPI description. It is also the list of the query parameters that each route accepts.
+//! The OpenAPI description. It also determines the query parameters that each route accepts, and whether it takes a body.
 
-use super::{ApiError, cluster, groups, peers, reads, secret, shards, status};
+use super::{ApiError, cluster, extract, groups, peers, reads, secret, shards, status};
 use crate::stream;
 use axum::{
+    body::Body,
     extract::{MatchedPath, Request},
     http::Method,
 };
 use listcast_frames::refuse_invalid;
+use serde::Deserialize;
 use std::{collections::HashMap, sync::LazyLock};
 use utoipa::{
     Modify, OpenApi,
@@ -17,9 +19,19 @@ use utoipa::{
     },
 };
 
-/// The names of the query parameters by method and path template.
-static QUERY_PARAMETERS: LazyLock<HashMap<(Method, String), Vec<String>>> = LazyLock::new(|| {
-    let mut names = HashMap::new();
+struct RouteInputs {
+    query_names: Vec<String>,
+    has_body: bool,
+}
+
+/// The only JSON object that a route without a request body accepts.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EmptyObject {}
+
+/// The accepted inputs by method and path template.
+static ROUTE_INPUTS: LazyLock<HashMap<(Method, String), RouteInputs>> = LazyLock::new(|| {
+    let mut inputs = HashMap::new();
     for (path, item) in &mut ApiDescription::openapi().paths.paths {
         for (method, operation) in list_operations(item) {
             let parameters =
@@ -27,10 +39,11 @@ static QUERY_PARAMETERS: LazyLock<HashMap<(Method, String), Vec<String>>> = Lazy
                     RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => Some(parameter.name),
                     _ => None,
                 });
-            names.insert((method, path.clone()), parameters.collect());
+            let has_body = operation.request_body.is_some();
+            inputs.insert((method, path.clone()), RouteInputs { query_names: parameters.collect(), has_body });
         }
     }
-    names
+    inputs
 });
 
 #[derive(OpenApi)]
@@ -108,15 +121,19 @@ fn list_operations(item: &mut PathItem) -> impl Iterator<Item = (Method, &mut Op
         .filter_map(|(method, operation)| Some((method, operation.as_mut()?)))
 }
 
-/// Refuses a query parameter that the route does not describe, because ignoring it could change the request's meaning.
-pub(super) async fn validate_query(route: MatchedPath, request: Request) -> Result<Request, ApiError> {
-    if request.uri().query().is_some()
-        && let Some(names) = QUERY_PARAMETERS.get(&(request.method().clone(), route.as_str().to_owned()))
-    {
-        let parameters: Vec<(String, String)> = super::extract::parse_query(request.uri())?;
-        if let Some((name, _)) = parameters.iter().find(|(name, _)| !names.contains(name)) {
-            return Err(refuse_invalid(format!("unknown query parameter {name:?}; the route accepts {names:?}")).into());
-        }
+/// Refuses a query parameter or a body that the route does not describe, because ignoring it could change the request's
+/// meaning.
+pub(super) async fn validate_inputs(route: MatchedPath, mut request: Request) -> Result<Request, ApiError> {
+    let Some(inputs) = ROUTE_INPUTS.get(&(request.method().clone(), route.as_str().to_owned())) else {
+        return Ok(request);
+    };
+    let names = &inputs.query_names;
+    let parameters: Vec<(String, String)> = extract::parse_query(request.uri())?;
+    if let Some((name, _)) = parameters.iter().find(|(name, _)| !names.contains(name)) {
+        return Err(refuse_invalid(format!("unknown query parameter {name:?}; the route accepts {names:?}")).into());
+    }
+    if !inputs.has_body {
+        let EmptyObject {} = extract::read_json_body(std::mem::replace(request.body_mut(), Body::empty())).await?;
     }
     Ok(request)
 }

@@ -173,3 +173,31 @@ async fn unknown_fields_and_query_parameters_are_refused_by_name() {
     assert_refused(&http.call("GET /v1/groups/new", "").await.1, "group_not_found");
     assert_eq!(http.call_ok("GET /v1/groups/room", "").await["last_sequence"], 0);
 }
+
+#[tokio::test]
+async fn route_without_a_body_refuses_any_field_and_has_no_effect() {
+    let cluster = start_cluster(1).await;
+    let http = HttpClient::with_token_file(&cluster, 0, "operator.token");
+    http.call_ok("PUT /v1/groups/room", "").await;
+    http.call_ok("PUT /v1/groups/room/members/self", "{}").await;
+    http.call_ok("POST /v1/groups/room/messages", "hi").await;
+
+    let description = http.call_ok("GET /v1/openapi.json", "").await;
+    let mut routes = Vec::new();
+    for (path, methods) in description["paths"].as_object().unwrap() {
+        let path = path.replace("{name}", "room").replace("{peer}", "self");
+        let operations = methods.as_object().unwrap().iter().filter(|(_, value)| value["requestBody"].is_null());
+        routes.extend(operations.map(|(method, _)| format!("{} {path}", method.to_uppercase())));
+    }
+    assert!(routes.contains(&"POST /v1/groups/room/purge".to_owned()), "{routes:?}");
+    for route in &routes {
+        let (_, body) = http.call(route, r#"{"through": 1}"#).await;
+        assert_refused(&body, "invalid_request");
+        assert!(body["message"].as_str().unwrap().contains("`through`"), "{route}: {body}");
+        assert_refused(&http.call(route, "through=1").await.1, "invalid_request");
+    }
+
+    let group = http.call_ok("GET /v1/groups/room", "").await;
+    assert_eq!(json!([group["member_count"], group["retained_message_count"]]), json!([1, 1]));
+    assert_eq!(http.call_ok("POST /v1/groups/room/purge", " {}\n").await, json!({"last_sequence": 1}));
+}
