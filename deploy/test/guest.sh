@@ -49,7 +49,7 @@ check_installation() {
 
   sed -i 's/^seed = .*/seed = ["10.0.0.1:7400", "10.0.0.2:7402"]/' deploy/listcast.toml
   # The first code block of the page, as on the first machine.
-  eval "$(awk '/^```/ { if (is_inside++) exit; next } is_inside && !/on the others/' docs/operations.md |
+  eval "$(awk '/^```/ { if (is_inside++) exit; next } is_inside && !/on the others/' docs/deployment.md |
     sed 's/^listcast status/wait_until &/')"
   systemd-analyze verify listcast.service
 
