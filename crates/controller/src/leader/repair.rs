@@ -58,7 +58,13 @@ impl ShardTable {
 
     /// Returns a first record, whose primary is not live, if there is a peer to hold the shard.
     fn create_assignment(&self, directory: &Directory, shard: ShardId) -> Option<Assignment> {
-        (directory.has_shard(shard) && self.loads.candidate_count() > 0).then(|| Assignment::new(shard))
+        // After a restore, replicas may hold epochs and revisions of the lost history.
+        let (epoch, revision) = (directory.restored_version(), directory.restored_version());
+        (directory.has_shard(shard) && self.loads.candidate_count() > 0).then(|| Assignment {
+            epoch,
+            revision,
+            ..Assignment::new(shard)
+        })
     }
 
     /// Keeps as much of the current target as possible.
