@@ -98,7 +98,7 @@ every delivered message had a send record. The history passes at 120 ms. Measure
 
 ## 1,000 processes under churn
 
-Six runs of the command in docs/scale.md were made, the last three on the code that the page reports. The first failed its
+Six runs of the command in journal/release-0.1.0/scale.md were made, the last three on the code that the page reports. The first failed its
 check: two nodes that had got SIGTERM within three seconds of each other exited at their restart, and 301 deliveries to them
 were missing. The run's logs were not kept. The likely cause is that another program took their ephemeral ports while they
 were down, but that is not confirmed. The same seed passed twice afterwards, as did 200 restarts in one more run. The

@@ -35,7 +35,7 @@ The cost: under overload, a real failure takes up to 5 s longer to detect.
 
 | Run | Before: marked down, elections | After |
 |---|---|---|
-| 64 nodes at twice the capacity, three runs ([command](admission-control.md#results)) | 0, 2, 1; 2, 1, 1 | 0, 0, 0; 1, 1, 1 |
+| 64 nodes at twice the capacity, three runs ([command](admission-control.md)) | 0, 2, 1; 2, 1, 1 | 0, 0, 0; 1, 1, 1 |
 | 300 nodes on two cores, at up to four times the capacity, one run | 70; 19 | 0; 1 |
 
 The first election creates the cluster. These runs include the changes to admission control, whose share was not separated.

@@ -1,6 +1,6 @@
 # The full fleet
 
-All figures are measured on virtual machines. `docs/fleet.md` has the results, and `fleet-start.md` the changes to the start.
+All figures are measured on virtual machines. `journal/release-0.1.0/fleet.md` has the results, and `fleet-start.md` the changes to the start.
 
 ## The shape of the run
 

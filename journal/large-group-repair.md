@@ -15,7 +15,7 @@ that one message to everybody, so a hole of 30 messages took many rounds.
 | queued fetches, batches, a sample, backoff | 4.8 s | 257 | 9 | 5.8 MB | 4,555 |
 | **the same, with the bounded fetch rate below** | **5.1 s** | **281** | **9** | **6.7 MB** | **4,560** |
 
-The sends themselves take 3 s of those times. docs/large-groups.md has the rules.
+The sends themselves take 3 s of those times. journal/release-0.1.0/large-groups.md has the rules.
 
 ## Choices
 
@@ -66,7 +66,7 @@ that its parent does not reroute. The fault `dead-relays` drops a relay's frames
 A log of every fetch then showed the cause. Nine deaths left 1 to 23 members without a message, and the last of them waited up to
 4.2 s for its own timer. No fetch was repeated. The simulator has no overload, so the last column forces the timer's overload branch.
 
-| variant (simulated, run I of docs/large-groups.md, one seed) | last member, p50 | p99 | fetches | p99 with that branch |
+| variant (simulated, run I of journal/release-0.1.0/large-groups.md, one seed) | last member, p50 | p99 | fetches | p99 with that branch |
 |---|---|---|---|---|
 | before | 3,300 ms | 4,282 ms | 66 | 16,373 ms |
 | the first fetch repairs the fetcher's host | 2,221 ms | 4,121 ms | 10 | |

@@ -40,7 +40,7 @@ The leader uses 66% of a core at 2,500 admissions a second over three sites.
 
 ## A suspected regression
 
-In run B of docs/scale.md, every shard served after 6.3 s in the figures recorded at `0c58ca7`, and after 9.1 s at `9a4a055`. The former and
+In run B of journal/release-0.1.0/scale.md, every shard served after 6.3 s in the figures recorded at `0c58ca7`, and after 9.1 s at `9a4a055`. The former and
 `76316de`, which follows the latter, were then compared with
 `churn --peers N --sites 3 --groups 1000 --rate 200 --phase-seconds 2 --percentages 2`.
 

@@ -1,5 +1,5 @@
-//! Runs production [`listcast_peer::Peer`]s at fleet size, on modelled links and disks. `docs/scale.md` has the model
-//! and the results.
+//! Runs production [`listcast_peer::Peer`]s at fleet size, on modelled links and disks. `docs/benchmarks.md` has the
+//! model.
 //!
 //! Invariants:
 //! - Every figure but CPU time is a function of the options, whatever the number of threads.

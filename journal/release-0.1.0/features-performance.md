@@ -1,6 +1,8 @@
 # Performance of the other features
 
-Each feature other than the [steady send](performance.md), through each interface. Medians of three runs, measured
+Measurements of release 0.1.0. [Performance](../../docs/performance.md) has the current figures.
+
+Each feature other than the [steady send](../../docs/performance.md), through each interface. Medians of three runs, measured
 on an idle 8-core AMD EPYC virtual machine at commit dbdbb70.
 
 | feature | library | binary WebSocket | JSON WebSocket | HTTP | CLI |
@@ -67,4 +69,4 @@ target/release/listcast bench features --runs 3   # about 8 minutes; --interface
 - The times include the client's encoding and checks. The run fails on a wrong result, and on a missing, repeated,
   reordered or altered message.
 
-[The journal](../journal/feature-gaps.md) has each change's gain, and what still grows with the input.
+[The journal](../feature-gaps.md) has each change's gain, and what still grows with the input.

@@ -1,28 +1,7 @@
 # Large groups
 
-How a group of thousands of members is served, and the figures for 40,000. Every run checks each delivery.
-
-## Relays
-
-All senders of a group with at least 512 live members use the same relays: the primary puts a seed into the destination
-set, and changes it every 5 minutes. So each member keeps its links and keys, and messages stay in order. Beyond 50 sends a
-second, each sender chooses its own relays, which spreads the load over all members.
-
-A peer that was admitted in the last 5 to 10 s is not chosen as a relay. A branch of up to 512 members is rerouted at its
-relay's second retransmission timeout, about 70 ms inside a site, and a larger one after 250 ms.
-
-## Repair
-
-[delivery.md](delivery.md) has the rules for all groups. A large group adds these.
-
-| Case | Rule |
-|---|---|
-| A sender dies before its multicast | Each sender confirms its multicast. After 350 to 700 ms without that, the primary multicasts the message |
-| A member sees a hole | It waits a round-trip timeout per hop, plus a random delay of up to 10 µs per member. Queueing and unanswered fetches widen that delay up to eightfold |
-| The primary answers | The first 8 fetches from a sequence directly. Later ones are collected for 25 ms and share a multicast of up to 32 KiB |
-| Much of the group is behind | If one collection has 600 fetches or a quarter of the group, the primary repairs every member, with one batch per 100 ms |
-| No later message shows the hole | A member of a group of 8,192 or more reports less often. So 700 ms after the last send, the primary multicasts the last sequence |
-| Reports are overdue | The reminders share one multicast |
+Figures for groups of 40,000 members. The real peers ran release 0.1.0, and the simulated runs name their commits. Every run checks each
+delivery. [The manual](../../docs/delivery.md#large-groups) has the mechanism.
 
 ## Simulated figures
 

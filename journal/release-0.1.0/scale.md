@@ -1,5 +1,7 @@
 # Scale
 
+Measurements of release 0.1.0. [Performance](../../docs/performance.md) has the current figures.
+
 `listcast-scale` runs the production peer, encryption included, at up to 150,000 peers in one process. **Every figure here
 is simulated** unless it is labelled otherwise, and comes from one seed. Every run checks each delivery: content, order,
 no duplicate, none missing. `cargo test -p listcast-scale` runs a small version of each scenario and asserts counts.

@@ -1,7 +1,9 @@
 # On real machines
 
+Measurements of release 0.1.0. [Performance](../../docs/performance.md) has the current figures.
+
 Every figure here is measured, in one run each of commit a2ba0db, with `listcast bench fleet`
-([method](benchmarks.md#a-fleet)). The machines are virtual, with AMD EPYC cores, 4 GiB a core and an MTU of 1,500. Their
+([method](../../docs/benchmarks.md#a-fleet)). The machines are virtual, with AMD EPYC cores, 4 GiB a core and an MTU of 1,500. Their
 speeds differ by up to 2x. Their traffic goes through a user-space tunnel with a round trip of 2 to 3 ms. Replication is the
 default, and the nodes run at a lower priority than their applications.
 
@@ -80,7 +82,7 @@ four down for a moment while the groups were created, and one at saturation.
 **Throughput.** Two cores allow 400 µs per delivery at 500 sends/s. On 100 saturated machines, the nodes and applications got
 38% of the cores, or 150 µs, and a delivery cost them 280 µs. The tunnel took 16% and the hypervisor 20%, and the rest went to
 the kernel's threads and interrupts. Most of a delivery's cost is wake-ups with cold caches; see
-[performance.md](performance.md#sparse-fleet). The slowest machines saturate first, and a send touches about 14.
+[performance.md](../../docs/performance.md#sparse-fleet). The slowest machines saturate first, and a send touches about 14.
 
 **Latency.** A delivery takes four trips through the tunnel and an fsync, which is the median of 8 to 9 ms.
 
@@ -89,7 +91,7 @@ directory from its own host, which is about 330,000 of those, and every peer rec
 
 **The last of 40,000 under churn.** In the measured build, a member whose relay died with a message waited up to 4 s before it
 fetched, or 16 s after signs of overload. That matches the 15 s, but the run has no trace. The primary now
-[repairs the hole](large-groups.md#repair), which takes 0.5 s in the simulator and has not been measured on real machines.
+[repairs the hole](../../docs/delivery.md#large-groups), which takes 0.5 s in the simulator and has not been measured on real machines.
 
 ## Three sites
 
