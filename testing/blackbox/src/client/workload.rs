@@ -23,6 +23,8 @@ const CONCURRENT_ACTION_LIMIT: usize = 512;
 const RETRY_LIMIT: usize = 20;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_GROUP_COUNT: usize = 4;
+/// Each with the index of the plain group whose mix of operations it gets.
+const FEATURE_GROUPS: [(usize, &str); 4] = [(0, "compact/0"), (1, "compact/1"), (2, "compact/2"), (0, "history/0")];
 
 pub async fn run_workload(client: Arc<Client>, mut random: StdRng) {
     let mut actions = JoinSet::new();
@@ -57,10 +59,8 @@ impl Action {
     fn new(client: Arc<Client>, seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let group_index = ((client.options.group_count + 1) as f64).powf(random.random()) as usize - 1;
-        let (group_index, group) = match random.random_range(0..16) {
-            _ if client.is_before_upgrade() => (group_index, get_group_name(group_index)),
-            index @ 0..3 => (index, format_compact!("compact/{index}")),
-            3 => (0, "history/0".into()),
+        let (group_index, group) = match FEATURE_GROUPS.get(random.random_range(0..4 * FEATURE_GROUPS.len())) {
+            Some(&(index, name)) if !client.is_before_upgrade() => (index, name.into()),
             _ => (group_index, get_group_name(group_index)),
         };
         Self { client, random, group_index, group }
@@ -178,8 +178,9 @@ impl Action {
 
 /// Reads every group, sends to new ones and waits for full replication, each until it succeeds.
 async fn probe_recovery(client: &Client) {
-    for index in 0..client.options.group_count {
-        call_until_definite(client, &get_group_name(index), || Operation::Show).await;
+    for group in (0..client.options.group_count).map(get_group_name).chain(FEATURE_GROUPS.map(|(_, name)| name.into()))
+    {
+        call_until_definite(client, &group, || Operation::Show).await;
     }
     for index in 0..PROBE_GROUP_COUNT {
         let group = format_compact!("probe/{}/{index}", client.peer);
