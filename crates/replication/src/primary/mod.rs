@@ -36,6 +36,8 @@ pub(crate) struct Primary {
     phase_start: Time,
     /// The index of this epoch's first entry, or `None` while recovery reads the replicas.
     start_index: Option<u64>,
+    /// The holder and the last index of the best other log, if recovery was safe without the local one.
+    fallback_log: Option<(Endpoint, u64)>,
     followers: Vec<Follower>,
     round_count: u64,
     batcher: batching::Batcher,
@@ -66,6 +68,7 @@ impl Primary {
             assignment,
             phase_start: environment.context.now,
             start_index: None,
+            fallback_log: None,
             followers: Vec::new(),
             round_count: 0,
             batcher: batching::Batcher::default(),
@@ -181,6 +184,7 @@ impl Primary {
         if self.start_index.is_none() && self.resignation.is_none() {
             self.recover_log(environment, copy);
         }
+        copy.iter_mut().for_each(|copy| self.abandon_unreadable_tail(environment, copy));
         let mut is_waiting = false;
         if let Some(copy) = copy.as_mut().filter(|_| self.start_index.is_some()) {
             self.replicate_entries(environment, copy);

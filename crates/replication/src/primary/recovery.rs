@@ -7,6 +7,7 @@ use crate::environment::Environment;
 use crate::log::{Batch, LogHistory};
 use crate::persistence::delete_keys;
 use listcast_directory::{Configuration, Directory, LogPosition, ShardReport};
+use listcast_storage::Region;
 use listcast_wire::Endpoint;
 use std::time::Duration;
 
@@ -83,10 +84,32 @@ impl Primary {
             return self.repeat_report(environment, BLOCKED_REPORT_INTERVAL, report);
         };
         self.next_report_time = context.now;
+        let other_logs = Vec::from_iter(logs.iter().copied().filter(|log| log.holder != context.local));
+        let fallback_log = other_logs.iter().max_by_key(|log| log.position).map(|log| (log.holder, log.position.index));
+        self.fallback_log = fallback_log.filter(|_| is_recovery_safe(context.directory, active, &other_logs));
         if best.holder == context.local || (own_position.is_some() && !best.suffix.is_empty()) {
             self.adopt_log(environment, copy, best.suffix.to_vec());
         } else {
             self.resignation = Some(Resignation { successor: Some(best.holder), deadline: context.now });
+        }
+    }
+
+    /// Resigns if the disk has lost rows of entries that only the local log has. They are uncommitted, and would become
+    /// a hole that no replica can fill.
+    pub(super) fn abandon_unreadable_tail<M: StateMachine>(
+        &mut self,
+        environment: &Environment,
+        copy: &mut ShardCopy<M>,
+    ) {
+        let can_resign = self.proposal.is_none() && self.resignation.is_none() && !self.is_activated();
+        let Some((holder, last_index)) = self.fallback_log.filter(|_| can_resign) else { return };
+        let tail =
+            Region { keys: get_shard_keys(copy.shard), indexes: last_index.saturating_add(1)..=copy.staged_index };
+        if environment.storage.get_holes().iter().any(|hole| hole.overlaps(&tail)) {
+            tracing::error!(shard = %copy.shard, last_index, "uncommitted rows are lost: the copy needs a snapshot");
+            (copy.is_damaged, copy.is_truncated, copy.is_header_dirty) = (true, true, true);
+            (self.start_index, self.batcher, self.spares) = Default::default();
+            self.resignation = Some(Resignation { successor: Some(holder), deadline: environment.context.now });
         }
     }
 
