@@ -61,3 +61,18 @@ async fn drain_that_would_leave_too_few_hosts_says_why_and_keeps_serving() {
     client.create_group(&"room".parse().unwrap(), vec![client.peer_id()], false).await.unwrap();
     assert!(cluster.terminate_node(1).await.unwrap().unwrap().success());
 }
+
+#[tokio::test]
+async fn drain_that_would_leave_the_controllers_no_majority_is_refused() {
+    let cluster =
+        LocalCluster::start(LocalClusterOptions { replica_count: Some(1), write_quorum: Some(1), ..create_options(3) })
+            .await
+            .unwrap();
+    wait_until(async || {
+        cluster.get_json(1, "/v1/cluster").await.is_ok_and(|status| status["controllers"][2].is_object())
+    })
+    .await;
+    parse_results(&run_on_node(&cluster, 2, &["peer", "drain"]).await);
+    wait_until(async || cluster.get_json(1, "/v1/status").await.unwrap()["live_peer_count"] == 2).await;
+    assert_failure(&run_on_node(&cluster, 1, &["peer", "drain"]).await, 3, "no majority without it");
+}

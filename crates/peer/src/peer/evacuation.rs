@@ -1,9 +1,9 @@
 //! The first half of a drain: the peer keeps serving until its disk is no longer needed.
 
 use super::Peer;
-use listcast_directory::{Directory, PeerRecord, PeerState};
+use listcast_directory::{Context, HostId, PeerRecord, PeerState};
 use listcast_shard::EvacuationProgress;
-use listcast_wire::Time;
+use listcast_wire::{PeerIndex, Time};
 use serde::{Deserialize, Serialize};
 
 /// Why a draining peer cannot stop yet.
@@ -41,17 +41,26 @@ impl Peer {
         };
         let EvacuationProgress { remaining_shard_count, required_copy_count, available_host_count } =
             self.shards.get_evacuation_progress(&context);
-        let is_blocked = remaining_shard_count > 0 && available_host_count < required_copy_count;
-        let reason = if is_blocked {
+        let Context { directory, local, .. } = context;
+        let is_controller = directory.controllers().contains(&local.index);
+        let staying_count = list_staying_hosts(&context).len();
+        let lacks_majority = is_controller && 2 * staying_count <= directory.controllers().len();
+        let can_gain_majority = || 2 * staying_count > directory.get_controller_floor() || can_add_controller(&context);
+        let lacks_shard_hosts = remaining_shard_count > 0 && available_host_count < required_copy_count;
+        let is_blocked = lacks_shard_hosts || (lacks_majority && !can_gain_majority());
+        let reason = if lacks_shard_hosts {
             format!(
                 "its shards need {required_copy_count} other storage hosts that are neither down nor draining, and there \
                  are {available_host_count}: add a host, or decommission the peers that are gone for good"
             )
+        } else if is_blocked {
+            "the controllers would have no majority without it: add a host, or decommission the peers that are gone for good".into()
         } else if remaining_shard_count > 0 {
             format!("shards with fewer than {required_copy_count} complete copies elsewhere: {remaining_shard_count}")
-        } else if context.directory.controllers().contains(&context.local.index) && can_gain_majority(context.directory)
-        {
+        } else if lacks_majority {
             "most controllers are draining or down, and have yet to be replaced".into()
+        } else if is_controller && directory.get_state(local.index) == Some(PeerState::Up) {
+            "the controllers have yet to record the drain".into()
         } else {
             return None;
         };
@@ -59,11 +68,22 @@ impl Peer {
     }
 }
 
-/// Returns whether the controllers that stay are no majority, and another host could supply one more.
-fn can_gain_majority(directory: &Directory) -> bool {
-    let is_staying = |record: &PeerRecord| record.is_storage && record.state == PeerState::Up;
-    let controllers = directory.controllers().iter().filter_map(|&index| directory.get_peer(index));
-    let hosts: Vec<_> = controllers.filter(is_staying).map(|record| record.host).collect();
-    2 * hosts.len() <= directory.controllers().len()
-        && directory.iter_peers().any(|(_, record)| is_staying(&record) && !hosts.contains(&record.host))
+fn is_staying(context: &Context, index: PeerIndex, record: &PeerRecord) -> bool {
+    index != context.local.index && record.is_storage && record.state == PeerState::Up
+}
+
+/// Returns the host of each other controller that is neither down nor draining.
+fn list_staying_hosts(context: &Context) -> Vec<HostId> {
+    let find_record = |&index| context.directory.get_peer(index).filter(|record| is_staying(context, index, record));
+    context.directory.controllers().iter().filter_map(find_record).map(|record| record.host).collect()
+}
+
+/// Returns whether another peer could become a controller. With fewer than three hosts, controllers share them.
+fn can_add_controller(context: &Context) -> bool {
+    let (directory, hosts) = (context.directory, list_staying_hosts(context));
+    directory.iter_peers().any(|(index, record)| {
+        is_staying(context, index, &record)
+            && !directory.controllers().contains(&index)
+            && (directory.storage_host_count() < 3 || !hosts.contains(&record.host))
+    })
 }
