@@ -94,6 +94,10 @@ impl ShardTable {
     }
 
     fn replace_primary(&mut self, draft: &Draft, mut assignment: Assignment, successor: Option<Endpoint>) {
+        // Nobody has asked this primary to resign, so its disk has stalled. It would otherwise regain the role at once.
+        if assignment.is_activated() && assignment.target.first() == Some(&assignment.primary) {
+            self.mark_slow(draft, assignment.primary.index);
+        }
         let candidates = self.rank_primary_candidates(&draft.directory, &assignment);
         let named_successor = successor.filter(|successor| candidates.contains(successor));
         let other_candidate = candidates.into_iter().find(|&candidate| candidate != assignment.primary);

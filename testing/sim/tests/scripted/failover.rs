@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use listcast_sim::check::Violation;
 use listcast_sim::history::CallResult;
-use listcast_sim::{Fault, Simulation};
+use listcast_sim::{DiskCondition, Fault, Simulation};
 
 use crate::support::*;
 
@@ -64,5 +64,17 @@ fn slow_primary_loses_its_role_within_five_seconds_and_does_not_regain_it() -> T
     send_for(&mut simulation, SECOND * 5)?;
     let max_latency = send_for(&mut simulation, SECOND * 100)?;
     assert!(max_latency < MILLISECOND * 100, "{max_latency:?}");
+    simulation.check_convergence()
+}
+
+#[test]
+fn primary_whose_disk_has_stalled_does_not_regain_its_role() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    let primary = list_replicas(&simulation)[0];
+    for (condition, duration) in [(DiskCondition::Stalled, SECOND * 3), (DiskCondition::Healthy, SECOND * 20)] {
+        simulation.apply_fault(Fault::SetDiskCondition(primary, condition))?;
+        send_for(&mut simulation, duration)?;
+        assert_ne!(simulation.find_primary(GROUP), Some(primary), "{condition:?}");
+    }
     simulation.check_convergence()
 }
