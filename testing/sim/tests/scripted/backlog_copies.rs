@@ -7,6 +7,7 @@ use listcast_group::{DEFAULT_TIMEOUT, GapReason};
 use listcast_sim::check::Violation;
 use listcast_sim::history::{Action, Observation, PeerNumber};
 use listcast_sim::{DiskCondition, DiskDamage, Fault, RunConfiguration, Simulation};
+use listcast_storage::FileFault;
 
 use crate::support::*;
 
@@ -269,5 +270,26 @@ fn decommissioning_every_holder_waits_for_copies_of_the_backlog() -> TestResult 
     simulation.advance_time(SECOND * 60)?;
     let status = simulation.query_cluster_status(SENDER)?.unwrap();
     assert_eq!((status.unavailable_shard_count, status.under_replicated_shard_count), (0, 0), "{status:?}");
+    Ok(())
+}
+
+#[test]
+fn uncommitted_rows_that_one_disk_has_lost_block_no_shard() -> TestResult {
+    for seed in 1..=8 {
+        let mut simulation = start_cluster(seed, 2, |configuration| configuration.storage_size_shift = 14)?;
+        let primary = list_replicas(&simulation)[0];
+        save_message(&mut simulation)?;
+        let partition = block_links(primary, STORAGE_PEERS);
+        simulation.apply_fault(Fault::AddPartition(partition.clone()))?;
+        start_sends(&mut simulation, 3);
+        simulation.advance_time(MILLISECOND * 100)?;
+        simulation.apply_fault(Fault::DamageFiles(primary, FileFault::LostWrite))?;
+        apply_faults(
+            &mut simulation,
+            [Fault::Kill(primary), Fault::RemovePartition(partition), Fault::Start(primary)],
+        )?;
+        simulation.advance_time(SECOND * 20)?;
+        simulation.check_convergence()?;
+    }
     Ok(())
 }
