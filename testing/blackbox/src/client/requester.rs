@@ -131,8 +131,11 @@ impl Requester {
     }
 
     fn handle_answer(&self, answer: &Value) {
-        // An ack without an ID may arrive after a shared subscriber has taken its group.
-        if answer["id"].is_null() && answer["code"] == "taken_over" {
+        // An ack without an ID may arrive after a shared subscriber has taken its group, or before the admission.
+        if answer["id"].is_null()
+            && answer["op"] == "ack"
+            && matches!(answer["code"].as_str(), Some("taken_over" | "unavailable"))
+        {
             return;
         }
         let call = answer["id"].as_u64().and_then(|id| self.unanswered.lock().unwrap().remove_entry(&id));
