@@ -7,7 +7,9 @@ import signal
 import subprocess
 import time
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any, Self
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 # An upper bound for a loaded machine. Only a failing test waits this long.
@@ -15,11 +17,11 @@ TIMEOUT = 60.0
 HTTP_CLIENT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def get_executable(name, profile="debug"):
+def get_executable(name: str, profile: str = "debug") -> Path:
     return REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target") / profile / name
 
 
-def wait_until(condition, description):
+def wait_until(condition: Callable[[], bool], description: str) -> None:
     deadline = time.monotonic() + TIMEOUT
     while not condition():
         assert time.monotonic() < deadline, f"timed out after {TIMEOUT} s waiting for {description}"
@@ -27,56 +29,56 @@ def wait_until(condition, description):
 
 
 class Node:
-    def __init__(self, cluster, name, *arguments):
+    def __init__(self, cluster: "Cluster", name: str, *arguments: str) -> None:
         self.cluster = cluster
         self.data_directory = cluster.directory / name
-        self.arguments = ["--data-dir", self.data_directory, "--secret-file", cluster.directory / "secret"]
+        self.arguments = [f"--data-dir={self.data_directory}", f"--secret-file={cluster.directory / 'secret'}"]
         self.node_arguments = ["--host", name, *arguments]
         self.addresses = {"listen": "127.0.0.1:0"}
-        self.process = None
+        self.process: subprocess.Popen[bytes] | None = None
 
     @property
-    def token(self):
+    def token(self) -> str:
         return (self.data_directory / "api.token").read_text().strip()
 
-    def start(self):
+    def start(self) -> None:
         """Starts the process and waits until it is ready. A restart keeps the peer port and changes the API port."""
         (self.data_directory / "addresses.json").unlink(missing_ok=True)
         seeds = [f"--seed={node.addresses['listen']}" for node in self.cluster.nodes if node.process]
-        command = [self.cluster.executable, "node", *self.arguments, *self.node_arguments, *seeds]
+        command = [str(self.cluster.executable), "node", *self.arguments, *self.node_arguments, *seeds]
         with self.data_directory.with_suffix(".log").open("ab") as log:
             addresses = ["--listen", self.addresses["listen"], "--api", "127.0.0.1:0"]
             self.process = subprocess.Popen([*command, *addresses], stdout=log, stderr=log)
         wait_until(self._check_ready, f"{self.data_directory} to be ready")
         self.peer_id = self.get_json("/v1/status")["peer_id"]
 
-    def stop(self, signal_number=signal.SIGKILL):
+    def stop(self, signal_number: int = signal.SIGKILL) -> None:
         if self.process:
             self.process.send_signal(signal_number)
             self.process.wait(TIMEOUT)
             self.process = None
 
-    def call_route(self, method, path, body=None):
+    def call_route(self, method: str, path: str, body: bytes | None = None) -> str:
         headers = {"Authorization": f"Bearer {self.token}"}
         request = urllib.request.Request(f"http://{self.addresses['api']}{path}", body, headers, method=method)
         with HTTP_CLIENT.open(request, timeout=TIMEOUT) as response:
-            return response.read().decode()
+            return str(response.read(), "utf-8")
 
-    def get_json(self, path):
+    def get_json(self, path: str) -> Any:
         return json.loads(self.call_route("GET", path))
 
-    def get_metric(self, name):
-        return float(re.search(f"^listcast_{name} (.*)$", self.call_route("GET", "/metrics"), re.MULTILINE)[1])
+    def get_metric(self, name: str) -> float:
+        return float(re.findall(f"^listcast_{name} (.*)$", self.call_route("GET", "/metrics"), re.MULTILINE)[0])
 
-    def run_command(self, *arguments, **options):
-        command = [self.cluster.executable, *arguments, "--data-dir", self.data_directory]
+    def run_command(self, *arguments: str, **options: Any) -> None:
+        command = [str(self.cluster.executable), *arguments, f"--data-dir={self.data_directory}"]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL, text=True, **options)
 
-    def _check_ready(self):
-        assert self.process.poll() is None, self.data_directory.with_suffix(".log").read_text()
+    def _check_ready(self) -> bool:
+        assert self.process and self.process.poll() is None, self.data_directory.with_suffix(".log").read_text()
         try:
             self.addresses = json.loads((self.data_directory / "addresses.json").read_text())
-            return self.get_json("/v1/status")["is_ready"]
+            return bool(self.get_json("/v1/status")["is_ready"])
         except (OSError, ValueError):
             return False
 
@@ -84,14 +86,14 @@ class Node:
 class Cluster:
     """A context manager. `nodes` are the storage nodes, and `members` the nodes without storage."""
 
-    def __init__(self, directory, node_count=5, executable=None):
+    def __init__(self, directory: Path, node_count: int = 5, executable: Path | None = None) -> None:
         self.directory = directory
         self.executable = executable or get_executable("listcast")
         self.nodes = [Node(self, f"node-{index}") for index in range(node_count)]
-        self.members = []
+        self.members: list[Node] = []
 
-    def __enter__(self):
-        command = [self.executable, "init", *self.nodes[0].arguments, f"--replicas={len(self.nodes)}"]
+    def __enter__(self) -> Self:
+        command = [str(self.executable), "init", *self.nodes[0].arguments, f"--replicas={len(self.nodes)}"]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         try:
             for node in self.nodes:
@@ -102,19 +104,19 @@ class Cluster:
             raise
         return self
 
-    def __exit__(self, *_exception_info):
+    def __exit__(self, *_exception_info: object) -> None:
         for node in self.members + self.nodes:
             node.stop()
 
-    def add_member(self):
+    def add_member(self) -> Node:
         """Starts a new peer, which has no groups and no subscriber."""
         node = Node(self, f"member-{len(self.members)}", "--no-storage")
         self.members.append(node)
         node.start()
         return node
 
-    def wait_until_settled(self):
-        def check_settled():
+    def wait_until_settled(self) -> None:
+        def check_settled() -> bool:
             try:
                 status = self.nodes[0].get_json("/v1/cluster")
             except OSError:

@@ -88,6 +88,15 @@ class Operations:
         self.events += events
         return events
 
+    async def consume(self, count):
+        sequence_sum = 0
+        while count:
+            if isinstance(event := await self.subscription.receive(), listcast.Message):
+                self.client.ack(event.group, event.sequence)
+                sequence_sum += event.sequence
+                count -= 1
+        return sequence_sum
+
     def ack_message(self, index):
         self.client.ack_message(self.events[index])
 

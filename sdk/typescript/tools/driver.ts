@@ -50,6 +50,17 @@ const operations: Record<string, (command: Command) => unknown> = {
     }
     return events;
   },
+  async consume({ count }) {
+    let sequenceSum = 0;
+    for (let remainingCount = count; remainingCount > 0;) {
+      const event = await subscription.receive();
+      if (event.type !== "message") continue;
+      client.ack(event.group, event.sequence);
+      sequenceSum += event.sequence;
+      remainingCount--;
+    }
+    return sequenceSum;
+  },
   ack_message: ({ index }) => client.ackMessage(receivedEvents[index] as GroupEvent),
   async echo({ count, work_ms, target }) {
     const sends = [];

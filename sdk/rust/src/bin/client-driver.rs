@@ -166,6 +166,7 @@ fn start_client_command(client: Client, subscription: SharedSubscription, comman
             Ok(())
         }),
         "receive" => box_answer(receive_events(subscription, command.count)),
+        "consume" => box_answer(consume_messages(client, subscription, command.count)),
         "unsubscribe" => box_answer(async move {
             *subscription.lock().await = None;
             Ok(())
@@ -196,6 +197,24 @@ async fn receive_events(subscription: SharedSubscription, count: usize) -> Resul
         RECEIVED_EVENTS.lock().expect("no holder panics").push(event);
     }
     Ok(events)
+}
+
+async fn consume_messages(
+    client: Client,
+    subscription: SharedSubscription,
+    mut count: usize,
+) -> Result<u64, OperationError> {
+    let mut guard = subscription.lock().await;
+    let subscription = guard.as_mut().expect("consume follows subscribe");
+    let mut sequence_sum = 0;
+    while count > 0 {
+        if let Event::Message { group, sequence, .. } = subscription.recv().await? {
+            client.ack(&group, sequence);
+            sequence_sum += sequence;
+            count -= 1;
+        }
+    }
+    Ok(sequence_sum)
 }
 
 async fn echo_messages(
