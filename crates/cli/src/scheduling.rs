@@ -6,10 +6,9 @@
 
 #![allow(unsafe_code, reason = "the standard library has no scheduling interface")]
 
-use listcast_node::Node;
+use listcast_node::{MIN_MODERATED_PEER_COUNT, Node};
 use std::{fs, time::Duration};
 
-const MIN_BATCH_PEER_COUNT: usize = 32;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Selects the batch policy, except from the node's admission until its cluster is large. It keeps any policy other than
@@ -31,7 +30,7 @@ pub async fn select_scheduling_policy(node: Node) {
 
 /// A peer that is being admitted again has no directory, and counts as small.
 async fn is_cluster_small(node: &Node) -> bool {
-    !node.get_directory().await.is_ok_and(|directory| directory.live_peer_count() >= MIN_BATCH_PEER_COUNT)
+    !node.get_directory().await.is_ok_and(|directory| directory.live_peer_count() >= MIN_MODERATED_PEER_COUNT)
 }
 
 /// Sets the policy of each thread, which later threads inherit. A failure costs only time, so it is ignored.

@@ -258,6 +258,11 @@ impl Member {
         self.calls.get_pending_count() > 0
     }
 
+    /// Returns whether a backlog is being fetched at a rate that the round-trip time limits.
+    pub fn is_catching_up(&self) -> bool {
+        self.inbox.is_catching_up()
+    }
+
     /// Returns the counters.
     pub fn statistics(&self) -> MemberStatistics {
         let (pending_calls, groups) = (self.calls.get_pending_count() as u64, self.inbox.get_group_count() as u64);

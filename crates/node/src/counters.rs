@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub(crate) struct Counters {
     /// Iterations of the event loop.
     pub iteration_count: u64,
+    /// Microseconds for which the node's thread has paused to batch its wake-ups.
+    pub pause_microseconds: u64,
     /// Failed sends on the UDP socket.
     pub send_error_count: u64,
     /// Times that the node has restarted its peer within this process.

@@ -10,6 +10,7 @@ use crate::counters::Counters;
 use crate::handle::Lifecycle;
 use crate::hints::HintWriter;
 use crate::inbox::{ACK_DEFERRAL, Command, StopMode};
+use crate::moderation::Moderator;
 use crate::supervisor::{PeerInstance, Supervisor};
 use listcast_peer::FatalError;
 use listcast_wire::Time;
@@ -50,6 +51,9 @@ pub(crate) struct EventLoop<'a> {
     drain_deadline: Option<Time>,
     /// Until this time, an ack does not wake the loop.
     ack_deadline: Option<Time>,
+    /// The start of the latest iteration, and its number of inputs.
+    iteration_time: Time,
+    input_count: usize,
     /// Whether the next iteration has work without a new event.
     has_more_work: bool,
     is_ready: bool,
@@ -70,6 +74,8 @@ impl<'a> EventLoop<'a> {
             hint_deadline: None,
             drain_deadline: None,
             ack_deadline: None,
+            iteration_time: Time::default(),
+            input_count: 0,
             has_more_work: true,
             is_ready: false,
         }
@@ -87,9 +93,16 @@ impl<'a> EventLoop<'a> {
 
     fn run_blocking(&mut self) -> std::io::Result<Exit> {
         self.supervisor.inbox.set_waker(self.supervisor.poller.create_waker()?);
+        let mut moderator = Moderator::new();
         loop {
             if let Some(exit) = self.run_iteration(!self.has_more_work) {
                 return Ok(exit);
+            }
+            let interval = moderator.record_iteration(self.iteration_time, self.input_count, &mut self.instance.peer);
+            if !interval.is_zero() && !self.has_more_work {
+                let pause = self.iteration_time + interval - self.supervisor.poller.get_time();
+                self.counters.pause_microseconds += pause.as_micros() as u64;
+                std::thread::sleep(pause);
             }
         }
     }
@@ -161,14 +174,15 @@ impl<'a> EventLoop<'a> {
 
     /// Passes the received datagrams to the peer, and marks the ready connections. Returns the iteration's time.
     fn read_sockets(&mut self, may_block: bool) -> Time {
-        self.has_more_work = self.supervisor.poll_sockets(may_block);
+        (self.input_count, self.has_more_work) = self.supervisor.poll_sockets(may_block);
         let Supervisor { dispatcher, poller, socket, .. } = &mut *self.supervisor;
         let now = poller.get_time();
-        socket.receive_datagrams(MAX_BATCH_DATAGRAMS, |from, datagram| {
+        self.input_count += socket.receive_datagrams(MAX_BATCH_DATAGRAMS, |from, datagram| {
             self.instance.peer.handle_datagram(now, from, datagram, dispatcher);
         });
         self.instance.peer.set_input_backlog(now, socket.is_readable);
         self.counters.iteration_count += 1;
+        self.iteration_time = now;
         now
     }
 
@@ -181,6 +195,7 @@ impl<'a> EventLoop<'a> {
         // The deadline moves in steps, because each move may cost a system call.
         let kept_deadline = self.ack_deadline.filter(|&deadline| deadline - now >= ACK_DEFERRAL / 2);
         self.ack_deadline = state.are_acks_deferred.then(|| kept_deadline.unwrap_or(now + ACK_DEFERRAL));
+        self.input_count += batch.len();
         batch.drain(..).for_each(|command| self.apply_command(now, command));
         self.command_batch = batch;
         state.stop_mode

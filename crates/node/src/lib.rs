@@ -45,6 +45,7 @@ mod handle;
 mod hints;
 mod inbox;
 mod init;
+mod moderation;
 mod operator;
 mod options;
 mod poller;
@@ -71,6 +72,7 @@ pub use listcast_peer::{
     ClusterStatus, DrainProgress, FatalError, MulticastSource, PeerRoles, PeerStatus, Trace, TraceHop,
 };
 pub use listcast_wire::PeerId;
+pub use moderation::MIN_MODERATED_PEER_COUNT;
 pub use options::{DEFAULT_SITE, InitOptions, NodeOptions};
 pub use rotation::SecretFingerprints;
 pub use secret::{load_api_token, load_tokens, read_api_token};

@@ -60,8 +60,8 @@ impl Socket {
         Ok(Self { local_address: socket.local_addr()?, socket, state, is_readable: false, send_error_count: 0 })
     }
 
-    /// Passes queued datagrams to `visit` until none is left or it has passed at least `limit`.
-    pub(crate) fn receive_datagrams(&mut self, limit: usize, mut visit: impl FnMut(SocketAddr, &mut [u8])) {
+    /// Passes queued datagrams to `visit` until none is left or it has passed at least `limit`. Returns their number.
+    pub(crate) fn receive_datagrams(&mut self, limit: usize, mut visit: impl FnMut(SocketAddr, &mut [u8])) -> usize {
         let mut datagram_count = 0;
         while self.is_readable && datagram_count < limit {
             let visit = |from, datagram: &mut [u8]| {
@@ -76,6 +76,7 @@ impl Socket {
             // Errors and empty datagrams count towards the limit too.
             datagram_count += usize::from(self.is_readable);
         }
+        datagram_count
     }
 
     /// Sends all that `poll_transmit` appends to its argument. A datagram that the kernel rejects, because its buffer is

@@ -150,9 +150,11 @@ impl Supervisor {
         self.dispatcher.shut_down(self.poller.get_time())
     }
 
-    /// Marks the ready sockets, after waiting for any event if `may_block`. Returns whether more are ready.
-    pub(crate) fn poll_sockets(&mut self, may_block: bool) -> bool {
-        self.poller.poll_events(may_block, |readiness| match readiness {
+    /// Marks the ready sockets, after waiting for any event if `may_block`. Returns the number of ready connections,
+    /// and whether more sockets are ready.
+    pub(crate) fn poll_sockets(&mut self, may_block: bool) -> (usize, bool) {
+        let mut connection_count = 0;
+        let has_more = self.poller.poll_events(may_block, |readiness| match readiness {
             Readiness::Socket => self.socket.is_readable = true,
             Readiness::Connection { id, has_input, has_ended } => {
                 self.dispatcher
@@ -160,8 +162,10 @@ impl Supervisor {
                     .into_iter()
                     .for_each(|stream| stream.handle_readiness(has_input, has_ended));
                 self.dispatcher.handle_ready(id);
+                connection_count += 1;
             }
-        })
+        });
+        (connection_count, has_more)
     }
 
     async fn run_instances(&mut self, mut instance: PeerInstance) -> Result<(), NodeError> {

@@ -13,6 +13,20 @@ use listcast_storage::{Storage, StorageError, StorageHealth};
 use listcast_wire::{Endpoint, PeerId, Time, Timers};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+const ACTIVITY_DURATION: Duration = Duration::from_millis(50);
+
+/// The role in which a [`ShardHost`] has recently received messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShardActivity {
+    /// It has received none.
+    Idle,
+    /// Only other replicas have sent some.
+    Backup,
+    /// Members have sent some.
+    Primary,
+}
 
 /// Counters since the host started, and its current sizes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, DocumentedFields)]
@@ -66,6 +80,9 @@ pub struct ShardHost {
     touched: Vec<u64>,
     /// By the bytes of the hash. As integers, they differ only in their high bits, and all collide in the hash table.
     timers: Timers<[u8; 8]>,
+    /// Until when this host counts as an active primary, and as an active replica of any kind.
+    primary_active_until: Time,
+    replica_active_until: Time,
 }
 
 fn get_first_hash(shard: ShardId) -> u64 {
@@ -88,6 +105,8 @@ impl ShardHost {
             },
             touched: Vec::new(),
             timers: Timers::default(),
+            primary_active_until: Time::default(),
+            replica_active_until: Time::default(),
         })
     }
 
@@ -112,6 +131,7 @@ impl ShardHost {
 
     /// Handles a message from the member `from`, whose peer ID the transport has authenticated.
     pub fn handle_member_message(&mut self, context: &Context, from: Endpoint, from_id: PeerId, mut message: ToShard) {
+        self.primary_active_until = context.now + ACTIVITY_DURATION;
         while let Some(hash) = get_routing_group(&message).map(GroupName::get_hash) {
             let server = self.open_server(context, hash);
             let shard = server.as_ref().map(|server| server.log.get_assignment().shard);
@@ -130,6 +150,7 @@ impl ShardHost {
 
     /// Handles a message from another replica.
     pub fn handle_replica_message(&mut self, context: &Context, from: Endpoint, message: ReplicaMessage) {
+        self.replica_active_until = context.now + ACTIVITY_DURATION;
         self.replicas.handle_message(context, &mut *self.environment.storage, from, message);
         self.handle_events(context);
     }
@@ -235,6 +256,15 @@ impl ShardHost {
     /// Returns whether progress of the storage can give [`ShardHost::flush`] work.
     pub fn is_waiting_for_disk(&self) -> bool {
         self.replicas.has_replicas()
+    }
+
+    /// Returns the role in which this host has recently received messages.
+    pub fn get_activity(&self, now: Time) -> ShardActivity {
+        match now {
+            _ if now < self.primary_active_until => ShardActivity::Primary,
+            _ if now < self.replica_active_until => ShardActivity::Backup,
+            _ => ShardActivity::Idle,
+        }
     }
 
     /// See [`ReplicaHost::begin_evacuation`].

@@ -9,7 +9,7 @@ mod outbox;
 mod service;
 mod state;
 
-pub use host::{ShardHost, ShardStatistics};
+pub use host::{ShardActivity, ShardHost, ShardStatistics};
 pub use import::import_shards;
 pub use listcast_replication::{EvacuationProgress, ReplicaMessage};
 pub use outbox::{MulticastSource, ShardOutput};

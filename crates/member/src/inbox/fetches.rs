@@ -150,6 +150,11 @@ impl FetchQueue {
 }
 
 impl Inbox {
+    /// Returns whether a backlog is being fetched at a rate that the round-trip time limits.
+    pub fn is_catching_up(&self) -> bool {
+        self.fetches.in_flight_bytes >= MAX_SHARE_BYTES
+    }
+
     /// While the sink has room, the buffered messages wait for a fetch, so they must not prevent it.
     fn has_room_for_messages(&self) -> bool {
         self.subscriber.is_none_or(|subscriber| !subscriber.is_full) || self.buffers.get_byte_count() < WINDOW_BYTES

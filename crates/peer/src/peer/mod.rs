@@ -22,7 +22,7 @@ use listcast_directory::{ClusterSettings, Directory, DirectoryCache};
 use listcast_forward::{EnvelopeMerger, Forwarder};
 use listcast_group::{EventSink, OperationError};
 use listcast_member::{Member, Notice};
-use listcast_shard::{MulticastSource, ShardHost};
+use listcast_shard::{MulticastSource, ShardActivity, ShardHost};
 use listcast_storage::{Storage, StorageError};
 use listcast_transport::{ClusterSecret, Identity, Transmit, Transport};
 use listcast_wire::{PeerId, Time};
@@ -151,6 +151,16 @@ impl Peer {
     /// Returns whether the peer is admitted, has the directory and is not marked down.
     pub fn is_ready(&self) -> bool {
         self.cluster.is_ready()
+    }
+
+    /// Returns whether other peers' sends have recently waited for this peer.
+    pub fn get_shard_activity(&self, now: Time) -> ShardActivity {
+        self.shards.get_activity(now)
+    }
+
+    /// Returns whether this peer is fetching a backlog at a rate that the round-trip time limits.
+    pub fn is_catching_up(&self) -> bool {
+        self.member.is_catching_up()
     }
 
     /// Returns whether the readiness, the directory, the storages or a reason to exit may have changed since the last call.
