@@ -286,7 +286,8 @@ fn late_commits_pause_many_senders_but_not_a_dozen() {
         let mut controller = CreditController::default();
         controller.record_call(Time(0), PeerIndex(0), 0);
         controller.handle_commit(Time(1000), 0);
-        (1..=1000).for_each(|index| controller.record_call(Time(1000), PeerIndex(index % sender_count), index.into()));
+        (1..=sender_count * 20)
+            .for_each(|index| controller.record_call(Time(1000), PeerIndex(index % sender_count), index.into()));
         controller.handle_commit(Time(2_000_000), 100);
         controller.handle_commit(Time(2_200_000), 200);
         controller.get_credit().overload_pause_millis.unwrap()
