@@ -75,3 +75,42 @@ start of 900 processes saturates the machines. Rebalancing and the detection of 
 which must agree keys with all its senders.
 
 A split of a primary that is short of CPU was not built: shards never merge, so one burst would cost syncs for good.
+
+## Cooldowns
+
+In the last run above, the nodes' logs show 12 changes of primary, of which only 5 replaced a dead one. Three seconds after the single
+kill, rebalancing moved the shard again, which caused 50 of its 53 failed sends. A new primary agrees a key with every sender, so for
+a while loads and latencies say nothing about a placement. Now no live primary moves for 10 ms per peer after its shard's failover, or
+after a mass failure. Measured as above, in this order:
+
+| Cooldowns | A primary is killed: stall, failed sends | 30% restart: failed sends | The last failure, and the end of catch-up, after the return |
+|---|---|---|---|
+| On | 0.6 s, 0 | 1,491 | 8 s, 17 s |
+| Off | 2.2 s, 124 | 3,597 | 7 s, 17 s |
+| On | 0.7 s, 0 | 4,167 | 7 s, 17 s |
+
+**This shows no gain.** The guess that needless moves caused the 24 s was mostly wrong: in that run one shard could not activate for
+13 s, and here none was blocked. The run without cooldowns had no move after the kill or the return either. Nine in ten failures are
+`overloaded` refusals while 900 processes start. The cooldowns stay, because they exclude the observed cascade. Their limits:
+
+- A move can start before 5% of the peers are marked down. One did.
+- A postponed move still stalls its shard: 0.9 s, without a failed send.
+- One to three primaries are still taken for slow when the load starts with no agreed keys. In the third run, a move at the end of such
+  a cooldown stalled sends for 1.7 s, and 41 failed.
+
+With 300 ms added to one machine's link, its primary was marked down and replaced within about 1 s. The longest stall was 3.1 s, and 65
+sends failed. With its disk at 20 operations per second, a primary resigned after 3.5 s, and regained the role 5 s later. Such a
+resignation now counts as slowness (simulated only). The benchmark does not separate the other machines' latencies.
+
+## Losses that nothing handled
+
+- **A backlog was given up.** Fetches of a missing row got empty answers for ever. Raising the member's `expired_through` would also
+  drop earlier messages that exist and are unacknowledged. So the answer names the lost range, and no state changes. Reads of a history
+  or of a compact group's values still time out at such a row.
+- **Every log was truncated.** No recovery existed. A copy that has lost only entries is a consistent prefix, so an operator can now
+  continue from the longest. Copies that have lost records still cannot be used.
+- **The best log had lost uncommitted rows,** in 3 of 85,000 seeds. Its snapshot made them a hole on every replica. Treating such a
+  copy as damaged at its start would miss damage that only the snapshot's read finds. The primary now resigns if the other logs suffice.
+
+The five-minute wait for large copies was simulated once with its threshold lowered to 1 MiB: the copy starts after 300 s, at once on a
+second failure, and never if the holder returns. It has no permanent test, which would need 1 GiB per replica.
