@@ -64,6 +64,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let options = listcast_peer::PeerOptions { random_seed: [9; 32], ..create_peer_options() };
     let [shard_storage, controller_storage] = storages;
     if let Ok(peer) = Peer::new(Time(0), options, shard_storage, controller_storage) {
-        Harness { peer, disks, neighbors: Vec::new(), events: Vec::new(), now: Time(0) }.run_for(std::time::Duration::from_secs(2));
+        Harness { peer, disks, neighbors: Vec::new(), events: Vec::new(), now: Time(0) }
+            .run_for(std::time::Duration::from_secs(2));
     }
 });

@@ -17,9 +17,7 @@ static DIRECTORY: LazyLock<Directory> = LazyLock::new(|| {
     let set_primary = Change::SetPrimary { shard: ShardId::ROOT, primary: Some(PeerIndex(0)) };
     let settings = ClusterSettings { replica_count: 1, write_quorum: 1, initial_shard_count: 1, ..Default::default() };
     let mut directory = Directory::new([0; 16], settings);
-    directory
-        .apply_changes((0..8).map(admit_peer).chain([set_primary]).collect())
-        .unwrap();
+    directory.apply_changes((0..8).map(admit_peer).chain([set_primary]).collect()).unwrap();
     directory
 });
 
