@@ -95,6 +95,9 @@ impl<M: StateMachine> Consensus<M> {
 
     /// Returns the least mode in which `reports` let `log` start a generation.
     pub(crate) fn find_required_mode(&self, log: &Log<M>, reports: &Reports) -> RecoveryMode {
+        if !log.list_members().contains(&self.environment.options.peer_id) {
+            return RecoveryMode::AcceptDataLoss;
+        }
         let (sets, is_complete) =
             (log.list_voter_sets(), log.superseding_id.is_none() && self.find_lost_version(log).is_none());
         let is_sufficient = |mode: &RecoveryMode| {
@@ -171,6 +174,7 @@ impl<M: StateMachine> Consensus<M> {
         let (local_id, reports, mut members) =
             (self.environment.options.peer_id, self.collect_reports(now), log.list_members());
         members.retain(|member| reports.contains_key(member));
+        members.insert(local_id);
         // A process that has restarted since its promise, too, accepts only a later generation.
         let is_preempted = members.iter().map(|member| &reports[member]).any(|report| {
             report.promise > recovery.generation
@@ -207,7 +211,8 @@ impl<M: StateMachine> Consensus<M> {
         let Some(mut log) = self.idle_log.take() else { return Ok(()) };
         let is_lossy = self.find_required_mode(&log, &recovery.answers) == RecoveryMode::AcceptDataLoss;
         let mut processes = Processes::new();
-        for member in log.list_members() {
+        // The coordinator may be a non-voter of `log`.
+        for member in log.list_members().into_iter().chain([self.environment.options.peer_id]) {
             let raft_id = recovery.answers.get(&member).map(|answer| answer.raft_id);
             let raft_id = raft_id.or_else(|| (!is_lossy).then(|| self.environment.generate_raft_id()));
             processes.extend(raft_id.map(|raft_id| (member, raft_id)));

@@ -227,12 +227,14 @@ impl<M: StateMachine> Consensus<M> {
     }
 }
 
-/// Returns a node that has a leader or else the candidate with the best log. Only that one starts a recovery, so
-/// recoveries compete only while the nodes see different reports.
+/// Returns a node that has a leader, or else the candidate with the best log, or else the non-voter with the best log.
+/// Only that one starts a recovery, so recoveries compete only while the nodes see different reports.
 pub(crate) fn find_coordinator(reports: &Reports) -> Option<PeerId> {
     let candidates = reports.iter().filter_map(|(&peer_id, report)| {
-        let log = report.log.filter(|log| log.is_candidate || report.has_leader)?;
-        Some((report.has_leader, log.position, peer_id))
+        let LogSummary { position, is_candidate, .. } = report.log?;
+        let is_preferred = is_candidate || report.has_leader;
+        let rank = (report.has_leader, is_preferred, position, peer_id);
+        (is_preferred || position != LogPosition::default()).then_some(rank)
     });
     candidates.max().map(|(.., peer_id)| peer_id)
 }

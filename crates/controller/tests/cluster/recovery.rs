@@ -3,7 +3,7 @@
 use crate::harness::{Cluster, LinkFault, get_peer_id};
 use listcast_directory::ClusterSettings;
 use listcast_directory::control::{OperatorCommand, ToController};
-use listcast_storage::CrashOutcome;
+use listcast_storage::{CrashOutcome, DiskImage};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use std::time::Duration;
@@ -73,6 +73,36 @@ fn without_a_read_quorum_only_accepted_data_loss_recovers_and_the_lost_nodes_can
     cluster.wait_until_settled();
     (2..5).for_each(|node| cluster.start_node(node));
     cluster.wait_until_settled();
+}
+
+#[test]
+fn learner_with_the_only_log_reports_the_outage_and_recovers_only_with_accepted_data_loss() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::start_settled(seed, 2, 1);
+        cluster.add_nodes(1);
+        let has_learner_log =
+            |cluster: &Cluster| cluster.find_nodes(|process| process.controller.is_controller()).contains(&2);
+        assert!(cluster.run_until(Duration::from_secs(10), has_learner_log));
+        cluster.nodes[2].partition = 1;
+        for node in 0..2 {
+            cluster.kill_node(node);
+            cluster.nodes[node].image = DiskImage::default();
+        }
+        cluster.run_for(Duration::from_secs(1));
+        if seed % 2 == 1 {
+            cluster.kill_node(2);
+            cluster.start_node(2);
+        }
+        cluster.nodes[2].partition = 0;
+        (0..2).for_each(|node| cluster.start_node(node));
+        cluster.run_for(Duration::from_secs(10));
+        cluster.recover_controllers(false);
+        cluster.run_for(Duration::from_secs(10));
+        assert!(cluster.query_outage().unwrap().outage.unwrap().may_lose_data);
+        cluster.recover_controllers(true);
+        cluster.wait_until_settled();
+        assert_eq!(cluster.directory.controllers().len(), 3);
+    }
 }
 
 #[test]
