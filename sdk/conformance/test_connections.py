@@ -4,7 +4,9 @@ import http.server
 import json
 import shutil
 import threading
+from contextlib import ExitStack
 
+import pytest
 from websockets.utils import accept_key
 
 from cluster import Cluster, wait_until
@@ -111,6 +113,53 @@ def test_cursors_and_acks_do_not_reach_another_cluster(environment):
         new_client.call("subscribe")
         # With only its identity, the node cannot tell how long it was away.
         assert receive_sequences(new_client, 4) == [{"type": "long_absence"}, 1, 2, 3]
+
+
+@pytest.mark.parametrize("has_new_joiner", [False, True])
+def test_cursors_and_acks_do_not_reach_the_founders_initial_image(environment, tmp_path, has_new_joiner):
+    group, proxy = environment.group, environment.proxy
+    founder, joiner, new_joiner = nodes = Cluster(tmp_path, node_count=3).nodes
+    founder.run_command("init", f"--secret-file={tmp_path / 'secret'}", "--replicas=1")
+    shutil.copy(environment.node.data_directory / "api.token", founder.data_directory)
+    shutil.copytree(founder.data_directory, tmp_path / "image")
+
+    def add_second_voter(node):
+        def count_voters():
+            return sum(controller["is_voter"] for controller in founder.get_json("/v1/cluster")["controllers"])
+
+        node.start()
+        wait_until(lambda: count_voters() == 2, "the second voter")
+
+    with ExitStack() as exit_stack:
+        for node in nodes:
+            exit_stack.callback(node.stop)
+        founder.start()
+        environment.node = proxy.node = founder
+        client = start_subscriber(environment)
+        # The second voter and a restart do not make it another cluster.
+        add_second_voter(joiner)
+        founder.stop()
+        founder.start()
+        send_messages(client, group, 2)
+        assert receive_sequences(client, 2) == [1, 2]
+
+        # The client reconnects only after the image has assigned the same sequences again.
+        proxy.is_accepting = False
+        joiner.stop()
+        founder.stop()
+        client.call("ack", group=group, sequence=2)
+        shutil.rmtree(founder.data_directory)
+        shutil.copytree(tmp_path / "image", founder.data_directory)
+        founder.start()
+        if has_new_joiner:
+            add_second_voter(new_joiner)
+        founder.run_command("group", "create", group, "--member", "self")
+        founder.run_command("send", group, "--lines", input="1\n2\n3\n")
+        proxy.is_accepting = True
+        assert get_error(client.start_call("receive", count=1)) == ("refused", "invalid_request")
+        new_client = environment.connect_client()
+        new_client.call("subscribe")
+        assert receive_sequences(new_client, 3) == [1, 2, 3]
 
 
 def test_silently_dropped_connection_is_replaced_and_an_idle_one_is_kept(environments):

@@ -111,7 +111,7 @@ impl<S: Stream> Dispatcher<S> {
                 }
             }
             Command::Session => {
-                let cluster_id = hex::encode(peer.get_cluster_id().unwrap_or_default());
+                let cluster_id = format_cluster_id(peer).unwrap_or_default();
                 return Ok(Progress::Answer(Reply::Session { id: peer.create_session(now)?, cluster_id }));
             }
             command => return self.start_command(peer, now, id, command_id.clone(), command),
@@ -210,8 +210,15 @@ fn append_cursors(
     Ok(cursors)
 }
 
+/// Returns the ID that cursors belong to. The ID of `init` alone is the same after a restore of the founder's initial
+/// image, and the final ID does not exist before the second voter.
+fn format_cluster_id(peer: &Peer) -> Option<String> {
+    let directory = peer.get_directory()?;
+    Some(format!("{}-{:016x}", hex::encode(directory.cluster_id()), directory.first_generation_id()?))
+}
+
 fn check_cluster_id(peer: &Peer, expected_id: Option<String>) -> Result<(), OperationError> {
-    match expected_id.zip(peer.get_cluster_id().map(hex::encode)) {
+    match expected_id.zip(format_cluster_id(peer)) {
         Some((expected_id, cluster_id)) if !expected_id.eq_ignore_ascii_case(&cluster_id) => {
             Err(refuse_invalid(format!("this node is in cluster {cluster_id}, but \"cluster_id\" is {expected_id:?}")))
         }

@@ -28,7 +28,7 @@ pub struct DirectoryPosition {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Lineage {
     pub final_id: Option<FinalId>,
-    /// The first version and the ID of each generation, in ascending order.
+    /// The first version and the ID of each generation, in ascending order. The first generation is never dropped.
     generations: VecDeque<(DirectoryVersion, u64)>,
     pub restored_version: DirectoryVersion,
     pub trusted_version: DirectoryVersion,
@@ -37,13 +37,15 @@ pub(crate) struct Lineage {
 impl Lineage {
     pub fn start_generation(&mut self, version: DirectoryVersion, generation_id: u64) {
         if self.generations.len() >= MAX_GENERATION_COUNT {
-            self.generations.pop_front();
+            self.generations.remove(1);
         }
         self.generations.push_back((version, generation_id));
     }
 
     fn find_generation_id(&self, version: DirectoryVersion) -> Option<u64> {
-        let generation = self.generations.iter().rfind(|(first_version, _)| *first_version <= version);
+        // Once generations may have been dropped, the last version of the first one is unknown.
+        let start_index = usize::from(self.generations.len() >= MAX_GENERATION_COUNT);
+        let generation = self.generations.range(start_index..).rfind(|(first_version, _)| *first_version <= version);
         generation.map(|&(_, generation_id)| generation_id)
     }
 }
@@ -52,6 +54,11 @@ impl Directory {
     /// The cluster's final ID, once it has had two voters.
     pub fn final_id(&self) -> Option<FinalId> {
         self.contents.lineage.final_id
+    }
+
+    /// The random ID of the founder's first start. It never changes, and each start from an `init` image has another.
+    pub fn first_generation_id(&self) -> Option<u64> {
+        self.contents.lineage.generations.front().map(|&(_, generation_id)| generation_id)
     }
 
     /// The version of the last [`crate::Change::Restore`], or 0. It supersedes every history that ends before it.
@@ -97,6 +104,16 @@ mod tests {
 
     fn is_descendant(directory: &Directory, ancestor: &Directory) -> bool {
         directory.contains_position(&ancestor.get_position().unwrap())
+    }
+
+    #[test]
+    fn first_generation_id_outlives_dropped_generations_whose_positions_stay_accepted() {
+        let start_generation = |generation_id| Change::StartGeneration { generation_id };
+        let ancestor = extend_directory(&create_root(1), &[start_generation(2)]);
+        let changes = Vec::from_iter((3..).take(super::MAX_GENERATION_COUNT).map(start_generation));
+        let directory = extend_directory(&ancestor, &changes);
+        assert_eq!(directory.first_generation_id(), Some(1));
+        assert!(is_descendant(&directory, &ancestor));
     }
 
     #[test]
