@@ -52,9 +52,15 @@ fn catch_by_seeds(
     thread_count: usize,
 ) -> Result<Option<String>> {
     let simulator = scratch.run_with_mutant(mutant, || scratch.build_simulator())?;
-    let Some((seed, checker)) = find_failure(&simulator, 0..seed_count, thread_count)? else { return Ok(None) };
-    ensure!(find_failure(original, seed..seed + 1, 1)?.is_none(), "seed {seed} fails without any bug");
-    Ok(Some(format!("{checker} | {}", seed + 1)))
+    let mut first_seed = 0;
+    while let Some((seed, checker)) = find_failure(&simulator, first_seed..seed_count, thread_count)? {
+        if find_failure(original, seed..seed + 1, 1)?.is_none() {
+            return Ok(Some(format!("{checker} | {}", seed + 1)));
+        }
+        eprintln!("seed {seed} fails without any bug, and does not count");
+        first_seed = seed + 1;
+    }
+    Ok(None)
 }
 
 /// Returns the table cells that name `script`, if it catches `mutant`.
