@@ -9,14 +9,14 @@ use listcast_local_cluster::LocalCluster;
 use serde_json::{Value, json};
 use std::{collections::BTreeMap, fs, ops::Range, os::unix::fs::FileExt};
 
-const NODE_COUNT: usize = 3;
+const CLUSTER_SIZE: usize = 3;
 const GROUP_COUNT: u64 = 16;
 /// This many messages of 4,000 bytes cause a checkpoint at once.
 const MESSAGE_COUNT: u64 = 6400;
 
 /// Starts a cluster with groups whose only member is node 1.
 async fn start_cluster() -> (LocalCluster, JsonSocket) {
-    let mut options = create_options(NODE_COUNT as u8);
+    let mut options = create_options(CLUSTER_SIZE as u8);
     options.executable = std::env::var_os("LISTCAST_BINARY").map_or(options.executable, Into::into);
     let cluster = LocalCluster::start(options).await.unwrap();
     let (mut socket, members) = (JsonSocket::connect(&cluster, 0).await, [cluster.get_peer_id(1).await.unwrap()]);
@@ -66,7 +66,7 @@ async fn read_counter(cluster: &LocalCluster, index: usize, name: &str) -> u64 {
 
 async fn store_backlog(cluster: &LocalCluster, socket: &mut JsonSocket, first_number: u64) {
     send_messages(socket, first_number..MESSAGE_COUNT).await;
-    for index in 0..NODE_COUNT {
+    for index in 0..CLUSTER_SIZE {
         wait_until(async || read_counter(cluster, index, "storage_row_bytes").await > 2 << 20).await;
     }
 }
@@ -94,8 +94,8 @@ fn try_replace_bytes(cluster: &LocalCluster, index: usize, pattern: &[u8], repla
 }
 
 async fn restart_cluster(cluster: &LocalCluster) {
-    try_join_all((0..NODE_COUNT).map(|index| cluster.kill_node(index))).await.unwrap();
-    try_join_all((0..NODE_COUNT).map(|index| cluster.restart_node(index))).await.unwrap();
+    try_join_all((0..CLUSTER_SIZE).map(|index| cluster.kill_node(index))).await.unwrap();
+    try_join_all((0..CLUSTER_SIZE).map(|index| cluster.restart_node(index))).await.unwrap();
 }
 
 #[tokio::test]
@@ -107,7 +107,7 @@ async fn flipped_bit_in_a_stored_key_hides_no_idempotency_key() {
     store_backlog(&cluster, &mut socket, 1).await;
     // The row's key starts with the group's hash and the kind `k`. A segment may omit its first bytes.
     let key_part = [&"0".parse::<GroupName>().unwrap().get_hash().to_be_bytes()[2..], b"k"].concat();
-    for index in 0..NODE_COUNT {
+    for index in 0..CLUSTER_SIZE {
         replace_bytes(&cluster, index, &key_part, &[key_part[0] ^ 1]).await;
     }
     expect_messages(&cluster, MESSAGE_COUNT).await;
@@ -119,7 +119,7 @@ async fn flipped_bit_on_every_replica_loses_nothing() {
     let (cluster, mut socket) = start_cluster().await;
     store_backlog(&cluster, &mut socket, 0).await;
     // The first messages are in segments, and the last ones usually only in the log.
-    for (index, number) in (0..NODE_COUNT).zip(0..).chain((0..NODE_COUNT).zip(MESSAGE_COUNT - 300..)) {
+    for (index, number) in (0..CLUSTER_SIZE).zip(0..).chain((0..CLUSTER_SIZE).zip(MESSAGE_COUNT - 300..)) {
         replace_bytes(&cluster, index, create_marker(number), &[b'<' ^ 1]).await;
     }
     restart_cluster(&cluster).await;
@@ -130,13 +130,13 @@ async fn flipped_bit_on_every_replica_loses_nothing() {
 async fn lost_sector_on_every_replica_is_found_and_repaired_without_a_reader() {
     let (cluster, mut socket) = start_cluster().await;
     send_messages(&mut socket, 0..1500).await;
-    for index in 0..NODE_COUNT {
+    for index in 0..CLUSTER_SIZE {
         wait_until(async || read_counter(&cluster, index, "storage_row_bytes").await > 2 << 20).await;
     }
-    for index in 0..NODE_COUNT {
+    for index in 0..CLUSTER_SIZE {
         replace_bytes(&cluster, index, create_marker(300 + index as u64), &[0; 512]).await;
     }
-    for index in 0..NODE_COUNT {
+    for index in 0..CLUSTER_SIZE {
         wait_until(async || read_counter(&cluster, index, "storage_lost_block_count").await > 0).await;
         assert_eq!(read_counter(&cluster, index, "node_restart_count").await, 0);
     }
@@ -144,7 +144,7 @@ async fn lost_sector_on_every_replica_is_found_and_repaired_without_a_reader() {
 }
 
 fn truncate_logs(cluster: &LocalCluster, directory_name: &str) {
-    for (index, name) in (0..NODE_COUNT).flat_map(|index| [(index, "log-0"), (index, "log-1")]) {
+    for (index, name) in (0..CLUSTER_SIZE).flat_map(|index| [(index, "log-0"), (index, "log-1")]) {
         let path = cluster.get_data_directory(index).join(directory_name).join(name);
         fs::File::options().write(true).open(path).unwrap().set_len(0).unwrap();
     }
@@ -156,7 +156,7 @@ async fn logs_that_are_truncated_under_running_nodes_are_restored_from_memory() 
     send_messages(&mut socket, 0..160).await;
     truncate_logs(&cluster, "shards");
     send_messages(&mut socket, 160..320).await;
-    for index in 0..NODE_COUNT {
+    for index in 0..CLUSTER_SIZE {
         let path = cluster.get_data_directory(index).join("shards/log-1");
         wait_until(async || fs::read(&path).unwrap().starts_with(b"LISTCAST")).await;
         wait_until(async || read_counter(&cluster, index, "storage_row_bytes").await > 160 * 4000).await;
@@ -169,9 +169,9 @@ async fn logs_that_are_truncated_under_running_nodes_are_restored_from_memory() 
 async fn shards_whose_logs_are_all_truncated_continue_from_a_checkpoint_after_a_forced_recovery() {
     let (cluster, mut socket) = start_cluster().await;
     store_backlog(&cluster, &mut socket, 0).await;
-    try_join_all((0..NODE_COUNT).map(|index| cluster.kill_node(index))).await.unwrap();
+    try_join_all((0..CLUSTER_SIZE).map(|index| cluster.kill_node(index))).await.unwrap();
     truncate_logs(&cluster, "shards");
-    try_join_all((0..NODE_COUNT).map(|index| cluster.restart_node(index))).await.unwrap();
+    try_join_all((0..CLUSTER_SIZE).map(|index| cluster.restart_node(index))).await.unwrap();
     wait_until(async || {
         let status = cluster.get_json(0, "/v1/cluster").await.unwrap_or_default();
         let outages = status["unavailable_shards"].as_array().into_iter().flatten();
@@ -190,7 +190,7 @@ async fn shards_whose_logs_are_all_truncated_continue_from_a_checkpoint_after_a_
 async fn storage_that_is_deleted_under_each_node_in_turn_is_rebuilt() {
     let (cluster, mut socket) = start_cluster().await;
     send_messages(&mut socket, 0..320).await;
-    for index in 0..NODE_COUNT {
+    for index in 0..CLUSTER_SIZE {
         fs::remove_dir_all(cluster.get_data_directory(index).join("shards")).unwrap();
         wait_until(async || read_counter(&cluster, index, "node_restart_count").await > 0).await;
         wait_until(async || read_counter(&cluster, index, "storage_row_bytes").await > 320 * 4000).await;
@@ -206,7 +206,7 @@ async fn memory_is_bounded_while_checkpoints_stall_and_in_the_replay() {
     const MAX_MEMORY_KIB: u64 = 250 << 10;
     let (cluster, mut socket) = start_cluster().await;
     let assert_memory_bounded = || {
-        for process_id in (0..NODE_COUNT).map(|index| cluster.get_process_id(index).unwrap()) {
+        for process_id in (0..CLUSTER_SIZE).map(|index| cluster.get_process_id(index).unwrap()) {
             let status = fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
             let peak_kib: u64 =
                 status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap();
@@ -215,7 +215,7 @@ async fn memory_is_bounded_while_checkpoints_stall_and_in_the_replay() {
     };
     // Opening a FIFO blocks, so every checkpoint stalls at its manifest, with no error.
     let manifests =
-        Vec::from_iter((0..NODE_COUNT).map(|index| cluster.get_data_directory(index).join("shards/manifest-0")));
+        Vec::from_iter((0..CLUSTER_SIZE).map(|index| cluster.get_data_directory(index).join("shards/manifest-0")));
     for manifest in &manifests {
         assert!(std::process::Command::new("mkfifo").arg(manifest.with_extension("fifo")).status().unwrap().success());
         fs::rename(manifest.with_extension("fifo"), manifest).unwrap();
@@ -233,7 +233,7 @@ async fn memory_is_bounded_while_checkpoints_stall_and_in_the_replay() {
         assert_memory_bounded();
     }
     assert!(saved_count > MESSAGE_COUNT, "only {saved_count} sends were saved");
-    (0..NODE_COUNT).for_each(|index| cluster.pause_node(index).unwrap());
+    (0..CLUSTER_SIZE).for_each(|index| cluster.pause_node(index).unwrap());
     manifests.iter().for_each(|manifest| fs::remove_file(manifest).unwrap());
     restart_cluster(&cluster).await;
     expect_messages(&cluster, saved_count).await;
