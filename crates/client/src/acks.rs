@@ -82,7 +82,12 @@ impl AckTable {
         while let Some(group) = self.unsent_groups.pop() {
             let Some(ack) = self.acks.get_mut(&group) else { continue };
             (ack.is_unsent, ack.flush_count) = (false, self.flush_count);
-            let command = Command::Ack { group, sequence: ack.sequence, event_id: ack.event_id };
+            let Ack { sequence, event_id, .. } = *ack;
+            // The ack of `long_absence` is never repeated, because it could confirm a later notice.
+            if (sequence, event_id) == (0, 0) {
+                self.acks.remove(&group);
+            }
+            let command = Command::Ack { group, sequence, event_id };
             binary::encode_command(binary::NO_ID, &command, frame);
             if frame.len() >= max_frame_bytes {
                 return false;

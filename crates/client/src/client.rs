@@ -105,7 +105,7 @@ impl Client {
             Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. } => {
                 state.record_ack(group, 0, *event_id)
             }
-            Event::LongAbsence => {}
+            Event::LongAbsence => state.record_ack(&listcast_group::get_absence_ack_group(), 0, 0),
         }
     }
 

@@ -165,6 +165,8 @@ impl State {
             && self.options.acks_membership_events
         {
             self.record_ack(group, 0, *event_id);
+        } else if event == Some(Event::LongAbsence) && self.options.acks_membership_events {
+            self.record_ack(&listcast_group::get_absence_ack_group(), 0, 0);
         }
         event
     }

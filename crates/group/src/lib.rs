@@ -35,3 +35,12 @@ pub use sink::{EventRef, EventSink, SubscriberId};
 
 /// The position of a message in its group. The first message has sequence 1.
 pub type Sequence = u64;
+
+/// An ack of this group with sequence 0 and event ID 0 confirms that the application has read [`Event::LongAbsence`].
+/// It has no effect on a group of that name.
+pub const ABSENCE_ACK_GROUP: &str = "long_absence";
+
+/// Returns [`ABSENCE_ACK_GROUP`] as a name.
+pub fn get_absence_ack_group() -> GroupName {
+    ABSENCE_ACK_GROUP.parse().expect("ABSENCE_ACK_GROUP is a valid group name")
+}

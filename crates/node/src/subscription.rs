@@ -78,6 +78,12 @@ impl Subscription {
         for event in buffer.events.drain(..event_count) {
             if let Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. } = &event {
                 self.node.push_command(Command::Ack { group: group.clone(), sequence: 0, event_id: *event_id });
+            } else if event == Event::LongAbsence {
+                self.node.push_command(Command::Ack {
+                    group: listcast_group::get_absence_ack_group(),
+                    sequence: 0,
+                    event_id: 0,
+                });
             }
             accept(event);
         }

@@ -236,6 +236,11 @@ async def test_long_absence_reaches_the_application_through_a_reconnect(node, cl
     await node.accept_command("session", session="1-2")
     await node.accept_command("subscribe")
     assert await (await subscribing).receive() == listcast.LongAbsence()
+    # A reconnect writes the acks without their delay.
+    await node.connection.close()
+    await node.accept_command("session", session="1-3")
+    assert await node.read_command("ack") == {"op": "ack", "group": "long_absence", "sequence": 0, "event_id": 0}
+    await node.accept_command("subscribe")
 
 
 def test_timed_out_connect_closes_its_socket():

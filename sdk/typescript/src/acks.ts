@@ -48,7 +48,7 @@ export class AckTable {
 
   recordAck(group: string, sequence: number, eventId = 0): void {
     const ack = this.#acks.get(group) ?? { sequence: 0, eventId: 0, flushCount: 0 };
-    if (sequence <= ack.sequence && eventId <= ack.eventId) return;
+    if (sequence <= ack.sequence && eventId <= ack.eventId && this.#acks.has(group)) return;
     ack.sequence = Math.max(sequence, ack.sequence);
     ack.eventId = Math.max(eventId, ack.eventId);
     this.#acks.set(group, ack);
@@ -76,6 +76,8 @@ export class AckTable {
     for (const [group, ack] of this.#unsentAcks) {
       ack.flushCount = this.#flushCount;
       connection.writeFrame(JSON.stringify({ op: "ack", group, sequence: ack.sequence, event_id: ack.eventId }));
+      // The ack of `long_absence` is never repeated, because it could confirm a later notice.
+      if (ack.sequence === 0 && ack.eventId === 0) this.#acks.delete(group);
     }
     this.#unsentAcks.clear();
     for (const [group, sequence] of this.#unsentRequests) {

@@ -169,7 +169,10 @@ export class Inbox {
 
   /** Returns false for an event that the application has received already. */
   #recordEvent(event: GroupEvent): boolean {
-    if (event.type === "long_absence") return true;
+    if (event.type === "long_absence") {
+      this.#acks.recordAck("long_absence", 0, 0);
+      return true;
+    }
     let progress = this.groups.get(event.group);
     if (progress === undefined) {
       progress = new GroupProgress();

@@ -66,7 +66,7 @@ export class Subscription implements AsyncIterableIterator<GroupEvent> {
   #takeEvent(): GroupEvent | undefined {
     const event = this.#inbox.takeEvent();
     if (this.#inbox.isCreditDue) this.#driver.scheduleFlush();
-    if (event?.type === "joined" || event?.type === "left") this.#driver.startAckTimer();
+    if (event !== undefined && event.type !== "message" && event.type !== "gap") this.#driver.startAckTimer();
     return event;
   }
 }

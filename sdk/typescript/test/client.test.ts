@@ -147,6 +147,7 @@ test("a payload shares its memory with no other message", async (context) => {
   }
   node.writeFrame({ type: "long_absence" });
   assert.deepEqual(await (await subscribing).receive(), { type: "long_absence" });
+  assert.deepEqual(await node.readCommand("ack"), { op: "ack", group: "long_absence", sequence: 0, event_id: 0 });
 });
 
 test("wrong types and unknown options are refused at the call", async (context) => {

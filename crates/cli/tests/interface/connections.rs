@@ -305,6 +305,28 @@ async fn subscription_starts_with_long_absence_if_the_caught_up_time_is_old_or_u
 }
 
 #[tokio::test]
+async fn idle_application_of_the_client_library_gets_one_long_absence() {
+    let cluster = start_cluster(1).await;
+    let path = cluster.get_data_directory(0).join("caught-up.time");
+    cluster.kill_node(0).await.unwrap();
+    std::fs::write(&path, "damaged").unwrap();
+    cluster.restart_node(0).await.unwrap();
+    let client = listcast_client::Client::connect(listcast_client::ClientOptions::from_data_directory(
+        cluster.get_data_directory(0),
+    ))
+    .await
+    .unwrap();
+    let mut subscription = client.subscribe(Default::default()).await.unwrap();
+    assert_eq!(subscription.recv().await.unwrap(), listcast_group::Event::LongAbsence);
+    wait_until(async || std::fs::read_to_string(&path).unwrap() != "damaged").await;
+    let mut socket = JsonSocket::connect(&cluster, 0).await;
+    socket.call_ok(json!({"op": "subscribe", "takeover": true})).await;
+    let create = json!({"op": "create", "group": "g", "members": [cluster.get_peer_id(0).await.unwrap()]});
+    JsonSocket::connect(&cluster, 0).await.call_ok(create).await;
+    assert_eq!(socket.read_frame().await["type"], "joined");
+}
+
+#[tokio::test]
 async fn client_of_the_first_binary_subprotocol_sends_and_receives() {
     let cluster = start_cluster(1).await;
     let (node, peer_id) = (cluster.get_node(0).unwrap(), cluster.get_peer_id(0).await.unwrap());

@@ -4,7 +4,9 @@ use super::membership::Membership;
 use super::table::Key;
 use super::{Inbox, Notice};
 use listcast_directory::Context;
-use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Position, Sequence, SubscriberId};
+use listcast_group::{
+    ABSENCE_ACK_GROUP, ErrorCode, EventId, GroupName, OperationError, Position, Sequence, SubscriberId,
+};
 use listcast_wire::{Time, Timers};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -71,6 +73,7 @@ impl Inbox {
     #[inline]
     pub fn ack(&mut self, context: &Context, subscriber: SubscriberId, group: &str, ack: (Sequence, EventId)) {
         match self.table.find_key(group) {
+            _ if ack == (0, 0) && group == ABSENCE_ACK_GROUP => self.ack_time = Some(context.now),
             Some(key) if self.table.entries[key].has_status() && ack.0 <= self.table.entries[key].head => {
                 self.apply_ack(context, key, ack);
             }

@@ -77,6 +77,9 @@ class AckTable:
             ack.flush_count = self._flush_count
             command = {"op": "ack", "group": group, "sequence": ack.sequence, "event_id": ack.event_id}
             connection.write_frame(encode_command(command))
+            # The ack of `long_absence` is never repeated, because it could confirm a later notice.
+            if ack.sequence == ack.event_id == 0:
+                del self._acks[group]
         while self._unsent_requests and len(self._requests) < MAX_ACK_REQUESTS:
             group, sequence = self._requests[request_id := next(self._ids)] = self._unsent_requests.popitem()
             connection.write_frame(

@@ -119,6 +119,7 @@ class Inbox:
     def _record_event(self, event: Event | LeftConfirmed) -> Event | None:
         """Returns `event`, unless it is a repeat or only for the library."""
         if isinstance(event, LongAbsence):
+            self._acks.record_ack("long_absence", 0)
             return event
         progress = self.groups[event.group]
         if isinstance(event, (Message, Gap)):
