@@ -1,10 +1,11 @@
-//! Measures loss from gaps in packet numbers, and decides whether recoverable frames need acknowledgments. A late packet
+//! Measures loss from gaps in packet numbers, and decides how recoverable frames are protected. A late packet
 //! leaves no gap, so neither queueing nor distance counts. See `journal/unacknowledged-frames.md`.
 //!
 //! Only a busy process, such as a primary, receives enough packets to measure. It puts a loss signal into its own, and
-//! their receivers acknowledge and signal what they send in response. Each hop lowers the signal by one, so it follows a
+//! their receivers protect and signal what they send in response. Each hop lowers the signal by one, so it follows a
 //! message to its members, but can neither sustain itself nor spread to other shards' traffic.
 
+use crate::payload::PayloadHeader;
 use crate::replay::PacketOrder;
 use listcast_wire::Time;
 use std::time::Duration;
@@ -23,6 +24,9 @@ const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(10);
 const OVERFLOW_BATCH_LENGTH: u32 = 128;
 /// Above this mean excess of round trips over their usual time, the machines have no CPU time left for acknowledgments.
 const MAX_MEAN_EXCESS: Duration = Duration::from_millis(2);
+/// A process prefers duplicates for this long after it has received one. Otherwise the machines would alternate between
+/// acknowledgments and the queueing that they cause.
+const DUPLICATION_LIFETIME: Duration = Duration::from_secs(1);
 /// Bounds the effect of one paused neighbor.
 const MAX_EXCESS_SAMPLE: Duration = Duration::from_millis(100);
 /// The mean follows about this many samples.
@@ -33,6 +37,15 @@ const MAX_SIGNAL: u8 = 7;
 const SIGNAL_LIFETIME: Duration = Duration::from_millis(20);
 /// The roles use their shorter timeouts for this long after a signal. A member may get only one signal a second.
 pub(crate) const LOSSY_CONDITION_LIFETIME: Duration = Duration::from_secs(5);
+
+/// How recoverable frames are protected against loss.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Protection {
+    None,
+    Acknowledgment,
+    /// Each datagram is sent twice.
+    Duplication,
+}
 
 #[derive(Default)]
 pub(crate) struct LossDetector {
@@ -49,12 +62,13 @@ pub(crate) struct LossDetector {
     ignored_until: Time,
     received_signal: u8,
     received_signal_until: Time,
+    duplication_until: Time,
     pub lost_packet_count: u64,
 }
 
 impl LossDetector {
     /// Records an authentic packet. `order` is `None` if a gap before it would prove nothing.
-    pub fn record_packet(&mut self, now: Time, order: Option<PacketOrder>, signal: u8) {
+    pub fn record_packet(&mut self, now: Time, order: Option<PacketOrder>, header: &PayloadHeader) {
         self.batch_length = if now == self.batch_time { self.batch_length.saturating_add(1) } else { 1 };
         self.batch_time = now;
         if self.batch_length >= OVERFLOW_BATCH_LENGTH {
@@ -73,8 +87,21 @@ impl LossDetector {
             self.gap_counts[1] += gap as u32;
             self.remaining_distance = self.remaining_distance.saturating_sub(1);
         }
+        if header.is_sent_twice() {
+            // Duplicates hide nearly all gaps in packet numbers, so a missing duplicate counts as one.
+            self.gap_counts[1] += u32::from(now >= self.ignored_until);
+            self.duplication_until = now + DUPLICATION_LIFETIME;
+        }
+        let signal = header.loss_signal;
         if signal > 0 && signal >= self.get_received_signal(now) {
             (self.received_signal, self.received_signal_until) = (signal.min(MAX_SIGNAL), now + SIGNAL_LIFETIME);
+        }
+    }
+
+    /// Records the second arrival of a packet that was sent twice, which closely follows the first.
+    pub fn record_duplicate(&mut self) {
+        if let Some(count) = self.gap_counts.iter_mut().rfind(|count| **count > 0) {
+            *count -= 1;
         }
     }
 
@@ -109,18 +136,29 @@ impl LossDetector {
     /// A process that measures loss ignores the signals of others.
     fn get_local_signal(&self, now: Time) -> u8 {
         match self.is_loss_measured(now) {
-            true if self.mean_excess > MAX_MEAN_EXCESS => 0,
             true => MAX_SIGNAL + 1,
             false => self.get_received_signal(now),
         }
     }
 
-    /// Returns whether recoverable frames need acknowledgments.
-    pub fn is_lossy(&self, now: Time) -> bool {
-        now < self.cut_path_until || self.get_local_signal(now) > 0
+    pub fn get_protection(&self, now: Time) -> Protection {
+        if now < self.cut_path_until {
+            Protection::Acknowledgment
+        } else if self.get_local_signal(now) == 0 {
+            Protection::None
+        } else if now < self.duplication_until || self.mean_excess > MAX_MEAN_EXCESS {
+            Protection::Duplication
+        } else {
+            Protection::Acknowledgment
+        }
     }
 
-    /// Returns the loss signal of outgoing segments. Zero means none.
+    /// Returns whether recoverable frames need protection.
+    pub fn is_lossy(&self, now: Time) -> bool {
+        self.get_protection(now) != Protection::None
+    }
+
+    /// Returns the loss signal of outgoing packets. Zero means none.
     pub fn get_signal(&self, now: Time) -> u8 {
         self.get_local_signal(now).saturating_sub(1)
     }

@@ -70,7 +70,7 @@ pub(crate) struct PayloadHeader<'a> {
     pub timestamp: u32,
     /// A timestamp of the receiver, plus the microseconds since it arrived.
     pub echoed_timestamp: Option<u32>,
-    /// The number of further hops that acknowledge their recoverable frames, because loss is measured.
+    /// The number of further hops that protect their recoverable frames, because loss is measured.
     pub loss_signal: u8,
     pub ack: Option<Ack<'a>>,
     pub segment: Option<SegmentHeader>,
@@ -79,6 +79,11 @@ pub(crate) struct PayloadHeader<'a> {
 }
 
 impl<'a> PayloadHeader<'a> {
+    /// Returns whether the sender transmits the packet's datagram twice.
+    pub fn is_sent_twice(&self) -> bool {
+        self.loss_signal > 0 && self.segment.is_none()
+    }
+
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         buffer.push(
             (u8::from(self.ack.is_some()) * HAS_ACK)

@@ -204,7 +204,7 @@ impl Transport {
         if self.neighbors.find_occupant(address) != Some(key_id) {
             for (lane, frame) in self.take_frames_for(now, address) {
                 if lane == Lane::Unreliable && self.try_reserve_staging(now, id, lane, frame.len()) {
-                    self.staging.push_frame(id, &mut self.neighbors[id].staging, Content::Shared(frame));
+                    self.staging.push_frame(id, &mut self.neighbors[id].staging, Content::Shared(frame), false);
                 } else if self.push_frame(now, id, lane, frame).is_err() {
                     self.statistics.frames_undelivered += 1;
                 }

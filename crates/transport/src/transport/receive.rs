@@ -3,7 +3,7 @@
 use super::{Transport, find_record};
 use crate::detour::Path;
 use crate::held::Arrival;
-use crate::loss::{LOSSY_CONDITION_LIFETIME, MAX_GAP_AGE};
+use crate::loss::{LOSSY_CONDITION_LIFETIME, MAX_GAP_AGE, Protection};
 use crate::neighbor::Name;
 use crate::neighbor_table::NeighborId;
 use crate::packet::{
@@ -186,10 +186,15 @@ impl Transport {
         header: &PayloadHeader<'_>,
     ) -> Option<Duration> {
         let (session, is_direct) = (&mut self.neighbors[id].session, arrival.path == Path::Direct);
-        let order = session.replay_window.accept_number(number)?;
+        let Some(order) = session.replay_window.accept_number(number) else {
+            if header.is_sent_twice() {
+                self.loss.record_duplicate();
+            }
+            return None;
+        };
         let is_measurable = is_direct && session.is_heard_within(now, MAX_GAP_AGE);
-        self.loss.record_packet(now, is_measurable.then_some(order), header.loss_signal);
-        if self.loss.is_lossy(now) {
+        self.loss.record_packet(now, is_measurable.then_some(order), header);
+        if self.loss.get_protection(now) == Protection::Acknowledgment {
             (self.conditions.lossy_until, self.has_new_conditions) = (now + LOSSY_CONDITION_LIFETIME, true);
         }
         session.record_timestamp(arrival.received_at, header.timestamp);

@@ -2,6 +2,7 @@
 
 use super::Transport;
 use crate::detour::Path;
+use crate::loss::Protection;
 use crate::neighbor_table::NeighborId;
 use crate::staging::Content;
 use crate::{Destination, MAX_FRAME_SIZE, QueueFull, Source};
@@ -61,7 +62,8 @@ impl Transport {
         };
         let result = match neighbor {
             Some(id) if self.try_reserve_staging(now, id, lane, content.len()) => {
-                self.staging.push_frame(id, &mut self.neighbors[id].staging, content);
+                let needs_duplicate = lane == Lane::Recoverable && self.loss.is_lossy(now);
+                self.staging.push_frame(id, &mut self.neighbors[id].staging, content, needs_duplicate);
                 Ok(())
             }
             _ => {
@@ -84,8 +86,10 @@ impl Transport {
             .link
             .as_ref()
             .is_some_and(|link| link.path.current != Path::Direct || link.sender.queue.has_frames_in_lane(Lane::Data));
-        let is_eligible =
-            lane == Lane::Unreliable || (lane == Lane::Recoverable && !needs_link && !self.loss.is_lossy(now));
+        let is_eligible = lane == Lane::Unreliable
+            || (lane == Lane::Recoverable
+                && !needs_link
+                && self.loss.get_protection(now) != Protection::Acknowledgment);
         is_eligible && self.staging.try_reserve(now, &mut neighbor.staging, size)
     }
 

@@ -84,15 +84,24 @@ impl Transport {
         let Neighbor { session, link, .. } = &mut self.neighbors[id];
         let mut ack = link.as_mut().and_then(|link| link.receiver.take_cumulative_ack());
         let size = BASE_DATAGRAM_SIZE - session.introduction_mut().map_or(0, |_| ADDRESS_ENVELOPE_SIZE);
+        let needs_duplicate = session.endpoint().is_some() && self.staging.needs_duplicate(&cursor);
+        let loss_signal = if needs_duplicate { self.loss.get_signal(now) } else { 0 };
         let start = buffer.len();
         while !cursor.is_finished() {
-            let (header, max_length) = (session.take_header(now, ack.take()), buffer.len() + size - TAG_SIZE);
+            let header = PayloadHeader { loss_signal, ..session.take_header(now, ack.take()) };
+            let max_length = buffer.len() + size - TAG_SIZE;
             session.write_datagram(&mut self.protector, path, &header, buffer, |buffer| {
                 self.staging.write_chunks(&mut cursor, max_length, buffer);
             });
         }
         self.neighbors.reschedule_link(now, id);
-        Some((destination, size.min(buffer.len() - start)))
+        let first_size = size.min(buffer.len() - start);
+        if loss_signal > 0 && buffer.len() - start == first_size {
+            buffer.extend_from_within(start..);
+        } else if loss_signal > 0 {
+            buffer[start..].chunks(size).for_each(|datagram| self.queue_datagram(destination, datagram.to_vec()));
+        }
+        Some((destination, first_size))
     }
 
     /// Writes packets of the link to `id` while they have equal sizes. Returns their destination and that size.

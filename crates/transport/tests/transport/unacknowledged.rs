@@ -100,7 +100,19 @@ fn loss_causes_no_acknowledgments_while_answers_are_queued() {
     network.jitter_micros = 80_000;
     exchange_frames(&mut network, 3000);
     assert!(!is_frame_acknowledged(&mut network, 0, 1));
+    // Duplicates take their place for as long as the loss lasts, and leave 5% of 5% of the frames lost.
     network.jitter_micros = 0;
+    network.run_for_millis(200);
+    network.nodes[1].events.clear();
+    exchange_frames(&mut network, 30_000);
+    assert!((29_880..=30_000).contains(&network.list_frames(1).len()));
+    assert!(!is_frame_acknowledged(&mut network, 0, 1));
+    network.loss_rate = 0.0;
+    exchange_frames(&mut network, 11_000);
+    let initial_count = network.get_statistics(0).datagrams_sent;
+    exchange_frames(&mut network, 100);
+    assert_eq!(network.get_statistics(0).datagrams_sent, initial_count + 100);
+    network.loss_rate = 0.05;
     exchange_frames(&mut network, 2000);
     assert!(is_frame_acknowledged(&mut network, 0, 1));
 }
