@@ -101,6 +101,7 @@ impl ShardHost {
                 statistics: ShardStatistics::default(),
                 multicast_source: MulticastSource::default(),
                 overload_time: None,
+                check_budget: Default::default(),
                 healthy_free_bytes: 0,
             },
             touched: Vec::new(),

@@ -8,14 +8,23 @@ use crate::outbox::Outbox;
 use listcast_directory::Context;
 use listcast_group::protocol::Message;
 use listcast_group::{EventRef, EventSink, Position};
+use listcast_wire::{RateBudget, Time};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// The number of events in the turn of a group, and in that of a queue of [`BlockedGroups`].
 const TURN_EVENT_COUNT: usize = 32;
 
-/// Whether a group that waits for the sink has only live messages.
+/// While messages arrive, the groups that have only membership events from before the subscription take turns at this
+/// interval. Each costs its shard a report, a log entry and a record, and no fetch window limits them.
+const MEMBERSHIP_TURN_INTERVAL: Duration = Duration::from_millis(1);
+const MEMBERSHIP_BURST_DURATION: Duration = Duration::from_millis(200);
+
+/// What a group that waits for the sink has: only membership events from before the subscription, older
+/// messages, or only live ones.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum BlockedQueue {
+    Membership,
     Backlog,
     Live,
 }
@@ -23,8 +32,15 @@ pub(super) enum BlockedQueue {
 /// The groups that have an event and wait for the sink.
 #[derive(Default)]
 pub(super) struct BlockedGroups {
-    /// By [`BlockedQueue`]. Each gets half of the events.
-    queues: [VecDeque<Key>; 2],
+    /// By [`BlockedQueue`]. Live groups get half of the events.
+    queues: [VecDeque<Key>; 3],
+    membership_budget: RateBudget,
+    /// Whether the groups that were known at the start of the subscription have had their first turn.
+    has_initial_groups: bool,
+    /// When the last multicast arrived.
+    pub multicast_time: Option<Time>,
+    /// Set while groups wait only for `membership_budget`.
+    pub resume_time: Option<Time>,
     event_count: usize,
 }
 
@@ -33,9 +49,17 @@ impl BlockedGroups {
         self.queues.iter().all(VecDeque::is_empty)
     }
 
-    fn pop_group(&mut self) -> Option<Key> {
-        let index = self.event_count / TURN_EVENT_COUNT % 2;
-        self.queues[index].pop_front().or_else(|| self.queues[1 - index].pop_front())
+    fn pop_group(&mut self, now: Time) -> Option<Key> {
+        use BlockedQueue::{Backlog, Live, Membership};
+        let is_limited = self.multicast_time.is_some_and(|time| now - time < MEMBERSHIP_BURST_DURATION);
+        let first = [Backlog, Live, Membership, Live][self.event_count / TURN_EVENT_COUNT % 4];
+        [first, Backlog, Live, Membership].into_iter().find_map(|queue| {
+            self.queues[queue as usize].pop_front_if(|_| {
+                queue != Membership
+                    || !is_limited
+                    || self.membership_budget.try_charge_cost(now, MEMBERSHIP_TURN_INTERVAL, MEMBERSHIP_BURST_DURATION)
+            })
+        })
     }
 }
 
@@ -49,13 +73,16 @@ impl Inbox {
             }
         }
         self.changed.shrink_to(TURN_EVENT_COUNT);
+        self.blocked.has_initial_groups = true;
         while self.subscriber.is_some_and(|subscriber| !subscriber.is_full)
-            && let Some(key) = self.blocked.pop_group()
+            && let Some(key) = self.blocked.pop_group(context.now)
         {
             if self.table.entries.get_mut(key).is_some_and(|membership| membership.blocked_queue.take().is_some()) {
                 self.advance_group(context, outbox, sink, key, TURN_EVENT_COUNT);
             }
         }
+        let is_paced = !self.blocked.is_empty() && self.subscriber.is_some_and(|subscriber| !subscriber.is_full);
+        self.blocked.resume_time = is_paced.then(|| context.now + MEMBERSHIP_BURST_DURATION / 4);
     }
 
     /// Delivers up to `max_event_count` events of a group, and then queues, fetches for or removes it.
@@ -79,8 +106,14 @@ impl Inbox {
         if has_event {
             let sequence = membership.delivered.max(membership.acknowledged).sequence;
             let is_live = (membership.announced_sequence..membership.head).contains(&sequence);
-            let queue = if is_live { BlockedQueue::Live } else { BlockedQueue::Backlog };
-            // A group whose `Joined` waits among the backlogs moves on with its first message.
+            let queue = match is_live {
+                true => BlockedQueue::Live,
+                false if self.blocked.has_initial_groups || membership.find_owed_range(0).is_some() => {
+                    BlockedQueue::Backlog
+                }
+                false => BlockedQueue::Membership,
+            };
+            // A group whose `Joined` waits in an earlier queue moves on with its first message.
             if membership.blocked_queue < Some(queue) {
                 membership.blocked_queue = Some(queue);
                 self.blocked.queues[queue as usize].push_back(key);

@@ -67,7 +67,7 @@ pub(crate) struct Inbox {
     subscriber: Option<Subscriber>,
     /// When the application last acknowledged something, or got an event of a group in which it was caught up.
     activity_time: Option<Time>,
-    /// When an ack last advanced a position during the current subscription.
+    /// When an ack last advanced a position or confirmed an absence during the current subscription.
     pub ack_time: Option<Time>,
     /// The memberships that an input has changed since the last flush.
     changed: VecDeque<Key>,
@@ -174,6 +174,7 @@ impl Inbox {
         sink: &mut dyn EventSink,
         broadcast: Broadcast,
     ) {
+        self.blocked.multicast_time = Some(context.now);
         match broadcast {
             Broadcast::Message(message) if self.try_deliver_message(context, sink, &message) => {
                 outbox.statistics.delivery_count += 1;
@@ -321,6 +322,9 @@ impl Inbox {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        [self.reports.poll_timeout(), self.fetches.poll_timeout(), self.acks.poll_timeout()].into_iter().flatten().min()
+        [self.reports.poll_timeout(), self.fetches.poll_timeout(), self.acks.poll_timeout(), self.blocked.resume_time]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

@@ -13,6 +13,8 @@ use std::time::Duration;
 
 /// Keeps a frame within one datagram.
 const MAX_FRAME_BYTES: usize = 850;
+/// Further frames of one period to one primary are catch-up. They get congestion control, and yield to calls.
+const MAX_LIVE_FRAME_COUNT: usize = 16;
 /// The bounds on the length of a block of peer indexes that share a relay.
 const MIN_BLOCK_LENGTH: usize = 1024;
 const MAX_BLOCK_LENGTH: usize = 4096;
@@ -142,6 +144,7 @@ impl Inbox {
         let (relay, mut relayed) = (find_relay(context), Vec::with_capacity(reports.len()));
         let mut payloads = Vec::with_capacity(if relay.is_some() { MAX_FRAME_BYTES } else { 0 });
         let (mut frame, mut frame_bytes) = (Vec::new(), 0);
+        let mut last_direct: Option<(Endpoint, usize)> = None;
         let mut reports = reports.into_iter().peekable();
         while let Some((route @ (primary, is_direct), report)) = reports.next() {
             frame_bytes += get_encoded_length(&report);
@@ -151,7 +154,11 @@ impl Inbox {
             }
             // A relay saves no datagram for a frame that fills most of one.
             if relay.is_none() || is_direct || primary == context.local || frame_bytes >= MAX_FRAME_BYTES / 2 {
-                let lane = if is_direct && self.rng.random_ratio(1, get_reliable_stride(context)) {
+                let frame_count = last_direct.filter(|&(last, _)| last == primary).map_or(1, |(_, count)| count + 1);
+                last_direct = Some((primary, frame_count));
+                let lane = if frame_count > MAX_LIVE_FRAME_COUNT {
+                    Lane::Bulk
+                } else if is_direct && self.rng.random_ratio(1, get_reliable_stride(context)) {
                     Lane::Data
                 } else {
                     Lane::Recoverable

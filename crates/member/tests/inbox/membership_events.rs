@@ -102,3 +102,27 @@ fn gaps_name_their_reasons_and_stay_within_the_memberships() {
     harness.subscribe(Some(12));
     assert_eq!(harness.read_events(), NO_EVENTS);
 }
+
+#[test]
+fn events_from_before_the_subscription_yield_to_live_traffic() {
+    let mut harness = Harness::new();
+    (0..5000).for_each(|number| _ = harness.set_status(number, 0, &[Interval::open(1, 1)]));
+    harness.sink.capacity = 0;
+    harness.push_statuses();
+    harness.subscribe(None);
+    harness.sink.capacity = usize::MAX;
+    let mut event_count = 0;
+    for sequence in 1..=10 {
+        harness.deliver_multicast(4999, sequence, 2, BehindMask::ALL);
+        let events = [harness.read_events(), harness.read_events()].concat();
+        assert!(events.contains(&sequence.to_string()));
+        event_count += events.len();
+        harness.advance_time(SECOND / 10);
+    }
+    assert!((1000..1200).contains(&event_count), "{event_count}");
+    let status = harness.set_status(5000, 0, &[Interval::open(1, 7)]).clone();
+    harness.deliver_message(ToMember::Statuses(vec![status]));
+    assert!(harness.sink.events.iter().any(|(_, event)| event == "joined 7"));
+    harness.advance_time(SECOND / 4);
+    assert_eq!(event_count + harness.read_events().len(), 5011);
+}

@@ -18,6 +18,7 @@ use listcast_group::protocol::ToShard;
 use listcast_replication::LogHandle;
 use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{Endpoint, PeerId, Time};
+pub(crate) use reconciler::CheckBudget;
 use std::collections::VecDeque;
 
 /// The soft state of a primary, from its activation until it is deposed. [`Server`] has the logic.

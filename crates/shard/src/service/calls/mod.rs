@@ -119,6 +119,7 @@ impl Server<'_> {
             effect,
         }));
         self.measure_load(name);
+        self.environment.check_budget.record_call(self.context.now);
         let mut fan_out = None;
         match (call.operation.as_send(), verdict) {
             (Some(send), Ok(sequence)) if is_effective => fan_out = self.finish_send(name, sequence, caller, send),

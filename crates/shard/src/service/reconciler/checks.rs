@@ -3,7 +3,7 @@
 use super::fan_out::can_be_listed;
 use super::turn_queue::Process;
 use super::watch::{Stall, Watch, get_report_timeout, get_size_class, is_peer_behind};
-use super::{GROUP_COST_BYTES, LagIndex, RECIPIENT_COST_BYTES};
+use super::{BURST_DURATION, GROUP_COST_BYTES, LagIndex, RECIPIENT_COST_BYTES};
 use crate::service::Server;
 use crate::state::entry::{Entry, GroupProgress};
 use crate::state::group::Group;
@@ -83,11 +83,16 @@ impl Server<'_> {
             let Some(names) = reconciler.watches.pop_due_groups(self.context.now) else { return false };
             reconciler.due_groups = names.into();
         }
+        if self.environment.check_budget.is_exhausted(self.context.now) {
+            reconciler.resume_time = Some(self.context.now + BURST_DURATION / 4);
+            return false;
+        }
         let (mut progress, mut recipient_count) = (Vec::new(), 0);
         while recipient_count < TURN_RECIPIENT_COUNT
             && let Some(name) = self.service.reconciler.due_groups.pop_front()
         {
             recipient_count += GROUP_COST_BYTES / RECIPIENT_COST_BYTES + self.check_group(name, &mut progress);
+            self.environment.check_budget.charge_check(self.context.now);
         }
         if !progress.is_empty() {
             self.append_lazy_entry(Entry::Progress(progress));

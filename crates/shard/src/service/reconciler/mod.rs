@@ -4,6 +4,7 @@
 //! Inputs only change state and deadlines. [`Server::run_reconciler`] does the work, in turns and within one budget.
 //! All of this state is soft: a new primary rebuilds it from the replicated positions.
 
+mod check_budget;
 mod checks;
 mod fan_out;
 mod fetches;
@@ -15,6 +16,7 @@ mod turn_queue;
 mod watch;
 
 use super::Server;
+pub(crate) use check_budget::CheckBudget;
 use lag_index::LagIndex;
 use listcast_directory::DirectoryUpdate;
 use listcast_group::GroupName;
