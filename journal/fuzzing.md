@@ -33,3 +33,16 @@ One core per target, from an empty corpus, for 120 s each. None failed. The edge
 
 That run of `websocket` showed little: its corpus minimized to 17 inputs, because a random masking key scrambles each command. Seeded with every
 JSON command and the corpus of `api_frames`, in frames with a zero key, it reached 19,800 edges, and ran 127,633 inputs in 240 s with no failure.
+
+A second run continued five targets.
+
+| Target | Seconds | Inputs | Edges |
+|---|--:|--:|--:|
+| `api_frames` | 120 | 14,927,474 | 4,724 |
+| `member_messages` | 120 | 2,648,886 | 5,873 |
+| `peer_frames` | 240 | 77,678 | 24,649 |
+| `shard_messages` | 120 | 577,672 | 12,465 |
+| `stored_records` | 120 | 122,433 | 19,576 |
+
+`member_messages` first found an underflow of a query's call count. The fault was the target's: it gave all requests the token 0, while a node
+takes each token from a counter. Its row is from after that correction. All five still gained edges, so longer runs are worthwhile.

@@ -10,13 +10,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (mut member, mut context) = (Member::new(0), create_context(Time(0)));
     let (subscriber, mut events) = (SubscriberId(1), Vec::new());
     member.subscribe(subscriber, SubscribeOptions::default());
-    for (action, bytes) in iter_steps(input) {
+    // Tokens are unique, as those of a peer are.
+    for ((action, bytes), token) in iter_steps(input).zip(0..) {
         _ = match action % 8 {
             0 => decode(bytes).map(|broadcast| member.handle_broadcast(&context, broadcast, &mut events)),
-            1 => decode(bytes).map(|request| member.submit_request(&context, 0, request)),
+            1 => decode(bytes).map(|request| member.submit_request(&context, token, request)),
             2 => decode(bytes).map(|options| member.subscribe(subscriber, options)),
             3 => decode(bytes).map(|(group, sequence, id)| member.ack(&context, subscriber, group, sequence, id)),
-            4 => decode(bytes).map(|(token, timeout)| member.flush_acks(&context, token, timeout)),
+            4 => decode(bytes).map(|timeout| member.flush_acks(&context, token, timeout)),
             _ => decode(bytes).map(|message| member.handle_shard_message(&context, get_endpoint(1), message)),
         };
         context.now.0 += u64::from(action / 8) * 100_000;

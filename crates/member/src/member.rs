@@ -69,6 +69,7 @@ impl Member {
     }
 
     /// Starts an operation. [`Member::poll_completion`] returns its result with `token`, within its timeout.
+    /// `token` must differ from that of every unresolved operation.
     pub fn submit_request(&mut self, context: &Context, token: u64, request: Request) {
         self.outbox.statistics.call_count += 1;
         if let Some(request) = self.queries.submit_request(context.now, token, request) {
