@@ -71,7 +71,7 @@ async fn store_backlog(cluster: &LocalCluster, socket: &mut JsonSocket, first_nu
     }
 }
 
-/// Overwrites the start of each occurrence of `pattern` in the node's shard files, once there is one. A node may
+/// Overwrites the start of the first `pattern` in each of the node's shard files, once there is one. A node may
 /// still be copying the row, and a merge may move it during a scan.
 async fn replace_bytes(cluster: &LocalCluster, index: usize, pattern: impl AsRef<[u8]>, replacement: &[u8]) {
     wait_until(async || try_replace_bytes(cluster, index, pattern.as_ref(), replacement)).await;
@@ -83,8 +83,9 @@ fn try_replace_bytes(cluster: &LocalCluster, index: usize, pattern: &[u8], repla
         fs::read_dir(cluster.get_data_directory(index).join("shards")).unwrap().map(|entry| entry.unwrap().path())
     {
         let (Ok(file), Ok(bytes)) = (fs::File::options().write(true).open(&path), fs::read(&path)) else { continue };
-        for offset in
-            (0..bytes.len()).filter(|&offset| bytes[offset] == pattern[0] && bytes[offset..].starts_with(pattern))
+        // A later occurrence can be the parity of the first, because the payloads are mostly spaces.
+        if let Some(offset) =
+            (0..bytes.len()).find(|&offset| bytes[offset] == pattern[0] && bytes[offset..].starts_with(pattern))
         {
             file.write_all_at(replacement, offset as u64).unwrap();
             replaced_count += 1;
