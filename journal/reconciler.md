@@ -36,3 +36,18 @@ This replaces the decisions of [membership-audit.md](membership-audit.md) and [l
 - **A member can decide that it has stalled.** It does not know a group's own retention period. It now reports its idle time.
 - **A position only advances.** A shared subscription rewinds a group, and a partly delivered batch then passed its dropped messages off as
   replaced. The black-box test found 69 lost messages.
+
+## Catch-up against sends
+
+Eight members that subscribed to a million groups under load acknowledged millions of `joined` events at once, and sends failed. Three limits were added: a check budget per
+process while it serves calls, the bulk lane for bursts of reports, and pacing of the membership events from before a subscription. Measured, one run each, over 20 s:
+
+| Setup | Limits | Acknowledged sends |
+|---|---|--:|
+| One overloaded machine, 20,000 sends/s | A budget of 10,000 checks/s, and the bulk lane | 38% |
+| The same | Those, and 5,000 groups/s | 79% |
+| 8 machines of 2 cores, 10,000 sends/s | None | 85.5% |
+| The same | As shipped: 5,000 checks/s, the bulk lane and 1,000 groups/s | 94.0% |
+
+So the collapse is reduced, not removed. With the limits, sends were served for 8 s and then failed for about 10 s, and the slowest delivery took 30 s. The cause is not traced,
+and there is no control run without the events.

@@ -52,7 +52,27 @@ Measured on the slice with 3,000 nodes at fa37467, in one run with phases of 15 
 | 5,000 | 5% | As shipped | 23.1 | 99.7% | 84; 2,097; infinite |
 | 5,000 | 5% | None | 22.8 | 88.6% | 352; infinite |
 
-So the target for 1% loss at 5,000 sends/s is missed: those machines have no CPU time for an ack per delivery. The 65 refusals came in the first 4 s of the loss.
+So acks miss the target for 1% loss at 5,000 sends/s: those machines have no CPU time for an ack per delivery. The 65 refusals came in the first 4 s of the loss.
+
+## Duplicates where acks cost too much
+
+Measured on the slice at 5,000 sends/s and 1% loss. All rows but the last are phases of 14 s in one run, in this order, so the call-only and mixed rows
+include the recovery from the row before. Without loss, that run had 106; 217; 318.
+
+| Option | Datagrams per send | Acknowledged sends | p99; p99.9; slowest, ms |
+|---|--:|--:|---|
+| Every recoverable datagram twice, in one system call; loss from second 2 | 26.6 | 99.986% | 168; 319; infinite |
+| Twice, with reports every 150 ms and checks after 310 ms | 44.2 | 89.8% | infinite |
+| Twice except last hops, with those periods | 34.5 | 92.8% | infinite |
+| Twice except last hops | 21.6 | 99.2% | 1,835; infinite |
+| Each process chooses acks or duplicates by its own queueing | 28.1 | 99.989% | 279; 459; infinite |
+| Twice, as separate transmissions | 29.8 | 99.979% | 184; 369; infinite |
+| **Acks until there is queueing, then twice in one system call while the loss lasts** | 30.6 | 100% | 121; 250; 1,868 |
+
+The last row is seconds 45 to 65 of one run with loss from the start. Its first 45 s, with cold keys, had 147; 950; 6,572. A run of that code without loss had a p99 of 76 to 121.
+Short periods were a wrong guess: they gave six times the report frames, and late reports caused 180,000 notifications per phase.
+A duplicate needs no timer and no second wake-up, so node CPU per delivery rose only from about 195 to 206 µs. Correlated loss, which takes both copies, was not measured.
+Duplicates hide gaps, so a missing duplicate counts as a loss. At first a duplicate filled the oldest gap, and a test showed that duplication then outlasted the loss.
 
 ## What went wrong
 
