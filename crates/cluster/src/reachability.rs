@@ -57,6 +57,13 @@ impl Reachability {
         }
     }
 
+    /// Ends a running check, because the reply of a primary proves as much as its pong.
+    pub fn handle_reply(&mut self, now: Time) {
+        if self.is_in_doubt() && !self.is_isolated {
+            self.finish_check(now);
+        }
+    }
+
     fn finish_check(&mut self, now: Time) {
         if self.is_isolated {
             tracing::info!("this node is no longer cut off");
@@ -96,3 +103,20 @@ impl Reachability {
 
 pub(crate) const ISOLATION_REASON: &str = "no primary or controller answers this node: they are stopped, the network is \
     cut, its advertised address is unreachable, or it has missed a rotation of the cluster secret";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::SeedableRng;
+
+    #[test]
+    fn reply_ends_a_check_whose_pings_are_unanswered() {
+        let (mut reachability, mut random) = (Reachability::default(), rand::rngs::SmallRng::seed_from_u64(0));
+        reachability.start_check(Time(0));
+        while !reachability.is_in_doubt() {
+            reachability.retry.poll_attempt(reachability.poll_timeout().unwrap(), &mut random).unwrap();
+        }
+        reachability.handle_reply(reachability.poll_timeout().unwrap());
+        assert_eq!(reachability.poll_timeout(), None);
+    }
+}

@@ -226,6 +226,11 @@ impl Cluster {
         }
     }
 
+    /// Records that another process has answered a call of this one.
+    pub fn record_reply(&mut self, now: Time) {
+        self.reachability.handle_reply(now);
+    }
+
     /// Tells `endpoint`, which is marked down and so gets no deltas, that there is a newer directory.
     pub fn notify_down_peer(&mut self, now: Time, endpoint: Endpoint) {
         if let Some(directory) = self.follower.directory()

@@ -127,7 +127,12 @@ impl Peer {
                 self.unflushed.shards = true;
             }
             (Message::ToMember(message), Source::Admitted { endpoint }, Some(context)) => {
+                let is_remote_reply =
+                    endpoint != context.local && matches!(message, listcast_group::protocol::ToMember::Reply { .. });
                 self.member.handle_shard_message(&context, endpoint, message);
+                if is_remote_reply {
+                    self.cluster.record_reply(now);
+                }
                 self.unflushed.member = true;
             }
             (Message::ReportsToRelay(envelopes), Source::Admitted { endpoint }, _) => {
