@@ -75,7 +75,9 @@ Every replaced test was compared with its predecessor. These demand less than be
 | Seeds | Failure | Rate |
 |---|---|---|
 | 35401785, 36000678, 36215045, 36218469 | With two replicas, one faulty disk leaves a hole that nobody fills | 4 of 100,000 at aced39b |
-| 35300982 | Both halves of a split never activate while the cluster grows. The cause is unknown | 1 of 100,000 at aced39b |
-| 239 | A peer takes itself for cut off for 80 ms after the faults have ended | Seen once |
 | 37003922, 37005448, 37013510 of `reconfiguration_faults`, at b14c9a9 | No controller reports the outage | 3 of 16,000 |
 | 33403328, only at fa37467 | `overloaded` from an idle cluster, 6 s after heavy loss. It has not recurred, but no fix is known to address it | 1 of 108,000 |
+
+Two more were fixed after the check, each with a test. In seed 35300982, the halves of a split inherited a short target but not the
+parent's entry among the shards to review, so they never got the replicas that their activation needed. In seed 239, a reachability
+check that began during a fault declared isolation after calls had succeeded again.

@@ -223,9 +223,10 @@ impl ShardTable {
             return None;
         }
         let (parent, children) = self.copy_assignment(shard).zip(shard.get_children())?;
+        // The children inherit the target, so a repair must find its defects again.
+        let is_dirty = self.dirty_shards.remove(&shard) || self.imperfect_shards.contains(&shard);
         self.remove_assignment(shard);
         draft.changes.push(Change::Split { shard });
-        let is_dirty = self.dirty_shards.remove(&shard);
         for child in children {
             self.dirty_shards.extend(is_dirty.then_some(child));
             self.schedule.moving_shards.insert(child);

@@ -58,6 +58,20 @@ fn shards_split_and_spread_as_the_fleet_grows() {
 }
 
 #[test]
+fn halves_of_a_shard_with_a_short_target_are_completed_when_hosts_join() {
+    let mut cluster = Cluster::new(2, 1, ClusterSettings { peers_per_shard: 2, ..Default::default() });
+    (0..16).for_each(|node| cluster.add_node(node % 2));
+    cluster.wait_until_settled();
+    // An activation would also cause a repair.
+    (0..16).for_each(|node| cluster.get_process(node).is_shard_role_stuck = true);
+    (0..2).for_each(|host| cluster.add_node(host));
+    cluster.wait_until(|cluster| cluster.directory.shard_count() == 9);
+    cluster.add_node(2);
+    cluster.run_for(Duration::from_secs(30));
+    assert!(cluster.iter_assignments().all(|assignment| assignment.target.len() == 3));
+}
+
+#[test]
 fn hosts_that_start_one_after_another_get_equal_shares() {
     const HOST_COUNT: usize = 24;
     const PEERS_PER_HOST: usize = 40;
