@@ -68,7 +68,7 @@ See [acknowledgment-paths.md](acknowledgment-paths.md) for backups that acknowle
 [multicast-source.md](multicast-source.md) repeats this experiment with batching, and varies the fan-out limit by payload
 size.
 
-## Removed with the data thread
+## Removed with the data thread, and restored
 
 [A wake-up became cheaper](data-thread.md), and primaries batch by themselves. So commit 2e34d1a was measured with and
 without the pauses, in rotating order on each of twenty 2-core virtual machines. Each cell is the median of twenty runs.
@@ -83,5 +83,12 @@ With 64 nodes on 4 cores of a machine that other work kept busy, three pairs had
 without, for 28, 46 and 6% more CPU. With 3,000 nodes on twenty machines, one run each, the CPU was equal within 3%. There, p99 was 123 ms with
 and 76 without at half load, and 168 and 209 at three quarters. At full load both saturated, and acknowledged 99.9% with and 98.5% without.
 
-The pauses bought CPU that was idle anyway with latency, and a saturated machine batches without them. They are deleted;
-2e34d1a has the code. The case above of 256 nodes on 16 cores was not repeated for this decision.
+The conclusion was that the pauses pay latency for CPU that is idle anyway, and that a saturated machine batches without them. Commit
+2d96248 deleted them. That was a wrong guess: the case of 256 nodes on 16 cores had not been repeated. Three alternating runs of it, on an idle machine:
+
+| Sends/s | p99 with pauses, ms | Without |
+|--:|---|---|
+| 45,000 | 38; 32; 50 | 721; 672; 360 |
+| 60,000 | 72; 74; 43 | infinite; 934; 819 |
+
+The pauses are restored. Their cost is the higher p50 of a small, partly loaded machine.

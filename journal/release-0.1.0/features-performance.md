@@ -2,7 +2,7 @@
 
 Measurements of release 0.1.0. [Performance](../../docs/performance.md) has the current figures.
 
-Each feature other than the [steady send](../../docs/performance.md), through each interface. Medians of three runs, measured
+Each feature other than the [steady send](performance.md), through each interface. Medians of three runs, measured
 on an idle 8-core AMD EPYC virtual machine at commit dbdbb70.
 
 | feature | library | binary WebSocket | JSON WebSocket | HTTP | CLI |

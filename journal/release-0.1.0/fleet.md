@@ -82,7 +82,7 @@ four down for a moment while the groups were created, and one at saturation.
 **Throughput.** Two cores allow 400 µs per delivery at 500 sends/s. On 100 saturated machines, the nodes and applications got
 38% of the cores, or 150 µs, and a delivery cost them 280 µs. The tunnel took 16% and the hypervisor 20%, and the rest went to
 the kernel's threads and interrupts. Most of a delivery's cost is wake-ups with cold caches; see
-[performance.md](../../docs/performance.md#sparse-fleet). The slowest machines saturate first, and a send touches about 14.
+[performance.md](performance.md#sparse-fleet). The slowest machines saturate first, and a send touches about 14.
 
 **Latency.** A delivery takes four trips through the tunnel and an fsync, which is the median of 8 to 9 ms.
 
