@@ -68,6 +68,21 @@ Every replaced test was compared with its predecessor. These demand less than be
 - The test of flipped bits damages only the first occurrence of a pattern in a file. A later one can be the parity, and the two flips then cancel.
   That is an uncorrectable block on every replica at once, which the test was not meant to inject.
 
+## Runs at d4ab7a2
+
+The runs on other machines used 7a166ad, which differs in one test file. The later fixes d95045b and a177012 were not checked.
+
+| Run | Result (measured) |
+|---|---|
+| Mutants | 58 of 58 caught |
+| Black-box, one machine: every fault, disk faults, two upgrades from bfec22c, up to 80 nodes | 11 of 11 pass, with 2.2 million messages and 16.7 million deliveries |
+| Black-box, five machines: delay, loss, duplication, reordering, partitions, a slow disk, power loss of one and of all | 163,736 messages. Fails with `--clock-error 100ms` and passes with `250ms`. Two clocks were about 175 ms apart: the shortest delivery took 179 ms one way and -172 ms the other |
+| Simulator, 181,448 fresh seeds | 6 fail, all for lack of progress |
+| Controllers, 15,000 fresh seeds | 2 fail, neither with a fork |
+
+Not run: steps of the wall clock on real processes, the fuzzers and the model check.
+Not read: the Python and TypeScript clients and their tests, and part of the transport.
+
 ## Open
 
 `listcast-sim replay SEED` shows these at d4ab7a2.
@@ -76,6 +91,9 @@ Every replaced test was compared with its predecessor. These demand less than be
 |---|---|---|
 | 35401785, 36000678, 36215045, 36218469 | With two replicas, one faulty disk leaves a hole that nobody fills | 4 of 100,000 at aced39b |
 | 37003922, 37005448, 37013510 of `reconfiguration_faults`, at b14c9a9 | No controller reports the outage | 3 of 16,000 |
+| 38109187, 39003236, 39025117, 39112032, 39118902 | With two replicas, "a part of its backlog is on no live peer", as in the first row | 5 of 181,448 |
+| 38510580 | Refused as `unavailable` after the faults ended. It resembles seed 239, but was not analyzed | 1 of 181,448 |
+| 39000552 and 39010020 of `reconfiguration_faults` | No controller reports the outage; the directory stays stopped after a rollback and two erasures among four nodes | 2 of 12,000 |
 | 33403328, only at fa37467 | `overloaded` from an idle cluster, 6 s after heavy loss. It has not recurred, but no fix is known to address it | 1 of 108,000 |
 
 Two more were fixed after the check, each with a test. In seed 35300982, the halves of a split inherited a short target but not the
