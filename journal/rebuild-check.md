@@ -92,10 +92,13 @@ Not read: the Python and TypeScript clients and their tests, and part of the tra
 | 35401785, 36000678, 36215045, 36218469 | With two replicas, one faulty disk leaves a hole that nobody fills | 4 of 100,000 at aced39b |
 | 37003922, 37005448, 37013510 of `reconfiguration_faults`, at b14c9a9 | No controller reports the outage | 3 of 16,000 |
 | 38109187, 39003236, 39025117, 39112032, 39118902 | With two replicas, "a part of its backlog is on no live peer", as in the first row | 5 of 181,448 |
-| 38510580 | Refused as `unavailable` after the faults ended. It resembles seed 239, but was not analyzed | 1 of 181,448 |
 | 39000552 and 39010020 of `reconfiguration_faults` | No controller reports the outage; the directory stays stopped after a rollback and two erasures among four nodes | 2 of 12,000 |
 | 33403328, only at fa37467 | `overloaded` from an idle cluster, 6 s after heavy loss. It has not recurred, but no fix is known to address it | 1 of 108,000 |
 
+In seed 35401785, the new primary and its only backup are both incomplete, and the former member, which was paused during the failover, does not
+supply the missing rows. In seed 39000552, two controllers have no log and the third has only a superseded one, so `find_coordinator` names nobody.
+
 Two more were fixed after the check, each with a test. In seed 35300982, the halves of a split inherited a short target but not the
 parent's entry among the shards to review, so they never got the replicas that their activation needed. In seed 239, a reachability
-check that began during a fault declared isolation after calls had succeeded again.
+check that began during a fault declared isolation after calls had succeeded again. Seed 38510580 had the same symptom, and passes too. The independent
+check did not cover these two fixes; 4,000 fresh seeds pass with them.
