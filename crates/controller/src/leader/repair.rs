@@ -19,7 +19,7 @@ fn has_complete_copy(assignment: &Assignment, index: PeerIndex) -> bool {
 }
 
 /// Returns the location of a storage peer that is neither down nor draining.
-fn find_eligible_peer(directory: &Directory, index: PeerIndex) -> Option<Location> {
+pub(super) fn find_eligible_peer(directory: &Directory, index: PeerIndex) -> Option<Location> {
     directory.get_peer(index).filter(|peer| peer.is_storage && peer.state == PeerState::Up)?;
     directory.get_live_location(index)
 }

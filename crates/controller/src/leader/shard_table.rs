@@ -7,9 +7,10 @@ use super::load_index::{LoadIndex, iter_named_endpoints};
 use super::penalties::Penalties;
 use super::placement::Placement;
 use super::rebalance::RebalanceSchedule;
+use super::repair::find_eligible_peer;
 use crate::state::{SiteDistances, State};
 use listcast_directory::control::FromController;
-use listcast_directory::{Assignment, Directory, HostId, PeerState, ShardDirective, ShardId};
+use listcast_directory::{Assignment, Directory, HostId, ShardDirective, ShardId};
 use listcast_wire::{Endpoint, PeerIndex, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -89,9 +90,8 @@ impl ShardTable {
     }
 
     fn update_candidate(&mut self, directory: &Directory, index: PeerIndex) {
-        let is_eligible = directory.get_peer(index).is_some_and(|peer| peer.is_storage && peer.state == PeerState::Up);
         let is_healthy = !self.full_peers.contains(&index) && !self.stalled_peers.contains(index);
-        let location = directory.get_live_location(index).filter(|_| is_eligible && is_healthy);
+        let location = find_eligible_peer(directory, index).filter(|_| is_healthy);
         let site_count = self.loads.site_count();
         self.loads.set_candidate(index, location);
         if self.loads.site_count() > site_count {
