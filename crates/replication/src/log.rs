@@ -53,9 +53,12 @@ impl LogHistory {
 
     /// Returns an index up to which both logs are equal. An epoch has one primary, so its entries never differ.
     pub fn get_common_index(&self, other: &Self) -> u64 {
-        let find_end =
-            |own: &LogPosition| Some(other.0.iter().find(|end| end.epoch == own.epoch)?.index.min(own.index));
-        self.0.iter().rev().find_map(find_end).unwrap_or(0)
+        other.0.iter().rev().find_map(|&end| self.find_common_index(end)).unwrap_or(0)
+    }
+
+    /// Returns the index up to which this log equals one that ends at `end`, if it has entries of that epoch.
+    pub fn find_common_index(&self, end: LogPosition) -> Option<u64> {
+        Some(self.0.iter().find(|own| own.epoch == end.epoch)?.index.min(end.index))
     }
 
     /// Like [`Self::get_common_index`]. If `other` has forgotten this log's epochs, it still has the committed entries.

@@ -36,8 +36,8 @@ pub(crate) struct Primary {
     phase_start: Time,
     /// The index of this epoch's first entry, or `None` while recovery reads the replicas.
     start_index: Option<u64>,
-    /// The holder and the last index of the best other log, if recovery was safe without the local one.
-    fallback_log: Option<(Endpoint, u64)>,
+    /// The index up to which recovery has found the adopted log on another member.
+    recovered_shared_index: u64,
     followers: Vec<Follower>,
     round_count: u64,
     batcher: batching::Batcher,
@@ -68,7 +68,7 @@ impl Primary {
             assignment,
             phase_start: environment.context.now,
             start_index: None,
-            fallback_log: None,
+            recovered_shared_index: 0,
             followers: Vec::new(),
             round_count: 0,
             batcher: batching::Batcher::default(),

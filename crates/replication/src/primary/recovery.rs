@@ -84,9 +84,13 @@ impl Primary {
             return self.repeat_report(environment, BLOCKED_REPORT_INTERVAL, report);
         };
         self.next_report_time = context.now;
-        let other_logs = Vec::from_iter(logs.iter().copied().filter(|log| log.holder != context.local));
-        let fallback_log = other_logs.iter().max_by_key(|log| log.position).map(|log| (log.holder, log.position.index));
-        self.fallback_log = fallback_log.filter(|_| is_recovery_safe(context.directory, active, &other_logs));
+        let history = copy.as_ref().map(|copy| &copy.log.history);
+        let other_logs = logs.iter().filter(|log| log.holder != context.local);
+        let shared_indexes = other_logs.filter_map(|log| match log.suffix {
+            [] => history?.find_common_index(log.position),
+            _ => Some(log.position.index),
+        });
+        self.recovered_shared_index = shared_indexes.max().unwrap_or(0);
         if best.holder == context.local || (own_position.is_some() && !best.suffix.is_empty()) {
             self.adopt_log(environment, copy, best.suffix.to_vec());
         } else {
@@ -94,23 +98,36 @@ impl Primary {
         }
     }
 
-    /// Resigns if the disk has lost rows of entries that only the local log has. They are uncommitted, and would become
-    /// a hole that no replica can fill.
+    /// Resigns if the disk has lost rows of entries that no other member is known to have. A snapshot would pass those
+    /// entries on without their rows, and they would commit as a hole that no replica can fill.
     pub(super) fn abandon_unreadable_tail<M: StateMachine>(
         &mut self,
-        environment: &Environment,
+        environment: &mut Environment,
         copy: &mut ShardCopy<M>,
     ) {
-        let can_resign = self.proposal.is_none() && self.resignation.is_none() && !self.is_activated();
-        let Some((holder, last_index)) = self.fallback_log.filter(|_| can_resign) else { return };
-        let tail =
-            Region { keys: get_shard_keys(copy.shard), indexes: last_index.saturating_add(1)..=copy.staged_index };
-        if environment.storage.get_holes().iter().any(|hole| hole.overlaps(&tail)) {
-            tracing::error!(shard = %copy.shard, last_index, "uncommitted rows are lost: the copy needs a snapshot");
-            (copy.is_damaged, copy.is_truncated, copy.is_header_dirty) = (true, true, true);
-            (self.start_index, self.batcher, self.spares) = Default::default();
-            self.resignation = Some(Resignation { successor: Some(holder), deadline: environment.context.now });
+        if environment.storage.get_holes().is_empty() || self.start_index.is_none() {
+            return;
         }
+        let context = environment.context;
+        let other_members = self.assignment.get_members().iter().filter(|member| member.index != context.local.index);
+        let durable_indexes = other_members.map(|&member| (self.get_durable_index(context, member), member));
+        let Some((durable_index, successor)) = durable_indexes.max() else { return };
+        let shared_index = durable_index.max(self.recovered_shared_index).max(copy.commit_index);
+        let tail =
+            Region { keys: get_shard_keys(copy.shard), indexes: shared_index.saturating_add(1)..=copy.staged_index };
+        if !environment.storage.get_holes().iter().any(|hole| hole.overlaps(&tail)) {
+            return;
+        }
+        // Empty entries, such as the first of an epoch, have no rows to lose.
+        if copy.log.get_position(shared_index).is_some()
+            && copy.log.iter_batches(shared_index).all(|(batch, _)| batch.iter_entries().all(<[u8]>::is_empty))
+        {
+            return environment.storage.fill_hole(&tail);
+        }
+        tracing::error!(shard = %copy.shard, shared_index, "uncommitted rows are lost: the copy needs a snapshot");
+        (copy.is_damaged, copy.is_truncated, copy.is_header_dirty) = (true, true, true);
+        (self.start_index, self.proposal, self.batcher, self.spares) = Default::default();
+        self.resignation = Some(Resignation { successor: Some(successor), deadline: context.now });
     }
 
     /// Starts the epoch on the local log, extended by `suffix`. The log is created if the shard has never served.

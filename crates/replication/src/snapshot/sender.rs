@@ -112,10 +112,11 @@ impl SnapshotSender {
         let Phase::Rows(summary, regions, read_id) = &mut self.phase else { return };
         *read_id = None;
         self.row_bytes += result.rows.iter().map(|row| row.key.len() + row.value.len()).sum::<usize>();
-        if !result.is_complete || self.row_bytes > MAX_ROW_BYTES {
-            regions.clear();
-            summary.omitted_index = summary.history.get_last_position().index;
-        }
+        let last_index = summary.history.get_last_position().index;
+        let hole_end = result.holes.iter().map(|hole| *hole.indexes.end()).max().unwrap_or(0);
+        let omitted_index = if self.row_bytes > MAX_ROW_BYTES { last_index } else { hole_end.min(last_index) };
+        summary.omitted_index = summary.omitted_index.max(omitted_index);
+        regions.retain(|_| omitted_index < last_index);
         *regions = regions.iter().flat_map(|region| region.subtract(&result.covered)).collect();
         result.rows.into_iter().for_each(|row| encode_into(&Item::Row(row), &mut self.encoded_items));
     }

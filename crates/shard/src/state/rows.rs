@@ -6,7 +6,7 @@ use super::ShardState;
 use super::archive::Locator;
 use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Sequence};
-use listcast_storage::{Read, Row, Storage};
+use listcast_storage::{Read, ReadResult, Row, Storage};
 use listcast_wire::{PeerId, encode, encode_into, take_decoded};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
@@ -109,6 +109,16 @@ pub(crate) fn get_message_read(name: &GroupName, first: Sequence, last: Sequence
 }
 
 impl ShardState {
+    /// Returns whether `result` shows that no replica has the row of a retained message, as after a forced recovery. The
+    /// row must have been put before the read started.
+    pub fn is_row_lost(&self, name: &GroupName, sequence: Sequence, result: &ReadResult) -> bool {
+        let key = get_message_key(name, sequence);
+        result.is_complete
+            && result.covered.keys.contains(&key)
+            && result.rows.iter().all(|row| row.key != key)
+            && self.groups.get(name).is_some_and(|group| group.is_retained(sequence))
+    }
+
     /// Returns whether the row with `key`, which the entry at `index` put, can still be needed.
     pub fn is_row_live(&self, key: &[u8], index: u64) -> bool {
         let is_retained = |suffix: &[u8]| {

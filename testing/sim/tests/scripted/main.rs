@@ -4,6 +4,7 @@ mod backlog_copies;
 mod extra_replica;
 mod failover;
 mod load;
+mod lost_blocks;
 mod membership_events;
 mod network;
 mod protocol_hazards;

@@ -4,6 +4,7 @@ use super::decisions::is_admin;
 use super::queries::take_page;
 use super::{ReceivedCall, require};
 use crate::service::Server;
+use crate::state::group::Group;
 use crate::state::rows;
 use itertools::Itertools;
 use listcast_group::RefusalReason::{NotCompact, NotMember};
@@ -35,13 +36,17 @@ pub(super) struct PageRead {
     sequences: Vec<Sequence>,
     has_more: bool,
     messages: FxHashMap<Sequence, Message>,
+    /// The messages that a forced recovery has given up, which the page omits.
+    lost_sequences: FxHashSet<Sequence>,
     read_ids: FxHashSet<ReadId>,
 }
 
 impl PageRead {
     /// Returns the first messages that were found, unless the very first was dropped meanwhile or is on another replica.
-    fn create_response(&mut self) -> Option<Response> {
+    fn create_response(&mut self, group: Option<&Group>) -> Option<Response> {
         let mut byte_count = 0;
+        let last_planned = self.sequences.last().copied();
+        self.sequences.retain(|sequence| !self.lost_sequences.contains(sequence));
         let found = self.sequences.iter().map_while(|sequence| self.messages.remove(sequence));
         let messages = found.take_while_inclusive(|message| {
             byte_count += message.payload.len();
@@ -49,8 +54,12 @@ impl PageRead {
         });
         let convert = |Message { sequence, sender, key, payload }| MessageInfo { sequence, sender, key, payload };
         let messages: Vec<_> = messages.map(convert).collect();
-        let last = messages.last().filter(|_| self.has_more || messages.len() < self.sequences.len());
-        let (next_sequence, next_key) = (last.map(|last| last.sequence), last.and_then(|last| last.key.clone()));
+        let (next_sequence, next_key) = match (messages.last(), &self.kind) {
+            _ if !self.has_more && messages.len() == self.sequences.len() => (None, None),
+            (Some(last), _) => (Some(last.sequence), last.key.clone()),
+            (None, PageKind::Messages { .. }) => (last_planned, None),
+            (None, PageKind::State { .. }) => (None, Some(group?.get_compaction()?.find_key(last_planned?)?.into())),
+        };
         (messages.is_empty() == self.sequences.is_empty()).then(|| match self.kind {
             PageKind::Messages { first_available_sequence } => {
                 Response::Messages(MessagePage { messages, first_available_sequence, next_after: next_sequence }.into())
@@ -104,6 +113,7 @@ impl Server<'_> {
             sequences,
             has_more,
             messages,
+            lost_sequences: FxHashSet::default(),
             read_ids,
         })
     }
@@ -132,8 +142,11 @@ impl Server<'_> {
         let pages = &mut self.service.calls.pages;
         let Some(index) = pages.iter_mut().position(|page| page.read_ids.remove(&id)) else { return Some(result) };
         let messages = result.rows.iter().filter_map(rows::decode_message);
-        pages[index].messages.extend(messages.map(|message| (message.sequence, message)));
-        if pages[index].read_ids.is_empty() {
+        let page = &mut pages[index];
+        page.messages.extend(messages.map(|message| (message.sequence, message)));
+        let missing = page.sequences.iter().copied().filter(|sequence| !page.messages.contains_key(sequence));
+        page.lost_sequences.extend(missing.filter(|&sequence| self.state.is_row_lost(&page.name, sequence, &result)));
+        if page.read_ids.is_empty() {
             let page = pages.swap_remove(index);
             self.answer_page(page);
         }
@@ -141,7 +154,8 @@ impl Server<'_> {
     }
 
     fn answer_page(&mut self, mut page: PageRead) {
-        let Some(response) = page.create_response() else { return self.request_repetition(page.from, page.name) };
+        let group = self.state.groups.get(&page.name);
+        let Some(response) = page.create_response(group) else { return self.request_repetition(page.from, page.name) };
         let reply =
             ToMember::Reply { counter: page.counter, result: Ok(response), fan_out: None, credit: Credit::INITIAL };
         self.hold_answer(page.from, Lane::Bulk, page.name, reply);

@@ -134,14 +134,9 @@ impl Server<'_> {
 
     /// Returns the next messages of `read` if they are retained and have no row on any replica, as after a forced recovery.
     fn find_lost_range(&self, read: &BatchRead, result: &ReadResult) -> Option<(Sequence, Sequence)> {
-        let (group, &(first, last)) = self.state.groups.get(&read.name).zip(read.ranges.front())?;
+        let &(first, last) = read.ranges.front()?;
         let is_lost = |&sequence: &Sequence| {
-            let key = rows::get_message_key(&read.name, sequence);
-            result.is_complete
-                && result.covered.keys.contains(&key)
-                && result.rows.iter().all(|row| row.key != key)
-                && group.is_retained(sequence)
-                && sequence < read.first_unstored_sequence
+            sequence < read.first_unstored_sequence && self.state.is_row_lost(&read.name, sequence, result)
         };
         let last = (first..=last).take_while(is_lost).last()?;
         tracing::warn!(group = ?read.name, first, last, "no replica has these messages, so a member gets a gap");

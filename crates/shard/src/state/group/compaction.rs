@@ -35,6 +35,11 @@ impl Compaction {
         keys.map(|(_, &sequence)| sequence).filter(|sequence| !self.transient.contains_key(sequence))
     }
 
+    /// Returns the key whose latest message is `sequence`. It scans all keys.
+    pub fn find_key(&self, sequence: Sequence) -> Option<&str> {
+        self.latest.iter().find(|(_, latest)| **latest == sequence).map(|(key, _)| key.as_str())
+    }
+
     pub(super) fn add_message(&mut self, key: &str, sequence: Sequence, size: u32, is_removal: bool) {
         self.sizes.insert(sequence, size);
         self.byte_count = self.byte_count.saturating_add(size.into());
