@@ -3,7 +3,7 @@
 use listcast_directory::control::OperatorCommand;
 use listcast_group::{CreateOptions, DEFAULT_TIMEOUT, Operation, Response, SendOptions};
 use listcast_sim::check::Violation;
-use listcast_sim::history::{CallResult, PeerNumber};
+use listcast_sim::history::{Action, CallResult, PeerNumber};
 use listcast_sim::{DiskDamage, Fault, RunConfiguration, Simulation};
 use listcast_storage::FileFault;
 
@@ -42,15 +42,27 @@ fn send_whose_only_row_is_lost_does_not_commit_through_a_snapshot() -> TestResul
 
 #[test]
 fn successor_with_lost_blocks_recovers_them_from_the_former_primary() -> TestResult {
-    // A block's range of indexes is rounded up. For some counts it includes the successor's first entry.
-    for message_count in 1..=8 {
-        let mut simulation = start_cluster(1, 2, configure_replication::<2, 2>)?;
+    for seed in 1..=4 {
+        let mut simulation = start_cluster(seed, 2, |configuration| {
+            configure_replication::<2, 2>(configuration);
+            configuration.settings.initial_shard_count = 8;
+        })?;
         let holders = list_holders(&simulation);
         simulation.apply_fault(Fault::Kill(RECEIVER))?;
-        (0..message_count).try_for_each(|_| save_message(&mut simulation))?;
-        start_sends(&mut simulation, message_count);
-        simulation.advance_time(MILLISECOND * 50)?;
-        lose_blocks(&mut simulation, holders[1], 8)?;
+        for group in 1..100 {
+            simulation.complete_call(
+                SENDER,
+                group,
+                Action::Create { members: vec![SENDER, RECEIVER], is_open: true },
+            )?;
+        }
+        // A block that also has rows of a longer log leaves a hole that includes the successor's first entry.
+        for group in 0..100 {
+            let send = simulation.create_send(SENDER, 10, false);
+            simulation.start_call(SENDER, group, send, DEFAULT_TIMEOUT).unwrap();
+        }
+        simulation.advance_time(SECOND * 2)?;
+        lose_blocks(&mut simulation, holders[1], 32)?;
         simulation.apply_fault(Fault::Pause(holders[0]))?;
         save_message(&mut simulation)?;
         simulation.check_convergence()?;
