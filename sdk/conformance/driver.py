@@ -7,6 +7,10 @@ command is `connect`. `receive` takes exactly `count` events from the subscripti
 event at `index`, counted over all of them. `echo` handles `count` messages in the language's usual loop: it blocks for
 `work_ms`, and sends once without awaiting the result. `exit` ends the program normally, without closing the client.
 `consume` acknowledges `count` messages, retains no event, and returns the sum of their sequences.
+
+`listcast bench features` also uses the Python and TypeScript drivers. Its `connect` has no limits. `batch` runs
+`commands` with up to `depth` unresolved, and returns their `results` and the `seconds` that they took.
+`receive_messages` takes `count` messages, and skips other events.
 """
 
 import base64

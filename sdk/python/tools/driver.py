@@ -5,6 +5,7 @@ import base64
 import inspect
 import sys
 import time
+from collections import deque
 
 import listcast
 from msgspec import json
@@ -13,8 +14,8 @@ from msgspec import json
 class Operations:
     """One method for each `op`, with the command's fields as parameters."""
 
-    async def connect(self, timeout_ms, max_pending_operations, window_bytes, **target):
-        limits = listcast.Limits(
+    async def connect(self, timeout_ms=None, max_pending_operations=None, window_bytes=None, **target):
+        limits = timeout_ms and listcast.Limits(
             timeout=timeout_ms / 1000,
             max_pending_operations=max_pending_operations,
             subscription_window_bytes=window_bytes,
@@ -87,6 +88,22 @@ class Operations:
         events = [await self.subscription.receive() for _ in range(count)]
         self.events += events
         return events
+
+    async def receive_messages(self, count):
+        messages = []
+        while len(messages) < count:
+            if isinstance(event := await self.subscription.receive(), listcast.Message):
+                messages.append(event)
+        return messages
+
+    async def batch(self, commands, depth):
+        start, calls, results = time.perf_counter(), deque(), []
+        for command in commands:
+            if len(calls) == depth:
+                results.append(await calls.popleft())
+            calls.append(getattr(self, command.pop("op"))(**command))
+        results += [await call if inspect.isawaitable(call) else call for call in calls]
+        return {"seconds": time.perf_counter() - start, "results": results}
 
     async def consume(self, count):
         sequence_sum = 0

@@ -50,6 +50,24 @@ const operations: Record<string, (command: Command) => unknown> = {
     }
     return events;
   },
+  async receive_messages({ count }) {
+    const messages = [];
+    while (messages.length < count) {
+      const event = await subscription.receive();
+      if (event.type === "message") messages.push(event);
+    }
+    return messages;
+  },
+  async batch({ commands, depth }) {
+    const start = performance.now();
+    const calls: unknown[] = [];
+    for (const command of commands) {
+      if (calls.length >= depth) await calls[calls.length - depth];
+      calls.push(operations[command.op]?.(command));
+    }
+    const results = await Promise.all(calls);
+    return { seconds: (performance.now() - start) / 1000, results };
+  },
   async consume({ count }) {
     let sequenceSum = 0;
     for (let remainingCount = count; remainingCount > 0;) {

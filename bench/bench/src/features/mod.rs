@@ -22,7 +22,10 @@ pub struct FeatureArguments {
     /// The `listcast` executable [default: this one]
     #[arg(long)]
     executable: Option<PathBuf>,
-    /// The interfaces to measure [default: all]
+    /// The `sdk` directory of a checkout in which the TypeScript client is built; `python3` must find the Python client
+    #[arg(long, value_name = "DIR")]
+    sdk_directory: Option<PathBuf>,
+    /// The interfaces to measure [default: all, but python and typescript only with --sdk-directory]
     #[arg(long, value_delimiter = ',')]
     interfaces: Vec<InterfaceKind>,
     /// The feature sets to measure [default: all]
@@ -51,20 +54,24 @@ pub async fn run_features(arguments: FeatureArguments) -> Result<()> {
 }
 
 async fn measure_features(arguments: FeatureArguments) -> Result<()> {
-    let executable = arguments.executable.unwrap_or(std::env::current_exe()?);
-    let (kinds, feature_sets) = (select_values(&arguments.interfaces), select_values(&arguments.features));
+    let executable = arguments.executable.clone().unwrap_or(std::env::current_exe()?);
+    let (mut kinds, feature_sets) = (select_values(&arguments.interfaces).to_vec(), select_values(&arguments.features));
+    if arguments.interfaces.is_empty() && arguments.sdk_directory.is_none() {
+        kinds.retain(|kind| !kind.needs_sdk());
+    }
     let mut table = Table::default();
     for _ in 0..arguments.runs {
         for &feature_set in feature_sets {
             for &kind in kinds.iter().filter(|&&kind| feature_set.is_available_through(kind)) {
-                let mut fixture = Fixture::start(&executable, kind, arguments.divisor as usize, &mut table).await?;
+                let is_embedded = kind == InterfaceKind::Library || matches!(feature_set, FeatureSet::EmbeddedApi);
+                let mut fixture = Fixture::start(&executable, &arguments, kind, is_embedded, &mut table).await?;
                 let result = feature_set.measure_features(&mut fixture).await;
                 fixture.stop().await?;
                 result.with_context(|| format!("{feature_set:?} through {kind:?}"))?;
             }
         }
     }
-    print!("{}", table.format_markdown(kinds));
+    print!("{}", table.format_markdown(&kinds));
     Ok(())
 }
 

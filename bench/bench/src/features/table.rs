@@ -11,7 +11,7 @@ pub struct Table {
 
 impl Table {
     pub fn add_sample(&mut self, feature: &str, kind: InterfaceKind, time: Duration) {
-        eprintln!("{:<8} {:>10}  {feature}", format!("{kind:?}"), format_time(time));
+        eprintln!("{:<10} {:>10}  {feature}", format!("{kind:?}"), format_time(time));
         match self.rows.iter_mut().find(|(name, _)| name == feature) {
             Some((_, samples)) => samples.push((kind, time)),
             None => self.rows.push((feature.to_owned(), vec![(kind, time)])),
@@ -32,9 +32,13 @@ impl Table {
     }
 }
 
-pub fn find_median(mut times: Vec<Duration>) -> Option<Duration> {
+pub fn find_median(times: Vec<Duration>) -> Option<Duration> {
+    find_percentile(times, 50)
+}
+
+pub fn find_percentile(mut times: Vec<Duration>, percent: usize) -> Option<Duration> {
     times.sort_unstable();
-    times.get(times.len() / 2).copied()
+    times.get(times.len() * percent / 100).copied()
 }
 
 /// Formats with two or three significant digits.

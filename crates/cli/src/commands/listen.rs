@@ -32,6 +32,10 @@ pub struct ListenArguments {
     /// Replace the peer's current subscriber
     #[arg(long, env = "LISTCAST_TAKEOVER", value_parser = FalseyValueParser::new())]
     takeover: bool,
+    /// Divide the peer's groups with the other shared subscribers
+    #[arg(long, env = "LISTCAST_SHARED", value_parser = FalseyValueParser::new())]
+    #[arg(conflicts_with_all = ["groups", "cursors", "takeover"])]
+    shared: bool,
     /// Acknowledge nothing, so that the next subscriber receives the same messages
     #[arg(long, env = "LISTCAST_NO_ACK", value_parser = FalseyValueParser::new())]
     no_ack: bool,
@@ -56,7 +60,8 @@ pub async fn run_listen(mut arguments: ListenArguments, output: Output) -> anyho
     let timeout = options.timeout;
     let client = Client::connect(options).await.map_err(OperationError::from)?;
     let options = SubscribeOptions { cursors: std::mem::take(&mut arguments.cursors), takeover: arguments.takeover };
-    let mut subscription = client.subscribe(options).await?;
+    let mut subscription =
+        if arguments.shared { client.subscribe_shared().await } else { client.subscribe(options).await }?;
     let mut stop_signal = StopSignal::install()?;
     let mut acknowledger = Acknowledger { client, unread_events: VecDeque::new(), written_byte_count: 0 };
     let printing = async {

@@ -1,15 +1,13 @@
 //! The JSON WebSocket, without a session or credit, as a program without a client library uses it.
 
-use super::{Answer, Call};
+use super::{Answer, Call, Item};
 use crate::features::fixture::PIPELINE_DEPTH;
 use anyhow::{Context, Result, bail};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures_util::{FutureExt, SinkExt, StreamExt};
-use listcast_group::{Event, GroupName, Operation, Sequence};
-use listcast_local_cluster::NodeInfo;
-use listcast_wire::PeerId;
-use serde::Deserialize;
-use serde_json::json;
+use listcast_client::Credentials;
+use listcast_group::Operation;
+use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tokio_tungstenite::{
     WebSocketStream, client_async,
@@ -21,48 +19,16 @@ const BATCH_EVENT_COUNT: usize = 512;
 pub struct JsonInterface {
     socket: WebSocketStream<TcpStream>,
     /// The messages that have been read and not yet taken.
-    events: Vec<Event>,
-}
-
-/// The fields of an event, and the `id` of a result.
-#[derive(Deserialize)]
-pub(super) struct Frame<'a> {
-    r#type: &'a str,
-    id: Option<usize>,
-    group: Option<GroupName>,
-    sequence: Option<Sequence>,
-    sender: Option<PeerId>,
-    payload: Option<&'a str>,
-}
-
-impl<'a> Frame<'a> {
-    /// Fails on an error frame and on a gap.
-    pub fn parse(text: &'a str) -> Result<Self> {
-        let frame: Self = serde_json::from_str(text)?;
-        if matches!(frame.r#type, "error" | "gap") {
-            bail!("unexpected frame {text}");
-        }
-        Ok(frame)
-    }
-
-    /// Returns the event of a `message` frame.
-    pub fn into_message(self) -> Result<Option<Event>> {
-        let (Some(group), Some(sequence), Some(sender), Some(payload)) =
-            (self.group, self.sequence, self.sender, self.payload)
-        else {
-            return Ok(None);
-        };
-        Ok(Some(Event::Message { group, sequence, sender, key: None, payload: STANDARD.decode(payload)?.into() }))
-    }
+    messages: Vec<Item>,
 }
 
 impl JsonInterface {
-    pub async fn connect(node: &NodeInfo) -> Result<Self> {
-        let mut request = format!("ws://{}/v1/stream", node.api_address).into_client_request()?;
-        request.headers_mut().insert("authorization", format!("Bearer {}", node.api_token).parse()?);
-        let stream = TcpStream::connect(node.api_address).await?;
+    pub async fn connect(credentials: &Credentials) -> Result<Self> {
+        let mut request = format!("ws://{}/v1/stream", credentials.address).into_client_request()?;
+        request.headers_mut().insert("authorization", format!("Bearer {}", credentials.token).parse()?);
+        let stream = TcpStream::connect(&credentials.address).await?;
         stream.set_nodelay(true)?;
-        Ok(Self { socket: client_async(request, stream).await?.0, events: Vec::new() })
+        Ok(Self { socket: client_async(request, stream).await?.0, messages: Vec::new() })
     }
 
     pub async fn run_calls(&mut self, calls: Vec<Call>) -> Result<Vec<Answer>> {
@@ -83,24 +49,25 @@ impl JsonInterface {
         answers.into_iter().collect::<Option<_>>().context("a request was answered twice")
     }
 
-    pub async fn subscribe(&mut self) -> Result<()> {
-        self.socket.send(Message::text(r#"{"op":"subscribe","id":0,"takeover":true}"#)).await?;
+    pub async fn subscribe(&mut self, is_shared: bool) -> Result<()> {
+        let command = json!({"op": "subscribe", "id": 0, "takeover": !is_shared, "shared": is_shared});
+        self.socket.send(Message::text(command.to_string())).await?;
         self.read_answer().await.map(drop)
     }
 
     pub async fn unsubscribe(&mut self) -> Result<()> {
         self.socket.send(Message::text(r#"{"op":"unsubscribe","id":0}"#)).await?;
         self.read_answer().await?;
-        self.events.clear();
+        self.messages.clear();
         Ok(())
     }
 
-    pub async fn receive_events(&mut self, events: &mut Vec<Event>) -> Result<()> {
-        while self.events.is_empty() {
+    pub async fn receive_messages(&mut self, messages: &mut Vec<Item>) -> Result<()> {
+        while self.messages.is_empty() {
             self.read_frame().await?;
         }
-        while self.events.len() < BATCH_EVENT_COUNT && self.read_frame().now_or_never().transpose()?.is_some() {}
-        events.append(&mut self.events);
+        while self.messages.len() < BATCH_EVENT_COUNT && self.read_frame().now_or_never().transpose()?.is_some() {}
+        messages.append(&mut self.messages);
         Ok(())
     }
 
@@ -115,32 +82,55 @@ impl JsonInterface {
     /// Returns a result with its ID, or buffers an event.
     async fn read_frame(&mut self) -> Result<Option<(usize, Answer)>> {
         let text = self.socket.next().await.context("the node closed the connection")??.into_text()?;
-        let frame = Frame::parse(&text)?;
-        if let Some(id) = frame.id {
-            return Ok(Some((id, serde_json::from_str(&text)?)));
-        }
-        self.events.extend(frame.into_message()?);
-        Ok(None)
+        let frame: Item = serde_json::from_str(&text)?;
+        let id = frame.id;
+        self.messages.extend(frame.into_message().with_context(|| text.to_string())?);
+        id.map(|id| Ok((id, serde_json::from_str(&text)?))).transpose()
     }
 }
 
-fn encode_call(id: usize, (group, operation): Call) -> Result<String> {
-    let mut fields = match operation {
-        Operation::Send { payload, idempotency_key } => {
-            let (group, payload, key) = (json!(group), STANDARD.encode(payload), json!(idempotency_key));
-            return Ok(format!(
-                r#"{{"op":"send","id":{id},"group":{group},"payload":"{payload}","idempotency_key":{key}}}"#
-            ));
-        }
+fn encode_call(id: usize, call: Call) -> Result<String> {
+    // A `Value` per send would limit the pipeline.
+    if let (group, Operation::Send { payload, idempotency_key }) = call {
+        let (group, payload, key) = (json!(group), STANDARD.encode(payload), json!(idempotency_key));
+        return Ok(format!(
+            r#"{{"op":"send","id":{id},"group":{group},"payload":"{payload}","idempotency_key":{key}}}"#
+        ));
+    }
+    let mut fields = convert_call(call)?;
+    fields["id"] = json!(id);
+    Ok(fields.to_string())
+}
+
+/// Returns the fields of the request, without an `id`.
+pub(super) fn convert_call((group, operation): Call) -> Result<Value> {
+    let mut fields = match &operation {
         Operation::Create { members, is_open } => json!({"op": "create", "members": members, "open": is_open}),
         Operation::Delete => json!({"op": "delete"}),
         Operation::Join { peer } => json!({"op": "join", "peer": peer}),
         Operation::Leave { peer } => json!({"op": "leave", "peer": peer}),
         Operation::Ack { sequence, .. } => json!({"op": "ack", "sequence": sequence}),
+        Operation::ReplaceAdmins { admins, expected_admins } => {
+            json!({"op": "replace_admins", "admins": admins, "expected_admins": expected_admins})
+        }
         Operation::Describe => json!({"op": "show"}),
         Operation::ListMembers { after, limit } => json!({"op": "members", "after": after, "limit": limit}),
+        Operation::ReadMessages { after, limit } => json!({"op": "messages", "after": after, "limit": limit}),
+        Operation::ReadState { after, limit } => json!({"op": "state", "after": after, "limit": limit}),
+        Operation::GetReceipts { sequence, after, limit, wait } => {
+            json!({"op": "receipts", "sequence": sequence, "after": after, "limit": limit, "wait_ms": wait.as_millis()})
+        }
+        Operation::ListGroups(query) => json!({
+            "op": "groups", "prefix": query.prefix, "member": query.member, "sort": query.order,
+            "after": query.after, "limit": query.limit,
+        }),
+        _ if let Some(send) = operation.as_send() => json!({
+            "op": "send", "payload": STANDARD.encode(send.payload), "idempotency_key": send.idempotency_key,
+            "key": send.key, "expected_sequence": send.expected_sequence,
+        }),
         other => bail!("{other:?} is not measured"),
     };
-    (fields["id"], fields["group"]) = (json!(id), json!(group));
-    Ok(fields.to_string())
+    fields["group"] = json!((!matches!(operation, Operation::ListGroups(_))).then_some(group));
+    fields.as_object_mut().context("a request is an object")?.retain(|_, value| !value.is_null());
+    Ok(fields)
 }

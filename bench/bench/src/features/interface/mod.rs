@@ -1,18 +1,22 @@
-//! The five interfaces behind one type.
+//! All interfaces behind one type.
 
+mod answer;
 mod cli;
 mod http;
 mod json;
 mod native;
+mod sdk;
 
+pub use answer::{Answer, Item};
+pub use cli::CliInterface;
 pub use native::NativeInterface;
 
-use anyhow::{Result, bail};
-use listcast_group::{Event, GroupName, Operation, Sequence};
-use listcast_local_cluster::LocalCluster;
-use listcast_wire::PeerId;
-use serde::Deserialize;
-use std::path::Path;
+use anyhow::{Context, Result, bail};
+use listcast_group::{GroupName, Operation};
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
 
 pub type Call = (GroupName, Operation);
 
@@ -22,6 +26,8 @@ pub enum InterfaceKind {
     Binary,
     Json,
     Http,
+    Python,
+    Typescript,
     Cli,
 }
 
@@ -29,48 +35,55 @@ impl InterfaceKind {
     pub fn get_title(self) -> &'static str {
         match self {
             Self::Library => "library",
-            Self::Binary => "binary WebSocket",
+            Self::Binary => "Rust client",
             Self::Json => "JSON WebSocket",
             Self::Http => "HTTP",
+            Self::Python => "Python",
+            Self::Typescript => "TypeScript",
             Self::Cli => "CLI",
         }
     }
-}
 
-/// The checked fields of any result.
-#[derive(Debug, Default, Deserialize)]
-#[serde(default)]
-pub struct Answer {
-    #[serde(alias = "first_sequence", alias = "last_sequence")]
-    pub sequence: Sequence,
-    pub member_count: usize,
-    pub members: Vec<ListedMember>,
-    pub next_after: Option<PeerId>,
-}
-
-#[derive(Debug, Deserialize)]
-pub struct ListedMember {
-    pub peer_id: PeerId,
+    pub fn needs_sdk(self) -> bool {
+        matches!(self, Self::Python | Self::Typescript)
+    }
 }
 
 pub enum Interface {
     Native(NativeInterface),
     Json(Box<json::JsonInterface>),
     Http(http::HttpInterface),
-    Cli(Box<cli::CliInterface>),
+    Sdk(Box<sdk::SdkInterface>),
+    Cli(Box<CliInterface>),
 }
 
 impl Interface {
-    /// Connects to the only node of `application`.
-    pub async fn connect(kind: InterfaceKind, executable: &Path, application: &LocalCluster) -> Result<Self> {
-        let (node, data_directory) = (application.get_node(0)?, application.get_data_directory(0));
+    /// Connects to the node of `data_directory`.
+    pub async fn connect(
+        kind: InterfaceKind,
+        executable: &Path,
+        sdk_directory: Option<&Path>,
+        data_directory: &Path,
+    ) -> Result<Self> {
+        let credentials = listcast_client::ClientOptions::from_data_directory(data_directory).load_credentials()?;
+        let start_driver = async |interpreter, script| {
+            let script = sdk_directory.context("this interface needs --sdk-directory")?.join(script);
+            anyhow::Ok(Self::Sdk(Box::new(sdk::SdkInterface::start(interpreter, &script, data_directory).await?)))
+        };
         Ok(match kind {
             InterfaceKind::Library => bail!("the library needs an embedded node"),
-            InterfaceKind::Binary => Self::Native(NativeInterface::connect(&data_directory).await?),
-            InterfaceKind::Json => Self::Json(Box::new(json::JsonInterface::connect(&node).await?)),
-            InterfaceKind::Http => Self::Http(http::HttpInterface::new(node)?),
-            InterfaceKind::Cli => Self::Cli(Box::new(cli::CliInterface::new(executable, data_directory))),
+            InterfaceKind::Binary => Self::Native(NativeInterface::connect(data_directory).await?),
+            InterfaceKind::Json => Self::Json(Box::new(json::JsonInterface::connect(&credentials).await?)),
+            InterfaceKind::Http => Self::Http(http::HttpInterface::new(credentials)?),
+            InterfaceKind::Python => start_driver("python3", "python/tools/driver.py").await?,
+            InterfaceKind::Typescript => start_driver("node", "typescript/build/tools/driver.js").await?,
+            InterfaceKind::Cli => Self::Cli(Box::new(CliInterface::new(executable, data_directory))),
         })
+    }
+
+    /// Returns the time on a clock that stops while the benchmark exchanges data with a client's driver process.
+    pub fn read_clock(&self) -> Instant {
+        Instant::now() - if let Self::Sdk(interface) = self { interface.overhead } else { Duration::ZERO }
     }
 
     /// Runs `calls` with as much overlap as the interface allows, and returns their answers in call order.
@@ -79,16 +92,20 @@ impl Interface {
             Self::Native(interface) => interface.run_calls(calls).await,
             Self::Json(interface) => interface.run_calls(calls).await,
             Self::Http(interface) => interface.run_calls(calls).await,
+            Self::Sdk(interface) => interface.run_calls(calls).await,
             Self::Cli(interface) => interface.run_calls(calls).await,
         }
     }
 
-    pub async fn subscribe(&mut self) -> Result<()> {
+    pub async fn subscribe(&mut self, is_shared: bool) -> Result<()> {
         match self {
-            Self::Native(interface) => interface.subscribe().await,
-            Self::Json(interface) => interface.subscribe().await,
+            Self::Native(interface) => interface.subscribe(is_shared).await,
+            Self::Json(interface) => interface.subscribe(is_shared).await,
             Self::Http(_) => bail!("HTTP has no subscription"),
-            Self::Cli(interface) => interface.subscribe(),
+            Self::Sdk(interface) => interface.subscribe(is_shared).await,
+            Self::Cli(interface) => {
+                interface.follow_output(&["listen", if is_shared { "--shared" } else { "--takeover" }])
+            }
         }
     }
 
@@ -97,17 +114,19 @@ impl Interface {
             Self::Native(interface) => interface.unsubscribe().await,
             Self::Json(interface) => interface.unsubscribe().await,
             Self::Http(_) => bail!("HTTP has no subscription"),
-            Self::Cli(interface) => interface.unsubscribe().await,
+            Self::Sdk(interface) => interface.unsubscribe().await,
+            Self::Cli(interface) => interface.kill_follower().await,
         }
     }
 
-    /// Appends the next events to `events`. It may omit membership events.
-    pub async fn receive_events(&mut self, events: &mut Vec<Event>) -> Result<()> {
+    /// Appends the next messages to `messages`, and waits for at most `expected_count`.
+    pub async fn receive_messages(&mut self, messages: &mut Vec<Item>, expected_count: usize) -> Result<()> {
         match self {
-            Self::Native(interface) => interface.receive_events(events).await,
-            Self::Json(interface) => interface.receive_events(events).await,
+            Self::Native(interface) => interface.receive_messages(messages).await,
+            Self::Json(interface) => interface.receive_messages(messages).await,
             Self::Http(_) => bail!("HTTP has no subscription"),
-            Self::Cli(interface) => interface.receive_events(events).await,
+            Self::Sdk(interface) => interface.receive_messages(messages, expected_count).await,
+            Self::Cli(interface) => interface.receive_messages(messages).await,
         }
     }
 }

@@ -1,11 +1,11 @@
 //! The two Rust interfaces: the embedded node, and the client with its binary WebSocket.
 
-use super::{Answer, Call, ListedMember};
+use super::{Answer, Call, Item};
 use crate::features::fixture::PIPELINE_DEPTH;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, future::Either, stream};
 use listcast_client::{Client, ClientOptions};
-use listcast_group::{Event, GroupName, Request, Response, Sequence, SubscribeOptions};
+use listcast_group::{GroupName, Request, Sequence, SubscribeOptions};
 use listcast_node::Node;
 use listcast_wire::PeerId;
 use std::path::Path;
@@ -24,13 +24,6 @@ impl NativeInterface {
 
     pub async fn connect(data_directory: &Path) -> Result<Self> {
         Ok(Self::Binary(Client::connect(ClientOptions::from_data_directory(data_directory)).await?, None))
-    }
-
-    pub async fn abort_embedded_node(&self) -> Result<()> {
-        if let Self::Library(node, _) = self {
-            node.abort().await?;
-        }
-        Ok(())
     }
 
     pub fn peer_id(&self) -> PeerId {
@@ -52,12 +45,14 @@ impl NativeInterface {
             Self::Library(node, _) => Either::Left(node.submit(Request::new(group, operation))),
             Self::Binary(client, _) => Either::Right(client.submit(group, operation)),
         });
-        Ok(results.buffered(PIPELINE_DEPTH).map_ok(convert_response).try_collect().await?)
+        Ok(results.buffered(PIPELINE_DEPTH).map_ok(Answer::from).try_collect().await?)
     }
 
-    pub async fn subscribe(&mut self) -> Result<()> {
+    pub async fn subscribe(&mut self, is_shared: bool) -> Result<()> {
         let options = SubscribeOptions { takeover: true, ..SubscribeOptions::default() };
         match self {
+            Self::Library(..) if is_shared => bail!("the library has no shared subscription"),
+            Self::Binary(client, subscription) if is_shared => *subscription = Some(client.subscribe_shared().await?),
             Self::Library(node, subscription) => *subscription = Some(node.subscribe(options).await?),
             Self::Binary(client, subscription) => *subscription = Some(client.subscribe(options).await?),
         }
@@ -79,35 +74,19 @@ impl NativeInterface {
         Ok(())
     }
 
-    pub async fn receive_events(&mut self, events: &mut Vec<Event>) -> Result<()> {
+    pub async fn receive_messages(&mut self, messages: &mut Vec<Item>) -> Result<()> {
+        let mut events = Vec::new();
         match self {
             Self::Library(_, subscription) => {
-                subscription.as_mut().context("no subscription")?.recv_many(events, BATCH_EVENT_COUNT).await?;
+                subscription.as_mut().context("no subscription")?.recv_many(&mut events, BATCH_EVENT_COUNT).await?;
             }
             Self::Binary(_, subscription) => {
-                subscription.as_mut().context("no subscription")?.recv_many(events, BATCH_EVENT_COUNT).await?;
+                subscription.as_mut().context("no subscription")?.recv_many(&mut events, BATCH_EVENT_COUNT).await?;
             }
         }
-        Ok(())
-    }
-}
-
-fn convert_response(response: Response) -> Answer {
-    match response {
-        Response::Created { first_sequence: sequence }
-        | Response::Joined { first_sequence: sequence }
-        | Response::Deleted { last_sequence: sequence }
-        | Response::Left { last_sequence: sequence }
-        | Response::Sent { sequence }
-        | Response::Acked { sequence } => Answer { sequence, ..Answer::default() },
-        Response::Group(group) => {
-            Answer { sequence: group.last_sequence, member_count: group.member_count as usize, ..Answer::default() }
+        for event in events {
+            messages.extend(Item::from(event).into_message()?);
         }
-        Response::Members(page) => Answer {
-            members: page.members.iter().map(|member| ListedMember { peer_id: member.peer_id }).collect(),
-            next_after: page.next_after,
-            ..Answer::default()
-        },
-        _ => Answer::default(),
+        Ok(())
     }
 }

@@ -1,14 +1,14 @@
 //! The operations on a group's membership.
 
-use super::{LARGE_GROUP_COUNT, SAMPLE_COUNT, build_calls, build_create, build_sends, check_sequences, create_names};
+use super::{
+    LARGE_GROUP_COUNT, LARGE_MEMBER_COUNT, SAMPLE_COUNT, SMALL_MEMBER_COUNT, build_calls, build_create, build_sends,
+    check_sequences, create_names, measure_pages,
+};
 use crate::features::fixture::Fixture;
 use anyhow::{Result, ensure};
 use listcast_group::{GroupName, MAX_PAGE_MEMBERS, Operation};
 use listcast_wire::PeerId;
-use std::time::Instant;
 
-const SMALL_MEMBER_COUNT: usize = 6;
-const LARGE_MEMBER_COUNT: usize = 40_000;
 const LARGE_GROUP_SAMPLE_COUNT: usize = 5;
 const PIPELINED_CHANGE_COUNT: usize = 10_000;
 
@@ -38,14 +38,11 @@ async fn measure_group_size(fixture: &mut Fixture<'_>, member_count: usize, grou
     measure_changes(fixture, &groups[0], &label).await?;
 
     members.sort_unstable();
-    let mut times = Vec::new();
-    for group in &groups {
-        let start = Instant::now();
-        let listed = list_members(fixture, group).await?;
-        times.push(start.elapsed());
-        ensure!(listed == members, "the {} listed members of {group:?} differ from the expected {label}", listed.len());
+    let calls = build_calls(&groups, &Operation::ListMembers { after: None, limit: MAX_PAGE_MEMBERS });
+    for answer in measure_pages(fixture, &format!("list {label}"), calls).await? {
+        let is_equal = answer.items.iter().filter_map(|item| item.peer_id.as_ref()).eq(&members);
+        ensure!(is_equal, "the {} listed members differ from the expected {label}", answer.items.len());
     }
-    fixture.record_median(&format!("list {label}"), times)?;
 
     let calls = build_calls(&groups, &Operation::Delete);
     check_sequences(&fixture.measure_latency(&format!("delete, {label}"), calls).await?, 1)
@@ -63,17 +60,4 @@ async fn measure_changes(fixture: &mut Fixture<'_>, group: &GroupName, label: &s
     let (joins, leaves) = build_changes(fixture.generate_peers(fixture.scale_count(PIPELINED_CHANGE_COUNT)));
     check_sequences(&fixture.measure_pipeline(&format!("join, {label}"), joins).await?, 2)?;
     check_sequences(&fixture.measure_pipeline(&format!("leave, {label}"), leaves).await?, 1)
-}
-
-async fn list_members(fixture: &mut Fixture<'_>, group: &GroupName) -> Result<Vec<PeerId>> {
-    let (mut members, mut after) = (Vec::new(), None);
-    loop {
-        let call = (group.clone(), Operation::ListMembers { after, limit: MAX_PAGE_MEMBERS });
-        let page = fixture.interface.run_calls(vec![call]).await?.remove(0);
-        members.extend(page.members.iter().map(|member| member.peer_id));
-        after = page.next_after;
-        if after.is_none() {
-            return Ok(members);
-        }
-    }
 }

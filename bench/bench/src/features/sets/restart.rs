@@ -1,8 +1,8 @@
 //! Restarts after SIGKILL, each timed until every shard answers the application again.
 
 use super::{
-    LARGE_BACKLOG_MESSAGE_COUNT, LARGE_GROUP_COUNT, LARGE_PAYLOAD_BYTES, build_calls, check_sequences, create_backlogs,
-    create_names, delivery::DeliveryChecker,
+    LARGE_BACKLOG_MESSAGE_COUNT, LARGE_GROUP_COUNT, LARGE_PAYLOAD_BYTES, ack_groups, build_calls, check_sequences,
+    create_backlogs, create_names, delivery::DeliveryChecker,
 };
 use crate::features::fixture::Fixture;
 use anyhow::{Context, Result};
@@ -24,15 +24,17 @@ pub async fn measure_restarts(fixture: &mut Fixture<'_>) -> Result<()> {
     let label = format!("{} groups and {message_count} × {LARGE_PAYLOAD_BYTES} B", groups.len());
     measure_state(fixture, &probes, &label).await?;
 
-    fixture.interface.subscribe().await?;
-    DeliveryChecker::new(&backlog, LARGE_PAYLOAD_BYTES).receive_messages(fixture, message_count).await
+    fixture.interface.subscribe(false).await?;
+    DeliveryChecker::new(fixture, &backlog, LARGE_PAYLOAD_BYTES)
+        .receive_messages(&mut fixture.interface, message_count)
+        .await
 }
 
 /// Creates groups with one acknowledged message. The client repeats those acks after each reconnect.
 async fn create_acknowledged_groups(fixture: &Fixture<'_>, groups: &[GroupName]) -> Result<()> {
     create_backlogs(fixture, groups, 1, 0).await?;
     groups.iter().for_each(|group| fixture.setup.ack_message(group, 1));
-    fixture.setup.run_calls(build_calls(groups, &Operation::Ack { sequence: 1, event_id: 0 })).await.map(drop)
+    ack_groups(fixture, groups, 1).await
 }
 
 async fn measure_state(fixture: &mut Fixture<'_>, probes: &[GroupName], label: &str) -> Result<()> {
