@@ -139,6 +139,9 @@ pub struct OutputArguments {
     /// Add one row per second to the table
     #[arg(long)]
     pub timeline: bool,
+    /// Add the first and last lines of each kind in the nodes' logs, which a fleet's result files keep
+    #[arg(long)]
+    pub logs: bool,
     /// Also write the report, as Markdown and JSON with SVG plots, to this directory
     #[arg(long)]
     pub report_dir: Option<PathBuf>,
@@ -211,6 +214,7 @@ pub struct LocalArguments {
 }
 
 #[derive(Debug, Args)]
+#[command(args_override_self = true)]
 pub struct FleetRunArguments {
     /// HOST:PORT of every machine's driver, in the same order everywhere. Its nodes use the next 2 * --nodes ports
     #[arg(long, required = true, value_delimiter = ',', value_name = "ADDRESSES")]
@@ -221,17 +225,25 @@ pub struct FleetRunArguments {
     /// File with the cluster secret, the same on every machine
     #[arg(long)]
     pub secret_file: PathBuf,
-    /// File that receives this machine's result
+    /// File that receives this machine's result. It is replaced every few seconds
     #[arg(long)]
     pub output: PathBuf,
     /// One phase as KEY=VALUE,... with the keys name, duration, rate, max-group-rate, hot-group-share,
     /// large-group-rate, payload-bytes, churn, joins, grow, kill, terminate and restart-share.
-    /// Values are for the whole fleet
+    /// Values are for the whole fleet. With audit=DRAIN_TIMEOUT, the load pauses after the phase for an audit
     #[arg(long, required = true)]
     pub phase: Vec<Phase>,
     /// Unix time in seconds before which the first phase does not start [default: when every machine is ready]
     #[arg(long)]
     pub start_time: Option<u64>,
+    /// Unix time in seconds by which the phases should have ended, without their audits. After a slow set-up, the first
+    /// phase loses up to two thirds of its duration
+    #[arg(long)]
+    pub end_time: Option<u64>,
+    /// Shell command that every machine runs before its nodes start. START_TIME holds a Unix time in seconds that is the
+    /// same on all machines, and about a second ahead
+    #[arg(long, value_name = "COMMAND")]
+    pub baseline_command: Option<String>,
     /// HOST:PORT of a seed node [default: the first node of each of the first three machines]
     #[arg(long)]
     pub seed_address: Vec<String>,
@@ -247,7 +259,7 @@ pub struct FleetRunArguments {
     /// Time after the start of all nodes at which the run goes on although the cluster has not settled
     #[arg(long, default_value = "2m", value_parser = parse_duration)]
     pub settle_timeout: Duration,
-    /// Time after which a machine that cannot be reached, or does not answer after the load, counts as lost
+    /// Time for which the machines wait for the next late one. They then go on without it, until it has caught up
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     pub exchange_timeout: Duration,
     #[command(flatten)]

@@ -24,6 +24,8 @@ pub struct Phase {
     pub terminated_peers: Vec<NodeSelector>,
     /// The share of the nodes that gets SIGKILL midway.
     pub restart_share: f64,
+    /// If set, the load pauses after the phase for an audit, which waits this long for missing deliveries.
+    pub audit_timeout_seconds: Option<u32>,
 }
 
 /// The node that a fault hits.
@@ -75,6 +77,7 @@ impl Phase {
             "kill" => self.killed_peers.push(value.parse()?),
             "terminate" => self.terminated_peers.push(value.parse()?),
             "restart-share" => self.restart_share = parse_share(value)?,
+            "audit" => self.audit_timeout_seconds = Some(parse_seconds(value)?),
             _ => bail!("unknown key; see --help"),
         }
         Ok(())

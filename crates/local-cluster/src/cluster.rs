@@ -2,10 +2,12 @@
 
 use crate::{ChildProcess, LocalClusterOptions, ProcessGroup, Signal};
 use anyhow::{Context, Result, ensure};
+use futures_util::{TryStreamExt, stream};
 use listcast_frames::{NodeAddresses, TOKEN_FILE_NAME};
 use std::{
     env, fs, io,
     net::{Ipv4Addr, SocketAddr},
+    num::NonZeroUsize,
     path::{Path, PathBuf},
     process::{Command, ExitStatus},
     sync::{Mutex, MutexGuard, PoisonError},
@@ -59,26 +61,33 @@ impl LocalCluster {
 
     /// Starts the nodes and waits until each is ready, but not until the shards have their replicas.
     pub async fn launch(options: LocalClusterOptions) -> Result<Self> {
-        let node_count = options.node_count;
-        ensure!(node_count > 0, "a cluster needs at least 1 node, got 0");
+        let cluster = Self::prepare(options).await?;
+        cluster.start_nodes().await?;
+        Ok(cluster)
+    }
+
+    /// Creates the directory and, if `options` say so, the cluster. [`Self::start_nodes`] must follow.
+    pub async fn prepare(options: LocalClusterOptions) -> Result<Self> {
+        ensure!(options.node_count > 0, "a cluster needs at least 1 node, got 0");
         let cluster = Self::prepare_directory(options)?;
         if cluster.options.should_create && !cluster.get_data_directory(0).join("identity.key").exists() {
             cluster.run_init().await?;
         }
-        let concurrency = cluster.options.start_concurrency.map_or(node_count, |count| count.get().min(node_count));
-        for index in 0..node_count {
-            if let Some(earlier_index) = index.checked_sub(concurrency) {
-                cluster.wait_until_ready(earlier_index).await?;
-            }
-            cluster.spawn_node(index)?;
-            if index == 0 {
-                cluster.wait_until_bound(0).await?;
-            }
-        }
-        for index in node_count - concurrency..node_count {
-            cluster.wait_until_ready(index).await?;
-        }
         Ok(cluster)
+    }
+
+    /// Starts the nodes of a prepared cluster, and waits until each is ready.
+    pub async fn start_nodes(&self) -> Result<()> {
+        self.spawn_node(0)?;
+        self.wait_until_bound(0).await?;
+        let start_node = |index| async move {
+            if index > 0 {
+                self.spawn_node(index)?;
+            }
+            self.wait_until_ready(index).await
+        };
+        let concurrency = self.options.start_concurrency.map(NonZeroUsize::get);
+        stream::iter((0..self.options.node_count).map(Ok)).try_for_each_concurrent(concurrency, start_node).await
     }
 
     fn prepare_directory(options: LocalClusterOptions) -> Result<Self> {

@@ -5,6 +5,9 @@ use crate::secret::{create_secret_if_absent, generate_random_bytes, read_secret}
 use crate::{InitOptions, NodeError, load_tokens};
 use listcast_directory::ClusterSettings;
 use listcast_storage::{FileStorage, FileStorageOptions};
+use listcast_transport::Identity;
+use listcast_wire::PeerId;
+use std::path::Path;
 
 const MAX_INITIAL_SHARD_COUNT: u32 = 65_536;
 /// A log entry must fit a transport frame, and several must fit the bounds of the queues on its path.
@@ -40,6 +43,12 @@ pub fn init_cluster(options: InitOptions) -> Result<InitOutcome, NodeError> {
     storage.close().map_err(|error| NodeError::Storage(error.to_string()))?;
     data_directory.write_cluster_id(cluster_id)?;
     Ok(InitOutcome { cluster_id: hex::encode(cluster_id), is_secret_created })
+}
+
+/// Returns the peer ID of the stopped node in `data_directory`. It creates the directory and the identity key if they
+/// are absent, so a peer can be added to groups before its first start. Call [`init_cluster`] first for a first node.
+pub fn load_peer_id(data_directory: &Path) -> Result<PeerId, NodeError> {
+    Ok(Identity::from_seed(DataDirectory::open(data_directory)?.load_identity()?).peer_id())
 }
 
 fn validate_settings(settings: &ClusterSettings) -> Result<(), NodeError> {

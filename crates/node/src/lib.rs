@@ -61,7 +61,7 @@ mod supervisor;
 pub use counters::{count_dropped_log_line, get_counter_help};
 pub use error::NodeError;
 pub use handle::Node;
-pub use init::{InitOutcome, init_cluster};
+pub use init::{InitOutcome, init_cluster, load_peer_id};
 pub use listcast_directory::control::UnavailableShard;
 pub use listcast_directory::{ClusterSettings, Directory, DirectoryCache, PeerRecord, PeerState, ShardId};
 pub use listcast_group::{

@@ -2,7 +2,7 @@
 //!
 //! `listcast bench --executable target/release/examples/padded_node` runs it. It passes its arguments to
 //! `target/release/listcast`. After `init`, it adds 150,000 peers that have joined and exited to the new cluster. The
-//! controllers keep those for ten minutes, and nobody sends to them.
+//! controllers keep those for ten minutes, and nobody sends to them. The variable `PADDING_COUNT` sets another number.
 
 use anyhow::{Context, Result, ensure};
 use listcast_controller::{Controller, ControllerOptions};
@@ -17,7 +17,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-const BATCH_COUNT: usize = 150;
+const DEFAULT_PEER_COUNT: usize = 150_000;
 const PEERS_PER_BATCH: usize = 1000;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// No socket has port 0.
@@ -30,7 +30,8 @@ fn main() -> Result<()> {
     match &arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["init", "--data-dir", data_directory, ..] => {
             ensure!(command.status()?.success(), "`listcast init` failed");
-            add_exited_peers(&mut open_controller(Path::new(data_directory))?);
+            let peer_count = std::env::var("PADDING_COUNT").map_or(Ok(DEFAULT_PEER_COUNT), |text| text.parse());
+            add_exited_peers(&mut open_controller(Path::new(data_directory))?, peer_count.context("PADDING_COUNT")?);
             Ok(())
         }
         _ => Err(command.exec()).context("cannot run target/release/listcast"),
@@ -52,7 +53,7 @@ fn open_controller(data_directory: &Path) -> Result<Controller> {
     Ok(Controller::open(Time(0), options, Box::new(storage))?)
 }
 
-fn add_exited_peers(controller: &mut Controller) {
+fn add_exited_peers(controller: &mut Controller, peer_count: usize) {
     let create_sender =
         |_| Sender { peer_id: PeerId(rand::random()), exchange_key: rand::random(), address: ADDRESS, endpoint: None };
     let admission = ToController::Admit(AdmissionRequest {
@@ -67,7 +68,7 @@ fn add_exited_peers(controller: &mut Controller) {
         position: None,
     });
     let mut now = wait_for_live_peers(controller, Time(0), 0);
-    for _ in 0..BATCH_COUNT {
+    for _ in 0..peer_count.div_ceil(PEERS_PER_BATCH) {
         let senders: Vec<_> = (0..PEERS_PER_BATCH).map(create_sender).collect();
         for (request, live_count) in [(&admission, PEERS_PER_BATCH), (&ToController::Exit, 0)] {
             senders.iter().for_each(|&sender| controller.handle_request(now, None, sender, request.clone()));

@@ -65,6 +65,10 @@ impl EmbeddedBackend {
         })
     }
 
+    fn join_data_directory(&self, index: usize) -> PathBuf {
+        self.directory.join(format!("node-{index}"))
+    }
+
     async fn check_settled(&self, nodes: &[Node], peer_count: usize) -> Result<()> {
         let status = nodes.first().context("no node is running")?.get_cluster_status().await?;
         check_cluster_settled(&serde_json::to_value(status)?, peer_count)?;
@@ -85,7 +89,7 @@ impl Backend for EmbeddedBackend {
                 // `wait_until_settled` reports a peer that is never admitted.
                 drop(timeout(JOIN_TIMEOUT, node.wait_until_ready()).await);
             }
-            let data_directory = self.directory.join(format!("node-{index}"));
+            let data_directory = self.join_data_directory(index);
             let port = self.options.base_port.map_or(0, |base_port| base_port + 2 * index as u16);
             let local_seed = self.nodes.lock().first().map(|seed| seed.local_address().to_string());
             let options = NodeOptions {
@@ -100,6 +104,10 @@ impl Backend for EmbeddedBackend {
             self.nodes.lock().push(node.clone());
             Ok(Arc::new(node) as _)
         })
+    }
+
+    fn get_data_directory(&self, index: usize) -> Option<PathBuf> {
+        Some(self.join_data_directory(index))
     }
 
     fn get_process_id(&self, _index: usize) -> Option<u32> {

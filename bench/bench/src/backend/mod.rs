@@ -14,7 +14,7 @@ use listcast_wire::PeerId;
 #[cfg(feature = "nats")]
 pub use nats::NatsBackend;
 use serde_json::Value;
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 /// The most events that one call of [`EventSource::receive_events`] appends.
 const EVENT_BATCH_LIMIT: usize = 256;
@@ -29,6 +29,11 @@ pub trait Backend: Send + Sync {
 
     /// Waits until every node can serve, in a cluster of `peer_count` peers.
     fn wait_until_settled(&self, peer_count: usize) -> BoxFuture<'_, Result<()>>;
+
+    /// Returns the data directory of the peer at `index`, if the system is listcast.
+    fn get_data_directory(&self, index: usize) -> Option<PathBuf> {
+        Some(self.get_cluster()?.get_data_directory(index))
+    }
 
     /// Returns the node processes, if they can be stopped and restarted.
     fn get_cluster(&self) -> Option<&LocalCluster> {

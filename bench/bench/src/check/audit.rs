@@ -9,13 +9,24 @@ use crate::measure::{Measurements, SizeClass};
 use listcast_group::Sequence;
 use listcast_workload::Workload;
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 
 /// The findings for some groups.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Audit {
     pub verdict: Verdict,
     /// The infinite latencies of undelivered messages, and the last-member latencies of large groups.
     pub measurements: Measurements,
+    /// Whether some evidence was missing, or some calls had no result yet.
+    pub is_partial: bool,
+}
+
+impl Audit {
+    pub fn merge(&mut self, other: &Self) {
+        self.verdict.merge(&other.verdict);
+        self.measurements.merge(&other.measurements);
+        self.is_partial |= other.is_partial;
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

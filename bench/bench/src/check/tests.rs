@@ -64,10 +64,7 @@ impl History {
         let Self { workload, has_consecutive_sequences, .. } = self;
         let auditor =
             Auditor { workload, has_consecutive_sequences: *has_consecutive_sequences, has_all_senders: true };
-        for audit in evidence.partition(2).into_iter().map(|part| auditor.audit_evidence(part)) {
-            total.verdict.merge(&audit.verdict);
-            total.measurements.merge(&audit.measurements);
-        }
+        evidence.partition(2).into_iter().for_each(|part| total.merge(&auditor.audit_evidence(part)));
         total
     }
 

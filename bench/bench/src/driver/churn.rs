@@ -140,7 +140,7 @@ impl Driver {
         cluster.check_process(index)?;
         self.sample_counters(index).await;
         if let Some(process_id) = cluster.get_process_id(index) {
-            self.usage_meter.lock().retire_node(index, process_id);
+            self.usage_meter.lock().retire_node(self.get_application(index).peer, process_id);
         }
         let signal = if departure.is_kill { "SIGKILL" } else { "SIGTERM" };
         let kind = format!("{signal}, then {}", if departure.is_permanent { "replaced" } else { "restarted" });

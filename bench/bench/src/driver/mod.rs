@@ -57,7 +57,7 @@ type Applications = Arc<[RwLock<Arc<Application>>]>;
 
 pub struct Driver {
     pub shared: Arc<Shared>,
-    machine: Machine,
+    pub machine: Machine,
     workers: Vec<Worker>,
     applications: Applications,
     departed_applications: Mutex<Vec<Arc<Application>>>,
@@ -114,12 +114,22 @@ impl Driver {
             let applications = self.list_all_applications();
             let count: u64 =
                 applications.iter().map(|application| application.ledger.lock().verdict.delivery_count).sum();
-            let is_busy = applications.iter().any(|application| application.has_unfinished_calls());
-            if last_count.replace(count) == Some(count) && !is_busy {
+            if last_count.replace(count) == Some(count) && !self.has_unfinished_calls() {
                 return;
             }
             sleep(QUIET_PERIOD).await;
         }
+    }
+
+    pub fn has_unfinished_calls(&self) -> bool {
+        self.list_all_applications().iter().any(|application| application.has_unfinished_calls())
+    }
+
+    /// Returns the findings of the checks that each delivery gets when it arrives, and the failed restarts.
+    pub fn collect_verdict(&self) -> Verdict {
+        let mut verdict = self.node_failures.lock().clone();
+        self.list_all_applications().iter().for_each(|application| verdict.merge(&application.ledger.lock().verdict));
+        verdict
     }
 
     /// Returns the records of the whole run so far, and the findings that need no audit.

@@ -19,6 +19,8 @@ struct Pacer {
     first_peer: u32,
     /// Shifts this machine's sends by a fraction of their interval, so that machines do not send in step.
     offset: f64,
+    /// A machine that is late for its phases skips the sends before this time.
+    start_us: u64,
     completion: oneshot::Sender<()>,
 }
 
@@ -28,7 +30,14 @@ impl Driver {
     pub(super) async fn pace_sends(&self, phases: Vec<(ScheduledPhase, Traffic)>) -> Result<oneshot::Sender<()>> {
         let (exit_signal, exit) = oneshot::channel();
         let (completion, completed) = oneshot::channel();
+        let start_us = self.shared.clock.get_time_us();
+        for (scheduled, traffic) in &phases {
+            let missed_us = start_us.min(scheduled.get_time_us(1.0)).saturating_sub(scheduled.get_time_us(0.0));
+            let skipped_count = (traffic.get_rate() * missed_us as f64 / 1e6).ceil() as u64;
+            self.measurements.lock().get_phase(scheduled.index).skipped_send_count = skipped_count;
+        }
         let pacer = Pacer {
+            start_us,
             clock: self.shared.clock.clone(),
             applications: self.applications.clone(),
             first_peer: self.machine.get_peers().start,
@@ -53,6 +62,9 @@ impl Pacer {
                 return;
             }
             let scheduled_us = phase.get_time_us((index as f64 + self.offset) / send_count);
+            if scheduled_us < self.start_us {
+                continue;
+            }
             let delay = self.clock.get_duration_until(scheduled_us);
             if !delay.is_zero() {
                 thread::sleep(delay);

@@ -3,7 +3,7 @@
 use super::Driver;
 use crate::{
     clock::MICROSECONDS_PER_SECOND,
-    measure::Usage,
+    measure::{MachineLoad, Second, Usage},
     phase::{NodeSelector, Phase, ScheduledPhase},
 };
 use anyhow::{Context, Result, ensure};
@@ -65,7 +65,7 @@ impl Driver {
             join_all(phases.iter().map(|phase| self.run_group_growth(phase))),
             self.run_churn(&phases),
             self.measure_usage(&phases),
-            self.print_progress(&phases),
+            self.record_seconds(&phases),
         );
         result.map(drop)
     }
@@ -87,23 +87,33 @@ impl Driver {
         let spacing = if self.machine.count > 1 { FLEET_SAMPLE_SPACING } else { Duration::ZERO };
         let samples = (0..self.applications.len()).map(|index| async move {
             sleep(spacing * index as u32).await;
-            let is_controller = self.get_application(index).is_online() && self.sample_counters(index).await;
+            let application = self.get_application(index);
+            if application.is_online() {
+                self.sample_counters(index).await;
+            }
             if let Some(process_id) = self.backend.get_process_id(index) {
-                self.usage_meter.lock().sample_node(process_id, is_controller);
+                self.usage_meter.lock().sample_node(application.peer, process_id);
             }
         });
         join_all(samples).await;
         self.usage_meter.lock().finish_interval()
     }
 
-    /// Records the counters of the node at `index`, and returns whether it is a controller.
-    pub(super) async fn sample_counters(&self, index: usize) -> bool {
+    /// Records the role and the counters of the node at `index`.
+    pub(super) async fn sample_counters(&self, index: usize) {
         let application = self.get_application(index);
-        let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, application.connection.get_status()).await else { return false };
-        if let Ok(counters) = serde_json::from_value(status["counters"].clone()) {
-            self.usage_meter.lock().record_counters(index, counters);
+        if let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, application.connection.get_status()).await {
+            self.usage_meter.lock().record_status(application.peer, status);
         }
-        status["roles"]["is_controller"] == true
+    }
+
+    /// Adds the controllers' view to the current second of the timeline, if they answer.
+    pub async fn sample_cluster_status(&self) -> Option<()> {
+        let cluster = self.backend.get_cluster()?;
+        let status = cluster.get_json(*cluster.list_running_nodes().last()?, "/v1/cluster").await.ok()?;
+        let sample = serde_json::from_value(status).ok()?;
+        self.measurements.lock().get_second(self.shared.clock.get_time_us()).cluster = Some(sample);
+        Some(())
     }
 
     /// Returns the index of the local node that leads the shard with the lowest hashes, whose ID is a power of two.
@@ -120,19 +130,30 @@ impl Driver {
         join_all(matches).await.into_iter().flatten().next()
     }
 
-    async fn print_progress(&self, phases: &[ScheduledPhase]) {
+    /// Adds the machine's load to the timeline, and prints each second's progress.
+    async fn record_seconds(&self, phases: &[ScheduledPhase]) {
+        let Some(first_phase) = phases.first() else { return };
+        self.shared.clock.sleep_until(first_phase.get_time_us(0.0)).await;
+        let mut last_counters = MachineLoad::read_counters().unwrap_or_default();
         for scheduled in phases {
             for (number, second) in (1..).zip(scheduled.get_seconds()) {
                 self.shared.clock.sleep_until((second + 1) * MICROSECONDS_PER_SECOND).await;
+                let counters = MachineLoad::read_counters().unwrap_or(last_counters);
+                let load =
+                    counters.combine_counters(std::mem::replace(&mut last_counters, counters), u64::saturating_sub);
+                let busiest_machine = (load.get_used_percent() as u8, self.machine.index);
+                let sample = Second { machine_load: load, busiest_machine, ..Second::default() };
+                self.measurements.lock().get_second(second * MICROSECONDS_PER_SECOND).merge(&sample);
                 let counts = self.collect_second(second * MICROSECONDS_PER_SECOND);
                 eprintln!(
-                    "{} {number:>3}/{} s: {:>7} sends, {:>8} deliveries, {} failed, slowest {:.1} ms",
+                    "{} {number:>3}/{} s: {:>7} sends, {:>8} deliveries, {} failed, slowest {:.1} ms, CPU {}%",
                     scheduled.phase.name.escape_debug(),
                     scheduled.phase.seconds,
                     counts.acknowledged_count,
                     counts.delivery_count,
                     counts.failed_count,
                     counts.max_delivery_latency_us as f64 / 1e3,
+                    busiest_machine.0,
                 );
             }
         }

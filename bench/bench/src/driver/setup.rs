@@ -35,16 +35,19 @@ impl Driver {
         self.applications.iter().map(|application| application.read().connection.peer_id()).collect()
     }
 
-    /// Creates the groups whose first member is local, and returns their number. `peer_ids` has `None` for the peers of
-    /// a missing machine, which are left out.
-    pub async fn create_groups(&self, peer_ids: Arc<[Option<PeerId>]>, arguments: &CommonArguments) -> Result<u64> {
+    /// Creates the groups for which `find_creator` returns a local member, and returns their number. `peer_ids` has
+    /// `None` for the peers of a missing machine, which are left out.
+    pub async fn create_groups(
+        &self,
+        peer_ids: &Arc<[Option<PeerId>]>,
+        find_creator: impl Fn(u32) -> Option<u32>,
+        arguments: &CommonArguments,
+    ) -> Result<u64> {
         let &CommonArguments { create_concurrency: concurrency, setup_timeout: timeout, absent_member, .. } = arguments;
         let (peers, deadline) = (self.machine.get_peers(), Instant::now() + timeout);
         let mut groups_by_creator = vec![Vec::new(); peers.len()];
         for group in self.senders.iter_groups() {
-            let creator =
-                self.shared.workload.get_roster(group).iter_members().find(|&peer| peer_ids[peer as usize].is_some());
-            if let Some(creator) = creator.filter(|creator| peers.contains(creator)) {
+            if let Some(creator) = find_creator(group).filter(|creator| peers.contains(creator)) {
                 groups_by_creator[(creator - peers.start) as usize].push(group);
             }
         }

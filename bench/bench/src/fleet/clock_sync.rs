@@ -122,8 +122,10 @@ impl ProbeEndpoint {
     fn measure_offset(&self, address: SocketAddr) -> Option<Estimate> {
         let sent_us = self.clock.get_local_time_us();
         self.send_probe(sent_us, 0, address);
-        // Replies to earlier probes are skipped.
-        let (_, reference_us, _) = std::iter::from_fn(|| self.receive_probe()).find(|probe| probe.0 == sent_us)?;
+        // Keepalives and replies to earlier probes are skipped.
+        let is_waiting = || self.clock.get_local_time_us() < sent_us + PROBE_INTERVAL.as_micros() as u64;
+        let mut replies = std::iter::from_fn(|| is_waiting().then(|| self.receive_probe())).flatten();
+        let (_, reference_us, _) = replies.find(|probe| probe.0 == sent_us)?;
         Some(Estimate::from_probe(sent_us, reference_us, self.clock.get_local_time_us()))
     }
 

@@ -1,26 +1,29 @@
-//! The benchmark on many machines. Every machine runs the same steps, and none coordinates the others.
+//! The benchmark on many machines. Every machine runs the same steps, and writes its own result file.
 
 mod audit;
+mod barrier;
 mod clock_sync;
 mod mesh;
+mod result_file;
 mod run;
+mod setup;
 
 use crate::{
     arguments::FleetReportArguments,
     report::{MachineResult, Report, publish_report},
 };
-use anyhow::{Context, Result};
+use anyhow::Result;
 pub use run::run_machine;
 use std::fs;
 
 pub fn merge_results(arguments: &FleetReportArguments) -> Result<()> {
+    let read_result = |path| MachineResult::decode(&fs::read(path)?);
     let mut results = Vec::new();
     for path in &arguments.files {
-        let describe_error = || format!("cannot read {}", path.display());
-        let bytes = fs::read(path).with_context(describe_error)?;
-        // `fleet run` creates its file at the start, so a machine that failed or was lost leaves an empty one.
-        if !bytes.is_empty() {
-            results.push(MachineResult::decode(&bytes).with_context(describe_error)?);
+        // The report names the machine as missing.
+        match read_result(path) {
+            Ok(result) => results.push(result),
+            Err(error) => eprintln!("cannot read {}: {error:#}", path.display()),
         }
     }
     publish_report(&Report::merge_results(&results)?, &arguments.output)

@@ -1,31 +1,43 @@
 //! One machine's steps, from the start of its nodes to its result file.
 
-use super::{audit::audit_fleet, clock_sync::ClockSync, mesh::Mesh};
+use super::{
+    audit::audit_fleet,
+    barrier::Barriers,
+    clock_sync::ClockSync,
+    mesh::{Mesh, bind_listener},
+    result_file::ResultFile,
+    setup::{MachineSetup, get_start_second},
+};
 use crate::{
     arguments::FleetRunArguments,
-    backend::{Backend, EmbeddedBackend},
-    check::Audit,
     clock::{Clock, MICROSECONDS_PER_SECOND},
-    driver::{Driver, Machine, apply_driver_cpus, validate_phases},
-    report::{MachineResult, RunDescription, Setup},
+    driver::{Driver, Machine, validate_phases},
+    phase::Phase,
+    report::{MachineResult, Report, RunDescription},
 };
 use anyhow::{Context, Result, ensure};
-use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
-use listcast_wire::PeerId;
+use listcast_local_cluster::LocalClusterOptions;
 use std::{
-    fs,
+    convert::Infallible,
     net::{SocketAddr, ToSocketAddrs, UdpSocket},
+    rc::Rc,
     sync::Arc,
+    time::Duration,
 };
 use tokio::{
-    net::TcpListener,
-    time::{Instant, timeout},
+    task::{LocalSet, spawn_local},
+    time::{sleep, timeout},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes with the format of the messages between drivers.
-const PROTOCOL_VERSION: u32 = 3;
+const PROTOCOL_VERSION: u32 = 4;
 const DEFAULT_SEED_COUNT: usize = 3;
+/// Each machine sends each other a datagram at this interval, because tunnels and NATs close silent links.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(8);
+/// This many machines record the cluster's status, each at the following interval.
+const OBSERVER_COUNT: u32 = 2;
+const OBSERVATION_INTERVAL: Duration = Duration::from_secs(2);
 
 pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
     let common = &arguments.common;
@@ -44,53 +56,105 @@ pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
         "--secret-file {} does not exist: every machine needs a copy",
         secret_file.display()
     );
-    let write_output = |bytes: &[u8]| {
-        fs::write(&arguments.output, bytes).with_context(|| format!("cannot write {}", arguments.output.display()))
-    };
-    write_output(&[])?;
     let addresses: Vec<_> =
         arguments.machines.iter().map(|address| resolve_address(address, machine)).collect::<Result<_>>()?;
     let options = create_cluster_options(&arguments, &addresses)?;
 
-    let run_id =
-        xxh3_64(&listcast_wire::encode(&(PROTOCOL_VERSION, &description, &arguments.phase, arguments.start_time)));
+    let schedule = (&arguments.phase, arguments.start_time, arguments.end_time, arguments.baseline_command.is_some());
+    let run_id = xxh3_64(&listcast_wire::encode(&(PROTOCOL_VERSION, &description, schedule, common.drain_timeout)));
+    let result_file = ResultFile::create(arguments.output.clone(), MachineResult::new(description, machine.index))?;
     let listen_address = SocketAddr::new(options.listen_ip, addresses[machine.index as usize].port());
     let describe_bind_error = || format!("cannot listen on {listen_address}");
     let (clock, socket) = (Arc::new(Clock::new()), UdpSocket::bind(listen_address).with_context(describe_bind_error)?);
-    let clock_sync = ClockSync::start(socket, (machine.index > 0).then_some(addresses[0]), run_id, clock.clone())?;
-    let listener = TcpListener::bind(listen_address).await.with_context(describe_bind_error)?;
-    let mut mesh = Mesh::start(listener, run_id, machine.index, addresses, arguments.exchange_timeout);
-    eprintln!("waiting for the other machines");
-    mesh.exchange_value(&(), common.setup_timeout).await?;
+    let reference_address = (machine.index > 0).then_some(addresses[0]);
+    let clock_sync = ClockSync::start(socket.try_clone()?, reference_address, run_id, clock.clone())?;
+    let (mesh, listener) =
+        (Mesh::new(run_id, machine.index, addresses), bind_listener(listen_address).with_context(describe_bind_error)?);
+    let mut barriers =
+        Barriers::start(mesh.clone(), listener, clock.clone(), arguments.exchange_timeout, common.setup_timeout);
 
-    let (driver, setup) = set_up_machine(&arguments, options, machine, clock, &mut mesh).await?;
-    let prepared = driver.prepare_phases(arguments.phase.clone())?;
-    clock_sync.wait_until_synchronized(common.setup_timeout).await?;
-    let start_second = agree_on_start(&arguments, &driver.shared.clock, &mut mesh).await?;
-    eprintln!("the first phase starts at Unix time {start_second}");
-    driver.run_phases(prepared, start_second).await?;
-    let clock_error_us = clock_sync.get_max_error_us();
-
-    let collect_result = |audit| MachineResult {
-        machine_index: machine.index,
-        clock_error_us,
-        ..MachineResult::collect(description.clone(), setup, &driver, audit)
+    let (tasks, result_file) = (LocalSet::new(), &result_file);
+    let steps = tasks.run_until(async {
+        let setup = MachineSetup { arguments: &arguments, machine, clock, barriers: &mut barriers, result_file };
+        let (driver, ready_us) = setup.prepare_driver(options).await?;
+        clock_sync.wait_until_synchronized(common.setup_timeout).await?;
+        if machine.index < OBSERVER_COUNT {
+            spawn_local(observe_cluster(driver.clone()));
+        }
+        run_stages(&arguments, &driver, ready_us, &mut barriers, result_file).await
+    });
+    let outcome = tokio::select! {
+        outcome = steps => outcome,
+        never = result_file.write_periodically(&clock_sync) => match never {},
+        never = send_keepalives(&socket, &mesh) => match never {},
     };
-    // Without an audit the measurements are still written, and the report shows the deliveries as not audited.
-    let create_failed_audit = |cause: &str| {
-        let mut audit = Audit { verdict: driver.collect_evidence().1, ..Audit::default() };
-        audit.verdict.add_example(format_args!("machine {}: {cause}", machine.index));
-        audit
-    };
-    write_output(&collect_result(create_failed_audit("the audit has not ended")).encode()?)?;
+    result_file.update_result(|result| result.clock_error_us = clock_sync.get_max_error_us());
+    result_file.record_step(outcome.as_ref().map_or_else(|error| format!("failed: {error:#}"), |()| "ended".into()));
+    // The other machines may still lack this machine's last decision.
+    mesh.flush_messages(arguments.exchange_timeout / 4).await;
+    outcome?;
+    Report::merge_results(&[result_file.get_result()])?.require_correct()
+}
 
-    eprintln!("auditing");
-    let audit = audit_fleet(&driver, &mut mesh, machine, common.drain_timeout, arguments.exchange_timeout).await;
-    let result = collect_result(audit.unwrap_or_else(|error| create_failed_audit(&format!("{error:#}"))));
-    write_output(&result.encode()?)?;
-    eprintln!("wrote {}", arguments.output.display());
-    ensure!(result.verdict.is_correct(), "the check failed on this machine: {:?}", result.verdict);
+/// Runs the phases, with a pause for an audit after each that asks for one and after the last.
+async fn run_stages(
+    arguments: &FleetRunArguments,
+    driver: &Rc<Driver>,
+    mut ready_us: u64,
+    barriers: &mut Barriers,
+    result_file: &ResultFile,
+) -> Result<()> {
+    let (mut phases, clock) = (arguments.phase.clone(), &driver.shared.clock);
+    if let Some(end_time) = arguments.end_time {
+        shorten_first_phase(&mut phases, end_time.saturating_sub(get_start_second(ready_us, driver.machine)));
+    }
+    for stage in phases.split_inclusive(|phase| phase.audit_timeout_seconds.is_some()) {
+        let start_second = get_start_second(ready_us, driver.machine).max(arguments.start_time.unwrap_or(0));
+        let end_us = (start_second + sum_seconds(stage)) * MICROSECONDS_PER_SECOND;
+        result_file.record_step(format!("running {} phases from Unix time {start_second}", stage.len()));
+        let (prepared, runner) = (driver.prepare_phases(stage.to_vec())?, driver.clone());
+        let load = spawn_local(async move { runner.run_phases(prepared, start_second).await });
+        // A node whose restart takes longer must not make its whole machine late for the audit.
+        if let Ok(outcome) = timeout(clock.get_duration_until(end_us) + arguments.exchange_timeout / 2, load).await {
+            outcome??;
+        }
+        result_file.record_step("auditing".into());
+        let drain_timeout = (stage.last().and_then(|phase| phase.audit_timeout_seconds))
+            .map_or(arguments.common.drain_timeout, |seconds| Duration::from_secs(seconds.into()));
+        ready_us =
+            audit_fleet(driver, barriers, result_file, (end_us, drain_timeout), arguments.exchange_timeout).await?;
+    }
     Ok(())
+}
+
+fn sum_seconds(phases: &[Phase]) -> u64 {
+    phases.iter().map(|phase| u64::from(phase.seconds)).sum()
+}
+
+/// Shortens the first phase, by at most two thirds, so that `phases` take `available_seconds`.
+fn shorten_first_phase(phases: &mut [Phase], available_seconds: u64) {
+    let excess_seconds = sum_seconds(phases).saturating_sub(available_seconds);
+    if let Some(first) = phases.first_mut() {
+        first.seconds -= excess_seconds.min(u64::from(first.seconds) * 2 / 3) as u32;
+    }
+}
+
+async fn send_keepalives(socket: &UdpSocket, mesh: &Mesh) -> Infallible {
+    let (earlier, later) = mesh.addresses.split_at(mesh.index as usize);
+    loop {
+        for address in later.iter().chain(earlier) {
+            // The next one replaces a keepalive that cannot be sent.
+            let _ = socket.send_to(&[0], address);
+            sleep(KEEPALIVE_INTERVAL / mesh.addresses.len() as u32).await;
+        }
+    }
+}
+
+async fn observe_cluster(driver: Rc<Driver>) {
+    sleep(OBSERVATION_INTERVAL * driver.machine.index / OBSERVER_COUNT).await;
+    loop {
+        tokio::join!(driver.sample_cluster_status(), sleep(OBSERVATION_INTERVAL));
+    }
 }
 
 fn resolve_address(text: &str, machine: Machine) -> Result<SocketAddr> {
@@ -122,59 +186,16 @@ fn create_cluster_options(arguments: &FleetRunArguments, addresses: &[SocketAddr
     })
 }
 
-async fn set_up_machine(
-    arguments: &FleetRunArguments,
-    options: LocalClusterOptions,
-    machine: Machine,
-    clock: Arc<Clock>,
-    mesh: &mut Mesh,
-) -> Result<(Driver, Setup)> {
-    let common = &arguments.common;
-    eprintln!("starting {} nodes", machine.node_count);
-    let start = Instant::now();
-    let backend: Arc<dyn Backend> = if common.embedded {
-        Arc::new(EmbeddedBackend::create(options)?)
-    } else {
-        Arc::new(LocalCluster::launch(options).await?)
-    };
-    let driver = Driver::connect(backend, machine, clock, common, apply_driver_cpus(common)?).await?;
-    eprintln!("the nodes are ready after {:.1?}; waiting for the other machines' nodes", start.elapsed());
-    let peer_ids = exchange_peer_ids(&driver, machine, mesh, arguments).await?;
-    let settling = driver.backend.wait_until_settled(mesh.live_machines().len() * machine.node_count as usize);
-    let is_unsettled = timeout(arguments.settle_timeout, settling).await.ok().transpose()?.is_none();
-    let start_seconds = start.elapsed().as_secs_f64();
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    eprintln!(
-        "the cluster has {} after {start_seconds:.1} s; creating groups",
-        if is_unsettled { "not settled" } else { "settled" }
-    );
-    let start = Instant::now();
-    let created_group_count = driver.create_groups(peer_ids, common).await?;
-    driver.start_applications().await?;
-    let setup =
-        Setup { start_seconds, is_unsettled, create_seconds: start.elapsed().as_secs_f64(), created_group_count };
-    driver.wait_for_joined_events().await;
-    Ok((driver, setup))
-}
-
-async fn exchange_peer_ids(
-    driver: &Driver,
-    machine: Machine,
-    mesh: &mut Mesh,
-    arguments: &FleetRunArguments,
-) -> Result<Arc<[Option<PeerId>]>> {
-    let received = mesh.exchange_value(&driver.list_peer_ids(), arguments.common.setup_timeout).await?;
-    let get_peer_id =
-        |peer: u32| received.get(&(peer / machine.node_count))?.get((peer % machine.node_count) as usize).copied();
-    Ok((0..driver.shared.workload.peer_count()).map(get_peer_id).collect())
-}
-
-/// Waits until every machine is ready, and returns the same Unix time on each.
-async fn agree_on_start(arguments: &FleetRunArguments, clock: &Clock, mesh: &mut Mesh) -> Result<u64> {
-    // The first round may end much later than the last machine was ready, if it has waited for a lost one.
-    mesh.exchange_value(&(), arguments.common.setup_timeout).await?;
-    let ready_times_us = mesh.exchange_value(&clock.get_time_us(), arguments.common.setup_timeout).await?;
-    let last_ready_second = ready_times_us.values().max().unwrap_or(&0).div_ceil(MICROSECONDS_PER_SECOND);
-    let exchange_seconds = 2 + arguments.machines.len() as u64 / 50;
-    Ok((last_ready_second + exchange_seconds).max(arguments.start_time.unwrap_or(0)))
+    #[test]
+    fn first_phase_loses_at_most_two_thirds() {
+        for (available_seconds, expected) in [(500, 180), (200, 140), (0, 60)] {
+            let mut phases = ["duration=3m", "duration=1m"].map(|text| text.parse::<Phase>().unwrap());
+            shorten_first_phase(&mut phases, available_seconds);
+            assert_eq!(phases.map(|phase| phase.seconds), [expected, 60]);
+        }
+    }
 }

@@ -9,7 +9,7 @@ use crate::{
     clock::{Clock, MICROSECONDS_PER_SECOND},
     driver::{Driver, Machine, apply_driver_cpus, validate_phases},
     phase::Phase,
-    report::{MachineResult, Report, RunDescription, Setup, publish_report},
+    report::{AuditSummary, MachineResult, Report, RunDescription, Setup, publish_report},
 };
 use anyhow::{Result, ensure};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
@@ -85,6 +85,10 @@ fn validate_steps(arguments: &LocalArguments, phases: &[Phase]) -> Result<()> {
         "only node processes can be stopped, not --embedded or --nats-server"
     );
     ensure!(!(is_nats && phases.iter().any(Phase::has_membership_changes)), "--nats-server has no joins and leaves");
+    ensure!(
+        phases.iter().all(|phase| phase.audit_timeout_seconds.is_none()),
+        "only `fleet run` has the phase key audit"
+    );
     let has_start_rate = matches!(arguments.rate[..], [rate] if rate >= 1.0);
     ensure!(!arguments.search || has_start_rate, "--search needs one --rate of at least 1, got {:?}", arguments.rate);
     Ok(())
@@ -122,6 +126,7 @@ impl LocalBench {
         eprintln!("starting {} nodes", common.nodes);
         let start = Instant::now();
         let (backend, system) = start_backend(arguments).await?;
+        let ready_seconds = start.elapsed().as_secs_f64();
         let thread_count = apply_driver_cpus(common)?;
         let machine = Machine { index: 0, count: 1, node_count: common.nodes };
         let driver = Driver::connect(backend, machine, Arc::new(Clock::new()), common, thread_count).await?;
@@ -131,9 +136,11 @@ impl LocalBench {
         eprintln!("creating {} groups", driver.shared.workload.group_count());
         let start = Instant::now();
         let peer_ids = driver.list_peer_ids().into_iter().map(Some).collect();
-        let created_group_count = driver.create_groups(peer_ids, common).await?;
+        let find_creator = |group| Some(driver.shared.workload.get_roster(group).get_member(0));
+        let created_group_count = driver.create_groups(&peer_ids, find_creator, common).await?;
         driver.start_applications().await?;
         let setup = Setup {
+            ready_seconds,
             start_seconds,
             is_unsettled: false,
             create_seconds: start.elapsed().as_secs_f64(),
@@ -186,6 +193,9 @@ impl LocalBench {
         };
         let mut audit = auditor.audit_evidence(evidence);
         audit.verdict.merge(&verdict);
-        Report::merge_results(&[MachineResult::collect(self.description.clone(), self.setup, &self.driver, audit)])
+        let mut result = MachineResult { setup: self.setup, ..MachineResult::new(self.description.clone(), 0) };
+        result.copy_measurements(&self.driver);
+        result.record_audit(AuditSummary::new(result.phases.len(), &audit, true, true), audit.measurements);
+        Report::merge_results(&[result])
     }
 }

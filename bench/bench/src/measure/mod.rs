@@ -1,11 +1,17 @@
 //! What the driver measures. Every type merges across threads and machines.
 
 mod histogram;
+mod logs;
+mod machine;
+mod roles;
 mod statistics;
 mod usage;
 
 pub use histogram::Histogram;
-pub use statistics::{Measurements, PhaseStatistics, Second, SizeClass};
+pub use logs::{LogDigest, LogReader};
+pub use machine::MachineLoad;
+pub use roles::{NodeUsage, Role, RoleUsage};
+pub use statistics::{ClusterSample, Measurements, PhaseStatistics, Second, SizeClass};
 pub use usage::{Usage, UsageMeter};
 
 use std::collections::BTreeMap;

@@ -1,10 +1,10 @@
 //! Latencies and counts by phase and by second.
 
-use super::{Histogram, Usage, merge_counts};
+use super::{Histogram, MachineLoad, Usage, merge_counts};
 use crate::clock::MICROSECONDS_PER_SECOND;
 use listcast_workload::Workload;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 /// A range of initial group sizes, or the workload's large groups.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,6 +45,8 @@ pub struct PhaseStatistics {
     pub schedule_lag: Histogram,
     /// Sends that were not acknowledged, by outcome and error code.
     pub failures: BTreeMap<String, u64>,
+    /// Sends that were not made, because their machine was late for the phase.
+    pub skipped_send_count: u64,
     /// Departures of nodes, by kind.
     pub departures: BTreeMap<String, u64>,
     pub usage: Usage,
@@ -62,7 +64,7 @@ impl PhaseStatistics {
         total
     }
 
-    fn merge(&mut self, other: &Self) {
+    pub fn merge(&mut self, other: &Self) {
         self.delivery_latency.iter_mut().zip(&other.delivery_latency).for_each(|(total, other)| total.merge(other));
         self.undisturbed_latency.merge(&other.undisturbed_latency);
         self.last_member_latency.merge(&other.last_member_latency);
@@ -72,9 +74,20 @@ impl PhaseStatistics {
         self.catch_up_time.merge(&other.catch_up_time);
         self.schedule_lag.merge(&other.schedule_lag);
         merge_counts(&mut self.failures, &other.failures);
+        self.skipped_send_count += other.skipped_send_count;
         merge_counts(&mut self.departures, &other.departures);
         self.usage.merge(&other.usage);
     }
+}
+
+/// Part of the object of `GET /v1/cluster`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClusterSample {
+    pub live_peer_count: u32,
+    pub shard_count: u32,
+    pub unavailable_shard_count: u32,
+    pub under_replicated_shard_count: u32,
+    pub moving_shard_count: u32,
 }
 
 /// One second of the timeline.
@@ -91,6 +104,10 @@ pub struct Second {
     pub max_delivery_latency_us: u64,
     /// The longest time to the result of a send whose sender stayed online.
     pub max_stall_us: u64,
+    pub machine_load: MachineLoad,
+    /// The highest CPU use of one machine in percent, and that machine's index.
+    pub busiest_machine: (u8, u32),
+    pub cluster: Option<ClusterSample>,
 }
 
 impl Second {
@@ -101,6 +118,9 @@ impl Second {
         self.late_count += other.late_count;
         self.max_delivery_latency_us = self.max_delivery_latency_us.max(other.max_delivery_latency_us);
         self.max_stall_us = self.max_stall_us.max(other.max_stall_us);
+        self.machine_load = self.machine_load.combine_counters(other.machine_load, u64::saturating_add);
+        self.busiest_machine = self.busiest_machine.max(other.busiest_machine);
+        self.cluster = self.cluster.or(other.cluster);
     }
 }
 
@@ -122,6 +142,13 @@ impl Measurements {
 
     pub fn get_second(&mut self, time_us: u64) -> &mut Second {
         self.timeline.entry(time_us / MICROSECONDS_PER_SECOND).or_default()
+    }
+
+    /// Returns the sum of the timeline over `ranges` of Unix times.
+    pub fn sum_seconds(&self, ranges: impl IntoIterator<Item = Range<u64>>) -> Second {
+        let mut total = Second::default();
+        ranges.into_iter().flat_map(|range| self.timeline.range(range)).for_each(|(_, second)| total.merge(second));
+        total
     }
 
     pub fn merge(&mut self, other: &Self) {

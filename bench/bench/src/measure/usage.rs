@@ -1,16 +1,20 @@
 //! CPU time, context switches and memory from `/proc`, and the nodes' own counters. Without `/proc` the former are 0.
 
-use super::merge_counts;
+use super::{NodeUsage, Role, RoleUsage, merge_counts};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use std::{collections::BTreeMap, fs};
 
 /// The resources used during one phase. Memory is resident memory at its end.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
+    /// The machines that have completed the phase.
+    pub machine_count: u32,
+    /// The shards that have a primary at its end.
+    pub primary_count: u64,
+    pub roles: BTreeMap<Role, RoleUsage>,
     pub node_cpu_us: u64,
-    pub busiest_node_cpu_us: u64,
-    pub busiest_controller_cpu_us: u64,
     pub driver_cpu_us: u64,
     pub node_context_switch_count: u64,
     pub driver_context_switch_count: u64,
@@ -24,8 +28,9 @@ pub struct Usage {
 impl Usage {
     pub fn merge(&mut self, other: &Self) {
         self.node_cpu_us += other.node_cpu_us;
-        self.busiest_node_cpu_us = self.busiest_node_cpu_us.max(other.busiest_node_cpu_us);
-        self.busiest_controller_cpu_us = self.busiest_controller_cpu_us.max(other.busiest_controller_cpu_us);
+        self.machine_count += other.machine_count;
+        self.primary_count += other.primary_count;
+        other.roles.iter().for_each(|(&role, usage)| self.roles.entry(role).or_default().merge(usage));
         self.driver_cpu_us += other.driver_cpu_us;
         self.node_context_switch_count += other.node_context_switch_count;
         self.driver_context_switch_count += other.driver_context_switch_count;
@@ -41,6 +46,8 @@ struct ProcessSample {
     cpu_us: u64,
     context_switch_count: u64,
     memory_bytes: u64,
+    /// Resident memory that no file backs, so without the code that all nodes share.
+    private_bytes: u64,
 }
 
 impl ProcessSample {
@@ -50,35 +57,50 @@ impl ProcessSample {
         let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
         let get_field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
         let threads = fs::read_dir(format!("/proc/{process_id}/task")).ok()?.flatten();
-        let statuses = threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok());
+        let statuses: Vec<_> =
+            threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok()).collect();
         Some(Self {
             cpu_us: (get_field(14)? + get_field(15)?) * 1_000_000 / rustix::param::clock_ticks_per_second(),
-            context_switch_count: statuses.map(|status| parse_context_switch_count(&status)).sum(),
+            context_switch_count: statuses.iter().map(|status| sum_fields(status, "voluntary_ctxt_switches:")).sum(),
+            private_bytes: sum_fields(statuses.first()?, "RssAnon:") * 1024,
             memory_bytes: get_field(24)? * rustix::param::page_size() as u64,
         })
     }
 }
 
-fn parse_context_switch_count(status: &str) -> u64 {
-    status.lines().filter_map(|line| line.split_once("voluntary_ctxt_switches:")?.1.trim().parse::<u64>().ok()).sum()
+/// Returns the sum of the numbers in the lines of `status` whose label ends with `suffix`.
+fn sum_fields(status: &str, suffix: &str) -> u64 {
+    status.lines().filter_map(|line| line.split_once(suffix)?.1.split_whitespace().next()?.parse::<u64>().ok()).sum()
+}
+
+/// What a node last reported.
+#[derive(Debug, Default)]
+struct NodeStatus {
+    role: Role,
+    primary_count: u64,
+    counters: BTreeMap<String, u64>,
+    /// The counters that have grown in this interval.
+    growth: BTreeMap<String, u64>,
 }
 
 /// Turns the cumulative figures of processes and nodes, which restart, into the usage of consecutive intervals.
 #[derive(Debug, Default)]
 pub struct UsageMeter {
     last_samples: FxHashMap<u32, ProcessSample>,
-    last_counters: FxHashMap<usize, BTreeMap<String, u64>>,
+    statuses: FxHashMap<u32, NodeStatus>,
     interval: Usage,
 }
 
 impl UsageMeter {
     /// Adds the usage of a node's process since its last sample, which should be at the start of the interval.
-    pub fn sample_node(&mut self, process_id: u32, is_controller: bool) {
+    pub fn sample_node(&mut self, peer: u32, process_id: u32) {
         let growth = self.sample_process(process_id);
+        let status = self.statuses.entry(peer).or_default();
+        let node = NodeUsage { peer, cpu_us: growth.cpu_us, counters: std::mem::take(&mut status.growth) };
         self.interval.merge(&Usage {
             node_cpu_us: growth.cpu_us,
-            busiest_node_cpu_us: growth.cpu_us,
-            busiest_controller_cpu_us: if is_controller { growth.cpu_us } else { 0 },
+            primary_count: status.primary_count,
+            roles: [(status.role, RoleUsage::new(node, growth.private_bytes))].into(),
             node_context_switch_count: growth.context_switch_count,
             node_memory_bytes: growth.memory_bytes,
             largest_node_memory_bytes: growth.memory_bytes,
@@ -86,29 +108,35 @@ impl UsageMeter {
         });
     }
 
-    /// Adds the last usage of the node at `index`, which is about to be stopped.
-    pub fn retire_node(&mut self, index: usize, process_id: u32) {
+    /// Adds the last usage of the node of `peer`, which is about to be stopped.
+    pub fn retire_node(&mut self, peer: u32, process_id: u32) {
         let growth = self.sample_process(process_id);
         self.interval.node_cpu_us += growth.cpu_us;
         self.interval.node_context_switch_count += growth.context_switch_count;
         self.last_samples.remove(&process_id);
-        self.last_counters.remove(&index);
+        self.statuses.remove(&peer);
     }
 
-    /// Adds the growth of the counters of the node at `index`.
-    pub fn record_counters(&mut self, index: usize, counters: BTreeMap<String, u64>) {
-        let last_counters = self.last_counters.entry(index).or_default();
-        for (name, value) in &counters {
-            let growth = value.saturating_sub(last_counters.get(name).copied().unwrap_or(0));
+    /// Stores the role in the object of `GET /v1/status` of `peer`, and adds the growth of its counters.
+    pub fn record_status(&mut self, peer: u32, mut status: Value) {
+        let last = self.statuses.entry(peer).or_default();
+        last.role = Role::from_status(&status);
+        last.primary_count = status["primary_shards"].as_array().map_or(0, |shards| shards.len() as u64);
+        let counters = status.get_mut("counters").map(Value::take).unwrap_or_default();
+        let Ok(counters) = serde_json::from_value::<BTreeMap<String, u64>>(counters) else { return };
+        let growth = counters.iter().filter_map(|(name, value)| {
+            let growth = value.saturating_sub(last.counters.get(name).copied().unwrap_or(0));
             *self.interval.counters.entry(name.clone()).or_default() += growth;
-        }
-        *last_counters = counters;
+            (growth > 0).then(|| (name.clone(), growth))
+        });
+        (last.growth, last.counters) = (growth.collect(), counters);
     }
 
     /// Samples the driver's process, and returns the interval's usage.
     pub fn finish_interval(&mut self) -> Usage {
         let growth = self.sample_process(std::process::id());
         Usage {
+            machine_count: 1,
             driver_cpu_us: growth.cpu_us,
             driver_context_switch_count: growth.context_switch_count,
             driver_memory_bytes: growth.memory_bytes,
@@ -122,7 +150,7 @@ impl UsageMeter {
         ProcessSample {
             cpu_us: sample.cpu_us.saturating_sub(last.cpu_us),
             context_switch_count: sample.context_switch_count.saturating_sub(last.context_switch_count),
-            memory_bytes: sample.memory_bytes,
+            ..sample
         }
     }
 }
@@ -135,11 +163,11 @@ mod tests {
     fn counters_add_up_across_a_restart() {
         let create_counters = |value| BTreeMap::from([("datagrams".to_owned(), value)]);
         let mut meter = UsageMeter::default();
-        meter.record_counters(0, create_counters(100));
+        meter.record_status(0, serde_json::json!({ "counters": create_counters(100) }));
         meter.finish_interval();
-        meter.record_counters(0, create_counters(130));
+        meter.record_status(0, serde_json::json!({ "counters": create_counters(130) }));
         meter.retire_node(0, std::process::id());
-        meter.record_counters(0, create_counters(5));
+        meter.record_status(0, serde_json::json!({ "counters": create_counters(5) }));
         assert_eq!(meter.finish_interval().counters, create_counters(35));
     }
 }

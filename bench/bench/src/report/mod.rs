@@ -1,31 +1,38 @@
 //! Turns the machines' results into a table, JSON and plots.
 
+mod audits;
+mod machines;
+mod overview;
 mod plot;
 mod result;
 mod summary;
 mod table;
 
 use crate::arguments::OutputArguments;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+pub use audits::AuditSummary;
 pub use result::{MachineResult, RunDescription, Setup};
 use std::{fs, io::Write, path::Path};
 pub use summary::{PhaseSummary, Report};
 
 /// Prints and writes `report`. Fails afterwards if it is not correct.
 pub fn publish_report(report: &Report, output: &OutputArguments) -> Result<()> {
-    let text = if output.json { serde_json::to_string(report)? } else { table::format_report(report, output.timeline) };
+    let text = if output.json {
+        serde_json::to_string(report)?
+    } else {
+        table::format_report(report, output.timeline, output.logs)
+    };
     writeln!(std::io::stdout(), "{text}")?;
     if let Some(directory) = &output.report_dir {
         write_report(report, directory)
             .with_context(|| format!("cannot write the report to {}", directory.display()))?;
     }
-    ensure!(report.is_correct, "{}", table::format_verdict(report));
-    Ok(())
+    report.require_correct()
 }
 
 fn write_report(report: &Report, directory: &Path) -> Result<()> {
     fs::create_dir_all(directory)?;
-    let mut markdown = format!("# Benchmark report\n\n```text\n{}\n```\n", table::format_report(report, false));
+    let mut markdown = format!("# Benchmark report\n\n```text\n{}\n```\n", table::format_report(report, false, false));
     for (name, svg) in plot::draw_plots(report)? {
         fs::write(directory.join(format!("{name}.svg")), svg)?;
         markdown += &format!("\n![{name}]({name}.svg)\n");

@@ -1,10 +1,11 @@
 //! One machine's result and its file format.
 
+use super::AuditSummary;
 use crate::{
     arguments::CommonArguments,
-    check::{Audit, Verdict},
+    check::Verdict,
     driver::Driver,
-    measure::Measurements,
+    measure::{LogDigest, Measurements},
     phase::ScheduledPhase,
 };
 use anyhow::{Context, Result};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::io::{Read, Write};
 
 /// The start of a result file, with the version of its format. Postcard in gzip follows.
-const FILE_MAGIC: &[u8] = b"listcast bench result 3\n";
+const FILE_MAGIC: &[u8] = b"listcast bench result 4\n";
 const MAX_DECOMPRESSED_BYTES: u64 = 64 << 20;
 
 /// What all machines of a run agree on.
@@ -43,11 +44,13 @@ impl RunDescription {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Setup {
+    /// From the start of the first node until every node was ready.
+    pub ready_seconds: f64,
     /// From the start of the first node until the cluster had settled.
     pub start_seconds: f64,
     /// Whether `--settle-timeout` ended that wait.
     pub is_unsettled: bool,
-    /// From the first group creation until every application had subscribed.
+    /// From the first group creation until all groups existed and every application had subscribed.
     pub create_seconds: f64,
     pub created_group_count: u64,
 }
@@ -59,19 +62,47 @@ pub struct MachineResult {
     pub setup: Setup,
     pub phases: Vec<ScheduledPhase>,
     pub measurements: Measurements,
-    /// The findings of this machine's applications, and of its audit of a share of all groups.
+    /// The findings of this machine's applications that need no audit.
     pub verdict: Verdict,
+    /// The audits of all machines together, in order.
+    pub audits: Vec<AuditSummary>,
+    /// The latencies that the last of `audits` found.
+    pub audit_measurements: Measurements,
+    pub logs: LogDigest,
+    /// What the machine was doing when it wrote the result.
+    pub step: String,
     /// The largest possible distance of this machine's clock from the reference clock during the run.
     pub clock_error_us: u64,
 }
 
 impl MachineResult {
-    /// Creates the result of machine 0.
-    pub fn collect(description: RunDescription, setup: Setup, driver: &Driver, audit: Audit) -> Self {
-        let mut measurements = driver.collect_measurements();
-        measurements.merge(&audit.measurements);
-        let (phases, verdict) = (driver.list_phases(), audit.verdict);
-        Self { description, machine_index: 0, setup, phases, measurements, verdict, clock_error_us: 0 }
+    pub fn new(description: RunDescription, machine_index: u32) -> Self {
+        let (setup, phases, measurements, verdict, audits, audit_measurements, logs, step) = Default::default();
+        Self {
+            description,
+            machine_index,
+            setup,
+            phases,
+            measurements,
+            verdict,
+            audits,
+            audit_measurements,
+            logs,
+            step,
+            clock_error_us: 0,
+        }
+    }
+
+    pub fn copy_measurements(&mut self, driver: &Driver) {
+        (self.phases, self.verdict) = (driver.list_phases(), driver.collect_verdict());
+        self.measurements = driver.collect_measurements();
+    }
+
+    /// Adds an audit, which replaces an earlier attempt for the same phases.
+    pub fn record_audit(&mut self, summary: AuditSummary, measurements: Measurements) {
+        self.audits.retain(|earlier| earlier.phase_count < summary.phase_count);
+        self.audits.push(summary);
+        self.audit_measurements = measurements;
     }
 
     pub fn encode(&self) -> Result<Vec<u8>> {
@@ -108,6 +139,7 @@ pub mod tests {
                     (random.random_range(0..99_000), random.random_range(0..99_000));
             }
             let statistics = measurements.get_phase(index);
+            statistics.usage.machine_count = 1;
             let others = [
                 &mut statistics.undisturbed_latency,
                 &mut statistics.acknowledgment_latency,
@@ -128,14 +160,16 @@ pub mod tests {
             latency_limit_ms: 50.0,
         };
         let verdict = Verdict { delivery_count: 10, audited_count: 10, ..Verdict::default() };
+        let audit = crate::check::Audit { verdict: verdict.clone(), ..Default::default() };
+        let audits = vec![AuditSummary::new(phases.len(), &audit, true, true)];
+        let verdict = Verdict { audited_count: 0, ..verdict };
         MachineResult {
-            description,
-            machine_index,
-            setup: Setup::default(),
             phases,
             measurements,
             verdict,
+            audits,
             clock_error_us: 100,
+            ..MachineResult::new(description, machine_index)
         }
     }
 

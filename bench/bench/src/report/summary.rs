@@ -1,9 +1,16 @@
 //! The figures of a run. Their names are the keys of the JSON report.
 
-use super::{MachineResult, RunDescription, Setup};
+use super::{
+    AuditSummary, MachineResult, RunDescription, Setup,
+    audits::{CheckOutcome, format_outcome},
+    machines::MachineSummary,
+    overview::Overview,
+};
 use crate::{
     check::Verdict,
-    measure::{Histogram, Measurements, PhaseStatistics, Second, SizeClass, Usage},
+    measure::{
+        Histogram, LogDigest, Measurements, NodeUsage, PhaseStatistics, Role, RoleUsage, Second, SizeClass, Usage,
+    },
     phase::{Phase, ScheduledPhase},
 };
 use anyhow::{Context, Result, ensure};
@@ -38,7 +45,11 @@ pub struct Latency {
 }
 
 impl Latency {
-    fn summarize(histogram: &Histogram) -> Option<Self> {
+    pub fn get_finite_share(&self) -> f64 {
+        1.0 - self.infinite_count as f64 / self.count as f64
+    }
+
+    pub fn summarize(histogram: &Histogram) -> Option<Self> {
         let get_quantile = |quantile| histogram.get_quantile_ms(quantile).map(Milliseconds);
         Some(Self {
             count: histogram.get_count(),
@@ -58,8 +69,21 @@ pub struct Cost {
     pub per_delivery: f64,
 }
 
+/// The nodes that have one role at the end of a phase. Private memory is resident memory that no file backs.
+#[derive(Debug, Serialize)]
+pub struct RoleSummary {
+    pub node_count: u64,
+    pub cores: f64,
+    pub busiest_node_cores: f64,
+    pub busiest_node: NodeUsage,
+    pub private_p50_mib: f64,
+    pub private_p99_mib: f64,
+    pub private_max_mib: f64,
+}
+
 #[derive(Debug, Serialize)]
 pub struct Resources {
+    pub roles: BTreeMap<Role, RoleSummary>,
     pub node_cores: f64,
     pub driver_cores: f64,
     pub busiest_node_cores: f64,
@@ -84,7 +108,7 @@ pub struct Resources {
 }
 
 impl Resources {
-    fn summarize(usage: &Usage, counts: &Second, seconds: f64) -> Self {
+    pub fn summarize(usage: &Usage, counts: &Second, seconds: f64) -> Self {
         let (send_count, delivery_count) = (counts.acknowledged_count as f64, counts.delivery_count as f64);
         let get_cost = |total: u64| {
             let cost = Cost { per_send: total as f64 / send_count, per_delivery: total as f64 / delivery_count };
@@ -93,11 +117,27 @@ impl Resources {
         let get_counter_cost = |name| get_cost(*usage.counters.get(name)?);
         let get_efficiency = |cpu_us: u64| (cpu_us > 0).then(|| delivery_count * 1e6 / cpu_us as f64);
         let get_cores = |cpu_us: u64| cpu_us as f64 / 1e6 / seconds;
+        let summarize_role = |usage: &RoleUsage| RoleSummary {
+            node_count: usage.count_nodes(),
+            cores: get_cores(usage.cpu_us),
+            busiest_node_cores: get_cores(usage.busiest_node.cpu_us),
+            busiest_node: usage.busiest_node.clone(),
+            private_p50_mib: usage.get_memory_mib(0.5),
+            private_p99_mib: usage.get_memory_mib(0.99),
+            private_max_mib: usage.get_memory_mib(1.0),
+        };
+        let get_busiest_cores = |is_selected: fn(Role) -> bool| {
+            let selected = usage.roles.iter().filter(|(role, _)| is_selected(**role));
+            get_cores(selected.map(|(_, usage)| usage.busiest_node.cpu_us).max().unwrap_or(0))
+        };
         Self {
+            roles: usage.roles.iter().map(|(&role, usage)| (role, summarize_role(usage))).collect(),
             node_cores: get_cores(usage.node_cpu_us),
             driver_cores: get_cores(usage.driver_cpu_us),
-            busiest_node_cores: get_cores(usage.busiest_node_cpu_us),
-            busiest_controller_cores: get_cores(usage.busiest_controller_cpu_us),
+            busiest_node_cores: get_busiest_cores(|_| true),
+            busiest_controller_cores: get_busiest_cores(|role| {
+                matches!(role, Role::Controller | Role::ControllerWithShard)
+            }),
             deliveries_per_cpu_second: get_efficiency(usage.node_cpu_us + usage.driver_cpu_us),
             deliveries_per_node_cpu_second: get_efficiency(usage.node_cpu_us),
             node_cpu_us: get_cost(usage.node_cpu_us),
@@ -142,19 +182,25 @@ pub struct PhaseSummary {
     pub longest_stall_second: u64,
     pub failures: BTreeMap<String, u64>,
     pub departures: BTreeMap<String, u64>,
+    /// Sends that were not made, because their machine was late for the phase.
+    pub skipped_send_count: u64,
     pub resources: Resources,
+    /// The machines that have completed the phase.
+    pub machines: Vec<MachineSummary>,
 }
 
 impl PhaseSummary {
-    fn summarize(scheduled: &ScheduledPhase, measurements: &Measurements, first_second: u64, limit_ms: f64) -> Self {
+    fn summarize(
+        scheduled: &ScheduledPhase,
+        measurements: &Measurements,
+        results: &[MachineResult],
+        first_second: u64,
+        limit_ms: f64,
+    ) -> Self {
         let default_statistics = PhaseStatistics::default();
         let statistics = measurements.phases.get(usize::from(scheduled.index)).unwrap_or(&default_statistics);
         let (range, seconds) = (scheduled.get_seconds(), f64::from(scheduled.phase.seconds));
-        let sum_seconds = |start: u64| {
-            let mut total = Second::default();
-            measurements.timeline.range(start..range.end).for_each(|(_, second)| total.merge(second));
-            total
-        };
+        let sum_seconds = |start: u64| measurements.sum_seconds(std::iter::once(start..range.end));
         let (total, tail) =
             (sum_seconds(range.start), sum_seconds(range.end - u64::from(scheduled.phase.seconds.div_ceil(4))));
         let worst_second = measurements.timeline.range(range.clone()).max_by_key(|(_, second)| second.max_stall_us);
@@ -168,8 +214,7 @@ impl PhaseSummary {
                 && tail.late_count * 100 <= tail.delivery_count,
             sends_per_second: total.acknowledged_count as f64 / seconds,
             deliveries_per_second: total.delivery_count as f64 / seconds,
-            acknowledged_share: acknowledgment
-                .map(|latency| 1.0 - latency.infinite_count as f64 / latency.count as f64),
+            acknowledged_share: acknowledgment.map(|latency| latency.get_finite_share()),
             delivery,
             delivery_by_group_size: SizeClass::NAMES.into_iter().zip(by_size).collect(),
             delivery_to_undisturbed_members: Latency::summarize(&statistics.undisturbed_latency),
@@ -183,6 +228,8 @@ impl PhaseSummary {
             longest_stall_second: worst_second.map_or(0, |(second, _)| second.saturating_sub(first_second)),
             failures: statistics.failures.clone(),
             departures: statistics.departures.clone(),
+            skipped_send_count: statistics.skipped_send_count,
+            machines: results.iter().filter_map(|result| MachineSummary::summarize(result, &[scheduled])).collect(),
             resources: Resources::summarize(&statistics.usage, &total, seconds),
         }
     }
@@ -202,7 +249,12 @@ pub struct Report {
     pub description: RunDescription,
     /// Whether every recorded delivery was audited, and none was wrong or missing.
     pub is_correct: bool,
+    pub outcome: CheckOutcome,
     pub verdict: Verdict,
+    pub audits: Vec<AuditSummary>,
+    /// The machines by what they were doing when they wrote their results.
+    pub steps: BTreeMap<String, Vec<u32>>,
+    pub logs: LogDigest,
     /// Machines without a result. Their sends and deliveries are in no figure.
     pub missing_machines: Vec<u32>,
     /// The largest possible error of a latency between two machines.
@@ -212,7 +264,9 @@ pub struct Report {
     #[serde(flatten)]
     pub setup: Setup,
     pub groups_created_per_second: f64,
+    /// The phases that at least one machine has completed.
     pub phases: Vec<PhaseSummary>,
+    pub overviews: Vec<Overview>,
     /// The index of the phase that a search ended with, if it passed.
     pub search_result: Option<usize>,
     pub timeline: Vec<TimelineRow>,
@@ -221,45 +275,92 @@ pub struct Report {
 impl Report {
     /// Merges the results of the machines of one run.
     pub fn merge_results(results: &[MachineResult]) -> Result<Self> {
-        let first = results.first().context("there is no result")?;
+        let first = results.iter().max_by_key(|result| result.phases.len()).context("there is no result")?;
         let (mut measurements, mut verdict, mut setup) =
             (Measurements::default(), Verdict::default(), Setup::default());
-        let mut machine_indexes = BTreeSet::new();
+        let (mut machine_indexes, mut steps, mut logs) =
+            (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new(), LogDigest::default());
         for result in results {
             let (index, is_same_run) = (result.machine_index, is_same_run(first, result));
             ensure!(is_same_run, "the results of machines {} and {index} are from different runs", first.machine_index);
             ensure!(machine_indexes.insert(index), "there are two results of machine {index}");
             measurements.merge(&result.measurements);
             verdict.merge(&result.verdict);
+            steps.entry(result.step.clone()).or_default().push(index);
+            logs.merge_machine(index, &result.logs);
+            setup.ready_seconds = setup.ready_seconds.max(result.setup.ready_seconds);
             setup.is_unsettled |= result.setup.is_unsettled;
             setup.start_seconds = setup.start_seconds.max(result.setup.start_seconds);
             setup.create_seconds = setup.create_seconds.max(result.setup.create_seconds);
             setup.created_group_count += result.setup.created_group_count;
         }
+        let get_last_attempt =
+            |result: &&MachineResult| result.audits.last().map(|audit| (audit.phase_count, audit.seconds.to_bits()));
+        let audited = results.iter().max_by_key(get_last_attempt).unwrap_or(first);
+        measurements.merge(&audited.audit_measurements);
+        let (outcome, verdict) = judge_run(verdict, audited.audits.last(), first.phases.len());
+        let is_completed = |phase: &&ScheduledPhase| {
+            measurements.phases.get(usize::from(phase.index)).is_some_and(|phase| phase.usage.machine_count > 0)
+        };
+        let phases: Vec<_> = first.phases.iter().filter(is_completed).collect();
         let mut clock_errors_us: Vec<_> = results.iter().map(|result| result.clock_error_us).collect();
         clock_errors_us.sort_unstable();
         let (description, start_time) =
             (first.description.clone(), first.phases.first().map_or(0, |phase| phase.start_second));
-        let summarize = |phase| PhaseSummary::summarize(phase, &measurements, start_time, description.latency_limit_ms);
+        let summarize =
+            |phase| PhaseSummary::summarize(phase, &measurements, results, start_time, description.latency_limit_ms);
         let rows = measurements.timeline.range(start_time..);
         Ok(Self {
-            is_correct: verdict.is_correct() && verdict.audited_count == verdict.delivery_count,
+            is_correct: outcome == CheckOutcome::Passed,
+            outcome,
+            audits: audited.audits.clone(),
+            steps,
+            logs,
             verdict,
             missing_machines: (0..description.machine_count).filter(|index| !machine_indexes.contains(index)).collect(),
             clock_error_ms: clock_errors_us.iter().rev().take(2).map(|&error_us| error_us as f64 / 1e3).sum(),
             start_time,
             setup,
             groups_created_per_second: setup.created_group_count as f64 / setup.create_seconds,
-            phases: first.phases.iter().map(summarize).collect(),
+            phases: phases.iter().copied().map(summarize).collect(),
+            overviews: Overview::summarize_all(&phases, &measurements, results),
             search_result: None,
             timeline: rows.map(|(second, &counts)| TimelineRow { second: second - start_time, counts }).collect(),
             description,
         })
     }
+
+    pub fn format_verdict(&self) -> String {
+        format!("check {}", format_outcome(self.outcome, &self.verdict))
+    }
+
+    pub fn require_correct(&self) -> Result<()> {
+        ensure!(self.is_correct, "{}", self.format_verdict());
+        Ok(())
+    }
 }
 
-fn is_same_run(left: &MachineResult, right: &MachineResult) -> bool {
-    left.description == right.description && left.phases == right.phases
+/// Combines the last audit of a run that has started `phase_count` phases with the `immediate` findings of all of them.
+fn judge_run(immediate: Verdict, audit: Option<&AuditSummary>, phase_count: usize) -> (CheckOutcome, Verdict) {
+    let (mut outcome, mut verdict) =
+        audit.map_or((CheckOutcome::Unfinished, Verdict::default()), |audit| (audit.outcome, audit.verdict.clone()));
+    if audit.is_none_or(|audit| audit.phase_count < phase_count) {
+        verdict.delivery_count = verdict.delivery_count.max(immediate.delivery_count);
+        outcome = if outcome == CheckOutcome::Failed { outcome } else { CheckOutcome::Unfinished };
+    }
+    // The audit has counted the immediate findings that its machines had by then.
+    for (&violation, &count) in &immediate.violations {
+        let total = verdict.violations.entry(violation).or_default();
+        (*total, outcome) = (count.max(*total), CheckOutcome::Failed);
+    }
+    let examples: Vec<_> = immediate.examples.iter().filter(|example| !verdict.examples.contains(example)).collect();
+    examples.into_iter().for_each(|example| verdict.add_example(example));
+    (outcome, verdict)
+}
+
+/// `other` may have been written earlier than `latest`.
+fn is_same_run(latest: &MachineResult, other: &MachineResult) -> bool {
+    latest.description == other.description && latest.phases.starts_with(&other.phases)
 }
 
 #[cfg(test)]
@@ -279,10 +380,22 @@ mod tests {
     fn missing_foreign_and_unaudited_results_are_detected() {
         let mut result = create_result(1, 1, 1);
         assert!(Report::merge_results(&[result.clone(), result.clone()]).is_err());
-        assert!(Report::merge_results(&[result.clone(), create_result(0, 2, 1)]).is_err());
-        result.verdict.audited_count -= 1;
+        assert!(Report::merge_results(&[result.clone(), create_result(0, 1, 2)]).is_err());
+        result.audits.clear();
         let report = Report::merge_results(&[result]).unwrap();
         assert_eq!((report.is_correct, report.missing_machines), (false, vec![0]));
+    }
+
+    #[test]
+    fn results_of_different_ages_keep_an_earlier_audit_and_leave_the_run_unfinished() {
+        let (earlier, mut later) = (create_result(0, 1, 4), create_result(1, 3, 4));
+        later.audits = earlier.audits.clone();
+        later.measurements.phases[2].usage.machine_count = 0;
+        let report = Report::merge_results(&[earlier.clone(), later.clone()]).unwrap();
+        assert_eq!((report.outcome, report.audits[0].outcome), (CheckOutcome::Unfinished, CheckOutcome::Passed));
+        assert_eq!(report.phases.iter().map(|phase| phase.machines.len()).collect::<Vec<_>>(), [2, 1]);
+        later.verdict.record_violation(crate::check::Violation::WrongPayload, format_args!(""));
+        assert_eq!(Report::merge_results(&[earlier, later]).unwrap().outcome, CheckOutcome::Failed);
     }
 
     #[test]

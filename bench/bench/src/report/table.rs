@@ -2,42 +2,67 @@
 
 use super::{
     PhaseSummary, Report,
+    machines::format_machines,
+    overview::format_overviews,
     summary::{Latency, Resources},
 };
+use crate::measure::ClusterSample;
 use std::collections::BTreeMap;
 
-pub fn format_report(report: &Report, has_timeline: bool) -> String {
-    let mut lines = format_header(report);
+/// A longer list of machines is left out.
+const MAX_LISTED_MACHINES: usize = 10;
+
+pub fn format_report(report: &Report, has_timeline: bool, has_logs: bool) -> String {
+    let (mut lines, is_fleet) = (format_header(report), report.description.machine_count > 1);
     for phase in &report.phases {
         lines.push(String::new());
         lines.extend(format_phase(phase));
+        lines.extend(if is_fleet { format_machines(&phase.machines) } else { Vec::new() });
     }
     if has_timeline {
         lines.push(String::new());
         lines.extend(format_timeline(report));
     }
     lines.push(String::new());
+    if is_fleet {
+        lines.extend(format_logs(report, has_logs));
+        lines.push(String::new());
+        lines.extend(format_overviews(&report.overviews));
+        lines.push(String::new());
+        lines.extend(format_progress(report));
+    }
     if let Some(best) = report.search_result.and_then(|index| report.phases.get(index)) {
         lines.push(format!(
             "highest rate with p99 under {} ms: {:.0} sends/s, {:.0} deliveries/s",
             report.description.latency_limit_ms, best.sends_per_second, best.deliveries_per_second
         ));
     }
-    lines.push(format_verdict(report));
+    lines.push(report.format_verdict());
     let examples = report.verdict.examples.iter().flat_map(|example| example.lines());
     lines.extend(examples.map(|line| format!("  {}", line.replace(char::is_control, " "))));
     lines.join("\n")
 }
 
-pub fn format_verdict(report: &Report) -> String {
-    let verdict = &report.verdict;
-    if report.is_correct {
-        return format!("check passed: all {} deliveries are right, and none is missing", verdict.delivery_count);
-    }
-    format!(
-        "check FAILED: {} of {} deliveries audited, {} undelivered, violations {:?}",
-        verdict.audited_count, verdict.delivery_count, verdict.undelivered_count, verdict.violations
-    )
+fn format_logs(report: &Report, has_lines: bool) -> Vec<String> {
+    let kinds = &report.logs.0;
+    let mut lines: Vec<_> = kinds.values().filter(|_| has_lines).flat_map(|kind| kind.lines.iter().cloned()).collect();
+    lines.sort_unstable();
+    lines.push("lines in the nodes' logs:".into());
+    lines.extend(kinds.iter().map(|(name, kind)| format!("{:>10} {name}", kind.count)));
+    lines.iter().map(|line| line.replace(char::is_control, " ")).collect()
+}
+
+fn format_progress(report: &Report) -> impl Iterator<Item = String> {
+    let steps = report.steps.iter().map(|(step, machines)| {
+        let listed = if machines.len() <= MAX_LISTED_MACHINES { format!(" {machines:?}") } else { String::new() };
+        format!("{} machines{listed}: {}", machines.len(), step.escape_debug())
+    });
+    let audits = report.audits.iter().map(|audit| {
+        let last_phase = audit.phase_count.checked_sub(1).and_then(|index| report.phases.get(index));
+        let name = last_phase.map_or("", |summary| &summary.phase.name);
+        format!("audit of the {} phases up to {name:?} {audit}", audit.phase_count)
+    });
+    steps.chain(audits)
 }
 
 fn format_header(report: &Report) -> Vec<String> {
@@ -52,9 +77,10 @@ fn format_header(report: &Report) -> Vec<String> {
     title.extend(description.replicas.map(|count| format!(", {count} replicas")));
     title.extend(description.write_quorum.map(|count| format!(", write quorum {count}")));
     let setup = format!(
-        "started in {:.1} s{}; groups created in {:.2} s ({:.0}/s)",
+        "all nodes ready in {:.1} s, {} {:.1} s; groups created in {:.2} s ({:.0}/s)",
+        report.setup.ready_seconds,
+        if report.setup.is_unsettled { "not settled after" } else { "settled in" },
         report.setup.start_seconds,
-        if report.setup.is_unsettled { " and did not settle" } else { "" },
         report.setup.create_seconds,
         report.groups_created_per_second
     );
@@ -86,6 +112,9 @@ fn format_phase(summary: &PhaseSummary) -> Vec<String> {
     ];
     lines.extend(format_counts("failed sends", &summary.failures));
     lines.extend(format_counts("departures", &summary.departures));
+    if summary.skipped_send_count > 0 {
+        lines.push(format!("  late machines skipped {} sends", summary.skipped_send_count));
+    }
     lines.extend(format_latencies(summary));
     lines.extend(format_resources(&summary.resources));
     lines
@@ -155,22 +184,43 @@ fn format_resources(resources: &Resources) -> Vec<String> {
         "  memory, MiB: nodes {:.0} (largest {:.1}), driver {:.0}",
         resources.node_memory_mib, resources.largest_node_memory_mib, resources.driver_memory_mib
     ));
+    lines.extend(resources.roles.iter().map(|(role, summary)| {
+        format!(
+            "    {role:?}: {} nodes, private MiB p50 {:.1}, max {:.1}; {:.2} cores, peer {} has {:.3}",
+            summary.node_count,
+            summary.private_p50_mib,
+            summary.private_max_mib,
+            summary.cores,
+            summary.busiest_node.peer,
+            summary.busiest_node_cores
+        )
+    }));
     lines
 }
 
 fn format_timeline(report: &Report) -> impl Iterator<Item = String> {
-    let header = "second     sends  deliveries    failed      late  slowest delivery, ms  stall, ms".to_owned();
+    let header = "second     sends  deliveries    failed      late  slowest delivery, ms  stall, ms  CPU %  max %  machine   dropped  \
+                  live peers, shards (unavailable, under-replicated, moving)".to_owned();
     std::iter::once(header).chain(report.timeline.iter().map(|row| {
         let counts = row.counts;
+        let cluster = counts.cluster.map(|sample| {
+            let ClusterSample { live_peer_count, shard_count, unavailable_shard_count, under_replicated_shard_count, moving_shard_count } = sample;
+            format!("  {live_peer_count}, {shard_count} ({unavailable_shard_count}, {under_replicated_shard_count}, {moving_shard_count})")
+        });
         format!(
-            "{:>6}{:>10}{:>12}{:>10}{:>10}{:>22.1}{:>11.1}",
+            "{:>6}{:>10}{:>12}{:>10}{:>10}{:>22.1}{:>11.1}{:>7.0}{:>7}{:>9}{:>10}{}",
             row.second,
             counts.acknowledged_count,
             counts.delivery_count,
             counts.failed_count,
             counts.late_count,
             counts.max_delivery_latency_us as f64 / 1e3,
-            counts.max_stall_us as f64 / 1e3
+            counts.max_stall_us as f64 / 1e3,
+            counts.machine_load.get_used_percent(),
+            counts.busiest_machine.0,
+            counts.busiest_machine.1,
+            counts.machine_load.dropped_datagram_count,
+            cluster.unwrap_or_default()
         )
     }))
 }
