@@ -42,12 +42,17 @@ add_phase warm-up $((WARM_UP_SECONDS - baseline_seconds)) 50
 add_everything half "$HALF_SECONDS" 50
 add_everything full "$FULL_SECONDS" 100
 # The operator destroys some machines during this phase.
-add_phase loss "$LOSS_SECONDS" 100 ,churn=2%
+add_phase loss "$LOSS_SECONDS" 100 ,churn=2%,audit=20s
 for percent in $RAMP; do add_phase "ramp-$percent" "$RAMP_SECONDS" "$percent"; done
 
 mkdir -p "$data_directory" "$output_directory"
-# The applications are one process against hundreds, so they need precedence to keep their schedule.
-printf '#!/bin/sh\nexec nice %q "$@"\n' "${NODE_EXECUTABLE:-$listcast}" >"$data_directory/node.sh"
+# The applications are one process against hundreds, so they need precedence to keep their schedule. So does the
+# cluster's first node, which admits all others.
+cat >"$data_directory/node.sh" <<SCRIPT
+#!/bin/sh
+case "$machine_index \$3" in "0 "*/node-0) niceness=0 ;; *) niceness=10 ;; esac
+exec nice -n \$niceness $(printf %q "${NODE_EXECUTABLE:-$listcast}") "\$@"
+SCRIPT
 chmod +x "$data_directory/node.sh"
 machines=$(for host in "${hosts[@]}"; do [[ $host == *:* ]] && echo "$host" || echo "$host:$PORT"; done | paste -sd,)
 
