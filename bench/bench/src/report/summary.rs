@@ -255,7 +255,7 @@ pub struct Report {
     /// The machines by what they were doing when they wrote their results.
     pub steps: BTreeMap<String, Vec<u32>>,
     pub logs: LogDigest,
-    /// Machines without a result. Their sends and deliveries are in no figure.
+    /// Machines without a result, or that were lost before the last audit. The figures have only what they had written.
     pub missing_machines: Vec<u32>,
     /// The largest possible error of a latency between two machines.
     pub clock_error_ms: f64,
@@ -299,6 +299,10 @@ impl Report {
         let audited = results.iter().max_by_key(get_last_attempt).unwrap_or(first);
         measurements.merge(&audited.audit_measurements);
         let (outcome, verdict) = judge_run(verdict, audited.audits.last(), first.phases.len());
+        let is_missing = |index: &u32| {
+            !machine_indexes.contains(index)
+                || audited.audits.last().is_some_and(|audit| audit.absent_machines.contains(index))
+        };
         let is_completed = |phase: &&ScheduledPhase| {
             measurements.phases.get(usize::from(phase.index)).is_some_and(|phase| phase.usage.machine_count > 0)
         };
@@ -317,7 +321,7 @@ impl Report {
             steps,
             logs,
             verdict,
-            missing_machines: (0..description.machine_count).filter(|index| !machine_indexes.contains(index)).collect(),
+            missing_machines: (0..description.machine_count).filter(is_missing).collect(),
             clock_error_ms: clock_errors_us.iter().rev().take(2).map(|&error_us| error_us as f64 / 1e3).sum(),
             start_time,
             setup,

@@ -85,7 +85,7 @@ fn format_header(report: &Report) -> Vec<String> {
         report.groups_created_per_second
     );
     let fleet = format!(
-        "{} machines, without a result: {:?}; clock error of a latency at most {:.2} ms",
+        "{} machines, lost or without a result: {:?}; clock error of a latency at most {:.2} ms",
         description.machine_count, report.missing_machines, report.clock_error_ms
     );
     [title, setup].into_iter().chain((description.machine_count > 1).then_some(fleet)).collect()
