@@ -114,8 +114,9 @@ impl ShardTable {
 
 /// A new member must be in the directory, since a vacant index may be given to another peer.
 fn are_members_valid(directory: &Directory, assignment: &Assignment, configuration: &Configuration) -> bool {
+    // A peer may have been decommissioned since the primary proposed it, and the primary cannot withdraw a proposal.
     let is_known =
-        |member: &Endpoint| assignment.get_members().contains(member) || directory.get_peer(member.index).is_some();
+        |member: &Endpoint| assignment.get_members().contains(member) || member.index.0 < directory.index_limit();
     (1..=MAX_ENDPOINT_COUNT).contains(&configuration.members.len())
         && configuration.members.iter().all(is_known)
         && configuration.incomplete_members.len() + configuration.former_members.len() <= MAX_ENDPOINT_COUNT
