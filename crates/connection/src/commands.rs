@@ -70,6 +70,7 @@ impl<S: Stream> Dispatcher<S> {
         match command {
             Command::Ack { group, sequence, event_id } => {
                 connection.has_unflushed_acks = true;
+                self.subscribers.observe_ack(peer, &group, sequence, event_id);
                 match self.subscribers.check_ack(id, &group) {
                     Ok(()) => peer.record_ack(now, id, &group, sequence, event_id),
                     Err(error) => connection.writer.push_item(ServerItem::AckError { group, sequence, error }),
@@ -168,7 +169,10 @@ impl<S: Stream> Dispatcher<S> {
         let is_operator = connection.role == Role::Operator;
         let token = self.start_call(call);
         match command {
-            Command::Request(request) => peer.submit_request(now, token, Request { is_operator, ..request }),
+            Command::Request(request) => {
+                self.subscribers.observe_request(peer, &request);
+                peer.submit_request(now, token, Request { is_operator, ..request });
+            }
             Command::FlushAcks { timeout } => peer.flush_acks(now, token, timeout),
             query => self.requests.queries.push_back((token, query)),
         }

@@ -10,6 +10,7 @@
 //! - A client that stops reading holds a bounded amount of memory, and loses nothing.
 //! - A connection that takes no more requests still takes acks, until its input ends.
 
+mod absence;
 mod commands;
 mod connection;
 mod dispatcher;
@@ -20,6 +21,7 @@ mod subscription;
 mod window;
 mod writer;
 
+pub use absence::{AbsenceDetector, CaughtUpMark};
 pub use dispatcher::Dispatcher;
 pub use requests::{create_interrupted_error, reject_request};
 pub use subscription::EventQueue;

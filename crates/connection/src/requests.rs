@@ -53,11 +53,13 @@ impl Requests {
 impl<S: Stream> Dispatcher<S> {
     /// Starts an embedded application's request.
     pub fn submit_locally(&mut self, peer: &mut Peer, now: Time, request: Request, callback: Callback) {
+        self.subscribers.observe_request(peer, &request);
         peer.submit_request(now, self.requests.add_caller(Caller::Local(callback)), request);
     }
 
     /// Applies an embedded application's ack. If it is refused, the next [`Self::flush_acks_locally`] fails.
     pub fn ack_locally(&mut self, peer: &mut Peer, now: Time, group: &GroupName, sequence: Sequence, event_id: u64) {
+        self.subscribers.observe_ack(peer, group, sequence, event_id);
         peer.record_ack(now, self.subscribers.find_local_id().unwrap_or(LOCAL_ID), group, sequence, event_id);
     }
 

@@ -1,5 +1,6 @@
 //! The subscribers, and the sink through which the member writes their events.
 
+use crate::absence::AbsenceNotice;
 use crate::sharing::{SHARED_ID, Sharing};
 use crate::writer::CommandId;
 use crate::{ConnectionId, Dispatcher, Stream};
@@ -52,7 +53,7 @@ impl Subscriber {
 pub(crate) struct Subscribers {
     pub list: SmallVec<[Subscriber; 1]>,
     pub event_count: u64,
-    is_absence_long: bool,
+    pub absence_notice: Option<AbsenceNotice>,
     /// `Some` while the subscribers are shared ones.
     pub sharing: Option<Box<Sharing>>,
 }
@@ -93,17 +94,17 @@ impl<S: Stream> Dispatcher<S> {
         self.subscribe(peer, now, subscriber, options, false)
     }
 
-    /// Sets whether subscribers get [`Event::LongAbsence`]: the current ones at once, and later ones as their first event.
-    pub fn set_long_absence(&mut self, is_long: bool) {
-        if !std::mem::replace(&mut self.subscribers.is_absence_long, is_long) {
+    /// Sets since when subscribers get [`Event::LongAbsence`]: the current ones at once, and later ones as their first event.
+    pub fn set_long_absence(&mut self, notice_time: Option<Time>) {
+        if self.subscribers.absence_notice.as_ref().map(|notice| notice.time) != notice_time {
+            self.subscribers.absence_notice = notice_time.map(|time| AbsenceNotice { time, later_acks: Vec::new() });
             (0..self.subscribers.list.len()).for_each(|index| self.write_absence_notice(index));
         }
     }
 
     fn write_absence_notice(&mut self, index: usize) {
-        if !self.subscribers.is_absence_long {
-            return;
-        }
+        let Some(notice) = &mut self.subscribers.absence_notice else { return };
+        notice.later_acks.clear();
         let Subscriber { id, ref mut queue, ref mut credit, .. } = self.subscribers.list[index];
         *credit -= get_event_cost(&Event::LongAbsence) as i64;
         if let Some(queue) = queue {
@@ -226,6 +227,9 @@ impl<S: Stream> Dispatcher<S> {
             return false;
         }
         self.subscribers.event_count += 1;
+        if let Some(notice) = &mut self.subscribers.absence_notice {
+            notice.observe_event(event, self.subscribers.list[index].client_id.is_some());
+        }
         if let Some(queue) = &mut self.subscribers.list[index].queue {
             event.to_event().into_iter().for_each(|event| queue.push_event(event));
         } else if let Some(cost) = self.write_event(id, event) {

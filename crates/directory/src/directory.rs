@@ -380,7 +380,10 @@ impl Contents {
                     self.peers.insert_record(index, &PeerRecord { is_storage: false, ..record });
                 }
             }
-            Change::SetRetention { retention } => self.settings.retention = retention,
+            Change::SetRetention { retention } => {
+                let replaced_period = std::mem::replace(&mut self.settings.retention, retention);
+                Arc::make_mut(&mut self.lineage).retention_history.record_replacement(replaced_period, self.version);
+            }
             Change::Decommission { peer_id } => {
                 self.remove_peer(&peer_id);
                 Arc::make_mut(&mut self.decommissions).push((self.version, peer_id));

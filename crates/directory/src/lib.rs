@@ -17,6 +17,7 @@ mod import;
 mod lineage;
 mod peer_table;
 mod record;
+mod retention_history;
 mod settings;
 mod shard_id;
 mod shard_table;

@@ -4,6 +4,7 @@
 //! where the controllers start a generation, so a directory lists its generations. See `journal/directory-lineage.md`.
 
 use crate::Directory;
+use crate::retention_history::RetentionHistory;
 use listcast_wire::{DirectoryVersion, Endpoint};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -32,6 +33,7 @@ pub(crate) struct Lineage {
     generations: VecDeque<(DirectoryVersion, u64)>,
     pub restored_version: DirectoryVersion,
     pub trusted_version: DirectoryVersion,
+    pub retention_history: RetentionHistory,
 }
 
 impl Lineage {

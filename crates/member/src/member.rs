@@ -249,9 +249,19 @@ impl Member {
     }
 
     /// Returns whether a subscriber has been given every event that this process knows of, and has acknowledged every
-    /// ended membership. With a `notice_time`, it must also have shown by an ack since then that it is reading.
-    pub fn is_caught_up(&self, notice_time: Option<Time>) -> bool {
-        self.inbox.ack_time >= notice_time && self.inbox.is_caught_up()
+    /// ended membership.
+    pub fn is_caught_up(&self) -> bool {
+        self.inbox.is_caught_up()
+    }
+
+    /// Returns whether the current subscription has acknowledged `long_absence` since `notice_time`.
+    pub fn is_absence_confirmed(&self, notice_time: Time) -> bool {
+        self.inbox.absence_ack_time >= Some(notice_time)
+    }
+
+    /// Records that the current subscription has read the `long_absence` of `notice_time`.
+    pub fn confirm_absence(&mut self, notice_time: Time) {
+        self.inbox.absence_ack_time = Some(notice_time);
     }
 
     /// Returns whether an operation has yet to end.

@@ -2,6 +2,7 @@
 
 use crate::NodeError;
 use crate::secret::{generate_random_bytes, read_trimmed_file};
+use listcast_connection::CaughtUpMark;
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::net::SocketAddr;
@@ -47,12 +48,12 @@ impl DataDirectory {
         let path = self.path.join(IDENTITY_FILE);
         if create_file_if_absent(&path, &format_checked_hex(&generate_random_bytes::<32>()?))? {
             // A new peer has missed nothing.
-            self.write_caught_up_time(SystemTime::now())?;
+            self.write_caught_up_mark(SystemTime::now().into())?;
         } else if !self.path.join(CAUGHT_UP_FILE).exists() {
             // Only release 0.1.0 leaves addresses without this file. It dropped no membership, so none is dropped
             // until seven retention periods after it last ran.
             let last_run_time = self.path.join(PEERS_FILE).metadata().and_then(|metadata| metadata.modified());
-            self.write_caught_up_time(last_run_time.unwrap_or(SystemTime::UNIX_EPOCH))?;
+            self.write_caught_up_mark(last_run_time.unwrap_or(SystemTime::UNIX_EPOCH).into())?;
         }
         parse_checked_hex(&read_trimmed_file(&path)?).ok_or(NodeError::InvalidIdentity(path))
     }
@@ -72,14 +73,16 @@ impl DataDirectory {
     }
 
     /// Returns when the application was last caught up, or `None` if the file is absent or damaged.
-    pub(crate) fn read_caught_up_time(&self) -> Option<SystemTime> {
-        let bytes = parse_checked_hex(&read_trimmed_file(&self.path.join(CAUGHT_UP_FILE)).ok()?)?;
-        UNIX_EPOCH.checked_add(Duration::from_millis(u64::from_be_bytes(bytes)))
+    pub(crate) fn read_caught_up_mark(&self) -> Option<CaughtUpMark> {
+        let value = u128::from_be_bytes(parse_checked_hex(&read_trimmed_file(&self.path.join(CAUGHT_UP_FILE)).ok()?)?);
+        let time = UNIX_EPOCH.checked_add(Duration::from_millis(value as u64))?;
+        Some(CaughtUpMark { time, directory_version: (value >> 64) as u64 })
     }
 
-    pub(crate) fn write_caught_up_time(&self, time: SystemTime) -> Result<(), NodeError> {
-        let milliseconds = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        replace_file(&self.path.join(CAUGHT_UP_FILE), &format_checked_hex(&milliseconds.to_be_bytes()))
+    pub(crate) fn write_caught_up_mark(&self, mark: CaughtUpMark) -> Result<(), NodeError> {
+        let milliseconds = mark.time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let value = u128::from(mark.directory_version) << 64 | u128::from(milliseconds);
+        replace_file(&self.path.join(CAUGHT_UP_FILE), &format_checked_hex(&value.to_be_bytes()))
     }
 
     /// Returns the remembered addresses of other peers. They are only hints, so a damaged line is skipped.

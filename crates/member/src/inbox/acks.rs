@@ -73,7 +73,7 @@ impl Inbox {
     #[inline]
     pub fn ack(&mut self, context: &Context, subscriber: SubscriberId, group: &str, ack: (Sequence, EventId)) {
         match self.table.find_key(group) {
-            _ if ack == (0, 0) && group == ABSENCE_ACK_GROUP => self.ack_time = Some(context.now),
+            _ if ack == (0, 0) && group == ABSENCE_ACK_GROUP => self.absence_ack_time = Some(context.now),
             Some(key) if self.table.entries[key].has_status() && ack.0 <= self.table.entries[key].head => {
                 self.apply_ack(context, key, ack);
             }
@@ -86,7 +86,7 @@ impl Inbox {
         if !membership.apply_ack(context.now, sequence, event_id) {
             return;
         }
-        (self.activity_time, self.ack_time) = (Some(context.now), Some(context.now));
+        self.activity_time = Some(context.now);
         self.reports.queue_report(context, key, membership);
         self.acks.set_unsaved(membership, true);
         if membership.acknowledged > membership.delivered {

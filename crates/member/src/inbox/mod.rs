@@ -16,7 +16,7 @@ use listcast_group::delivery::{Broadcast, GroupStatus, MessageBatch, MulticastMe
 use listcast_group::protocol::Message;
 use listcast_group::{EventRef, EventSink, GroupName, OperationError, Position, Sequence, SubscriberId};
 use listcast_wire::Time;
-use membership::{CursorState, Membership};
+use membership::CursorState;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::collections::VecDeque;
@@ -67,8 +67,8 @@ pub(crate) struct Inbox {
     subscriber: Option<Subscriber>,
     /// When the application last acknowledged something, or got an event of a group in which it was caught up.
     activity_time: Option<Time>,
-    /// When an ack last advanced a position or confirmed an absence during the current subscription.
-    pub ack_time: Option<Time>,
+    /// When an ack last confirmed an absence during the current subscription.
+    pub absence_ack_time: Option<Time>,
     /// The memberships that an input has changed since the last flush.
     changed: VecDeque<Key>,
     reports: reports::ReportQueue,
@@ -93,7 +93,7 @@ impl Inbox {
             table: Default::default(),
             subscriber: None,
             activity_time: None,
-            ack_time: None,
+            absence_ack_time: None,
             changed: VecDeque::new(),
             reports: reports::ReportQueue::new(rng.random()),
             blocked: Default::default(),
@@ -122,7 +122,7 @@ impl Inbox {
 
     fn replace_subscriber(&mut self, subscriber: Option<Subscriber>) {
         (self.subscriber, self.blocked, self.buffers) = (subscriber, Default::default(), Default::default());
-        self.ack_time = None;
+        self.absence_ack_time = None;
         self.fetches.cancel_all();
         self.changed.clear();
         for (key, membership) in &mut self.table.entries {
@@ -145,13 +145,11 @@ impl Inbox {
     }
 
     pub fn is_caught_up(&self) -> bool {
-        let is_end_unread =
-            |membership: &Membership| !membership.is_member() && membership.acknowledged < membership.get_received();
         self.subscriber.is_some()
             && self.changed.is_empty()
             && self.blocked.is_empty()
             && self.fetches.is_empty()
-            && !self.table.entries.iter().any(|(_, membership)| is_end_unread(membership))
+            && !self.table.entries.iter().any(|(_, membership)| membership.has_unacknowledged_leave())
     }
 
     pub fn get_group_count(&self) -> usize {

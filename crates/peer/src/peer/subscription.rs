@@ -50,8 +50,18 @@ impl Peer {
     }
 
     /// Returns whether the peer is ready, and its application is caught up as [`listcast_member::Member::is_caught_up`] says.
-    pub fn is_caught_up(&self, notice_time: Option<Time>) -> bool {
-        self.is_ready() && self.member.is_caught_up(notice_time)
+    pub fn is_caught_up(&self) -> bool {
+        self.is_ready() && self.member.is_caught_up()
+    }
+
+    /// See [`listcast_member::Member::is_absence_confirmed`].
+    pub fn is_absence_confirmed(&self, notice_time: Time) -> bool {
+        self.member.is_absence_confirmed(notice_time)
+    }
+
+    /// See [`listcast_member::Member::confirm_absence`].
+    pub fn confirm_absence(&mut self, notice_time: Time) {
+        self.member.confirm_absence(notice_time);
     }
 
     /// Acknowledges the messages of `group` up to `sequence` and its membership events up to `event_id`, and replicates
