@@ -89,9 +89,10 @@ impl Client {
             }
         }
         let index = history.calls.len();
+        let is_operator = action == Action::Purge { is_operator: true };
         history.calls.push(Call { peer, group, action, attempts: Vec::new() });
         let session = self.session.map(|id| SessionTag { id, counter: index as u64 + 1, floor: 0, is_retry: false });
-        let request = Request { group: format_group_name(group), operation, session, timeout, is_operator: false };
+        let request = Request { group: format_group_name(group), operation, session, timeout, is_operator };
         self.open_calls.insert(index, OpenCall { request, is_in_flight: false });
         self.start_attempt(now, process, history, index);
         Some(index)

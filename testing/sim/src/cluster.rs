@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use listcast_connection::AbsenceDetector;
 use listcast_peer::{MulticastSource, Peer, PeerOptions, create_cluster};
 use listcast_storage::{CrashOutcome, MemoryStorage};
 use listcast_wire::{PeerId, Time};
@@ -11,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use crate::check::{Promise, Violation};
 use crate::disk::Write;
 use crate::history::PeerNumber;
-use crate::machine::{CONTROLLER_VOLUME, ClusterFile, Machine, Process, SHARD_VOLUME};
+use crate::machine::{CONTROLLER_VOLUME, ClusterFile, Machine, Process, SHARD_VOLUME, read_wall_clock};
 use crate::network::{Network, create_address, find_peer};
 use crate::queue::EventQueue;
 use crate::{DiskCondition, Random, RunConfiguration, draw_duration, trace};
@@ -65,6 +66,7 @@ impl Cluster {
             is_storage,
             is_retired: false,
             cluster_file: ClusterFile::default(),
+            caught_up_mark: Some(read_wall_clock(self.now).into()),
             volumes: Default::default(),
             disk_condition: DiskCondition::Healthy,
             run_count: 0,
@@ -95,7 +97,13 @@ impl Cluster {
     pub fn list_seeds(&self, peer: PeerNumber) -> Vec<SocketAddr> {
         let configured =
             self.machines.iter().filter(|machine| !machine.is_retired).take(3).map(|machine| machine.address);
-        configured.chain(self.machines[peer].cluster_file.remembered_addresses.iter().copied()).collect()
+        let is_admitted = |machine: &&Machine| machine.process.as_ref().is_some_and(|process| process.peer.is_ready());
+        // The oldest peers may all have lost their disks too.
+        let admitted = self.machines[peer].caught_up_mark.is_none().then(|| self.machines.iter().find(is_admitted));
+        configured
+            .chain(admitted.flatten().map(|machine| machine.address))
+            .chain(self.machines[peer].cluster_file.remembered_addresses.iter().copied())
+            .collect()
     }
 
     pub fn start_process(&mut self, peer: PeerNumber) -> Result<(), Violation> {
@@ -128,7 +136,8 @@ impl Cluster {
         }
         machine.peer_id = state_machine.peer_id();
         machine.run_count += 1;
-        machine.process = Some(Box::new(Process::new(state_machine, clock_offset)));
+        machine.process =
+            Some(Box::new(Process::new(state_machine, AbsenceDetector::new(machine.caught_up_mark), clock_offset)));
         tracing::info!(peer_id = %machine.peer_id, address = %machine.address, "process started");
         self.request_flush(peer);
         Ok(())
@@ -138,6 +147,7 @@ impl Cluster {
     pub fn stop_process(&mut self, peer: PeerNumber, outcome: Option<CrashOutcome>) {
         let machine = &mut self.machines[peer];
         let Some(process) = machine.process.take() else { return };
+        machine.caught_up_mark = process.absence.get_mark();
         if let Some(directory) = process.peer.get_directory() {
             let directory = directory.get_position().map(|_| directory.clone());
             let remembered_addresses = process.peer.get_remembered_addresses();

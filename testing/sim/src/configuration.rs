@@ -25,6 +25,10 @@ pub enum FaultKind {
     ClusterRestart,
     /// One peer stays down for about the retention period.
     OfflineAroundRetention,
+    /// One peer is down, paused or cut off, or its application hangs, for 6 to 11 retention periods.
+    LongAbsence,
+    /// The operator shortens or extends a short retention period of the cluster.
+    RetentionChange,
     /// A symmetric, one-way, partial or site partition.
     Partition,
     /// Heavy loss, duplication and reordering on all links.
@@ -47,6 +51,10 @@ pub enum FaultKind {
     TruncatedDisk,
     /// Lost and misdirected writes in one peer's files and log.
     LostWrites,
+    /// One or several peers are drained at once, and their disks are deleted.
+    Evacuation,
+    /// A lost peer is decommissioned, or live ones are, each as soon as the controllers allow it.
+    Decommission,
     /// A new peer joins and an old one leaves permanently.
     Replacement,
     /// Every peer is replaced, one after another.
@@ -55,7 +63,7 @@ pub enum FaultKind {
 
 impl FaultKind {
     /// Each kind, and the probability that a run uses it.
-    const PROBABILITIES: [(Self, f64); 20] = [
+    const PROBABILITIES: [(Self, f64); 24] = [
         (Self::Kill, 0.7),
         (Self::Drain, 0.4),
         (Self::Pause, 0.5),
@@ -76,6 +84,10 @@ impl FaultKind {
         (Self::Replacement, 0.2),
         (Self::FleetReplacement, 0.04),
         (Self::FlippedBits, 0.3),
+        (Self::LongAbsence, 0.4),
+        (Self::RetentionChange, 0.5),
+        (Self::Evacuation, 0.2),
+        (Self::Decommission, 0.2),
     ];
 
     /// Returns whether this kind destroys a copy of durable data.
@@ -122,6 +134,8 @@ pub struct RunConfiguration {
     pub workload_interval: Duration,
     /// The probability that a payload is near the size limit.
     pub large_payload_probability: f64,
+    /// Whether the workload purges groups, and changes their `retention_ms` and `max_bytes`.
+    pub changes_group_settings: bool,
     /// The kinds of fault to draw from.
     pub fault_kinds: Vec<FaultKind>,
     /// The number of faults to draw.
@@ -148,6 +162,7 @@ impl RunConfiguration {
             group_count: 4,
             workload_interval: Duration::from_millis(100),
             large_payload_probability: 0.02,
+            changes_group_settings: false,
             fault_kinds: Vec::new(),
             fault_count: 0,
             overlaps_destructive_faults: false,
@@ -170,7 +185,12 @@ impl RunConfiguration {
         let tolerates_data_loss = replica_count >= 2 && host_count >= 3;
         let mut fault_kinds: Vec<FaultKind> = (FaultKind::PROBABILITIES.iter())
             .filter(|(kind, probability)| {
-                random.random_bool(*probability) && (tolerates_data_loss || !kind.is_destructive())
+                random.random_bool(*probability)
+                    && match kind {
+                        FaultKind::Evacuation => true,
+                        FaultKind::RetentionChange => retention < Self::LONG_RETENTION,
+                        _ => tolerates_data_loss || !kind.is_destructive(),
+                    }
             })
             .map(|(kind, _)| *kind)
             .collect();
@@ -215,6 +235,7 @@ impl RunConfiguration {
             fault_count: random.random_range(2..=12),
             overlaps_destructive_faults: random.random_bool(0.25),
             storage_size_shift: choose_value(random, &[0, 8, 11, 14]),
+            changes_group_settings: random.random_bool(0.4),
         }
     }
 }

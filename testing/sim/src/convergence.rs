@@ -6,13 +6,13 @@ use std::time::Duration;
 use listcast_group::{DEFAULT_TIMEOUT, ErrorCode, Response};
 use listcast_peer::ClusterStatus;
 
-use crate::check::{Promise, Violation, check_history};
-use crate::history::{Action, CallResult, GroupNumber, PeerNumber};
+use crate::check::{Promise, Violation, check_history, get_added_peers, get_group_retention};
+use crate::history::{Action, CallResult, GroupNumber, PeerNumber, Stamp};
 use crate::{RunConfiguration, Simulation};
 
 /// The simulated time that a fault-free cluster gets to restore its replicas, and again to drain its backlogs.
-const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A failure may go undetected for a moment, so a cluster counts as healthy only on consecutive answers.
 const HEALTHY_ANSWER_COUNT: usize = 3;
 const STATUS_INTERVAL: Duration = Duration::from_millis(400);
@@ -28,15 +28,6 @@ impl Simulation {
             self.wait_until(STATUS_TIMEOUT, |simulation| simulation.status_query.1.is_some())?;
         }
         Ok(self.status_query.1.take().unwrap_or_else(|| Err(format!("peer {peer} did not answer"))))
-    }
-
-    /// Sends an operator's `command` through `peer`, and does not wait for its result.
-    pub fn submit_command(&mut self, peer: PeerNumber, command: listcast_directory::control::OperatorCommand) {
-        let now = self.cluster.now;
-        if let Some(process) = self.cluster.get_active_process(peer) {
-            process.peer.submit_command(process.read_clock(now), u64::MAX, command);
-            self.cluster.request_flush(peer);
-        }
     }
 
     /// Returns why the cluster is not healthy, if it is not.
@@ -108,7 +99,10 @@ impl Simulation {
             let elapsed = self.cluster.now - start;
             self.advance_time(elapsed.max(Duration::from_millis(500)))?;
             let backlog_result = groups.iter().try_for_each(|group| self.check_backlog_drained(*group));
-            match check_history(&self.history, &self.cluster.list_current_peers()).and(backlog_result) {
+            match check_history(&self.history, &self.cluster.list_current_peers())
+                .and(backlog_result)
+                .and(self.check_absences_ended())
+            {
                 // A violation of safety is final. Any other may be a delivery that is still on its way.
                 Err(_) if self.cluster.now - start < CONVERGENCE_TIMEOUT => check_history(&self.history, &[])?,
                 result => return result,
@@ -135,24 +129,52 @@ impl Simulation {
         }
     }
 
-    /// Fails unless `group` answers, and stores no message that only current peers are owed.
-    fn check_backlog_drained(&mut self, group: GroupNumber) -> Result<(), Violation> {
-        let is_retired = |peer: &PeerNumber| self.cluster.machines[*peer].is_retired;
-        let may_owe_retired_peer = self.history.retention >= RunConfiguration::LONG_RETENTION
-            && self.history.iter_group_calls(group).any(|call| match &call.action {
-                Action::Create { members, .. } => members.iter().any(is_retired),
-                Action::Join { peer } => is_retired(peer),
-                _ => false,
-            });
-        let peer = self.choose_peer();
-        match self.complete_call(peer, group, Action::Describe)? {
-            CallResult::Acknowledged(Response::Group(info))
-                if info.retained_message_count == 0 || may_owe_retired_peer =>
-            {
-                Ok(())
-            }
-            CallResult::Refused(ErrorCode::GroupNotFound) => Ok(()),
-            result => Promise::Progress.fail(format!("expected a drained group {group}, peer {peer} got {result:?}")),
+    /// Fails if a peer that has caught up would still start a subscription with `long_absence`.
+    fn check_absences_ended(&self) -> Result<(), Violation> {
+        let is_due = |&peer: &PeerNumber| {
+            self.applications[peer].subscriber.confirms_absences()
+                && self.cluster.machines[peer].process.as_ref().is_some_and(|process| process.absence.is_notice_due())
+        };
+        match (0..self.applications.len()).find(is_due) {
+            Some(peer) => Promise::Progress.fail(format!("peer {peer} still repeats long_absence")),
+            None => Ok(()),
         }
+    }
+
+    /// Returns the retired peers that `group` may still list: no decommission certainly follows their last join.
+    fn list_retired_recipients(&self, group: GroupNumber) -> BTreeSet<PeerNumber> {
+        let calls = self.history.iter_group_calls(group).filter(|call| !call.is_refused());
+        let joins = calls.flat_map(|call| get_added_peers(call).iter().map(move |&peer| (peer, call.get_end())));
+        let is_kept = |&(peer, end): &(PeerNumber, Option<Stamp>)| {
+            self.cluster.machines[peer].is_retired
+                && end.zip(self.history.decommissions.get(&peer)).is_none_or(|(end, start)| *start < end)
+        };
+        joins.filter(is_kept).map(|(peer, _)| peer).collect()
+    }
+
+    /// Fails unless `group` answers, has no decommissioned member, and stores only what a retired peer is still owed.
+    fn check_backlog_drained(&mut self, group: GroupNumber) -> Result<(), Violation> {
+        let retired_recipients = self.list_retired_recipients(group);
+        let own_periods = self.history.iter_group_calls(group).filter_map(|call| get_group_retention(call)?);
+        let mut periods = own_periods.chain(self.history.retention_settings.iter().map(|setting| setting.period));
+        let may_retain =
+            !retired_recipients.is_empty() && periods.any(|period| period >= RunConfiguration::LONG_RETENTION);
+        drop(periods);
+        let removed_peers = self.history.decommissions.keys().filter(|peer| !retired_recipients.contains(peer));
+        let removed_ids: Vec<_> = removed_peers.map(|&peer| self.get_peer_id(peer)).collect();
+        let peer = self.choose_peer();
+        for action in [Action::Describe].into_iter().chain(removed_ids.first().map(|_| Action::ListMembers)) {
+            match self.complete_call(peer, group, action)? {
+                CallResult::Acknowledged(Response::Group(info)) if info.retained_message_count == 0 || may_retain => {}
+                CallResult::Acknowledged(Response::Members(page))
+                    if !page.members.iter().any(|member| removed_ids.contains(&member.peer_id)) => {}
+                CallResult::Refused(ErrorCode::GroupNotFound) => {}
+                result => {
+                    return Promise::Progress
+                        .fail(format!("expected a drained group {group}, peer {peer} got {result:?}"));
+                }
+            }
+        }
+        Ok(())
     }
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use listcast_storage::{CrashOutcome, FileFault};
 
 use crate::check::Violation;
-use crate::history::PeerNumber;
+use crate::history::{Observation, PeerNumber};
 use crate::machine::{ClusterFile, SHARD_VOLUME};
 use crate::network::create_address;
 use crate::queue::EventQueue;
-use crate::{DiskCondition, DiskDamage, LinkQuality, Partition, Simulation, trace};
+use crate::{DiskCondition, DiskDamage, Interruption, LinkQuality, Partition, Simulation, trace};
 
 /// A change of the environment. One that does not apply to its peer's current state is ignored.
 #[derive(Clone, Debug)]
@@ -28,6 +28,10 @@ pub enum Fault {
     Pause(PeerNumber),
     /// SIGCONT.
     Resume(PeerNumber),
+    /// The application stops reading, and keeps its connection.
+    HangApplication(PeerNumber),
+    /// The application reads again, after the interruption if there is one.
+    ResumeApplication(PeerNumber, Option<Interruption>),
     /// Saves the image that [`DiskDamage::RollBack`] restores.
     BackUpDisk(PeerNumber),
     /// Kills the peer and damages its disk.
@@ -78,6 +82,11 @@ impl Simulation {
                 }
             }
             Fault::Resume(peer) => self.resume_peer(peer),
+            Fault::HangApplication(peer) => self.set_application_hung(peer, true),
+            Fault::ResumeApplication(peer, interruption) => {
+                self.applications[peer].subscriber.interruption = interruption;
+                self.set_application_hung(peer, false);
+            }
             Fault::BackUpDisk(peer) => {
                 self.cluster.machines[peer].volumes.iter_mut().for_each(|volume| volume.save_backup())
             }
@@ -91,7 +100,10 @@ impl Simulation {
                 self.cluster.request_flush(peer);
             }
             Fault::SetDiskCondition(peer, condition) => self.set_disk_condition(peer, condition),
-            Fault::SetQuota(peer, bytes) => self.cluster.machines[peer].volumes[SHARD_VOLUME].set_quota(bytes),
+            Fault::SetQuota(peer, bytes) => {
+                self.history.was_disk_full = true;
+                self.cluster.machines[peer].volumes[SHARD_VOLUME].set_quota(bytes);
+            }
             Fault::AddPartition(partition) => self.cluster.network.partitions.push(partition),
             Fault::RemovePartition(partition) => self.cluster.network.partitions.retain(|other| *other != partition),
             Fault::SetLinkQuality(quality) => self.cluster.network.quality = quality,
@@ -112,20 +124,30 @@ impl Simulation {
             self.set_disk_condition(peer, DiskCondition::Healthy);
             self.cluster.network.set_extra_delay(peer, Duration::ZERO);
             self.resume_peer(peer);
+            self.set_application_hung(peer, false);
             self.start_peer(peer)?;
-            // A node resolves its seeds' names again while it is not admitted.
+            // A node resolves its seeds' names again when it needs them.
             let seeds = self.cluster.list_seeds(peer);
-            if let Some(process) = self.cluster.get_active_process(peer).filter(|process| !process.peer.is_ready()) {
+            if let Some(process) = self.cluster.get_active_process(peer) {
                 process.peer.set_seeds(seeds);
             }
         }
         Ok(())
     }
 
+    fn set_application_hung(&mut self, peer: PeerNumber, is_hung: bool) {
+        if std::mem::replace(&mut self.applications[peer].subscriber.is_hung, is_hung) != is_hung {
+            self.set_subscriber_stalled(peer, is_hung);
+        }
+    }
+
     fn start_peer(&mut self, peer: PeerNumber) -> Result<(), Violation> {
         let machine = &self.cluster.machines[peer];
         if machine.is_retired || machine.process.as_ref().is_some_and(|process| !process.is_draining) {
             return Ok(());
+        }
+        if self.history.decommissions.contains_key(&peer) {
+            return self.apply_fault(Fault::Retire(peer));
         }
         self.stop_peer(peer, None);
         self.cluster.start_process(peer)
@@ -154,7 +176,8 @@ impl Simulation {
         let machine = &mut self.cluster.machines[peer];
         machine.volumes.iter_mut().for_each(|volume| volume.apply_damage(&mut self.cluster.random, damage));
         if damage == DiskDamage::Erase {
-            machine.cluster_file = ClusterFile::default();
+            (machine.cluster_file, machine.caught_up_mark) = (ClusterFile::default(), None);
+            self.history.record_observation(self.cluster.now, peer, Observation::DiskErased);
             machine.address = create_address(peer, machine.address.port() + 1);
         }
     }

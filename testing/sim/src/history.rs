@@ -1,9 +1,10 @@
 //! The record of what applications asked and were told. It is the only input of the checkers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use listcast_group::{ErrorCode, EventId, GapReason, Response, Sequence};
-use listcast_wire::Time;
+use listcast_wire::{PeerId, Time};
 
 use crate::features::FeatureHistory;
 
@@ -27,13 +28,42 @@ pub struct Stamp {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[expect(missing_docs, reason = "the variants and fields mirror `listcast_group::Operation`")]
 pub enum Action {
-    Create { members: Vec<PeerNumber>, is_open: bool },
+    Create {
+        members: Vec<PeerNumber>,
+        is_open: bool,
+    },
     Delete,
-    Join { peer: PeerNumber },
-    Leave { peer: PeerNumber },
-    Send { message: MessageNumber, is_keyed: bool },
-    Ack { sequence: Sequence },
+    Join {
+        peer: PeerNumber,
+    },
+    Leave {
+        peer: PeerNumber,
+    },
+    Send {
+        message: MessageNumber,
+        is_keyed: bool,
+    },
+    Ack {
+        sequence: Sequence,
+    },
     Describe,
+    ListMembers,
+    Update {
+        retention_ms: Option<Option<u64>>,
+        max_bytes: Option<Option<u64>>,
+    },
+    Purge {
+        is_operator: bool,
+    },
+    /// The effect on one group of an operator's decommission of [`Call::peer`]. Its result is always unknown.
+    Decommission,
+}
+
+impl Action {
+    /// Returns whether the action changes nothing.
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Describe | Self::ListMembers)
+    }
 }
 
 /// How an attempt ended.
@@ -133,6 +163,10 @@ pub fn format_time(time: Time) -> String {
 pub enum Observation {
     /// The node's process ended, which may lose the acks that were not confirmed.
     ProcessEnded,
+    /// The node has lost its data directory, but for its identity.
+    DiskErased,
+    /// The notice arrived that ended memberships may have been dropped.
+    LongAbsence,
     /// A new subscription replaced the previous one. It lasts across reconnects and restarts of the node.
     Subscribed { cursors: Vec<(GroupNumber, Sequence)> },
     /// The application closed its client, which confirmed that these acks are saved.
@@ -160,11 +194,33 @@ pub struct SubscriberRecord {
     pub observation: Observation,
 }
 
+/// A retention period, and the times between which a shard may have applied it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RetentionSetting {
+    /// The retention period.
+    pub period: Duration,
+    /// When it was requested.
+    pub start: Time,
+    /// When it had certainly been replaced.
+    pub end: Time,
+}
+
+impl RetentionSetting {
+    /// Returns a setting that has not been replaced.
+    pub fn new(period: Duration, start: Time) -> Self {
+        Self { period, start, end: Time(u64::MAX) }
+    }
+}
+
 /// Everything that the applications of one run did and saw.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct History {
-    /// The cluster's retention period.
-    pub retention: Duration,
+    /// The cluster's retention periods, oldest first.
+    pub retention_settings: Vec<RetentionSetting>,
+    /// The ID of each peer, by number.
+    pub peer_ids: Vec<PeerId>,
+    /// When the operator first tried to decommission each of these peers.
+    pub decommissions: BTreeMap<PeerNumber, Stamp>,
     /// The calls, in the order of their start.
     pub calls: Vec<Call>,
     /// The subscribers' records, in stamp order.

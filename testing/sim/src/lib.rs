@@ -18,6 +18,7 @@ pub mod history;
 mod injector;
 mod machine;
 mod network;
+mod operator;
 mod queue;
 mod run;
 mod simulation;

@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use listcast_client::Role;
-use listcast_connection::{ConnectionId, Dispatcher, Protocol};
+use listcast_connection::{AbsenceDetector, CaughtUpMark, ConnectionId, Dispatcher, Protocol};
 use listcast_frames::Reply;
 use listcast_group::{OperationError, Request, Response};
 use listcast_peer::Peer;
@@ -41,6 +41,8 @@ pub struct Machine {
     /// Whether the peer has left permanently.
     pub is_retired: bool,
     pub cluster_file: ClusterFile,
+    /// The stored time at which the application was last caught up.
+    pub caught_up_mark: Option<CaughtUpMark>,
     pub volumes: [Volume; 2],
     pub disk_condition: DiskCondition,
     /// Counts the starts, so that an event of an earlier process is ignored.
@@ -51,6 +53,7 @@ pub struct Machine {
 pub struct Process {
     pub peer: Peer,
     pub dispatcher: Dispatcher<Socket>,
+    pub absence: AbsenceDetector,
     /// The tokens and results of the calls that have ended.
     completions: (Sender<Completion>, Receiver<Completion>),
     /// The difference between the process's monotonic clock and the simulated time.
@@ -65,11 +68,17 @@ pub struct Process {
     pub is_draining: bool,
 }
 
+pub fn read_wall_clock(now: Time) -> SystemTime {
+    SystemTime::UNIX_EPOCH + (now - Time(0))
+}
+
 impl Process {
-    pub fn new(peer: Peer, clock_offset: Duration) -> Self {
+    pub fn new(peer: Peer, absence: AbsenceDetector, clock_offset: Duration) -> Self {
         Self {
             peer,
             dispatcher: Dispatcher::default(),
+            absence,
+
             completions: channel(),
             clock_offset,
             wake_time: None,
@@ -107,7 +116,11 @@ impl Process {
 
     /// Runs one iteration of the node's event loop, but for its UDP socket.
     pub fn flush(&mut self, now: Time) {
-        let now = self.read_clock(now);
+        let (now, wall_time) = (self.read_clock(now), read_wall_clock(now));
+        if let Some(notice_time) = self.absence.check_if_due(&self.peer, now, || wall_time) {
+            tracing::trace!(?notice_time, caught_up_mark = ?self.absence.get_mark(), "absence checked");
+            self.dispatcher.set_long_absence(notice_time);
+        }
         self.dispatcher.flush(&mut self.peer, now);
         self.dispatcher.write_streams(now);
     }
@@ -119,7 +132,10 @@ impl Process {
 
     /// Returns the peer's next deadline in simulated time.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let deadline = self.peer.poll_timeout().into_iter().chain(self.dispatcher.poll_timeout()).min();
+        let deadline = [self.peer.poll_timeout(), self.dispatcher.poll_timeout(), self.absence.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min();
         deadline.map(|deadline| Time(deadline.0.saturating_sub(self.clock_offset.as_micros() as u64)))
     }
 }

@@ -59,6 +59,8 @@ impl Summary {
             ("calls", report.call_count as u64),
             ("converged runs", report.has_converged.into()),
             ("datagrams", report.datagram_count),
+            ("decommissions", report.decommission_count as u64),
+            ("long absences", report.absence_count as u64),
             ("deliveries", report.delivery_count as u64),
             ("gap notices", report.gap_count as u64),
             ("shard splits", report.split_count as u64),

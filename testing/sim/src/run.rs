@@ -31,6 +31,10 @@ pub struct RunReport {
     pub delivery_count: usize,
     /// The number of gap notices that subscribers received.
     pub gap_count: usize,
+    /// The number of `long_absence` events that subscribers received.
+    pub absence_count: usize,
+    /// The number of decommissioned peers.
+    pub decommission_count: usize,
     /// The number of shards beyond the initial ones.
     pub split_count: usize,
     /// The number of datagrams sent.
@@ -100,6 +104,8 @@ fn summarize_run(simulation: &Simulation) -> RunReport {
             .filter(|record| matches!(record.observation, Observation::Message { .. }))
             .count(),
         gap_count: records.iter().filter(|record| matches!(record.observation, Observation::Gap { .. })).count(),
+        absence_count: records.iter().filter(|record| record.observation == Observation::LongAbsence).count(),
+        decommission_count: simulation.history.decommissions.len(),
         split_count: shard_count.saturating_sub(initial_shard_count),
         datagram_count: simulation.cluster.network.datagram_count,
         fingerprint: hasher.finish(),

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use listcast_directory::Directory;
-use listcast_group::{DEFAULT_TIMEOUT, Operation};
-use listcast_peer::ClusterStatus;
+use listcast_group::{DEFAULT_TIMEOUT, GroupUpdate, MAX_PAGE_MEMBERS, Operation, OperationError};
+use listcast_peer::{ClusterStatus, FatalError};
 use listcast_storage::CrashOutcome;
 use listcast_wire::Time;
 use rand::RngExt;
@@ -13,7 +13,7 @@ use crate::check::{Promise, Violation};
 use crate::client::{Client, MessageTable, format_group_name};
 use crate::cluster::Cluster;
 use crate::features::{FIRST_TOKEN, FeatureWorkload};
-use crate::history::{Action, CallResult, GroupNumber, History, Observation, PeerNumber};
+use crate::history::{Action, CallResult, GroupNumber, History, Observation, PeerNumber, RetentionSetting};
 use crate::queue::EventQueue;
 use crate::subscriber::{Interruption, Subscriber};
 use crate::workload::Workload;
@@ -37,6 +37,8 @@ pub struct Simulation {
     pub(crate) scheduled_faults: EventQueue<Fault>,
     /// The token of the last status query, and its answer.
     pub(crate) status_query: (u64, Option<Result<ClusterStatus, String>>),
+    /// The token of the operator's last command, and its result.
+    pub(crate) operator_command: (u64, Option<Result<(), OperationError>>),
 }
 
 impl Simulation {
@@ -44,7 +46,10 @@ impl Simulation {
     pub fn start(configuration: RunConfiguration) -> Result<Self, Violation> {
         let topology = configuration.topology.clone();
         let mut simulation = Self {
-            history: History { retention: configuration.settings.retention, ..History::default() },
+            history: History {
+                retention_settings: vec![RetentionSetting::new(configuration.settings.retention, Time(0))],
+                ..History::default()
+            },
             workload: Workload::new(configuration.group_count),
             feature_workload: FeatureWorkload::new(configuration.seed),
             cluster: Cluster::new(configuration),
@@ -52,6 +57,7 @@ impl Simulation {
             messages: MessageTable::default(),
             scheduled_faults: EventQueue::new(),
             status_query: (0, None),
+            operator_command: (1 << 32, None),
         };
         for peer in 0..topology.storage_peer_count + topology.relay_peer_count {
             simulation.add_peer(peer < topology.storage_peer_count)?;
@@ -73,6 +79,7 @@ impl Simulation {
         application.client.uses_session = self.cluster.random.random();
         self.applications.push(application);
         self.cluster.start_process(peer)?;
+        self.history.peer_ids.push(self.get_peer_id(peer));
         Ok(peer)
     }
 
@@ -174,6 +181,16 @@ impl Simulation {
                 self.status_query.1 = Some(result.map_err(|error| error.message));
             }
         }
+        while let Some((token, result)) = process.peer.poll_operator_result() {
+            if token == self.operator_command.0 {
+                self.operator_command.1 = Some(result);
+            }
+        }
+        let is_removed =
+            process.peer.needs_restart() || matches!(process.peer.get_fatal_error(), Some(FatalError::Decommissioned));
+        if is_removed && self.history.decommissions.contains_key(&peer) {
+            return self.apply_fault(Fault::Retire(peer));
+        }
         if let Some(error) = process.peer.get_fatal_error() {
             return Promise::NoCrash.fail(format!("peer {peer} stopped: {error}"));
         }
@@ -225,6 +242,12 @@ impl Simulation {
             },
             Action::Ack { sequence } => Operation::Ack { sequence, event_id: 0 },
             Action::Describe => Operation::Describe,
+            Action::ListMembers => Operation::ListMembers { after: None, limit: MAX_PAGE_MEMBERS },
+            Action::Update { retention_ms, max_bytes } => {
+                Operation::Update(GroupUpdate { retention_ms, max_bytes, history_ms: None })
+            }
+            Action::Purge { .. } => Operation::Purge,
+            Action::Decommission => panic!("a decommission is no call: use Simulation::decommission_peer"),
         }
     }
 
@@ -278,6 +301,13 @@ impl Simulation {
     /// Makes the later subscriptions of `peer` pass no cursors, so that they resume after its acks.
     pub fn discard_cursors(&mut self, peer: PeerNumber) {
         self.applications[peer].subscriber.loses_cursors = true;
+    }
+
+    /// Replaces the subscriber of `peer` by one that reads and acknowledges nothing.
+    pub fn stop_acknowledging(&mut self, peer: PeerNumber) {
+        let subscriber = &mut self.applications[peer].subscriber;
+        (subscriber.delays_acks, subscriber.ignores_event_ids) = (true, true);
+        self.interrupt_subscriber(peer, Interruption::Crash);
     }
 
     /// Disturbs the subscription of `peer`.

@@ -38,6 +38,7 @@ struct Instance {
     initial_cursors: Sequences,
     acks: Sequences,
     is_closing: bool,
+    ignores_event_ids: bool,
 }
 
 /// Subscribes whenever its node is ready, reads, and acknowledges.
@@ -45,6 +46,8 @@ struct Instance {
 pub struct Subscriber {
     /// Whether it has stopped reading.
     pub is_stalled: bool,
+    /// Whether it stays stalled whatever the workload draws.
+    pub is_hung: bool,
     /// Whether it acknowledges only when the workload says so, instead of after each read.
     pub delays_acks: bool,
     /// Whether the next subscription passes no cursors, as after a crash of an application that stores none.
@@ -143,6 +146,7 @@ impl Subscriber {
             initial_cursors: cursors,
             acks,
             is_closing: false,
+            ignores_event_ids: self.ignores_event_ids,
         })
     }
 
@@ -218,11 +222,16 @@ impl Subscriber {
             Event::Left { group, last_sequence, event_id } => {
                 return Observation::Left { group: parse_group_name(&group), last_sequence, event_id };
             }
-            Event::LongAbsence => unreachable!("only a node emits this event"),
+            Event::LongAbsence => return Observation::LongAbsence,
         };
         raise_sequence(&mut self.cursors, group, sequence);
         raise_sequence(&mut self.pending_acks, group, sequence);
         observation
+    }
+
+    /// Returns whether the current subscription acknowledges `long_absence` itself.
+    pub fn confirms_absences(&self) -> bool {
+        self.instance.as_ref().is_some_and(|instance| !instance.ignores_event_ids)
     }
 
     /// Returns what has been processed and not acknowledged.

@@ -143,15 +143,35 @@ impl Simulation {
     fn draw_action(&mut self, caller: PeerNumber, group: GroupNumber) -> Action {
         let estimate = &self.workload.groups[group];
         let (is_admin, is_member) = (estimate.admin == Some(caller), estimate.members.contains(&caller));
+        let changes_settings = self.cluster.configuration.changes_group_settings;
         let targets_other_peer = self.cluster.random.random_bool(if is_admin { 0.8 } else { 0.05 });
         match self.cluster.random.random_range(0..100) {
             0..8 => Action::Join { peer: if targets_other_peer { self.choose_peer() } else { caller } },
             8..13 => Action::Leave { peer: if targets_other_peer { self.choose_member(group) } else { caller } },
             13..15 => Action::Delete,
             15..16 => self.draw_creation(),
-            16..24 => Action::Describe,
+            16..22 => Action::Describe,
+            22..24 => Action::ListMembers,
+            88..99 if is_admin && changes_settings => self.draw_admin_action(),
+            99 if changes_settings => self.draw_admin_action(),
             24..60 if !is_member && !is_admin => Action::Join { peer: caller },
             _ => self.draw_send(caller),
+        }
+    }
+
+    fn draw_admin_action(&mut self) -> Action {
+        let random = &mut self.cluster.random;
+        let retention = match random.random_bool(0.8) {
+            true => draw_duration(random, Duration::from_millis(300), Duration::from_secs(20)),
+            false => RunConfiguration::LONG_RETENTION,
+        };
+        let (millis, is_set) = (retention.as_millis() as u64, random.random_bool(0.8));
+        match random.random_range(0..10) {
+            0..4 => Action::Update { retention_ms: Some(is_set.then_some(millis)), max_bytes: None },
+            4..7 => {
+                Action::Update { retention_ms: None, max_bytes: Some(is_set.then(|| 1 << random.random_range(6..16))) }
+            }
+            _ => Action::Purge { is_operator: random.random_bool(0.3) },
         }
     }
 
@@ -196,6 +216,9 @@ impl Simulation {
     fn change_application(&mut self, peer: PeerNumber) {
         let (application, random) = (&mut self.applications[peer], &mut self.cluster.random);
         let subscriber = &mut application.subscriber;
+        if subscriber.is_hung {
+            return;
+        }
         subscriber.is_stalled = random.random_bool(0.2);
         subscriber.delays_acks = random.random_bool(0.5);
         subscriber.loses_cursors = random.random_bool(0.4);

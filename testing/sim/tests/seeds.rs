@@ -16,8 +16,10 @@ fn fixed_seeds_keep_every_promise() {
         compute_total(|report| report.unknown_count),
         compute_total(|report| report.gap_count),
         compute_total(|report| report.split_count),
+        compute_total(|report| report.absence_count),
+        compute_total(|report| report.decommission_count),
     ];
-    assert!(!totals.contains(&0), "expected deliveries, unknown calls, gap notices and splits, got {totals:?}");
+    assert!(!totals.contains(&0), "expected every count to be positive, got {totals:?}");
 }
 
 /// Seeds that once failed: a rejection of an earlier epoch that was taken for an empty log, two controllers whose

@@ -131,10 +131,15 @@ fn check_match(full_history: &History) -> Result<(), Violation> {
                         ack.is_some_and(|(group, read, _)| (group.as_str(), read) == (MATCH_GROUP, sequence))
                     })
                 };
-                let mut peers = history.peer_ids.iter().enumerate();
-                let is_exact = peers.all(|(peer, id)| receipts.pending.contains(id) || has_read(peer))
-                    && receipts.owed_count as usize == history.peer_ids.len()
-                    && receipts.acknowledged_count as usize + receipts.pending.len() == history.peer_ids.len()
+                let mut peers = history
+                    .peer_ids
+                    .iter()
+                    .enumerate()
+                    .filter(|(peer, _)| full_history.decommissions.get(peer).is_none_or(|start| end < *start));
+                let is_exact = (peers.clone().count()..=history.peer_ids.len())
+                    .contains(&(receipts.owed_count as usize))
+                    && peers.all(|(peer, id)| receipts.pending.contains(id) || has_read(peer))
+                    && receipts.acknowledged_count + receipts.pending.len() as u32 == receipts.owed_count
                     && (receipts.pending.is_empty() || call.start.time + wait <= end.time);
                 require(Promise::ExactReads, is_exact, "the receipts are wrong or early", call)?;
             }
@@ -230,7 +235,8 @@ fn check_presence(history: &FeatureHistory, complete_peers: &[PeerNumber]) -> Re
 }
 
 /// Checks that the values of the register that any call has shown form one chain, which no call sees going back.
-fn check_host(history: &FeatureHistory) -> Result<(), Violation> {
+fn check_host(full_history: &History) -> Result<(), Violation> {
+    let history = &full_history.features;
     let get_value = |admins: &[PeerId]| admins.iter().copied().find(|id| !history.peer_ids.contains(id));
     let (mut predecessors, mut sightings) = (BTreeMap::new(), Vec::new());
     for call in iter_calls(history, HOST_GROUP).filter(|call| get_refusal(call).is_none()) {
@@ -262,7 +268,14 @@ fn check_host(history: &FeatureHistory) -> Result<(), Violation> {
             && get_refusal(call).is_some_and(|error| error.code == ErrorCode::AdminsConflict)
         {
             let has_contender = predecessors.values().any(|value| *value == get_value(expected));
-            require(Promise::OneWinner, has_contender, "no other call has replaced the expected admins", call)?;
+            let has_lost_admin =
+                full_history.decommissions.values().any(|start| call.end.as_ref().is_some_and(|(end, _)| start < end));
+            require(
+                Promise::OneWinner,
+                has_contender || has_lost_admin,
+                "no other call has replaced the expected admins",
+                call,
+            )?;
         }
     }
     Ok(())
@@ -289,6 +302,6 @@ fn check_lists(history: &FeatureHistory) -> Result<(), Violation> {
 pub(super) fn check_features(history: &History, complete_peers: &[PeerNumber]) -> Result<(), Violation> {
     check_match(history)?;
     check_presence(&history.features, complete_peers)?;
-    check_host(&history.features)?;
+    check_host(history)?;
     check_lists(&history.features)
 }

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use listcast_group::{ErrorCode, Response, Sequence};
+use listcast_group::{ErrorCode, GroupInfo, Response, Sequence};
+use listcast_wire::PeerId;
 
-use crate::history::{Action, Call, PeerNumber};
+use crate::history::{Action, Call, CallResult, PeerNumber};
 
 /// The first and last sequences that acknowledged joins and leaves have returned, each with the peer that it concerns.
 #[derive(Default)]
@@ -33,8 +34,17 @@ impl ObservedBoundaries {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct GroupModel {
-    /// The creator, or `None` while the group does not exist.
+    exists: bool,
+    /// The last creator, unless that peer is decommissioned.
     admin: Option<PeerNumber>,
+    /// The last sequence of the deleted groups of this name, whose messages may still be retained.
+    inherited_sequence: Sequence,
+    /// No message up to this one is retained.
+    purged_sequence: Sequence,
+    retention_ms: Option<u64>,
+    max_bytes: Option<u64>,
+    /// The `max_bytes` under which the last message was saved, unless the name has had an earlier group.
+    enforced_max_bytes: Option<u64>,
     is_open: bool,
     pub last_sequence: Sequence,
     /// The first sequence of each current member, or `None` if it equals that of no response.
@@ -46,33 +56,42 @@ pub(super) struct GroupModel {
 impl GroupModel {
     /// Returns the code that denies `call` in this state, if any.
     pub fn find_denial(&self, call: &Call) -> Option<ErrorCode> {
-        let Some(admin) = self.admin else {
-            return (!matches!(call.action, Action::Create { .. })).then_some(ErrorCode::GroupNotFound);
-        };
+        match call.action {
+            _ if self.exists => {}
+            Action::Create { .. } | Action::Decommission => return None,
+            // A deleted group can be purged while it retains a message, which only the result shows.
+            Action::Purge { .. }
+                if self.last_sequence > self.purged_sequence
+                    && *call.get_result() != CallResult::Refused(ErrorCode::GroupNotFound) => {}
+            _ => return Some(ErrorCode::GroupNotFound),
+        }
         let is_member = self.members.contains_key(&call.peer);
         let (is_allowed, code) = match call.action {
             Action::Create { .. } => return Some(ErrorCode::GroupExists),
-            Action::Delete => (false, ErrorCode::Forbidden),
+            Action::Delete | Action::Update { .. } => (false, ErrorCode::Forbidden),
+            Action::Purge { is_operator } => (is_operator, ErrorCode::Forbidden),
             Action::Join { peer } => (peer == call.peer && (self.is_open || is_member), ErrorCode::Forbidden),
             Action::Leave { peer } => (peer == call.peer, ErrorCode::Forbidden),
             Action::Send { .. } => (is_member, ErrorCode::NotMember),
-            Action::Ack { .. } | Action::Describe => return None,
+            Action::Ack { .. } | Action::Describe | Action::ListMembers | Action::Decommission => return None,
         };
-        (!is_allowed && call.peer != admin).then_some(code)
+        (!is_allowed && Some(call.peer) != self.admin).then_some(code)
     }
 
     /// Applies `call`, which is not denied, and returns whether that explains its response, if it has one.
-    pub fn apply_call(&mut self, call: &Call) -> bool {
+    pub fn apply_call(&mut self, call: &Call, peer_ids: &[PeerId]) -> bool {
         let (last_sequence, first_sequence) = (self.last_sequence, self.last_sequence + 1);
         let response = call.get_response();
         let expected = match &call.action {
             Action::Create { members, is_open } => {
-                (self.admin, self.is_open) = (Some(call.peer), *is_open);
+                (self.exists, self.admin, self.is_open) = (true, Some(call.peer), *is_open);
+                (self.retention_ms, self.max_bytes, self.enforced_max_bytes) = (None, None, None);
+                self.inherited_sequence = last_sequence;
                 self.members = members.iter().map(|peer| (*peer, Some(first_sequence))).collect();
                 Response::Created { first_sequence }
             }
             Action::Delete => {
-                self.admin = None;
+                self.exists = false;
                 self.former_members
                     .extend(std::mem::take(&mut self.members).into_keys().map(|peer| (peer, last_sequence)));
                 Response::Deleted { last_sequence }
@@ -92,13 +111,31 @@ impl GroupModel {
             }
             Action::Send { .. } => {
                 self.last_sequence = first_sequence;
+                self.enforced_max_bytes = self.max_bytes.filter(|_| self.inherited_sequence <= self.purged_sequence);
                 Response::Sent { sequence: first_sequence }
             }
             Action::Ack { sequence } => Response::Acked { sequence: *sequence },
-            Action::Describe => {
-                let expected = (self.member_count(), last_sequence, self.is_open);
-                return matches!(response, Some(Response::Group(info))
-                    if (info.member_count, info.last_sequence, info.is_open) == expected);
+            Action::Describe => return matches!(response, Some(Response::Group(info)) if self.matches_summary(info)),
+            Action::ListMembers => {
+                let expected: BTreeSet<_> = self.members.keys().map(|&peer| peer_ids[peer]).collect();
+                return matches!(response, Some(Response::Members(page))
+                    if page.members.iter().map(|member| member.peer_id).eq(expected));
+            }
+            &Action::Update { retention_ms, max_bytes } => {
+                self.retention_ms = retention_ms.unwrap_or(self.retention_ms);
+                self.max_bytes = max_bytes.unwrap_or(self.max_bytes);
+                Response::Updated
+            }
+            &Action::Purge { is_operator } => {
+                if is_operator || self.inherited_sequence <= self.purged_sequence {
+                    self.purged_sequence = last_sequence;
+                }
+                Response::Purged { last_sequence }
+            }
+            Action::Decommission => {
+                self.members.remove(&call.peer);
+                self.admin.take_if(|admin| *admin == call.peer);
+                return true;
             }
         };
         response.is_none_or(|response| *response == expected)
@@ -118,7 +155,17 @@ impl GroupModel {
         self.former_members.retain(|&peer, sequence| observed.last_sequences.contains(&(peer, *sequence)));
     }
 
-    fn member_count(&self) -> u32 {
-        self.members.len() as u32
+    /// Returns whether `max_bytes` can refuse a send: the group has one, and may retain a message of its own.
+    pub fn may_be_full(&self) -> bool {
+        self.max_bytes.is_some() && self.last_sequence > self.inherited_sequence.max(self.purged_sequence)
+    }
+
+    fn matches_summary(&self, info: &GroupInfo) -> bool {
+        (info.member_count as usize, info.last_sequence, info.is_open, info.max_bytes, info.admins.len())
+            == (self.members.len(), self.last_sequence, self.is_open, self.max_bytes, self.admin.iter().len())
+            && self.retention_ms.is_none_or(|millis| millis == info.retention_ms)
+            && info.retained_message_count <= self.last_sequence - self.purged_sequence
+            && (info.retained_message_count == 1
+                || self.enforced_max_bytes.is_none_or(|limit| info.retained_bytes <= limit))
     }
 }

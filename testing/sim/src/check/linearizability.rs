@@ -8,11 +8,13 @@ use std::fmt::Write;
 
 use fixedbitset::FixedBitSet;
 use listcast_group::{ErrorCode, Response, Sequence};
+use listcast_wire::PeerId;
 use rustc_hash::FxHashMap;
 
 use super::group_model::{GroupModel, ObservedBoundaries};
 use super::membership::{get_first_sequence, get_last_sequence};
 use super::messages::GroupLog;
+use super::retention::find_drop_limit;
 use super::subscriptions::Coverage;
 use super::{Promise, Violation};
 use crate::history::{Action, Call, CallResult, GroupNumber, History};
@@ -69,7 +71,8 @@ impl Visited {
 struct Search<'a> {
     group: GroupNumber,
     log: &'a GroupLog,
-    coverage: &'a Coverage,
+    coverage: &'a Coverage<'a>,
+    peer_ids: &'a [PeerId],
     boundaries: ObservedBoundaries,
     steps: Vec<Step<'a>>,
     /// The steps with a definite result.
@@ -79,27 +82,30 @@ struct Search<'a> {
 }
 
 /// Returns whether `call` reveals or may change the group's state.
-fn is_relevant(call: &Call) -> bool {
+fn is_relevant(history: &History, call: &Call) -> bool {
     use ErrorCode::{Overloaded, SessionExpired, StorageFull, Superseded, Unavailable};
+    if *call.get_result() == CallResult::Refused(StorageFull) {
+        return !history.was_disk_full;
+    }
     !matches!(
         (&call.action, call.get_result()),
         (Action::Ack { .. }, _)
-            | (Action::Describe, CallResult::Unknown)
-            | (_, CallResult::Refused(Overloaded | SessionExpired | StorageFull | Superseded | Unavailable))
+            | (Action::Describe | Action::ListMembers | Action::Purge { .. }, CallResult::Unknown)
+            | (_, CallResult::Refused(Overloaded | SessionExpired | Superseded | Unavailable))
     )
 }
 
 fn is_read_only(call: &Call) -> bool {
-    call.action == Action::Describe || call.is_refused()
+    call.action.is_read() || call.is_refused()
 }
 
 /// Returns whether call order puts `earlier` before `later`, if both take effect.
 fn is_call_ordered(earlier: &Call, later: &Call) -> bool {
     let are_both_writes = !is_read_only(earlier) && !is_read_only(later);
     // A read, or an attempt that was repeated, may be evaluated after a later call that changed nothing.
-    let is_evaluated_once =
-        earlier.action != Action::Describe && earlier.attempts.len() == 1 && earlier.get_end().is_some();
-    earlier.peer == later.peer && (are_both_writes || is_evaluated_once)
+    let is_evaluated_once = !earlier.action.is_read() && earlier.attempts.len() == 1 && earlier.get_end().is_some();
+    let is_by_operator = earlier.action == Action::Decommission || later.action == Action::Decommission;
+    earlier.peer == later.peer && !is_by_operator && (are_both_writes || is_evaluated_once)
 }
 
 /// Returns the last sequences that groups may have had when they were deleted, seven retention periods before `call`.
@@ -107,8 +113,8 @@ fn list_floors(history: &History, call: &Call) -> BTreeSet<Sequence> {
     if !matches!(call.action, Action::Create { .. }) || call.is_refused() {
         return BTreeSet::new();
     }
-    let end_time = call.get_end().unwrap_or(history.last_stamp).time;
-    let old_calls = history.calls.iter().take_while(|old| old.get_start().time + history.retention * 7 <= end_time);
+    let drop_limit = find_drop_limit(history, call.get_end().unwrap_or(history.last_stamp).time);
+    let old_calls = history.calls.iter().take_while(|old| Some(old.get_start().time) <= drop_limit);
     let floors = old_calls.filter(|old| old.action == Action::Delete && !old.is_refused()).flat_map(|deletion| {
         get_last_sequence(deletion).map_or(0..=history.calls.len() as Sequence, |sequence| sequence..=sequence)
     });
@@ -128,7 +134,7 @@ fn build_step<'a>(history: &History, calls: &[&'a Call], index: usize, log: &Gro
     let min_sequence = log.get_last_known_sequence(call.get_start());
     let max_sequence = match call.get_response() {
         Some(Response::Group(info)) => info.last_sequence,
-        Some(Response::Deleted { last_sequence }) => *last_sequence,
+        Some(Response::Deleted { last_sequence } | Response::Purged { last_sequence }) => *last_sequence,
         _ => Sequence::MAX,
     };
     Step {
@@ -158,6 +164,11 @@ impl Search<'_> {
         match (model.find_denial(step.call), result) {
             (Some(expected), CallResult::Refused(code)) if expected == *code => return Ok(model.clone()),
             (Some(expected), _) => return Err(format!("expected {expected:?}")),
+            (None, CallResult::Refused(ErrorCode::StorageFull))
+                if step.call.get_message().is_some() && model.may_be_full() =>
+            {
+                return Ok(model.clone());
+            }
             (None, CallResult::Refused(_)) => return Err("expected no denial".to_owned()),
             (None, _) => {}
         }
@@ -165,7 +176,7 @@ impl Search<'_> {
             self.check_next_message(model, step)?;
         }
         let mut next = model.clone();
-        if !next.apply_call(step.call) {
+        if !next.apply_call(step.call, self.peer_ids) {
             return Err("expected another response".to_owned());
         }
         // Otherwise every position of an unknown join or leave among the sends would be a separate state.
@@ -218,7 +229,8 @@ impl Search<'_> {
                 continue;
             }
             let mut decided = &state.decided | &step.superseded;
-            decided.insert(index);
+            // The operator repeats a decommission, so it can also undo a concurrent join.
+            decided.set(index, step.call.action != Action::Decommission);
             if is_read_only(step.call) {
                 return vec![State { decided, model }];
             }
@@ -269,12 +281,13 @@ pub(super) fn check_group(
     log: &GroupLog,
     coverage: &Coverage,
 ) -> Result<(), Violation> {
-    let calls: Vec<&Call> = history.iter_group_calls(group).filter(|call| is_relevant(call)).collect();
+    let calls: Vec<&Call> = history.iter_group_calls(group).filter(|call| is_relevant(history, call)).collect();
     let steps = (0..calls.len()).map(|index| build_step(history, &calls, index, log)).collect();
     let mut required = FixedBitSet::with_capacity(calls.len());
     required.extend((0..calls.len()).filter(|index| calls[*index].get_end().is_some()));
     let last_received = coverage.iter_receivers(group).filter_map(|(_, received)| received.last());
     let final_sequence = last_received.chain(log.messages.keys()).copied().max().unwrap_or(0);
     let boundaries = ObservedBoundaries::new(&calls);
-    Search { group, log, coverage, boundaries, steps, required, final_sequence }.find_order()
+    Search { group, log, coverage, peer_ids: &history.peer_ids, boundaries, steps, required, final_sequence }
+        .find_order()
 }

@@ -6,7 +6,7 @@ use super::subscriptions::Coverage;
 use super::{Promise, Violation};
 use crate::history::{Action, Call, GroupNumber, History, PeerNumber};
 
-pub(super) fn get_added_peers(call: &Call) -> &[PeerNumber] {
+pub(crate) fn get_added_peers(call: &Call) -> &[PeerNumber] {
     match &call.action {
         Action::Create { members, .. } => members,
         Action::Join { peer } => std::slice::from_ref(peer),
@@ -27,7 +27,9 @@ pub(super) fn get_first_sequence(call: &Call) -> Option<Sequence> {
 
 pub(super) fn get_last_sequence(call: &Call) -> Option<Sequence> {
     match call.get_response()? {
-        Response::Deleted { last_sequence } | Response::Left { last_sequence } => Some(*last_sequence),
+        Response::Deleted { last_sequence } | Response::Purged { last_sequence } | Response::Left { last_sequence } => {
+            Some(*last_sequence)
+        }
         _ => None,
     }
 }

@@ -33,12 +33,22 @@ pub(super) fn check_event_causes(history: &History) -> Result<(), Violation> {
 }
 
 /// Fails if `peer`, which is complete, lacks the `Joined` of an acknowledged membership, or the `Left` of one that has
-/// ended.
-pub(super) fn check_event_arrival(history: &History, group: GroupNumber, peer: PeerNumber) -> Result<(), Violation> {
+/// ended, unless a `long_absence` stands for that membership.
+pub(super) fn check_event_arrival(
+    history: &History,
+    group: GroupNumber,
+    peer: PeerNumber,
+    coverage: &Coverage,
+) -> Result<(), Violation> {
     let calls: Vec<&Call> = history.iter_group_calls(group).collect();
     let records: Vec<&SubscriberRecord> = history.records.iter().filter(|record| record.peer == peer).collect();
+    let drop_limit = coverage.find_drop_limit(peer, history.last_stamp.time);
+    let is_old = |call: &Call| Some(call.get_start().time) <= drop_limit;
     for join in calls.iter().filter(|call| get_added_peers(call).contains(&peer)) {
         let Some(first_sequence) = get_first_sequence(join) else { continue };
+        if is_old(join) && calls.iter().any(|call| is_old(call) && is_removal(call, peer) && !is_before(call, join)) {
+            continue;
+        }
         let removals = calls.iter().filter(|call| is_removal(call, peer) && is_before(join, call));
         // A leave answers 0 once it has forgotten the membership, which bounds nothing.
         let last_sequence = (removals.filter_map(|call| get_last_sequence(call)))
@@ -62,8 +72,16 @@ pub(super) fn check_event_arrival(history: &History, group: GroupNumber, peer: P
 
 /// Fails if `peer`, which is complete, has fewer events than the changes of its membership that certainly happened:
 /// the longest series of acknowledged calls that alternately add and remove it.
-pub(super) fn check_event_count(history: &History, group: GroupNumber, peer: PeerNumber) -> Result<(), Violation> {
+pub(super) fn check_event_count(
+    history: &History,
+    group: GroupNumber,
+    peer: PeerNumber,
+    coverage: &Coverage,
+) -> Result<(), Violation> {
     let mut calls: Vec<&Call> = history.iter_group_calls(group).filter(|call| call.get_response().is_some()).collect();
+    if coverage.find_last_dropped(group, peer, history.last_stamp.time).is_some() {
+        calls.retain(|call| Some(call.get_start().time) > coverage.find_drop_limit(peer, history.last_stamp.time));
+    }
     calls.sort_by_key(|call| call.get_end());
     let mut changes: Vec<&Call> = Vec::new();
     for call in calls {
@@ -94,6 +112,7 @@ pub(super) fn check_event_order(history: &History, coverage: &Coverage) -> Resul
     #[derive(Default)]
     struct Stream {
         highest_position: (Sequence, EventId),
+        is_member: bool,
         /// The subscription that last received each event.
         subscription_numbers: BTreeMap<(Sequence, EventId), usize>,
     }
@@ -103,13 +122,15 @@ pub(super) fn check_event_order(history: &History, coverage: &Coverage) -> Resul
         *number += usize::from(matches!(record.observation, Observation::Subscribed { .. }));
         let Some((group, position @ (_, event_id))) = get_position(record) else { continue };
         let stream = streams.entry((record.peer, group)).or_default();
-        let is_member = stream.subscription_numbers.len() % 2 == 1;
+        let is_join = matches!(record.observation, Observation::Joined { .. });
         let problem = match (event_id > 0).then(|| stream.subscription_numbers.insert(position, *number)) {
             Some(Some(previous_number)) if previous_number == *number => "a subscription repeated",
             Some(None) if position < stream.highest_position => "something later preceded",
-            Some(None) if coverage.may_miss_events(group, record.peer) => "",
-            Some(None) if is_member == matches!(record.observation, Observation::Joined { .. }) => {
-                "an event is missing before"
+            Some(None) => {
+                let is_change = std::mem::replace(&mut stream.is_member, is_join) != is_join;
+                let find_last_dropped = || coverage.find_last_dropped(group, record.peer, record.stamp.time);
+                let is_explained = is_change || (is_join && find_last_dropped() >= Some(stream.highest_position.0));
+                if is_explained { "" } else { "an event is missing before" }
             }
             _ => "",
         };

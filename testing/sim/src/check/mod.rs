@@ -11,6 +11,7 @@ mod linearizability;
 mod membership;
 mod membership_events;
 mod messages;
+mod retention;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,8 @@ mod tests;
 use std::fmt;
 
 use crate::history::{History, PeerNumber};
+pub(crate) use membership::get_added_peers;
+pub(crate) use retention::get_group_retention;
 
 /// A property that a run must have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,9 +37,13 @@ pub enum Promise {
     NoDuplicates,
     /// A subscription without a cursor resumes after the last ack, and a confirmed ack survives every fault.
     AcksHold,
-    /// A gap notice follows a whole retention period without progress.
+    /// A message expires only after a whole retention period of its group without progress, or for a dormant member.
     GapOnlyIfExpired,
-    /// A member receives every saved message or a gap notice for it.
+    /// A message is purged only by the operator, or by an admin of the group that saved it.
+    GapOnlyIfPurged,
+    /// `long_absence` comes only to a peer that can have been absent for that long, or has lost its disk.
+    NoticeOnlyIfAbsent,
+    /// A member receives every saved message, a gap notice for it, or `long_absence` after a dropped membership.
     SavedIsDelivered,
     /// A peer receives nothing from before its join or after its leave.
     MembershipBoundaries,
@@ -93,14 +100,15 @@ pub fn check_history(history: &History, complete_peers: &[PeerNumber]) -> Result
     messages::check_refused_sends(history, &logs)?;
     messages::check_send_order(history, &logs)?;
     let coverage = subscriptions::check_subscriptions(history, complete_peers)?;
-    subscriptions::check_gaps(history, &logs)?;
+    retention::check_gaps(history, &logs)?;
+    retention::check_absence_notices(history)?;
     for (&group, log) in &logs {
         membership::check_saved_is_delivered(history, group, &coverage)?;
         membership::check_boundaries(history, group, &coverage)?;
         linearizability::check_group(history, group, log, &coverage)?;
-        for &peer in complete_peers.iter().filter(|&&peer| !coverage.may_miss_events(group, peer)) {
-            membership_events::check_event_arrival(history, group, peer)?;
-            membership_events::check_event_count(history, group, peer)?;
+        for &peer in complete_peers {
+            membership_events::check_event_arrival(history, group, peer, &coverage)?;
+            membership_events::check_event_count(history, group, peer, &coverage)?;
         }
     }
     membership_events::check_event_order(history, &coverage)?;

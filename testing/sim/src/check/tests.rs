@@ -6,7 +6,9 @@ use listcast_group::{ErrorCode, GapReason, GroupInfo, Response, Sequence};
 use listcast_wire::Time;
 
 use super::{Promise, check_history};
-use crate::history::{Action, Attempt, Call, CallResult, History, MessageNumber, Observation, PeerNumber};
+use crate::history::{
+    Action, Attempt, Call, CallResult, History, MessageNumber, Observation, PeerNumber, RetentionSetting,
+};
 
 const RETENTION: Duration = Duration::from_secs(60);
 
@@ -19,7 +21,13 @@ struct Builder {
 
 impl Builder {
     fn new() -> Self {
-        let mut builder = Self { history: History { retention: RETENTION, ..History::default() }, now: Time(0) };
+        let mut builder = Self {
+            history: History {
+                retention_settings: vec![RetentionSetting::new(RETENTION, Time(0))],
+                ..History::default()
+            },
+            now: Time(0),
+        };
         let create = Action::Create { members: vec![0, 1], is_open: true };
         builder.acknowledge_call(0, create, Response::Created { first_sequence: 1 });
         builder.announce_join(&[0, 1], 1);
@@ -71,6 +79,11 @@ impl Builder {
         )
     }
 
+    fn set_retention(&mut self, peer: PeerNumber, retention: Duration) -> &mut Self {
+        let update = Action::Update { retention_ms: Some(Some(retention.as_millis() as u64)), max_bytes: None };
+        self.acknowledge_call(peer, update, Response::Updated)
+    }
+
     fn announce_join(&mut self, peers: &[PeerNumber], first_sequence: Sequence) -> &mut Self {
         for &peer in peers {
             self.record_observation(
@@ -116,7 +129,13 @@ fn create_send(message: MessageNumber) -> Action {
 }
 
 fn create_summary(member_count: u32, last_sequence: Sequence) -> Response {
-    let info = GroupInfo { member_count, last_sequence, is_open: true, ..GroupInfo::default() };
+    let info = GroupInfo {
+        member_count,
+        last_sequence,
+        is_open: true,
+        admins: vec![Default::default()],
+        ..GroupInfo::default()
+    };
     Response::Group(Box::new(info))
 }
 
@@ -349,10 +368,70 @@ fn keyed_retry_returns_the_original_sequence() {
 }
 
 #[test]
-fn ended_membership_may_be_dropped_only_after_seven_periods_without_events() {
+fn ended_membership_may_be_dropped_only_after_seven_periods_and_with_a_later_notice() {
     let mut builder = Builder::new();
+    builder.advance_time(RETENTION * 7).record_observation(1, Observation::LongAbsence).advance_time(RETENTION);
     builder.save_message(7, 1).deliver_message(&[0], 7, 1);
     builder.acknowledge_call(0, Action::Leave { peer: 1 }, Response::Left { last_sequence: 1 });
-    builder.advance_time(RETENTION * 6).restart_subscriber(1, None).assert_broken(Promise::SavedIsDelivered);
-    builder.advance_time(RETENTION).restart_subscriber(1, None).assert_valid();
+    builder.advance_time(RETENTION * 6);
+    builder.clone().record_observation(1, Observation::LongAbsence).assert_broken(Promise::SavedIsDelivered);
+    builder.advance_time(RETENTION).restart_subscriber(1, None).assert_broken(Promise::SavedIsDelivered);
+    builder.record_observation(1, Observation::LongAbsence).assert_valid();
+}
+
+#[test]
+fn absence_notice_needs_six_periods_or_an_erased_disk() {
+    let mut builder = Builder::new();
+    builder.advance_time(RETENTION * 5);
+    builder.clone().record_observation(1, Observation::LongAbsence).assert_broken(Promise::NoticeOnlyIfAbsent);
+    builder
+        .record_observation(1, Observation::DiskErased)
+        .record_observation(1, Observation::LongAbsence)
+        .assert_valid();
+}
+
+#[test]
+fn young_message_expires_only_for_a_dormant_member() {
+    for (period_count, expected) in [(6, Err(Promise::GapOnlyIfExpired)), (7, Ok(()))] {
+        let mut builder = Builder::new();
+        builder.save_message(7, 1).advance_time(RETENTION * period_count).save_message(8, 2);
+        builder.deliver_gap(1, 1).deliver_gap(1, 2);
+        assert_eq!(check_history(&builder.history, &[]).map_err(|violation| violation.promise), expected);
+    }
+}
+
+#[test]
+fn group_retention_replaces_that_of_the_cluster() {
+    let mut builder = Builder::new();
+    builder.set_retention(0, RETENTION * 2).save_message(7, 1).deliver_message(&[0], 7, 1).advance_time(RETENTION);
+    builder.clone().deliver_gap(1, 1).assert_broken(Promise::GapOnlyIfExpired);
+    builder.set_retention(0, RETENTION).deliver_gap(1, 1).assert_valid();
+}
+
+#[test]
+fn new_group_of_a_name_neither_expires_nor_purges_what_the_deleted_one_owes() {
+    let gap = Observation::Gap { group: 0, first_sequence: 1, last_sequence: 1, reason: GapReason::Purged };
+    let mut builder = Builder::new();
+    builder.save_message(7, 1).deliver_message(&[0], 7, 1);
+    builder.acknowledge_call(0, Action::Delete, Response::Deleted { last_sequence: 1 }).announce_leave(0, 1);
+    let create = Action::Create { members: vec![], is_open: false };
+    builder.acknowledge_call(2, create, Response::Created { first_sequence: 2 });
+    builder.set_retention(2, RETENTION / 4).advance_time(RETENTION / 2);
+    builder.clone().deliver_gap(1, 1).assert_broken(Promise::GapOnlyIfExpired);
+    builder.acknowledge_call(2, Action::Purge { is_operator: false }, Response::Purged { last_sequence: 1 });
+    builder.clone().record_observation(1, gap.clone()).assert_broken(Promise::GapOnlyIfPurged);
+    builder.acknowledge_call(2, Action::Purge { is_operator: true }, Response::Purged { last_sequence: 1 });
+    builder.record_observation(1, gap).announce_leave(1, 1).assert_valid();
+}
+
+#[test]
+fn storage_full_needs_max_bytes_and_a_message() {
+    let refusal = CallResult::Refused(ErrorCode::StorageFull);
+    let mut builder = Builder::new();
+    builder.save_message(7, 1).deliver_message(&[0, 1], 7, 1);
+    builder.clone().record_call(0, create_send(8), refusal.clone()).assert_broken(Promise::Linearizable);
+    builder.acknowledge_call(0, Action::Update { retention_ms: None, max_bytes: Some(Some(1)) }, Response::Updated);
+    builder.record_call(0, create_send(8), refusal.clone()).assert_valid();
+    builder.acknowledge_call(0, Action::Purge { is_operator: false }, Response::Purged { last_sequence: 1 });
+    builder.record_call(0, create_send(9), refusal).assert_broken(Promise::Linearizable);
 }

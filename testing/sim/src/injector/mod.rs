@@ -5,10 +5,13 @@
 //! healthy again. With `overlaps_destructive_faults` that restriction is dropped, except that a run has at most one
 //! rollback or truncation, because a replica cannot always detect those.
 
+mod lifecycle;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use listcast_storage::FileFault;
+use listcast_wire::Time;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -28,13 +31,15 @@ pub struct Injector<'a> {
     kinds: Vec<FaultKind>,
     /// Whether a destructive fault has overlapped others, so that a safe recovery may not exist.
     may_be_unrecoverable: bool,
+    /// The run lasts at least until then.
+    absence_end_time: Time,
 }
 
 impl<'a> Injector<'a> {
     /// Applies the configured number of faults, and returns whether progress can be demanded afterwards.
     pub fn inject_faults(simulation: &'a mut Simulation) -> Result<bool, Violation> {
         let kinds = simulation.cluster.configuration.fault_kinds.clone();
-        let mut injector = Self { simulation, kinds, may_be_unrecoverable: false };
+        let mut injector = Self { simulation, kinds, may_be_unrecoverable: false, absence_end_time: Time(0) };
         for _ in 0..injector.simulation.cluster.configuration.fault_count {
             injector.back_up_disks()?;
             let interval = injector.draw_milliseconds(10, 4000);
@@ -42,7 +47,8 @@ impl<'a> Injector<'a> {
             let Some(&kind) = injector.kinds.choose(&mut injector.simulation.cluster.random) else { break };
             injector.inject_fault(kind)?;
         }
-        let duration = injector.draw_milliseconds(100, 8000);
+        let duration =
+            injector.draw_milliseconds(100, 8000) + (injector.absence_end_time - injector.simulation.get_time());
         injector.simulation.advance_time(duration)?;
         Ok(!injector.may_be_unrecoverable)
     }
@@ -106,6 +112,8 @@ impl<'a> Injector<'a> {
             }
             FaultKind::ClusterRestart => self.restart_peers(self.list_peers(), Fault::Drain),
             FaultKind::OfflineAroundRetention => self.stop_around_retention(peer),
+            FaultKind::LongAbsence => self.start_long_absence(peer),
+            FaultKind::RetentionChange => self.change_retention(),
             FaultKind::Partition => {
                 let partition = self.draw_partition(peer);
                 self.apply_temporarily(Fault::AddPartition(partition.clone()), Fault::RemovePartition(partition))
@@ -158,7 +166,7 @@ impl<'a> Injector<'a> {
     }
 
     fn stop_around_retention(&mut self, peer: PeerNumber) -> Result<(), Violation> {
-        let retention = self.simulation.history.retention;
+        let retention = self.simulation.cluster.configuration.settings.retention;
         if retention >= RunConfiguration::LONG_RETENTION {
             return self.apply_temporarily(Fault::Kill(peer), Fault::Start(peer));
         }
@@ -256,6 +264,7 @@ impl<'a> Injector<'a> {
         let peer = target.unwrap_or(self.prepare_target()?);
         match kind {
             FaultKind::Replacement => self.replace_peer(peer)?,
+            FaultKind::Evacuation | FaultKind::Decommission => self.remove_peers(kind, peer)?,
             FaultKind::LostWrites => self.lose_writes(peer)?,
             FaultKind::RolledBackDisk => self.damage_disk(peer, DiskDamage::RollBack)?,
             FaultKind::TruncatedDisk => self.damage_disk(peer, DiskDamage::Truncate)?,

@@ -1,0 +1,189 @@
+//! The promises about what a shard may drop: expired and purged messages, and ended memberships.
+
+use std::time::Duration;
+
+use listcast_group::{GapReason, Sequence};
+use listcast_wire::Time;
+
+use super::membership::{get_first_sequence, get_last_sequence, is_before};
+use super::messages::{GroupLog, GroupLogs};
+use super::subscriptions::iter_confirmed_acks;
+use super::{Promise, Violation};
+use crate::history::{
+    Action, Call, GroupNumber, History, Observation, PeerNumber, RetentionSetting, Stamp, SubscriberRecord,
+};
+
+/// After this many retention periods, an absent member is dormant, and an ended membership or deleted name is dropped.
+const ABSENCE_PERIOD_COUNT: u32 = 7;
+
+/// Returns the latest time at which a membership can have ended that a shard has dropped by `time`.
+pub(super) fn find_drop_limit(history: &History, time: Time) -> Option<Time> {
+    let settings = history.retention_settings.iter().filter(|setting| setting.start <= time);
+    let get_delay = |setting: &RetentionSetting| (setting.period * ABSENCE_PERIOD_COUNT).as_micros() as u64;
+    settings.filter_map(|setting| time.min(setting.end).0.checked_sub(get_delay(setting))).max().map(Time)
+}
+
+/// Returns the retention period that `call` gives its group, if it sets one. The inner `None` is the cluster's.
+pub(crate) fn get_group_retention(call: &Call) -> Option<Option<Duration>> {
+    match call.action {
+        _ if call.is_refused() => None,
+        Action::Create { .. } => Some(None),
+        Action::Update { retention_ms, .. } => retention_ms.map(|millis| millis.map(Duration::from_millis)),
+        _ => None,
+    }
+}
+
+/// Returns each retention period that can have applied to the message `sequence`, which was sent after `send_time`.
+fn list_retention_settings(
+    history: &History,
+    calls: &[&Call],
+    sequence: Sequence,
+    send_time: Time,
+) -> Vec<RetentionSetting> {
+    let changes: Vec<_> = calls.iter().filter_map(|&call| Some((call, get_group_retention(call)?))).collect();
+    let creations = changes.iter().map(|(call, _)| *call).filter(|call| matches!(call.action, Action::Create { .. }));
+    let is_successor = |call: &Call| get_first_sequence(call).is_some_and(|first| first > sequence);
+    // A later group of the name keeps the period of that time as a minimum, and cannot shorten it.
+    let possible_successors = creations.clone().filter(|call| is_successor(call) || call.get_end().is_none());
+    let successor_time = possible_successors.map(|call| call.get_start().time).min().unwrap_or(Time(u64::MAX));
+    let mut settings = Vec::new();
+    for &(call, period) in &changes {
+        if is_successor(call) || creations.clone().any(|other| is_successor(other) && is_before(other, call)) {
+            continue;
+        }
+        let replacements = changes.iter().filter(|(later, _)| is_before(call, later));
+        let replacement_time = replacements.filter_map(|(later, _)| later.get_end()).min().map(|end| end.time);
+        let own_setting = period.map(|period| [RetentionSetting::new(period, Time(0))]);
+        for setting in own_setting.as_ref().map_or(&history.retention_settings[..], |own| own) {
+            let start = setting.start.max(call.get_start().time);
+            let end = replacement_time.map_or(setting.end, |time| time.min(setting.end));
+            if start.max(send_time) <= end {
+                let end = if end < successor_time { end } else { Time(u64::MAX) };
+                settings.push(RetentionSetting { period: setting.period, start, end });
+            }
+        }
+    }
+    settings
+}
+
+/// Returns the longest intervals before `record` in which its peer has made no provable progress in `group`. A confirmed
+/// ack above all earlier ones proves progress.
+fn list_idle_intervals(
+    history: &History,
+    group: GroupNumber,
+    record: &SubscriberRecord,
+    mut idle_since: Time,
+) -> Vec<(Time, Time)> {
+    let mut intervals = Vec::new();
+    for (start, end, sequence) in iter_confirmed_acks(history, group, record.peer) {
+        if end < record.stamp && sequence > get_declared_sequence(history, group, record.peer, start, end) {
+            intervals.push((idle_since, end.time));
+            idle_since = idle_since.max(start.time);
+        }
+    }
+    intervals.push((idle_since, record.stamp.time));
+    intervals
+}
+
+/// Returns whether the message `sequence` can have expired for the peer of `record`: it was a retention period old
+/// after a period without progress, or the peer was dormant.
+fn may_have_expired(
+    history: &History,
+    group: GroupNumber,
+    log: &GroupLog,
+    sequence: Sequence,
+    record: &SubscriberRecord,
+) -> bool {
+    let calls: Vec<&Call> = history.iter_group_calls(group).collect();
+    // A message takes effect after the start of every send with a lower or equal sequence.
+    let earlier_sends = calls.iter().filter(|call| {
+        matches!(call.action, Action::Send { is_keyed: false, .. })
+            && log.find_sequence(call).is_some_and(|earlier| earlier <= sequence)
+    });
+    let send_time = earlier_sends.map(|call| call.get_start().time).max().unwrap_or(Time(0));
+    let first_send = calls.iter().find(|call| call.get_message().is_some());
+    let idle_intervals =
+        list_idle_intervals(history, group, record, first_send.map_or(Time(0), |call| call.get_start().time));
+    list_retention_settings(history, &calls, sequence, send_time).iter().any(|setting| {
+        idle_intervals.iter().any(|&(start, end)| {
+            let end = end.min(setting.end);
+            let is_dormant = end - start >= setting.period * ABSENCE_PERIOD_COUNT;
+            setting.start.max(send_time) <= end && (end - start.max(send_time) >= setting.period || is_dormant)
+        })
+    })
+}
+
+/// Returns whether `peer` can have created the group of this name that has the message `sequence`.
+fn may_be_creator(history: &History, group: GroupNumber, peer: PeerNumber, sequence: Sequence) -> bool {
+    let iter_creations = || {
+        history
+            .iter_group_calls(group)
+            .filter(|call| matches!(call.action, Action::Create { .. }) && !call.is_refused())
+    };
+    let first_sequence = iter_creations().filter_map(get_first_sequence).filter(|&first| first <= sequence).max();
+    iter_creations()
+        .any(|call| call.peer == peer && get_first_sequence(call).is_none_or(|first| Some(first) == first_sequence))
+}
+
+/// Fails on a gap notice whose messages can neither have expired nor have been purged by someone with that right.
+pub(super) fn check_gaps(history: &History, logs: &GroupLogs) -> Result<(), Violation> {
+    for record in &history.records {
+        let Observation::Gap { group, last_sequence, reason, .. } = record.observation else { continue };
+        let may_have_expired = || may_have_expired(history, group, &logs[&group], last_sequence, record);
+        if reason == GapReason::Expired && !may_have_expired() {
+            return Promise::GapOnlyIfExpired
+                .fail(format!("no retention period has passed without progress: {record:?}"));
+        }
+        // A purge that spares a peer also renames the reason of its later expiry.
+        let is_cause = |call: &Call| {
+            let Action::Purge { is_operator } = call.action else { return false };
+            !call.is_refused()
+                && call.get_start() < record.stamp
+                && get_last_sequence(call).is_none_or(|purged| purged >= last_sequence)
+                && (is_operator || may_be_creator(history, group, call.peer, last_sequence) || may_have_expired())
+        };
+        if reason == GapReason::Purged && !history.iter_group_calls(group).any(is_cause) {
+            return Promise::GapOnlyIfPurged.fail(format!("no admin of its messages has purged them: {record:?}"));
+        }
+    }
+    Ok(())
+}
+
+/// Fails on a `long_absence` for a peer that has kept its disk, and is too new to have been absent for that long.
+pub(super) fn check_absence_notices(history: &History) -> Result<(), Violation> {
+    for record in history.records.iter().filter(|record| record.observation == Observation::LongAbsence) {
+        let settings = history.retention_settings.iter().filter(|setting| setting.start <= record.stamp.time);
+        // A node cannot tell exactly when its absence began, so it may give the notice one period early.
+        let min_absence = settings.map(|setting| setting.period).min().unwrap_or_default() * (ABSENCE_PERIOD_COUNT - 1);
+        let is_cause = |earlier: &SubscriberRecord| {
+            earlier.peer == record.peer
+                && (earlier.observation == Observation::DiskErased
+                    || record.stamp.time - earlier.stamp.time >= min_absence)
+        };
+        if !history.records.iter().take_while(|earlier| earlier.stamp < record.stamp).any(is_cause) {
+            return Promise::NoticeOnlyIfAbsent.fail(format!("the peer is less than {min_absence:?} old: {record:?}"));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the highest sequence that `peer` declared processed before `end`, other than by the call at `call_start`.
+fn get_declared_sequence(
+    history: &History,
+    group: GroupNumber,
+    peer: PeerNumber,
+    call_start: Stamp,
+    end: Stamp,
+) -> u64 {
+    let records = history.records.iter().filter(|record| record.peer == peer && record.stamp < end);
+    let recorded = records.filter_map(|record| match &record.observation {
+        Observation::Acked { group: other, sequence } if *other == group => Some(*sequence),
+        Observation::Subscribed { cursors } => cursors.iter().find(|(other, _)| *other == group).map(|entry| entry.1),
+        _ => None,
+    });
+    let called = history.iter_group_calls(group).filter_map(|call| match call.action {
+        Action::Ack { sequence } if call.peer == peer && call.get_start() < call_start => Some(sequence),
+        _ => None,
+    });
+    recorded.chain(called).max().unwrap_or(0)
+}

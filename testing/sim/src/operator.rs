@@ -1,0 +1,105 @@
+//! What an operator does to a cluster: changing its retention period, and draining and decommissioning peers.
+
+use std::time::Duration;
+
+use listcast_directory::control::OperatorCommand;
+
+use crate::check::{Promise, Violation};
+use crate::convergence::{CONVERGENCE_TIMEOUT, STATUS_TIMEOUT};
+use crate::history::{Action, Attempt, Call, CallResult, PeerNumber, RetentionSetting};
+use crate::{Fault, Simulation};
+
+/// The interval at which a node polls its drain, and at which a refused command is repeated.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Simulation {
+    /// Sends an operator's `command` through `peer`, and does not wait for its result.
+    pub fn submit_command(&mut self, peer: PeerNumber, command: OperatorCommand) {
+        let now = self.cluster.now;
+        self.operator_command = (self.operator_command.0 + 1, None);
+        if let Some(process) = self.cluster.get_active_process(peer) {
+            process.peer.submit_command(process.read_clock(now), self.operator_command.0, command);
+            self.cluster.request_flush(peer);
+        }
+    }
+
+    /// Sends `command` through a random peer, lets time pass until its result, and returns whether it succeeded.
+    fn complete_command(&mut self, command: OperatorCommand) -> Result<bool, Violation> {
+        let peer = self.choose_peer();
+        self.submit_command(peer, command);
+        self.wait_until(STATUS_TIMEOUT, |simulation| simulation.operator_command.1.is_some())?;
+        tracing::info!(peer, ?command, result = ?self.operator_command.1, "operator command");
+        Ok(self.operator_command.1 == Some(Ok(())))
+    }
+
+    /// Makes one attempt to replace the cluster's retention period.
+    pub fn set_retention(&mut self, retention: Duration) -> Result<(), Violation> {
+        let Some(directory) = self.find_newest_directory() else { return Ok(()) };
+        let command = OperatorCommand::SetRetention { retention, expected_retention: directory.settings().retention };
+        self.history.retention_settings.push(RetentionSetting::new(retention, self.cluster.now));
+        let is_applied = |simulation: &Self| {
+            let processes = simulation.cluster.machines.iter().filter_map(|machine| machine.process.as_ref());
+            processes
+                .filter_map(|process| process.peer.get_directory())
+                .all(|next| next.settings().retention == retention)
+        };
+        if self.complete_command(command)? && self.wait_until(STATUS_TIMEOUT, is_applied)? {
+            for setting in self.history.retention_settings.iter_mut().rev().skip(1) {
+                setting.end = setting.end.min(self.cluster.now);
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats `listcast peer decommission` until it succeeds. The peer never returns.
+    pub fn decommission_peer(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        let start = self.history.create_stamp(self.cluster.now);
+        let attempt = Attempt { start, deadline: start.time, end: Some((start, CallResult::Unknown)) };
+        for group in 0..self.cluster.configuration.group_count {
+            self.history.calls.push(Call {
+                peer,
+                group,
+                action: Action::Decommission,
+                attempts: vec![attempt.clone()],
+            });
+        }
+        self.history.decommissions.insert(peer, start);
+        while !self.complete_command(OperatorCommand::Decommission { peer_id: self.get_peer_id(peer) })? {
+            if self.cluster.now - start.time > CONVERGENCE_TIMEOUT {
+                self.apply_fault(Fault::Retire(peer))?;
+                return Promise::Progress
+                    .fail(format!("cannot decommission peer {peer}: {:?}", self.operator_command.1));
+            }
+            self.advance_time(POLL_INTERVAL)?;
+        }
+        self.apply_fault(Fault::Retire(peer))
+    }
+
+    /// Runs `listcast peer drain` on all `peers` at once, and repeats it after a refusal, until each has exited or
+    /// `timeout` has passed. Returns those whose drain has succeeded.
+    pub fn evacuate_peers(&mut self, peers: &[PeerNumber], timeout: Duration) -> Result<Vec<PeerNumber>, Violation> {
+        let (deadline, mut drained_peers) = (self.cluster.now + timeout, Vec::new());
+        while drained_peers.len() < peers.len() && self.cluster.now < deadline {
+            for &peer in peers {
+                let now = self.cluster.now;
+                let process = self.cluster.get_active_process(peer).filter(|_| !drained_peers.contains(&peer));
+                let Some(process) = process else { continue };
+                match process.peer.evacuate_roles(process.read_clock(now)) {
+                    Some(progress) => tracing::trace!(peer, ?progress, "draining"),
+                    None => {
+                        self.apply_fault(Fault::Drain(peer))?;
+                        drained_peers.push(peer);
+                    }
+                }
+                self.cluster.request_flush(peer);
+            }
+            self.advance_time(POLL_INTERVAL)?;
+        }
+        self.wait_until(timeout, |simulation| {
+            let mut processes =
+                drained_peers.iter().filter_map(|&peer| simulation.cluster.machines[peer].process.as_ref());
+            !processes.any(|process| process.is_draining)
+        })?;
+        Ok(drained_peers)
+    }
+}

@@ -1,0 +1,101 @@
+//! A shard drops no ended membership without a `long_absence`. The checkers demand that notice.
+
+use std::time::Duration;
+
+use listcast_sim::check::Violation;
+use listcast_sim::history::{Action, CallResult, GroupNumber, Observation, PeerNumber};
+use listcast_sim::{Fault, Interruption, RunConfiguration, Simulation};
+
+const RETENTION: Duration = Duration::from_secs(4);
+const SENDER: PeerNumber = 0;
+const RECEIVER: PeerNumber = 3;
+
+fn start_cluster() -> Result<Simulation, Violation> {
+    let mut configuration = RunConfiguration::new(1, 3, 1);
+    configuration.settings.retention = RETENTION;
+    let mut simulation = Simulation::start(configuration)?;
+    simulation.wait_until_healthy()?;
+    Ok(simulation)
+}
+
+/// Creates `group`, sends one message to it, and makes the calls `last_actions`.
+fn send_to_new_group(
+    simulation: &mut Simulation,
+    group: GroupNumber,
+    last_actions: &[Action],
+) -> Result<(), Violation> {
+    let actions =
+        [Action::Create { members: vec![RECEIVER], is_open: false }, simulation.create_send(SENDER, 100, false)];
+    for action in [&actions, last_actions].concat() {
+        let result = simulation.complete_call(SENDER, group, action)?;
+        assert!(matches!(result, CallResult::Acknowledged(_)), "{result:?}");
+    }
+    simulation.advance_time(RETENTION / 8)
+}
+
+fn drop_membership(simulation: &mut Simulation, group: GroupNumber) -> Result<(), Violation> {
+    send_to_new_group(simulation, group, &[Action::Delete])?;
+    simulation.advance_time(RETENTION * 10)
+}
+
+fn assert_notice_count(mut simulation: Simulation, expected_count: usize) -> Result<(), Violation> {
+    simulation.check_convergence()?;
+    let records = simulation.get_history().records.iter();
+    assert_eq!(records.filter(|record| record.observation == Observation::LongAbsence).count(), expected_count);
+    Ok(())
+}
+
+#[test]
+fn notice_comes_although_the_peer_has_rejoined() -> Result<(), Violation> {
+    let mut simulation = start_cluster()?;
+    simulation.apply_fault(Fault::HangApplication(RECEIVER))?;
+    send_to_new_group(&mut simulation, 0, &[Action::Leave { peer: RECEIVER }, Action::Join { peer: RECEIVER }])?;
+    simulation.advance_time(RETENTION * 10)?;
+    simulation.apply_fault(Fault::ResumeApplication(RECEIVER, Some(Interruption::Crash)))?;
+    assert_notice_count(simulation, 1)
+}
+
+#[test]
+fn notice_comes_although_the_retention_has_grown_since_the_drop() -> Result<(), Violation> {
+    let mut simulation = start_cluster()?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    drop_membership(&mut simulation, 0)?;
+    simulation.set_retention(RunConfiguration::LONG_RETENTION)?;
+    assert_notice_count(simulation, 1)
+}
+
+#[test]
+fn shorter_retention_gives_no_notice_to_a_peer_that_is_caught_up() -> Result<(), Violation> {
+    let mut simulation = start_cluster()?;
+    for retention in [RunConfiguration::LONG_RETENTION, RETENTION] {
+        simulation.set_retention(retention)?;
+        simulation.advance_time(RETENTION * 10)?;
+    }
+    assert_notice_count(simulation, 0)
+}
+
+#[test]
+fn ack_of_an_earlier_message_does_not_confirm_the_notice() -> Result<(), Violation> {
+    let mut simulation = start_cluster()?;
+    simulation.apply_fault(Fault::HangApplication(RECEIVER))?;
+    send_to_new_group(&mut simulation, 0, &[])?;
+    drop_membership(&mut simulation, 1)?;
+    // The application has the message from another source, such as the group's history.
+    simulation.complete_call(RECEIVER, 0, Action::Ack { sequence: 1 })?;
+    simulation.advance_time(RETENTION)?;
+    simulation.apply_fault(Fault::ResumeApplication(RECEIVER, Some(Interruption::Crash)))?;
+    simulation.advance_time(RETENTION)?;
+    assert_eq!(simulation.get_history().records.last().unwrap().observation, Observation::LongAbsence);
+    Ok(())
+}
+
+#[test]
+fn unconfirmed_notice_is_repeated_for_a_later_membership() -> Result<(), Violation> {
+    let mut simulation = start_cluster()?;
+    simulation.stop_acknowledging(RECEIVER);
+    drop_membership(&mut simulation, 0)?;
+    simulation.apply_fault(Fault::Pause(RECEIVER))?;
+    simulation.advance_time(RETENTION * 2)?;
+    drop_membership(&mut simulation, 1)?;
+    assert_notice_count(simulation, 2)
+}
