@@ -32,8 +32,9 @@ pub trait StateMachine: Sized {
     /// Replaces the header. It is called once, after all calls of [`Self::restore_record`].
     fn restore_header(&mut self, header: &[u8]) -> Result<(), StorageError>;
 
-    /// Returns the keys of all records.
-    fn list_record_keys(&self) -> Vec<Bytes>;
+    /// Returns a page of the keys of all records, and the cursor of the next page, if any. The first has the cursor 0. The
+    /// pages have each record that exists from the first to the last.
+    fn list_record_keys(&self, cursor: u64) -> (Vec<Bytes>, Option<u64>);
 
     /// Encodes the record `key`. The result is empty if there is none.
     fn encode_record(&self, key: &[u8]) -> Bytes;

@@ -23,6 +23,8 @@ pub(crate) struct SnapshotReceiver<M> {
     /// The records of the old copy, and the digests of the first ones.
     known_keys: Vec<Bytes>,
     digests: Vec<[u8; 8]>,
+    /// The cursor of the keys that have yet to be added to `known_keys`.
+    key_cursor: Option<u64>,
     /// The first of `digests` that belongs into the next ack.
     page_start: usize,
     seed: u64,
@@ -37,7 +39,8 @@ impl<M: StateMachine> SnapshotReceiver<M> {
             shard,
             part_count: 0,
             state: Some(M::new(shard)),
-            known_keys: old_copy.map(|copy| copy.state.list_record_keys()).unwrap_or_default(),
+            known_keys: Vec::new(),
+            key_cursor: old_copy.map(|_| 0),
             digests: Vec::new(),
             page_start: 0,
             seed: 0,
@@ -55,7 +58,7 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         ToPrimary::SnapshotAck {
             part_count: self.part_count,
             digests: self.digests[self.page_start..].to_vec(),
-            has_more_digests: self.digests.len() < self.known_keys.len(),
+            has_more_digests: self.digests.len() < self.known_keys.len() || self.key_cursor.is_some(),
         }
     }
 
@@ -70,6 +73,7 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         match part {
             SnapshotPart::DigestRequest { seed, .. } => {
                 self.seed = seed;
+                self.key_cursor.take_if(|_| copy.is_none());
                 copy.iter_mut().for_each(|copy| self.compute_digests(environment, copy));
             }
             SnapshotPart::Items { bytes, is_aligned } => {
@@ -89,10 +93,17 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         while page_bytes < DIGEST_PAGE_BYTES && copy.stage_change(environment.storage) {
             page_bytes += STAGING_COST_BYTES;
         }
-        while let Some(key) = self.known_keys.get(self.digests.len()).filter(|_| page_bytes < DIGEST_PAGE_BYTES) {
-            let value = copy.state.encode_record(key);
-            page_bytes += key.len() + value.len();
-            self.digests.push(compute_digest(self.seed, key, &value));
+        while page_bytes < DIGEST_PAGE_BYTES {
+            if let Some(key) = self.known_keys.get(self.digests.len()) {
+                let value = copy.state.encode_record(key);
+                page_bytes += key.len() + value.len();
+                self.digests.push(compute_digest(self.seed, key, &value));
+            } else {
+                let Some(cursor) = self.key_cursor else { return };
+                let keys;
+                (keys, self.key_cursor) = copy.state.list_record_keys(cursor);
+                self.known_keys.extend(keys);
+            }
         }
     }
 

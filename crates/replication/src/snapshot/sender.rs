@@ -33,6 +33,8 @@ pub(crate) struct SnapshotSender {
     known_records: FxHashMap<[u8; 8], usize>,
     digest_count: usize,
     pending_keys: BTreeSet<Bytes>,
+    /// The cursor of the keys that have yet to be added to `pending_keys`.
+    key_cursor: Option<u64>,
     /// The number of [`ShardCopy::staged_keys`] that have been added to `pending_keys`.
     seen_key_count: usize,
     /// The dirty records that are staged before more are encoded, so that they are not sent twice.
@@ -50,14 +52,14 @@ pub(crate) struct SnapshotSender {
 
 impl SnapshotSender {
     pub fn new<M: StateMachine>(copy: &mut ShardCopy<M>, seed: u64, required_space: RequiredSpace) -> Self {
-        let pending_keys = BTreeSet::from_iter(copy.state.list_record_keys());
         Self {
             phase: Phase::Digests(required_space),
             seed,
             known_records: FxHashMap::default(),
             digest_count: 0,
-            paced_record_count: 3 * pending_keys.len(),
-            pending_keys,
+            paced_record_count: 0,
+            pending_keys: BTreeSet::new(),
+            key_cursor: Some(0),
             seen_key_count: copy.staged_keys.get_or_insert_default().len(),
             staging_count: copy.state.get_dirty_count(),
             index: None,
@@ -152,7 +154,7 @@ impl SnapshotSender {
     fn encode_records<M: StateMachine>(&mut self, storage: &mut dyn Storage, copy: &mut ShardCopy<M>) {
         let mut step_bytes = 0;
         while self.index.is_none()
-            && (self.paced_record_count == 0
+            && ((self.paced_record_count == 0 && self.key_cursor.is_none())
                 || (step_bytes < STEP_BYTES && self.encoded_items.len() < PART_BYTES * 3 / 4))
         {
             if self.staging_count > 0 {
@@ -165,6 +167,11 @@ impl SnapshotSender {
                 self.paced_record_count = self.paced_record_count.saturating_sub(1);
                 let ordinal = self.known_records.get(&compute_digest(self.seed, &key, &value)).copied();
                 encode_into(&ordinal.map_or(Item::Record(key, value), Item::KnownRecord), &mut self.encoded_items);
+            } else if let Some(cursor) = self.key_cursor {
+                let keys;
+                (keys, self.key_cursor) = copy.state.list_record_keys(cursor);
+                self.paced_record_count += 3 * keys.len();
+                self.pending_keys.extend(keys);
             } else {
                 self.queue_staged_keys(copy.staged_keys.as_deref().unwrap_or_default(), false);
                 self.staging_count = copy.state.get_dirty_count();

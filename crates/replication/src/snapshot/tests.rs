@@ -51,8 +51,9 @@ impl StateMachine for KeyValueState {
         Ok(())
     }
 
-    fn list_record_keys(&self) -> Vec<Bytes> {
-        self.records.keys().cloned().collect()
+    fn list_record_keys(&self, cursor: u64) -> (Vec<Bytes>, Option<u64>) {
+        let keys = self.records.keys().filter(|key| u64::from(key[0] % 4) == cursor);
+        (keys.cloned().collect(), (cursor < 3).then_some(cursor + 1))
     }
 
     fn encode_record(&self, key: &[u8]) -> Bytes {
@@ -74,7 +75,7 @@ impl StateMachine for KeyValueState {
     }
 
     fn mark_all_dirty(&mut self) {
-        self.dirty_keys.extend(self.list_record_keys());
+        self.dirty_keys.extend(self.records.keys().cloned());
     }
 
     fn get_unstaged_bytes(&self) -> u64 {

@@ -16,7 +16,9 @@ pub(super) fn convert_summary(shard: ShardId, summary: &old::CopySummary) -> Sha
     let mut state = ShardState::new(shard);
     // Nothing expires until the first tick brings the cluster's retention period.
     (state.header.clock, state.header.retention_millis) = (summary.clock, MAX_COUNTER - 1);
-    state.history.callers.extend(summary.callers.iter().map(|(peer, caller)| (PeerId(*peer), convert_caller(caller))));
+    for (peer, caller) in &summary.callers {
+        *state.history.callers.get_or_insert_default(&PeerId(*peer)) = convert_caller(caller);
+    }
     state
 }
 

@@ -1,8 +1,10 @@
 //! Advances the shard's clock: before an entry, and by a timer while something waits for it.
 
 use super::Server;
+use super::scans::Scan;
 use crate::state::entry::{ClockMillis, Entry};
 use crate::state::group::{CLOCK_PRECISION_MILLIS, get_tick_millis};
+use crate::state::hash_ordered_map::HashPrefix;
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -87,9 +89,12 @@ impl Server<'_> {
             return;
         }
         if !self.is_backlogged() && self.append_tick() {
-            self.run_reviews();
+            self.request_scan(Scan::RunReviews);
             self.free_obsolete_entries();
-            self.forget_departed_callers();
+            if self.state.header.clock >= self.service.clock.next_caller_scan {
+                self.service.clock.next_caller_scan = self.state.header.clock + CALLER_LIFETIME_MILLIS / 8;
+                self.request_scan(Scan::ForgetCallers);
+            }
             self.reclaim_space();
             self.service.clock.deadline = None;
             self.arm_tick();
@@ -100,15 +105,15 @@ impl Server<'_> {
         self.log.request_commit(self.context.now);
     }
 
-    fn forget_departed_callers(&mut self) {
-        let clock = self.state.header.clock;
-        if clock >= self.service.clock.next_caller_scan {
-            self.service.clock.next_caller_scan = clock + CALLER_LIFETIME_MILLIS / 8;
-            let idle_callers = self.state.history.iter_idle_callers(clock.saturating_sub(CALLER_LIFETIME_MILLIS));
-            let peers: Vec<_> = idle_callers.filter(|peer| self.context.directory.find_index(peer).is_none()).collect();
-            if !peers.is_empty() {
-                self.append_lazy_entry(Entry::ForgetCallers(peers));
-            }
+    /// Runs one step from `cursor`, and returns the next cursor.
+    pub(super) fn forget_departed_callers(&mut self, cursor: HashPrefix) -> HashPrefix {
+        let (history, clock) = (&self.state.history, self.state.header.clock.saturating_sub(CALLER_LIFETIME_MILLIS));
+        let range = history.callers.get_step_range(cursor);
+        let idle_callers = history.iter_idle_callers(range.clone(), clock);
+        let peers: Vec<_> = idle_callers.filter(|peer| self.context.directory.find_index(peer).is_none()).collect();
+        if !peers.is_empty() {
+            self.append_lazy_entry(Entry::ForgetCallers(peers));
         }
+        range.end
     }
 }

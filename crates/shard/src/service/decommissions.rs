@@ -1,25 +1,33 @@
 //! Removes the peers that the directory lists as decommissioned from the shard's groups.
 
 use super::Server;
+use super::scans::Scan;
 use crate::outbox::ShardOutput;
 use crate::state::entry::Entry;
 use crate::state::group::Group;
+use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
 use itertools::Itertools;
 use listcast_directory::ShardReport;
 use listcast_wire::{DirectoryVersion, PeerId, Time};
 use rustc_hash::FxHashSet;
+use std::ops::Range;
 use std::time::Duration;
 
 /// The controllers forget the peers once every shard has reported. Until then, the report is repeated.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
-/// A removal scans the groups, at about 100 ns each. The peers of this much time per group share one scan.
-const BATCH_DELAY_PER_GROUP: Duration = Duration::from_micros(5);
+/// A removal scans the groups, at about 200 ns each. The peers of this much time per group share one scan.
+const BATCH_DELAY_PER_GROUP: Duration = Duration::from_micros(40);
 const MIN_BATCH_DELAY: Duration = Duration::from_millis(20);
-const MAX_ENTRY_GROUP_COUNT: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Decommissions {
     pub deadline: Option<Time>,
+}
+
+/// The peers that one scan removes, which are those decommissioned up to `version`.
+pub(super) struct Removal {
+    peers: FxHashSet<PeerId>,
+    version: DirectoryVersion,
 }
 
 /// Returns those of `peers` that are recipients or admins of `group`, in time that follows the smaller of the two.
@@ -60,7 +68,8 @@ impl Server<'_> {
         let blocked_version = restored_flags.iter().position(|is_restored| !is_restored).map(|index| versions[index]);
         let ready_count = versions.partition_point(|&version| blocked_version.is_none_or(|blocked| version < blocked));
         if ready_count > 0 && !self.is_backlogged() {
-            self.remove_peers(&peers[..ready_count].iter().copied().collect(), versions[ready_count - 1]);
+            let (peers, version) = (peers[..ready_count].iter().copied().collect(), versions[ready_count - 1]);
+            self.request_scan(Scan::RemovePeers(Removal { peers, version }));
         }
         let (shard, version) = (self.state.shard, self.state.header.decommission_version);
         if self.context.directory.iter_decommissioned_after(0).next().is_some_and(|(first, _)| first <= version) {
@@ -70,15 +79,13 @@ impl Server<'_> {
         self.schedule_decommissions();
     }
 
-    fn remove_peers(&mut self, peers: &FxHashSet<PeerId>, version: DirectoryVersion) {
-        let groups = self.state.groups.iter().map(|(name, group)| (name, find_peers(group, peers)));
+    pub(super) fn remove_peers(&mut self, range: Range<HashPrefix>, removal: &Removal) {
+        let version = if range.end == END_PREFIX { removal.version } else { 0 };
+        let groups = self.state.groups.iter_range(range).map(|(name, group)| (name, find_peers(group, &removal.peers)));
         let groups = groups.filter(|(_, found)| !found.is_empty()).map(|(name, found)| (name.clone(), found));
-        let groups = groups.take(16 * MAX_ENTRY_GROUP_COUNT).collect_vec();
-        for chunk in groups.chunks(MAX_ENTRY_GROUP_COUNT) {
-            self.append_entry(Entry::RemovePeers { version: 0, groups: chunk.to_vec() });
-        }
-        if groups.len() < 16 * MAX_ENTRY_GROUP_COUNT {
-            self.append_entry(Entry::RemovePeers { version, groups: Vec::new() });
+        let groups = groups.collect_vec();
+        if version > 0 || !groups.is_empty() {
+            self.append_lazy_entry(Entry::RemovePeers { version, groups: groups.clone() });
         }
         groups.iter().for_each(|(name, found)| self.handle_recipient_change(name, Some(found[0])));
     }

@@ -3,26 +3,29 @@
 //! The schedule is soft state. Only an activation looks at every group.
 
 use super::Server;
+use super::calls::Listing;
+use super::scans::Scan;
 use crate::state::archive::Locator;
 use crate::state::entry::{ClockMillis, Entry};
 use crate::state::group::{Group, Recipient, get_tick_millis};
+use crate::state::hash_ordered_map::HashPrefix;
 use itertools::Itertools;
 use listcast_group::{GroupName, Operation};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// The delay of the review after a change, and of the next question to a live peer whether it has stalled.
 const SHORT_DELAY_MILLIS: u64 = 250;
-/// The recipients that the reviews of one tick look at, unless one group has more. A group counts as 16.
-const TICK_RECIPIENT_COUNT: u64 = 1 << 16;
-const MAX_ARCHIVED_COUNT: usize = 8192;
+/// The recipients that the reviews of one step look at, unless one group has more. A group counts as 16.
+const STEP_RECIPIENT_COUNT: u64 = 4096;
+const MAX_ARCHIVED_COUNT: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Reviews {
     /// By the step of the clock that the groups need, and then by the clock at which they are due.
     schedules: BTreeMap<u64, BTreeMap<ClockMillis, Vec<GroupName>>>,
-    /// The number of names, some of whose reviews have moved, and that number after the last removal of those.
+    /// The number of names, some of whose reviews have moved.
     name_count: usize,
-    swept_count: usize,
 }
 
 impl Reviews {
@@ -49,20 +52,14 @@ impl Reviews {
         name
     }
 
-    /// Drops the reviews that have moved or whose group is gone, if the schedule has doubled since the last time.
-    fn sweep_names(&mut self, get_review_clock: impl Fn(&GroupName) -> Option<ClockMillis>) {
-        if self.name_count > 2 * self.swept_count + 1024 {
-            self.schedules.retain(|_, schedule| {
-                schedule.retain(|&clock, names| {
-                    names.retain(|name| get_review_clock(name) == Some(clock));
-                    !names.is_empty()
-                });
-                !schedule.is_empty()
-            });
-            self.name_count = self.schedules.values().flat_map(BTreeMap::values).map(Vec::len).sum();
-            self.swept_count = self.name_count;
-        }
+    fn insert_name(&mut self, name: &GroupName, clock: ClockMillis, period_millis: u64) {
+        self.schedules.entry(get_step_millis(period_millis)).or_default().entry(clock).or_default().push(name.clone());
+        self.name_count += 1;
     }
+}
+
+fn get_step_millis(period_millis: u64) -> u64 {
+    1 << get_tick_millis(period_millis).ilog2()
 }
 
 /// Returns whether `recipient` will be archived once its peer is absent, or forgotten in time.
@@ -74,16 +71,18 @@ impl Server<'_> {
     /// Makes the review of `group` due within about `delay_millis`. Until then the clock's steps suit `period_millis`.
     fn schedule_review(&mut self, name: &GroupName, delay_millis: u64, period_millis: u64) {
         let Some(group) = self.state.groups.get(name) else { return };
-        let step_millis = 1 << get_tick_millis(period_millis).ilog2();
-        let slack_millis = 1 << (delay_millis / 2).clamp(1, step_millis).ilog2();
+        let slack_millis = 1 << (delay_millis / 2).clamp(1, get_step_millis(period_millis)).ilog2();
         let clock = (self.state.header.clock + delay_millis + 1).next_multiple_of(slack_millis);
         if !(1..=clock).contains(&group.review_clock.get()) {
             group.review_clock.set(clock);
-            let reviews = &mut self.service.reviews;
-            reviews.schedules.entry(step_millis).or_default().entry(clock).or_default().push(name.clone());
-            reviews.name_count += 1;
-            reviews.sweep_names(|name| Some(self.state.groups.get(name)?.review_clock.get()));
+            self.service.reviews.insert_name(name, clock, period_millis);
             self.arm_tick();
+        }
+        if self.service.reviews.name_count > 3 * self.state.groups.len() + 1024
+            && !self.service.scans.iter().any(|scan| matches!(scan, Scan::ScheduleReviews { .. }))
+        {
+            self.service.reviews = Reviews::default();
+            self.start_scan(Scan::ScheduleReviews { keeps_clocks: true });
         }
     }
 
@@ -132,22 +131,35 @@ impl Server<'_> {
     /// Must follow the activation, and a change of the cluster's retention period.
     pub(super) fn schedule_all_reviews(&mut self) {
         self.service.reviews = Reviews::default();
-        let groups = self.state.groups.iter().inspect(|(_, group)| group.review_clock.set(0));
-        let due = groups.filter(|(_, group)| self.can_expire(group) || group.iter_members().any(is_owed_notice));
-        for name in due.map(|(name, _)| name.clone()).collect_vec() {
-            self.schedule_restored_review(&name);
-        }
+        self.restart_scan(Scan::ScheduleReviews { keeps_clocks: false });
     }
 
-    pub(super) fn run_reviews(&mut self) {
+    pub(super) fn schedule_reviews(&mut self, range: Range<HashPrefix>, keeps_clocks: bool) {
+        let mut due_names = Vec::new();
+        for (name, group) in self.state.groups.iter_range(range) {
+            if !keeps_clocks {
+                group.review_clock.set(0);
+                let is_due = self.can_expire(group) || group.iter_members().any(is_owed_notice);
+                due_names.extend(is_due.then(|| name.clone()));
+            } else if let clock @ 1.. = group.review_clock.get() {
+                self.service.reviews.insert_name(name, clock, group.get_shortest_period(&self.state.header));
+            }
+        }
+        due_names.iter().for_each(|name| self.schedule_restored_review(name));
+        self.arm_tick();
+    }
+
+    /// Runs one step of the reviews that are due, and returns whether more may be due.
+    pub(super) fn run_reviews(&mut self) -> bool {
         let (clock, mut recipient_count) = (self.state.header.clock, 0);
-        while recipient_count < TICK_RECIPIENT_COUNT
+        while recipient_count < STEP_RECIPIENT_COUNT
             && let Some(name) = self.service.reviews.pop_due(clock)
         {
             let is_due =
                 self.state.groups.get(&name).is_some_and(|next| (1..=clock).contains(&next.review_clock.get()));
             recipient_count += if is_due { 16 + self.review_group(&name) } else { 1 };
         }
+        recipient_count >= STEP_RECIPIENT_COUNT
     }
 
     /// Returns the number of recipients that it has looked at.
@@ -206,7 +218,7 @@ impl Server<'_> {
         let peers =
             group.iter_recipients().filter(can_archive).map(|next| next.peer).take(MAX_ARCHIVED_COUNT).collect_vec();
         let Some(&first_peer) = peers.first() else { return false };
-        if self.is_call_restoring() {
+        if self.is_call_restoring() || self.iter_listings().any(Listing::has_member_filter) {
             return true;
         }
         let is_unfinished = peers.len() == MAX_ARCHIVED_COUNT;

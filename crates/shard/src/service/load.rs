@@ -1,10 +1,13 @@
 //! Asks the controllers to split a shard that has grown too large or too busy, and for an extra replica.
 
 use super::Server;
-use crate::state::group::Group;
+use super::scans::Scan;
+use crate::state::group::Sizes;
+use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
 use listcast_directory::ShardReport;
 use listcast_group::GroupName;
 use listcast_wire::Time;
+use std::ops::Range;
 use std::time::Duration;
 
 const WINDOW: Duration = Duration::from_secs(2);
@@ -84,22 +87,28 @@ impl Server<'_> {
 
     /// Asks for a split if the state or the backlog is large without its largest group, which no split could divide.
     pub(super) fn measure_size(&mut self) {
-        let message_count = self.state.sizes.message_count;
-        let state_bytes = self.state.sizes.estimate_record_bytes(self.state.groups.len());
-        if (state_bytes > MAX_STATE_BYTES || message_count > MAX_BACKLOG_COUNT)
-            && self.service.load.next_scan_time <= self.context.now
-        {
+        if self.is_oversized_without(Sizes::default()) && self.service.load.next_scan_time <= self.context.now {
             self.service.load.next_scan_time =
                 self.context.now + WINDOW.max(SCAN_INTERVAL_PER_GROUP * self.state.groups.len() as u32);
-            let (largest_bytes, largest_count) =
-                self.state.groups.values().map(Group::get_sizes).fold((0, 0), |largest, sizes| {
-                    (sizes.estimate_record_bytes(1).max(largest.0), sizes.message_count.max(largest.1))
-                });
-            if state_bytes - largest_bytes > MAX_STATE_BYTES || message_count - largest_count > MAX_BACKLOG_COUNT {
-                self.report_oversized();
-            }
+            self.request_scan(Scan::FindLargestGroup(Sizes::default()));
         }
-        self.review_replica_count(message_count);
+        self.review_replica_count(self.state.sizes.message_count);
+    }
+
+    fn is_oversized_without(&self, group_sizes: Sizes) -> bool {
+        let state_bytes = self.state.sizes.estimate_record_bytes(self.state.groups.len());
+        state_bytes > MAX_STATE_BYTES + group_sizes.estimate_record_bytes(1)
+            || self.state.sizes.message_count > MAX_BACKLOG_COUNT + group_sizes.message_count
+    }
+
+    pub(super) fn find_largest_group(&mut self, range: Range<HashPrefix>, largest: &mut Sizes) {
+        for sizes in self.state.groups.iter_range(range.clone()).map(|(_, group)| group.get_sizes()) {
+            largest.recipient_count = largest.recipient_count.max(sizes.recipient_count);
+            largest.message_count = largest.message_count.max(sizes.message_count);
+        }
+        if range.end == END_PREFIX && self.is_oversized_without(*largest) {
+            self.report_oversized();
+        }
     }
 
     fn get_half_index(&self, name: &GroupName) -> usize {

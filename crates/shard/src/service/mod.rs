@@ -8,6 +8,7 @@ mod load;
 mod outputs;
 mod reconciler;
 mod restores;
+mod scans;
 
 use crate::outbox::{Environment, ShardOutput};
 use crate::state::ShardState;
@@ -19,6 +20,7 @@ use listcast_replication::LogHandle;
 use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{Endpoint, PeerId, Time};
 pub(crate) use reconciler::CheckBudget;
+use scans::Scan;
 use std::collections::VecDeque;
 
 /// The soft state of a primary, from its activation until it is deposed. [`Server`] has the logic.
@@ -38,6 +40,7 @@ pub(crate) struct Service {
     restores: restores::Restores,
     decommissions: decommissions::Decommissions,
     load: load::LoadMeter,
+    scans: scans::Scans,
 }
 
 /// A [`Service`] with all that it needs to handle one input.
@@ -51,17 +54,18 @@ pub(crate) struct Server<'a> {
 
 impl Service {
     pub fn poll_timeout(&self) -> Option<Time> {
-        let deadlines = [self.clock.deadline, self.restores.retry_time, self.decommissions.deadline];
+        let deadlines =
+            [self.clock.deadline, self.restores.retry_time, self.decommissions.deadline, self.scans.poll_timeout()];
         deadlines.into_iter().flatten().chain(self.reconciler.poll_timeout()).min()
     }
 }
 
 impl Server<'_> {
     pub fn handle_activation(&mut self) {
-        self.watch_all_groups();
+        self.start_scan(Scan::WatchGroups);
         self.start_clock();
         self.schedule_all_reviews();
-        self.restore_live_peers();
+        self.start_scan(Scan::RestoreLivePeers);
         self.schedule_decommissions();
     }
 
@@ -90,6 +94,7 @@ impl Server<'_> {
     pub fn run_timers(&mut self) {
         self.run_tick();
         self.run_decommissions();
+        self.run_scans();
         self.run_restores();
         self.run_reconciler();
         self.run_restores();

@@ -1,13 +1,14 @@
 //! Brings archived recipients back to memory: those of every live peer, and those that a call concerns.
 
 use super::Server;
+use super::scans::Scan;
 use crate::state::archive::{ArchivedRecipient, Locator};
 use crate::state::entry::Entry;
 use crate::state::rows;
 use listcast_directory::DirectoryUpdate;
 use listcast_group::GroupName;
 use listcast_storage::{Read, ReadId, ReadResult};
-use listcast_wire::{PeerId, Time, decode};
+use listcast_wire::{PeerId, PeerIndex, Time, decode};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use std::time::Duration;
 const BATCH_READ_COUNT: usize = 512;
 /// The delay after a read that no replica could answer, and while the log is backlogged.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const SCAN_STEP_PEER_COUNT: u32 = 4096;
 
 #[derive(Default)]
 pub(super) struct Restores {
@@ -48,18 +50,19 @@ impl Server<'_> {
 
     pub(super) fn restore_arrivals(&mut self, update: &DirectoryUpdate) {
         if update.is_reset {
-            self.restore_live_peers();
+            self.restart_scan(Scan::RestoreLivePeers);
         }
         let records = update.arrived.iter().filter_map(|&index| self.context.directory.get_peer(index));
         records.for_each(|record| _ = self.restore_peer(record.peer_id));
     }
 
-    /// Covers the arrivals that this primary has not seen.
-    pub(super) fn restore_live_peers(&mut self) {
-        if self.state.archive.len() > 0 {
-            let live_peers = self.context.directory.iter_peers().filter(|(_, record)| record.is_live());
-            live_peers.for_each(|(_, record)| _ = self.restore_peer(record.peer_id));
-        }
+    /// Covers the arrivals that this primary has not seen, for one step from `first_index`. Returns the next index.
+    pub(super) fn restore_live_peers(&mut self, first_index: u32) -> Option<u32> {
+        let (directory, index_limit) = (self.context.directory, self.context.directory.index_limit());
+        let end_index = (self.state.archive.len() > 0).then(|| index_limit.min(first_index + SCAN_STEP_PEER_COUNT))?;
+        let records = (first_index..end_index).filter_map(|index| directory.get_peer(PeerIndex(index)));
+        records.filter(|record| record.is_live()).for_each(|record| _ = self.restore_peer(record.peer_id));
+        (end_index < index_limit).then_some(end_index)
     }
 
     /// Returns whether memory has the truth about `peer` in the group `name`. Otherwise its recipient is being restored.

@@ -51,7 +51,6 @@ impl ShardState {
             }
             Entry::ForgetCallers(peers) => {
                 peers.iter().for_each(|&peer| self.history.forget_caller(peer));
-                self.history.callers.shrink_to(2 * self.history.callers.len());
                 self.dirty_keys.extend(peers.into_iter().map(RecordKey::Caller));
             }
             Entry::FoldNames => self.header.generations.fold_names(index),
@@ -77,10 +76,7 @@ impl ShardState {
                 let last_sequence = group.last_sequence;
                 self.put_deleted_name(storage, index, name, last_sequence);
             }
-            self.groups.swap_remove(name);
-            if self.groups.capacity() > 8 * self.groups.len() + 64 {
-                self.groups.shrink_to(2 * self.groups.len());
-            }
+            self.groups.remove(name);
         }
     }
 
@@ -109,7 +105,7 @@ impl ShardState {
             return;
         }
         match &effect {
-            Effect::Create { .. } => _ = self.groups.entry(name.clone()).or_default(),
+            Effect::Create { .. } => _ = self.groups.get_or_insert_default(&name),
             Effect::Send { payload, key, idempotency_key: Some(idempotency_key) } => {
                 let value = rows::KeyedSend { sequence, digest: Some(rows::hash_message(key.as_deref(), payload)) };
                 storage.put_row(&rows::get_idempotency_key(&name, caller, idempotency_key), index, &encode(&value));
@@ -162,7 +158,7 @@ impl ShardState {
             is_archived
         });
         for (name, recipients) in &recipients.into_iter().chunk_by(|archived| archived.group.clone()) {
-            self.groups.entry(name.clone()).or_default();
+            self.groups.get_or_insert_default(&name);
             self.update_group((storage, index), &name, |group, _| {
                 recipients.for_each(|archived| group.restore_recipient(archived));
                 group.trim_messages();

@@ -39,7 +39,7 @@ impl ArchivedRecipient {
 /// Names the row of an archived recipient: a hash of the peer, and then the first bits of the group's hash. A recipient
 /// whose locator is taken stays in memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Locator(u64);
+pub(crate) struct Locator(pub(super) u64);
 
 fn hash_peer(peer: PeerId) -> u32 {
     (xxh3_64(&peer.0) >> (u64::BITS - PEER_BITS)) as u32
@@ -96,6 +96,10 @@ impl Archive {
 
     pub fn iter_locators(&self) -> impl Iterator<Item = Locator> {
         self.0.iter().map(Slot::get_key)
+    }
+
+    pub(super) fn iter_locators_from(&self, first: Locator) -> impl Iterator<Item = Locator> {
+        self.0.iter_from(first).map(Slot::get_key)
     }
 
     /// Returns the locators of `peer`, and of the few peers with the same hash.

@@ -1,12 +1,13 @@
 //! Duplicate detection: the verdicts of the calls that their senders may still repeat.
 
 use super::entry::{CallEntry, ClockMillis, Verdict};
+use super::hash_ordered_map::{HashOrderedMap, HashPrefix};
 use listcast_group::protocol::Call;
 use listcast_group::{Operation, Refusal, RefusalReason, SessionId, SessionTag};
 use listcast_wire::{Incarnation, PeerId, encode};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::ops::Range;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The sessions of one peer that a shard remembers. Past it, the one that has been idle longest is forgotten, and its
@@ -168,7 +169,7 @@ pub(crate) enum CallStatus {
 
 #[derive(Clone, Default)]
 pub(crate) struct CallHistory {
-    pub callers: FxHashMap<PeerId, Caller>,
+    pub callers: HashOrderedMap<PeerId, Caller>,
     /// No session of a later incarnation has been forgotten together with its caller.
     pub(super) forgotten_incarnation: Incarnation,
 }
@@ -220,7 +221,7 @@ impl CallHistory {
 
     /// Returns whether the caller's record has become dirty.
     pub(super) fn record_call(&mut self, entry: &CallEntry, group_hash: u64, clock: ClockMillis) -> bool {
-        let caller = self.callers.entry(entry.caller).or_default();
+        let caller = self.callers.get_or_insert_default(&entry.caller);
         if caller.incarnation != entry.incarnation {
             (caller.incarnation, caller.window) = (entry.incarnation, Window::default());
         }
@@ -233,10 +234,10 @@ impl CallHistory {
         !std::mem::replace(&mut caller.is_dirty, true)
     }
 
-    /// Returns the callers whose last call was before `clock`.
-    pub fn iter_idle_callers(&self, clock: ClockMillis) -> impl Iterator<Item = PeerId> {
+    /// Returns the callers of `range` whose last call was before `clock`.
+    pub fn iter_idle_callers(&self, range: Range<HashPrefix>, clock: ClockMillis) -> impl Iterator<Item = PeerId> {
         let idle_callers =
-            self.callers.iter().filter(move |(_, next)| u64::from(next.last_call_seconds) < clock / 1000);
+            self.callers.iter_range(range).filter(move |(_, next)| u64::from(next.last_call_seconds) < clock / 1000);
         idle_callers.map(|(peer, _)| *peer)
     }
 

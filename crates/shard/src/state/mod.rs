@@ -10,6 +10,7 @@ pub(crate) mod call_history;
 pub(crate) mod entry;
 mod generations;
 pub(crate) mod group;
+pub(crate) mod hash_ordered_map;
 mod records;
 pub(crate) mod rows;
 mod sorted_set;
@@ -21,11 +22,10 @@ use call_history::CallHistory;
 use entry::ClockMillis;
 use generations::Generations;
 use group::{Group, Lifecycle, Sizes};
-use indexmap::IndexMap;
+use hash_ordered_map::HashOrderedMap;
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::{DirectoryVersion, PeerId};
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -50,8 +50,8 @@ enum RecordKey {
 pub(crate) struct ShardState {
     pub shard: ShardId,
     pub header: Header,
-    /// Only the methods of this module change a group. The groups are dense, so a larger table moves only indexes.
-    pub groups: IndexMap<GroupName, Group, FxBuildHasher>,
+    /// Only the methods of this module change a group.
+    pub groups: HashOrderedMap<GroupName, Group>,
     pub history: CallHistory,
     pub archive: Archive,
     /// The sum over `groups`.

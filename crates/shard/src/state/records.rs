@@ -1,7 +1,9 @@
 //! The state as a header and records, from which the replicated log makes checkpoints and snapshots.
 
+use super::archive::Locator;
 use super::entry::{Entry, MAX_COUNTER};
 use super::group::{Group, Sizes};
+use super::hash_ordered_map::{END_PREFIX, HashPrefix, get_hash_prefix};
 use super::rows::{self, kind};
 use super::{Header, RecordKey, ShardState};
 use bytes::Bytes;
@@ -17,6 +19,11 @@ const GROUP_BYTES: u64 = 64;
 const RECIPIENT_BYTES: u64 = 30;
 const CALLER_BYTES: u64 = 80;
 const ARCHIVED_BYTES: u64 = 80;
+
+/// The cursors of [`StateMachine::list_record_keys`] at which the callers and the locators start.
+const FIRST_CALLER_CURSOR: u64 = END_PREFIX as u64;
+const FIRST_LOCATOR_CURSOR: u64 = 2 * FIRST_CALLER_CURSOR;
+const LOCATOR_PAGE_LENGTH: usize = 1024;
 
 fn convert_error(error: DecodeError) -> StorageError {
     StorageError(error.to_string())
@@ -54,18 +61,12 @@ impl ShardState {
         }
     }
 
-    fn iter_record_keys(&self) -> impl Iterator<Item = RecordKey> {
-        (self.groups.keys().cloned().map(RecordKey::Group))
-            .chain(self.history.callers.keys().copied().map(RecordKey::Caller))
-            .chain(self.archive.iter_locators().map(RecordKey::Locator))
-    }
-
     /// Inserts, replaces or removes a whole group.
     pub fn replace_group(&mut self, name: GroupName, group: Option<Group>) {
         let new_sizes = group.as_ref().map(Group::get_sizes).unwrap_or_default();
         let replaced = match group {
-            Some(group) => self.groups.insert(name, group),
-            None => self.groups.swap_remove(&name),
+            Some(group) => Some(std::mem::replace(self.groups.get_or_insert_default(&name), group)),
+            None => self.groups.remove(&name),
         };
         self.sizes.replace_part(replaced.as_ref().map(Group::get_sizes).unwrap_or_default(), new_sizes);
     }
@@ -96,13 +97,10 @@ impl StateMachine for ShardState {
 
     fn split_off(&mut self, [low, high]: [ShardId; 2]) -> Self {
         let (header, history, archive) = (self.header.clone(), self.history.clone(), self.archive.extract_shard(high));
-        let mut other = Self { header, history, archive, ..Self::new(high) };
-        other.groups.reserve(self.groups.len() / 2);
-        for (name, group) in self.groups.extract_if(.., |name, _| high.contains_hash(name.get_hash())) {
-            other.replace_group(name, Some(group));
-        }
+        let groups = self.groups.split_off(get_hash_prefix(*high.get_hash_range().start()));
+        let mut other = Self { header, groups, history, archive, ..Self::new(high) };
+        other.groups.iter_mut().for_each(|(_, group)| other.sizes.replace_part(Sizes::default(), group.get_sizes()));
         self.sizes.replace_part(other.sizes, Sizes::default());
-        self.groups.shrink_to_fit();
         (other.dirty_keys, self.dirty_keys) = self.dirty_keys.drain(..).partition(|key| match key {
             RecordKey::Group(name) => high.contains_hash(name.get_hash()),
             RecordKey::Locator(locator) => high.contains_hash(locator.get_group_hash()),
@@ -111,7 +109,7 @@ impl StateMachine for ShardState {
         (other.trimmed_messages, self.trimmed_messages) =
             self.trimmed_messages.drain(..).partition(|(_, name, _)| high.contains_hash(name.get_hash()));
         // Both halves keep every caller, and those of the upper half have new keys.
-        for (&peer, caller) in &mut other.history.callers {
+        for (&peer, caller) in other.history.callers.iter_mut() {
             caller.is_dirty = true;
             other.dirty_keys.push_back(RecordKey::Caller(peer));
         }
@@ -132,8 +130,21 @@ impl StateMachine for ShardState {
         Ok(())
     }
 
-    fn list_record_keys(&self) -> Vec<Bytes> {
-        self.iter_record_keys().map(|key| self.encode_key(&key)).collect()
+    fn list_record_keys(&self, cursor: u64) -> (Vec<Bytes>, Option<u64>) {
+        let (keys, next_cursor): (Vec<_>, _) = if cursor < FIRST_CALLER_CURSOR {
+            let range = self.groups.get_step_range(cursor as HashPrefix);
+            let keys = self.groups.iter_range(range.clone()).map(|(name, _)| RecordKey::Group(name.clone()));
+            (keys.collect(), Some(range.end.into()))
+        } else if cursor < FIRST_LOCATOR_CURSOR {
+            let range = self.history.callers.get_step_range((cursor - FIRST_CALLER_CURSOR) as HashPrefix);
+            let keys = self.history.callers.iter_range(range.clone()).map(|(peer, _)| RecordKey::Caller(*peer));
+            (keys.collect(), Some(FIRST_CALLER_CURSOR + u64::from(range.end)))
+        } else {
+            let mut locators = self.archive.iter_locators_from(Locator(cursor - FIRST_LOCATOR_CURSOR));
+            let keys = locators.by_ref().take(LOCATOR_PAGE_LENGTH).map(RecordKey::Locator).collect();
+            (keys, locators.next().map(|next| FIRST_LOCATOR_CURSOR + next.0))
+        };
+        (keys.iter().map(|key| self.encode_key(key)).collect(), next_cursor)
     }
 
     fn encode_record(&self, key: &[u8]) -> Bytes {
@@ -154,7 +165,7 @@ impl StateMachine for ShardState {
                 group => self.replace_group(name, group),
             },
             RecordKey::Caller(peer) => match decode_record(value)? {
-                Some(caller) => _ = self.history.callers.insert(peer, caller),
+                Some(caller) => *self.history.callers.get_or_insert_default(&peer) = caller,
                 None => _ = self.history.callers.remove(&peer),
             },
             RecordKey::Locator(locator) => match decode_record(value)? {

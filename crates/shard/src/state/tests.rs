@@ -68,7 +68,8 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, (acti
 }
 
 fn encode_records(state: &ShardState) -> BTreeMap<Bytes, Bytes> {
-    state.list_record_keys().into_iter().map(|key| (key.clone(), state.encode_record(&key))).collect()
+    let pages = std::iter::successors(Some(state.list_record_keys(0)), |page| Some(state.list_record_keys(page.1?)));
+    pages.flat_map(|(keys, _)| keys).map(|key| (key.clone(), state.encode_record(&key))).collect()
 }
 
 /// Returns `None` if a record or the header is refused.
@@ -133,7 +134,7 @@ if let Some(bytes) = target {
                 *bytes = corrupt(bytes);
                 state = load_state(&records, &header).unwrap_or(state);
             }
-            for group in state.groups.values() {
+            for (_, group) in state.groups.iter_mut() {
                 _ = group.get_release_clock(&state.header);
                 _ = group.iter_releasable_history().count() + group.iter_retained(0, Sequence::MAX).count();
                 for recipient in group.iter_recipients() {

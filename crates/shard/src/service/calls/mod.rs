@@ -7,6 +7,9 @@ mod queries;
 mod quota;
 mod waiting;
 
+pub(super) use listing::Listing;
+pub(super) use quota::HistoryScan;
+
 use super::Server;
 use crate::outbox::{MulticastSource, ShardOutput};
 use crate::state::call_history::{CallStatus, RequestDigest};
@@ -172,7 +175,7 @@ impl Server<'_> {
             (&Operation::GetReceipts { sequence, after, limit, .. }, _) => {
                 self.get_receipts(name, sequence, after, limit)
             }
-            (Operation::ListGroups(query), _) => Ok(self.list_groups(query)),
+            (Operation::ListGroups(query), _) => return self.start_listing(received, query),
             (Operation::ReadMessages { .. } | Operation::ReadState { .. }, _) => match self.plan_page(received) {
                 Ok(page) => return self.start_page_read(page),
                 Err(refusal) => Err(refusal),

@@ -3,10 +3,13 @@
 
 use super::require;
 use crate::service::Server;
+use crate::service::scans::Scan;
 use crate::state::entry::Entry;
 use crate::state::group::{Group, get_retained_size};
+use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
 use listcast_group::RefusalReason::{DiskFull, DiskShareReached, MaxBytesReached, TooManyKeys};
 use listcast_group::{GroupName, MAX_GROUP_KEYS, Refusal, SendRef};
+use std::ops::Range;
 use std::time::Duration;
 
 /// One group can take four fifths of the disk, and `n` groups leave `1 / (4n + 1)` of it free.
@@ -15,6 +18,13 @@ const FREE_SPACE_MULTIPLE: u64 = 4;
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 /// Folding deleted names makes new names start above sequence 1, which is not worth fewer bytes than this.
 const MIN_FOLDED_BYTES: u64 = 16 << 10;
+
+/// Adds up the releasable history in a first pass, and shrinks it in a second.
+#[derive(Default)]
+pub(in crate::service) struct HistoryScan {
+    total_bytes: u64,
+    is_shrinking: bool,
+}
 
 impl Server<'_> {
     pub(super) fn get_free_bytes(&self) -> u64 {
@@ -93,17 +103,29 @@ impl Server<'_> {
         if self.state.header.generations.get_name_bytes() >= MIN_FOLDED_BYTES.max(free_bytes / 64) {
             self.append_entry(Entry::FoldNames);
         }
-        let histories = self.state.groups.iter().filter_map(|(name, group)| {
+        self.request_scan(Scan::ShrinkHistories(HistoryScan::default()));
+    }
+
+    /// Returns the cursor of the next step.
+    pub(in crate::service) fn shrink_histories(
+        &mut self,
+        range: Range<HashPrefix>,
+        scan: &mut HistoryScan,
+    ) -> HashPrefix {
+        let histories = self.state.groups.iter_range(range.clone()).filter_map(|(name, group)| {
             let byte_count: u64 = group.iter_releasable_history().map(|(_, span_bytes)| span_bytes).sum();
             (byte_count > 0).then(|| (name.clone(), byte_count))
         });
-        let histories: Vec<_> = histories.collect();
-        let total_bytes: u64 = histories.iter().map(|(_, byte_count)| byte_count).sum();
-        if total_bytes > free_bytes {
+        let (histories, free_bytes): (Vec<_>, _) = (histories.collect(), self.get_free_bytes());
+        if scan.is_shrinking {
             for (name, byte_count) in histories {
-                let kept_bytes = u128::from(byte_count) * u128::from(free_bytes) / u128::from(total_bytes);
-                self.release_history(&name, byte_count - kept_bytes as u64);
+                let kept_bytes = u128::from(byte_count) * u128::from(free_bytes) / u128::from(scan.total_bytes);
+                self.release_history(&name, u128::from(byte_count).saturating_sub(kept_bytes) as u64);
             }
+            return range.end;
         }
+        scan.total_bytes += histories.iter().map(|(_, byte_count)| byte_count).sum::<u64>();
+        scan.is_shrinking = range.end == END_PREFIX && scan.total_bytes > free_bytes;
+        if scan.is_shrinking { 0 } else { range.end }
     }
 }

@@ -105,7 +105,9 @@ impl Server<'_> {
     /// Frees what the reconciler holds for recipients that have caught up or left memory, in amortized constant time.
     pub(in crate::service) fn free_obsolete_entries(&mut self) {
         let is_behind = |peer, name: &_| self.state.groups.get(name).is_some_and(|group| is_peer_behind(group, peer));
-        self.service.reconciler.lag_index.sweep_entries(self.state.sizes.recipient_count as usize, is_behind);
+        self.service.reconciler.lag_index.sweep_entries(self.state.sizes.recipient_count as usize, |peer, prefix| {
+            self.state.groups.iter_prefix(prefix).any(|(_, group)| is_peer_behind(group, peer))
+        });
         self.service.reconciler.watches.sweep_watches(is_behind);
     }
 

@@ -1,60 +1,52 @@
 //! Finds the groups in which a peer is behind, so that its arrival costs no scan of all groups.
 
+use crate::state::hash_ordered_map::{HashOrdered, HashPrefix};
 use listcast_group::GroupName;
 use listcast_wire::PeerId;
-use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeSet;
 
 pub(super) const MIN_SWEEP_LENGTH: usize = 4096;
+const SWEEP_STEP_LENGTH: usize = 512;
 
-/// In a fleet, most peers have one group in a shard, which needs no allocation.
-#[derive(Default)]
-struct GroupNames {
-    first: Option<GroupName>,
-    others: FxHashSet<GroupName>,
-}
+/// The halves of a peer's ID, which compare faster than its bytes, and the prefix of a group's hash.
+type Key = (u64, u64, HashPrefix);
 
-impl GroupNames {
-    fn len(&self) -> usize {
-        usize::from(self.first.is_some()) + self.others.len()
-    }
+fn create_key(peer: PeerId, prefix: HashPrefix) -> Key {
+    let number = u128::from_le_bytes(peer.0);
+    (number as u64, (number >> u64::BITS) as u64, prefix)
 }
 
 /// Has every peer that the last check of a group found behind, and some that have caught up or were archived since.
 #[derive(Default)]
 pub(super) struct LagIndex {
-    groups: FxHashMap<PeerId, GroupNames>,
-    entry_count: usize,
-    /// The number of entries after the last sweep.
-    swept_count: usize,
+    keys: BTreeSet<Key>,
+    /// The keys that the sweep has yet to examine: two for each insertion, so that it outruns them.
+    sweep_debt: usize,
+    sweep_cursor: Key,
 }
 
 impl LagIndex {
     pub fn insert_group(&mut self, peer: PeerId, name: &GroupName) {
-        let names = self.groups.entry(peer).or_default();
-        if names.first.as_ref() != Some(name) && !names.others.contains(name) {
-            names.others.extend(names.first.replace(name.clone()));
-            self.entry_count += 1;
-        }
+        self.sweep_debt += 2 * usize::from(self.keys.insert(create_key(peer, name.get_prefix())));
     }
 
-    pub fn take_groups(&mut self, peer: PeerId) -> Vec<GroupName> {
-        let names = self.groups.remove(&peer).unwrap_or_default();
-        self.entry_count -= names.len();
-        names.first.into_iter().chain(names.others).collect()
+    /// Removes and returns the hash prefixes of the groups of `peer`.
+    pub fn take_groups(&mut self, peer: PeerId) -> Vec<HashPrefix> {
+        let range = create_key(peer, 0)..=create_key(peer, HashPrefix::MAX);
+        self.keys.extract_if(range, |_| true).map(|(.., prefix)| prefix).collect()
     }
 
-    /// Drops the obsolete entries if the index has doubled since the last time, or is twice the shard's `recipient_count`.
-    pub fn sweep_entries(&mut self, recipient_count: usize, is_behind: impl Fn(PeerId, &GroupName) -> bool) {
-        if self.entry_count >= MIN_SWEEP_LENGTH.max(2 * self.swept_count.min(recipient_count)) {
-            self.groups.retain(|&peer, names| {
-                names.first.take_if(|name| !is_behind(peer, name));
-                names.others.retain(|name| is_behind(peer, name));
-                names.others.shrink_to(2 * names.others.len());
-                names.len() > 0
-            });
-            self.groups.shrink_to(2 * self.groups.len());
-            self.entry_count = self.groups.values().map(GroupNames::len).sum();
-            self.swept_count = self.entry_count;
+    /// Drops some obsolete keys. The shard has `recipient_count` recipients in memory.
+    pub fn sweep_entries(&mut self, recipient_count: usize, is_behind: impl Fn(PeerId, HashPrefix) -> bool) {
+        let step_length = SWEEP_STEP_LENGTH.max(std::mem::take(&mut self.sweep_debt));
+        if self.keys.len() > MIN_SWEEP_LENGTH.max(recipient_count + recipient_count / 4) {
+            let examined: Vec<_> = self.keys.range(self.sweep_cursor..).take(step_length + 1).copied().collect();
+            self.sweep_cursor = examined.get(step_length).copied().unwrap_or_default();
+            for key @ (low, high, prefix) in examined {
+                if !is_behind(PeerId((u128::from(high) << u64::BITS | u128::from(low)).to_le_bytes()), prefix) {
+                    self.keys.remove(&key);
+                }
+            }
         }
     }
 }

@@ -16,12 +16,15 @@ mod turn_queue;
 mod watch;
 
 use super::Server;
+use super::scans::Scan;
+use crate::state::hash_ordered_map::HashPrefix;
 pub(crate) use check_budget::CheckBudget;
 use lag_index::LagIndex;
 use listcast_directory::DirectoryUpdate;
 use listcast_group::GroupName;
 use listcast_wire::{RateBudget, Time, Timers};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 use turn_queue::TurnQueue;
 
@@ -62,10 +65,10 @@ impl Server<'_> {
         self.service.reconciler.budget.charge_cost(self.context.now, cost);
     }
 
-    /// Checks every group in which somebody is behind, because an earlier primary's notifications or the directory's
+    /// Checks every group of `range` in which somebody is behind, because an earlier primary's notifications or the directory's
     /// events may have been missed.
-    pub(super) fn watch_all_groups(&mut self) {
-        for (name, group) in &self.state.groups {
+    pub(super) fn watch_groups(&mut self, range: Range<HashPrefix>) {
+        for (name, group) in self.state.groups.iter_range(range) {
             if group.iter_recipients().any(|recipient| watch::is_behind(recipient, group.last_sequence)) {
                 self.service.reconciler.watches.expedite_check(self.context, name, group, self.log.get_last_index());
             }
@@ -75,13 +78,14 @@ impl Server<'_> {
     /// Tells the peers that have arrived of the groups in which they are behind.
     pub(super) fn notify_arrivals(&mut self, update: &DirectoryUpdate) {
         if update.is_reset {
-            self.watch_all_groups();
+            self.restart_scan(Scan::WatchGroups);
         }
         for record in update.arrived.iter().filter_map(|&index| self.context.directory.get_peer(index)) {
-            for name in self.service.reconciler.lag_index.take_groups(record.peer_id) {
-                if self.state.groups.get(&name).is_some_and(|group| watch::is_peer_behind(group, record.peer_id)) {
-                    self.handle_recipient_change(&name, Some(record.peer_id));
-                }
+            let prefixes = self.service.reconciler.lag_index.take_groups(record.peer_id);
+            let groups = prefixes.into_iter().flat_map(|prefix| self.state.groups.iter_prefix(prefix));
+            let groups = groups.filter(|(_, group)| watch::is_peer_behind(group, record.peer_id));
+            for name in groups.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+                self.handle_recipient_change(&name, Some(record.peer_id));
             }
         }
     }

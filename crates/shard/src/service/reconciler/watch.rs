@@ -5,6 +5,7 @@ use super::repairs::LargeGroup;
 use super::turn_queue::Process;
 use crate::service::Server;
 use crate::state::group::{Group, Recipient};
+use crate::state::hash_ordered_map::{END_PREFIX, HashOrderedMap, HashPrefix};
 use listcast_directory::Context;
 use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, REPORT_MERGE_DELAY, Report, SizeClass, get_report_period};
 use listcast_group::{GroupName, Position, Sequence, get_head_position};
@@ -65,11 +66,13 @@ pub(super) struct Watch {
 
 #[derive(Default)]
 pub(super) struct Watches {
-    pub groups: FxHashMap<GroupName, Watch>,
+    pub groups: HashOrderedMap<GroupName, Watch>,
     /// May hold checks that were rescheduled.
     timers: TimerBatches<GroupName>,
     /// The number of watches after the last sweep.
     swept_count: usize,
+    /// Greater than 0 during a sweep.
+    sweep_cursor: HashPrefix,
 }
 
 pub(super) fn is_behind(recipient: &Recipient, last_sequence: Sequence) -> bool {
@@ -111,16 +114,18 @@ impl Watches {
         self.timers.pop_due(now)
     }
 
-    /// Drops the watches without a check whose members are gone, if the table has doubled since the last time.
+    /// Drops some watches without a check whose members are gone, if the table has doubled since the last sweep.
     pub fn sweep_watches(&mut self, is_behind: impl Fn(PeerId, &GroupName) -> bool) {
-        if self.groups.len() >= MIN_SWEEP_LENGTH.max(2 * self.swept_count) {
-            self.groups.retain(|name, watch| {
-                watch.check_time.is_some() || watch.reports.keys().any(|&peer| is_behind(peer, name))
+        if self.sweep_cursor > 0 || self.groups.len() >= MIN_SWEEP_LENGTH.max(2 * self.swept_count) {
+            let range = self.groups.get_step_range(self.sweep_cursor);
+            self.sweep_cursor = range.end % END_PREFIX;
+            let obsolete = self.groups.iter_range(range).filter(|(name, watch)| {
+                watch.check_time.is_none() && !watch.reports.keys().any(|&peer| is_behind(peer, name))
             });
+            for name in obsolete.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+                self.groups.remove(&name);
+            }
             self.swept_count = self.groups.len();
-        }
-        if self.groups.capacity() > 8 * self.groups.len().max(MIN_SWEEP_LENGTH) {
-            self.groups.shrink_to(2 * self.groups.len());
         }
     }
 
@@ -140,7 +145,7 @@ impl Watches {
             }
             // The backoff of a member that does not answer must not delay the repair of a new message.
             _ => {
-                let watch = self.groups.entry(name.clone()).or_default();
+                let watch = self.groups.get_or_insert_default(name);
                 watch.reports.reserve(group.get_member_count().min(64).saturating_sub(watch.reports.len()));
                 watch.expect_reports(context, group, log_index, context.now);
                 let time = watch.reminder_time;
@@ -151,7 +156,7 @@ impl Watches {
 
     /// Reminds the members of `group` without waiting for their reports.
     pub fn expedite_check(&mut self, context: &Context, name: &GroupName, group: &Group, log_index: u64) {
-        let watch = self.groups.entry(name.clone()).or_default();
+        let watch = self.groups.get_or_insert_default(name);
         watch.expect_reports(context, group, log_index, context.now);
         watch.reminder_time = context.now;
         self.schedule_check(name, context.now);
@@ -204,7 +209,7 @@ impl Server<'_> {
         if !watches.groups.contains_key(name) {
             watches.record_change(self.context, name, group, self.log.get_last_index());
         }
-        let stall = &mut watches.groups.entry(name.clone()).or_default().reports.entry(peer).or_default().stall;
+        let stall = &mut watches.groups.get_or_insert_default(name).reports.entry(peer).or_default().stall;
         if *stall == Stall::Denied {
             return false;
         }
