@@ -62,7 +62,9 @@ impl Measurement {
     fn apply_input(&mut self, input: impl FnOnce(&mut ShardHost, &Context)) {
         self.harness.outputs.clear();
         self.run_step(input);
-        while self.harness.disk.complete_writes() {
+        // The engine runs between the steps, because a node gives it another thread.
+        while self.harness.disk.has_pending_reads() || self.harness.disk.complete_writes() {
+            self.harness.disk.complete_reads();
             self.run_step(|_, _| {});
         }
     }
@@ -164,6 +166,7 @@ fn main() {
     };
     let mut harness = Harness::new(DAY);
     harness.is_disk_stalled = true;
+    harness.disk.set_reads_deferred(true);
     harness.directory.apply_changes((0..peer_count).map(admit_peer).collect()).unwrap();
     let workload = Workload::new(1, peer_count, group_count, vec![large_group_size]).unwrap();
     let (random, total_time, longest_step) = (SmallRng::seed_from_u64(1), Duration::ZERO, Duration::ZERO);

@@ -81,6 +81,7 @@ pub(super) fn convert_group(old: &old::Group) -> Group {
         let (acknowledged, intervals) =
             (Position::from_sequence(cursor), intervals.iter().map(convert_interval).collect());
         group.insert_recipient(Recipient {
+            index_hint: Default::default(),
             peer: PeerId(peer),
             acknowledged,
             expired_through,

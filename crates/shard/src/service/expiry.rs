@@ -210,8 +210,7 @@ impl Server<'_> {
         let Some(group) = self.state.groups.get(name) else { return false };
         let can_archive = |recipient: &&Recipient| {
             group.can_archive(recipient, &self.state.header)
-                && (recipient.intervals.is_empty()
-                    || self.context.directory.find_live_endpoint(&recipient.peer).is_none())
+                && (recipient.intervals.is_empty() || recipient.find_live_endpoint(self.context.directory).is_none())
                 && !self.state.archive.contains(Locator::new(name, recipient.peer))
                 && !self.iter_pending_decommissions().any(|(_, peer)| peer == recipient.peer)
         };

@@ -10,4 +10,5 @@ mod quotas;
 mod reads;
 mod reconciler;
 mod repair;
+mod scans;
 mod storage;

@@ -39,7 +39,7 @@ impl Server<'_> {
                 peer_id: recipient.peer,
                 owed_message_count: count.min(sizes.message_count),
                 is_member: recipient.get_open_interval().is_some(),
-                is_live: self.context.directory.find_live_endpoint(&recipient.peer).is_some(),
+                is_live: recipient.find_live_endpoint(self.context.directory).is_some(),
             });
         Ok(Response::Group(Box::new(GroupInfo {
             member_count: group.get_member_count() as u32,

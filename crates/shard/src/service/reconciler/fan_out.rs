@@ -61,7 +61,7 @@ impl Server<'_> {
         let is_owed =
             |recipient: &&Recipient| recipient.iter_owed_ranges(first - 1, last).next() == Some((first, last));
         let listed = recipients.filter(is_owed).filter_map(|recipient| {
-            let endpoint = self.context.directory.find_live_endpoint(&recipient.peer)?;
+            let endpoint = recipient.find_live_endpoint(self.context.directory)?;
             let find_received = || {
                 self.service.reconciler.watches.groups.get(name)?.reports.get(&recipient.peer)?.get_received(endpoint)
             };
@@ -130,7 +130,7 @@ impl Server<'_> {
 
     pub(in crate::service) fn handle_get_destinations(&mut self, from: Endpoint, token: u64, name: &GroupName) {
         let result = self.find_existing_group(name).map(|group| {
-            group.iter_members().filter_map(|member| self.context.directory.find_live_endpoint(&member.peer)).collect()
+            group.iter_members().filter_map(|member| member.find_live_endpoint(self.context.directory)).collect()
         });
         if !self.is_backlogged() {
             self.append_barrier();

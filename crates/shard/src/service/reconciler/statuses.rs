@@ -72,7 +72,7 @@ impl Server<'_> {
         let common_status = median.map(|recipient| self.create_status(name, Some(group), Some(recipient)));
         let mut destinations = Vec::new();
         for recipient in recipients.into_iter().filter(|recipient| is_behind(recipient, group.last_sequence)) {
-            let Some(endpoint) = self.context.directory.find_live_endpoint(&recipient.peer) else { continue };
+            let Some(endpoint) = recipient.find_live_endpoint(self.context.directory) else { continue };
             if common_status
                 .as_ref()
                 .is_some_and(|status| *status == self.create_status(name, Some(group), Some(recipient)))

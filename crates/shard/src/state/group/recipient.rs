@@ -2,10 +2,22 @@
 
 use crate::state::entry::{ClockMillis, MAX_COUNTER};
 use crate::state::sorted_set::Keyed;
+use listcast_directory::Directory;
 use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{MAX_UNCONFIRMED_MEMBERSHIPS, Position, Sequence};
-use listcast_wire::PeerId;
+use listcast_wire::{Endpoint, PeerId, PeerIndex};
 use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+/// The index that a peer had at the last lookup. It is atomic only because a static value contains its type.
+#[derive(Debug, Default)]
+pub(crate) struct IndexHint(AtomicU32);
+
+impl Clone for IndexHint {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
 
 /// A peer that is a member, is still owed something, or left within the retention period.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +30,8 @@ pub(crate) struct Recipient {
     pub progress_clock: ClockMillis,
     /// Empty once the peer has left and acknowledged everything. `acknowledged` is then the position of its leave.
     pub intervals: Intervals,
+    #[serde(skip)]
+    pub index_hint: IndexHint,
 }
 
 /// Has the order of [`PeerId`], and compares faster.
@@ -47,7 +61,19 @@ impl Recipient {
             expired_through: 0,
             progress_clock,
             intervals,
+            index_hint: IndexHint::default(),
         }
+    }
+
+    /// Like [`Directory::find_live_endpoint`], but usually without its chain of three dependent cache misses.
+    pub fn find_live_endpoint(&self, directory: &Directory) -> Option<Endpoint> {
+        if directory
+            .get_peer(PeerIndex(self.index_hint.0.load(Relaxed)))
+            .is_none_or(|record| record.peer_id != self.peer)
+        {
+            self.index_hint.0.store(directory.find_index(&self.peer)?.0, Relaxed);
+        }
+        directory.get_live_endpoint(PeerIndex(self.index_hint.0.load(Relaxed)))
     }
 
     pub fn is_valid(&self) -> bool {
