@@ -9,6 +9,7 @@ use crate::state::archive::Locator;
 use crate::state::entry::{ClockMillis, Entry};
 use crate::state::group::{Group, Recipient, get_tick_millis};
 use crate::state::hash_ordered_map::HashPrefix;
+use crate::state::member_page::MAX_PAGE_MEMBER_COUNT;
 use itertools::Itertools;
 use listcast_group::{GroupName, Operation};
 use std::collections::BTreeMap;
@@ -18,7 +19,7 @@ use std::ops::Range;
 const SHORT_DELAY_MILLIS: u64 = 250;
 /// The recipients that the reviews of one step look at, unless one group has more. A group counts as 16.
 const STEP_RECIPIENT_COUNT: u64 = 4096;
-const MAX_ARCHIVED_COUNT: usize = 4096;
+const MAX_ARCHIVED_COUNT: usize = 64 * MAX_PAGE_MEMBER_COUNT;
 
 #[derive(Default)]
 pub(super) struct Reviews {
@@ -211,18 +212,24 @@ impl Server<'_> {
         let can_archive = |recipient: &&Recipient| {
             group.can_archive(recipient, &self.state.header)
                 && (recipient.intervals.is_empty() || recipient.find_live_endpoint(self.context.directory).is_none())
-                && !self.state.archive.contains(Locator::new(name, recipient.peer))
+                && !self.state.archive.contains(Locator::for_former_member(name, recipient.peer))
                 && !self.iter_pending_decommissions().any(|(_, peer)| peer == recipient.peer)
         };
-        let peers =
-            group.iter_recipients().filter(can_archive).map(|next| next.peer).take(MAX_ARCHIVED_COUNT).collect_vec();
+        let list_peers = |recipients: &mut dyn Iterator<Item = &Recipient>| {
+            recipients.filter(can_archive).map(|next| next.peer).take(MAX_ARCHIVED_COUNT).collect_vec()
+        };
+        let mut peers = list_peers(&mut group.iter_members());
+        if !group.is_partial_page_due(&peers, &self.state.header) {
+            peers.truncate(peers.len() - peers.len() % MAX_PAGE_MEMBER_COUNT);
+        }
+        peers.extend(list_peers(&mut group.iter_former_members()));
         let Some(&first_peer) = peers.first() else { return false };
         if self.is_call_restoring() || self.iter_listings().any(Listing::has_member_filter) {
             return true;
         }
-        let is_unfinished = peers.len() == MAX_ARCHIVED_COUNT;
+        let (is_unfinished, old_length) = (peers.len() >= MAX_ARCHIVED_COUNT, self.state.archive.len());
         self.append_untimed_entry(Entry::Archive { group: name.clone(), peers });
         self.handle_recipient_change(name, Some(first_peer));
-        is_unfinished
+        is_unfinished && self.state.archive.len() > old_length
     }
 }

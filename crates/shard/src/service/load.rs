@@ -2,6 +2,7 @@
 
 use super::Server;
 use super::scans::Scan;
+use crate::state::archive::Locator;
 use crate::state::group::Sizes;
 use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
 use listcast_directory::ShardReport;
@@ -96,7 +97,8 @@ impl Server<'_> {
     }
 
     fn is_oversized_without(&self, group_sizes: Sizes) -> bool {
-        let state_bytes = self.state.sizes.estimate_record_bytes(self.state.groups.len());
+        let state_bytes = self.state.sizes.estimate_record_bytes(self.state.groups.len())
+            + (size_of::<Locator>() * self.state.archive.len()) as u64;
         state_bytes > MAX_STATE_BYTES + group_sizes.estimate_record_bytes(1)
             || self.state.sizes.message_count > MAX_BACKLOG_COUNT + group_sizes.message_count
     }

@@ -5,16 +5,17 @@ use super::scans::Scan;
 use crate::state::archive::{ArchivedRecipient, Locator};
 use crate::state::entry::Entry;
 use crate::state::rows;
+use itertools::Itertools;
 use listcast_directory::DirectoryUpdate;
 use listcast_group::GroupName;
 use listcast_storage::{Read, ReadId, ReadResult};
-use listcast_wire::{PeerId, PeerIndex, Time, decode};
+use listcast_wire::{PeerId, PeerIndex, Time};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The reads whose results share an entry. Only one batch is in flight, so no result can be out of date.
-const BATCH_READ_COUNT: usize = 512;
+/// The locators whose recipients share an entry. Only one batch is in flight, so no result can be out of date.
+const BATCH_LOCATOR_COUNT: usize = 512;
 /// The delay after a read that no replica could answer, and while the log is backlogged.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const SCAN_STEP_PEER_COUNT: u32 = 4096;
@@ -24,9 +25,10 @@ pub(super) struct Restores {
     queue: VecDeque<Locator>,
     /// Whether each queued locator has been put at the front. That bounds the queue by the size of the archive.
     queued: FxHashMap<Locator, bool>,
-    reads: FxHashMap<ReadId, Locator>,
+    /// The locators that each row is read for.
+    reads: FxHashMap<ReadId, Vec<Locator>>,
     /// The results of the batch, with the indexes of their rows.
-    results: Vec<(u64, ArchivedRecipient)>,
+    results: Vec<(u64, (Locator, ArchivedRecipient))>,
     pub retry_time: Option<Time>,
 }
 
@@ -72,22 +74,28 @@ impl Server<'_> {
 
     /// Returns `result` unless it belongs to a restore.
     pub(super) fn handle_restore_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
-        let Some(locator) = self.service.restores.reads.remove(&id) else { return Some(result) };
-        let is_valid = |(_, archived): &(u64, ArchivedRecipient)| {
-            archived.is_valid() && Locator::new(&archived.group, archived.recipient.peer) == locator
-        };
-        let row = result.rows.last().filter(|_| result.is_complete);
-        match row.and_then(|row| Some((row.index, decode(&row.value).ok()?))).filter(is_valid) {
-            Some(result) => self.service.restores.results.push(result),
-            None if !self.state.archive.contains(locator) => {}
-            None if result.is_complete => {
-                tracing::error!(shard = %self.state.shard, ?locator, "the row of an archived recipient is lost");
-                self.append_entry(Entry::DropLocators(vec![locator]));
+        let Some(mut locators) = self.service.restores.reads.remove(&id) else { return Some(result) };
+        if let Some(row) = result.rows.last().filter(|_| result.is_complete) {
+            let mut recipients = rows::decode_archive_row(locators[0], &row.value);
+            let stored_count = recipients.len();
+            recipients.retain(|(locator, _)| self.state.archive.contains(*locator));
+            // A page that would be over half obsolete is restored whole, and its members get a new one.
+            if 2 * recipients.len() >= stored_count + 2 * locators.len() {
+                recipients.retain(|(locator, _)| locators.contains(locator));
             }
-            None => {
-                self.request_restore(locator, false);
-                self.service.restores.retry_time = Some(self.context.now + RETRY_DELAY);
-            }
+            locators.retain(|locator| recipients.iter().all(|found| found.0 != *locator));
+            self.service.restores.results.extend(recipients.into_iter().map(|found| (row.index, found)));
+        }
+        locators.retain(|&locator| self.state.archive.contains(locator));
+        if locators.is_empty() {
+            return None;
+        }
+        if result.is_complete {
+            tracing::error!(shard = %self.state.shard, ?locators, "the row of archived recipients is lost");
+            self.append_entry(Entry::DropLocators(locators));
+        } else {
+            locators.into_iter().for_each(|locator| self.request_restore(locator, false));
+            self.service.restores.retry_time = Some(self.context.now + RETRY_DELAY);
         }
         None
     }
@@ -107,16 +115,21 @@ impl Server<'_> {
             retry_time.get_or_insert(self.context.now + RETRY_DELAY);
             return;
         }
-        while self.service.restores.reads.len() < BATCH_READ_COUNT
+        let mut batch = Vec::new();
+        while batch.len() < BATCH_LOCATOR_COUNT
             && let Some(locator) = self.service.restores.queue.pop_front()
         {
             if self.service.restores.queued.remove(&locator).is_some() && self.state.archive.contains(locator) {
-                let id = self.start_read(Read::from_key(rows::get_archive_key(locator)), 1);
-                self.service.restores.reads.insert(id, locator);
+                batch.push((rows::get_archive_key(locator), locator));
             }
         }
+        batch.sort_unstable();
+        for row in batch.chunk_by(|first, second| first.0 == second.0) {
+            let id = self.start_read(Read::from_key(row[0].0.clone()), 1);
+            self.service.restores.reads.insert(id, row.iter().map(|(_, locator)| *locator).collect());
+        }
         let restores = &mut self.service.restores;
-        if restores.queue.is_empty() && restores.queue.capacity() > BATCH_READ_COUNT {
+        if restores.queue.is_empty() && restores.queue.capacity() > BATCH_LOCATOR_COUNT {
             (restores.queue, restores.queued) = Default::default();
         }
     }
@@ -125,14 +138,13 @@ impl Server<'_> {
         // An ended membership may have been dropped during its read, and its locator used again.
         let first_index = self.state.header.generations.get_first_notice_index();
         let results = std::mem::take(&mut self.service.restores.results).into_iter();
-        let current =
-            results.filter(|(index, next)| *index >= first_index || next.recipient.get_open_interval().is_some());
-        let mut recipients: Vec<_> = current.map(|(_, archived)| archived).collect();
+        let current = results.filter(|(index, (locator, _))| *index >= first_index || locator.is_member());
+        let mut recipients = current.map(|(_, found)| found).collect_vec();
         if recipients.is_empty() {
             return;
         }
-        recipients.sort_unstable_by(|first, second| first.group.cmp(&second.group));
-        let changes: Vec<_> = recipients.iter().map(|next| (next.group.clone(), next.recipient.peer)).collect();
+        recipients.sort_unstable_by(|first, second| first.1.group.cmp(&second.1.group));
+        let changes: Vec<_> = recipients.iter().map(|(_, next)| (next.group.clone(), next.recipient.peer)).collect();
         self.append_lazy_entry(Entry::Restore(recipients));
         for (name, peer) in changes {
             self.schedule_restored_review(&name);

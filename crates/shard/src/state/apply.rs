@@ -1,8 +1,9 @@
 //! Applies log entries.
 
-use super::archive::{ArchivedRecipient, Locator, MEMBER_GENERATION};
+use super::archive::{ArchivedRecipient, Locator};
 use super::entry::{CallEntry, ClockMillis, Effect, Entry, GroupProgress, MAX_COUNTER};
 use super::group::{Group, Lifecycle, StoredMessage};
+use super::member_page::{MAX_PAGE_MEMBER_COUNT, encode_page};
 use super::{Header, RecordKey, ShardState, rows};
 use itertools::Itertools;
 use listcast_group::protocol::Message;
@@ -54,10 +55,7 @@ impl ShardState {
                 self.dirty_keys.extend(peers.into_iter().map(RecordKey::Caller));
             }
             Entry::FoldNames => self.header.generations.fold_names(index),
-            Entry::DropLocators(locators) => {
-                let dropped = locators.into_iter().filter(|&locator| self.archive.remove(locator));
-                self.dirty_keys.extend(dropped.map(RecordKey::Locator));
-            }
+            Entry::DropLocators(locators) => locators.into_iter().for_each(|locator| _ = self.archive.remove(locator)),
         }
     }
 
@@ -123,41 +121,48 @@ impl ShardState {
         (header.clock, header.retention_millis) = (clock.min(MAX_COUNTER - 1), retention_millis.min(MAX_COUNTER - 1));
         let dropped_mask = header.generations.advance_clock(index, header.clock, header.retention_millis);
         if dropped_mask != 0 {
-            let dropped = self.archive.extract_generations(dropped_mask);
-            self.dirty_keys.extend(dropped.iter_locators().map(RecordKey::Locator));
+            self.archive.drop_generations(dropped_mask);
         }
     }
 
     fn archive_recipients(&mut self, (storage, index): Target, name: &GroupName, peers: Vec<PeerId>) {
-        let locators = peers.into_iter().map(|peer| (Locator::new(name, peer), peer));
-        let free_locators: Vec<_> =
-            locators.filter(|(locator, _)| !self.archive.contains(*locator)).unique_by(|pair| pair.0).collect();
-        let mut recipients = Vec::new();
+        let Some(group) = self.groups.get(name) else { return };
+        let peers = peers.into_iter().unique_by(|&peer| Locator::for_former_member(name, peer));
+        let (members, mut former_members): (Vec<_>, Vec<_>) =
+            peers.partition(|&peer| group.find_member(peer).is_some());
+        former_members.retain(|&peer| !self.archive.contains(Locator::for_former_member(name, peer)));
+        let find_number = |first_number| self.archive.find_free_page_number(name, first_number);
+        let page_numbers = std::iter::successors(find_number(0), |number| find_number(number + 1));
+        let pages = members.chunks(MAX_PAGE_MEMBER_COUNT).zip(page_numbers).collect_vec();
+        let (mut former_values, mut page_values) = (Vec::new(), Vec::new());
         self.update_group((storage, index), name, |group, header| {
-            for (locator, peer) in free_locators {
-                recipients.extend(group.archive_recipient((name, peer), index, header).map(|value| (locator, value)));
-            }
+            let mut archive_peers = |peers: &[PeerId], page_number| {
+                let values =
+                    peers.iter().map(|&peer| group.archive_recipient((name, peer), page_number, index, header));
+                values.flatten().collect_vec()
+            };
+            former_values = archive_peers(&former_members, None);
+            page_values.extend(pages.into_iter().map(|(peers, number)| (number, archive_peers(peers, Some(number)))));
             group.trim_messages();
         });
-        for (locator, archived) in recipients {
-            let generation = match archived.recipient.get_open_interval() {
-                Some(_) => MEMBER_GENERATION,
-                None => self.header.generations.record_notice(index),
-            };
+        for archived in former_values {
+            let locator = Locator::for_former_member(name, archived.recipient.peer);
             storage.put_row(&rows::get_archive_key(locator), index, &encode(&archived));
-            self.archive.insert(locator, generation);
-            self.dirty_keys.push_back(RecordKey::Locator(locator));
+            self.archive.insert(locator, self.header.generations.record_notice(index));
+        }
+        for (page_number, mut members) in page_values {
+            let get_locator =
+                |member: &ArchivedRecipient| Locator::for_member(name, page_number, member.recipient.peer);
+            storage.put_row(&rows::get_archive_key(get_locator(&members[0])), index, &encode_page(&mut members));
+            members.iter().for_each(|member| self.archive.insert(get_locator(member), 0));
         }
     }
 
-    fn restore_recipients(&mut self, (storage, index): Target, mut recipients: Vec<ArchivedRecipient>) {
-        recipients.retain(|archived| {
-            let locator = Locator::new(&archived.group, archived.recipient.peer);
-            let is_archived = archived.is_valid() && self.archive.remove(locator);
-            self.dirty_keys.extend(is_archived.then_some(RecordKey::Locator(locator)));
-            is_archived
-        });
-        for (name, recipients) in &recipients.into_iter().chunk_by(|archived| archived.group.clone()) {
+    fn restore_recipients(&mut self, (storage, index): Target, mut recipients: Vec<(Locator, ArchivedRecipient)>) {
+        recipients.retain(|(locator, archived)| locator.matches_recipient(archived) && self.archive.remove(*locator));
+        for (name, recipients) in
+            &recipients.into_iter().map(|(_, archived)| archived).chunk_by(|archived| archived.group.clone())
+        {
             self.groups.get_or_insert_default(&name);
             self.update_group((storage, index), &name, |group, _| {
                 recipients.for_each(|archived| group.restore_recipient(archived));

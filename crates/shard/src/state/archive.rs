@@ -4,21 +4,28 @@ use super::entry::MAX_COUNTER;
 use super::generations::MAX_GENERATION_COUNT;
 use super::group::Recipient;
 use super::sorted_set::{Keyed, SortedSet};
+use itertools::Itertools;
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::PeerId;
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-const PEER_BITS: u32 = 30;
-const GROUP_BITS: u32 = 28;
-const GENERATION_BITS: u32 = u64::BITS - PEER_BITS - GROUP_BITS;
-/// Stands for the generation of a current member, which is never dropped.
-pub(super) const MEMBER_GENERATION: u8 = MAX_GENERATION_COUNT;
+const ADDRESS_BITS: u32 = 34;
+const MEMBER_FLAG: u64 = 1 << ADDRESS_BITS;
+const PEER_SHIFT: u32 = ADDRESS_BITS + 1;
+const GENERATION_MASK: u64 = 63;
+/// This many consecutive addresses are always in one shard.
+const BLOCK_ADDRESS_COUNT: u64 = 1 << (ADDRESS_BITS - ShardId::MAX_DEPTH);
+/// The locators that agree in the bits from this one on share a record.
+const BUCKET_SHIFT: u32 = u64::BITS - 10;
 
-const _: () = assert!(GROUP_BITS >= ShardId::MAX_DEPTH && MEMBER_GENERATION < 1 << GENERATION_BITS);
+const _: () = assert!(MAX_GENERATION_COUNT as u64 <= GENERATION_MASK && GENERATION_MASK < BLOCK_ADDRESS_COUNT);
 
-/// The value of an archived recipient's row.
+pub(super) type Bucket = u16;
+
+/// What a row holds of an archived recipient.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ArchivedRecipient {
     pub group: GroupName,
@@ -31,113 +38,234 @@ pub(crate) struct ArchivedRecipient {
 }
 
 impl ArchivedRecipient {
-    pub fn is_valid(&self) -> bool {
+    fn is_valid(&self) -> bool {
         self.last_sequence < MAX_COUNTER && self.recipient.is_valid()
     }
 }
 
-/// Names the row of an archived recipient: a hash of the peer, and then the first bits of the group's hash. A recipient
-/// whose locator is taken stays in memory.
+/// A hash of a peer, a flag, and the address of the row that holds its recipient. An address is the first bits of a hash
+/// in the group's shard. A former member has a row of its own at the group's hash, and current members share *pages* at
+/// the first free addresses from there on. A recipient whose locator is taken stays in memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Locator(pub(super) u64);
+pub(crate) struct Locator(u64);
 
 fn hash_peer(peer: PeerId) -> u32 {
-    (xxh3_64(&peer.0) >> (u64::BITS - PEER_BITS)) as u32
+    (xxh3_64(&peer.0) >> PEER_SHIFT) as u32
+}
+
+fn get_address(hash: u64) -> u64 {
+    hash >> (u64::BITS - ADDRESS_BITS)
+}
+
+fn get_page_address(name: &GroupName, page_number: u32) -> u64 {
+    let address = get_address(name.get_hash());
+    address - address % BLOCK_ADDRESS_COUNT + (address + u64::from(page_number)) % BLOCK_ADDRESS_COUNT
 }
 
 impl Locator {
-    pub fn new(name: &GroupName, peer: PeerId) -> Self {
+    pub fn for_former_member(name: &GroupName, peer: PeerId) -> Self {
         Self::from_hashes(name.get_hash(), hash_peer(peer))
     }
 
-    pub fn from_hashes(group_hash: u64, peer_hash: u32) -> Self {
-        Self(u64::from(peer_hash % (1 << PEER_BITS)) << GROUP_BITS | group_hash >> (u64::BITS - GROUP_BITS))
+    pub(super) fn for_member(name: &GroupName, page_number: u32, peer: PeerId) -> Self {
+        Self(u64::from(hash_peer(peer)) << PEER_SHIFT | MEMBER_FLAG | get_page_address(name, page_number))
     }
 
-    /// Returns a hash that is always in the group's shard.
-    pub fn get_group_hash(self) -> u64 {
-        self.0 << (u64::BITS - GROUP_BITS)
+    /// Returns the locator of a former member.
+    pub(super) fn from_hashes(group_hash: u64, peer_hash: u32) -> Self {
+        Self(u64::from(peer_hash) << PEER_SHIFT | get_address(group_hash) & !GENERATION_MASK)
     }
 
-    pub fn get_peer_hash(self) -> u32 {
-        (self.0 >> GROUP_BITS) as u32
+    pub fn is_member(self) -> bool {
+        self.0 & MEMBER_FLAG != 0
+    }
+
+    fn get_address(self) -> u64 {
+        self.0 % MEMBER_FLAG
+    }
+
+    /// Returns the hash with which the row's key starts.
+    pub fn get_row_hash(self) -> u64 {
+        self.0 << (u64::BITS - ADDRESS_BITS)
+    }
+
+    pub(super) fn get_peer_hash(self) -> u32 {
+        (self.0 >> PEER_SHIFT) as u32
+    }
+
+    /// Returns the locator of `peer` at the same address.
+    pub fn with_peer(self, peer: PeerId) -> Self {
+        Self(u64::from(hash_peer(peer)) << PEER_SHIFT | (self.0 % (1 << PEER_SHIFT)))
+    }
+
+    /// Returns whether it can belong to a group with `group_hash` whose page numbers are less than `page_count`.
+    pub(super) fn matches_group(self, group_hash: u64, page_count: u32) -> bool {
+        let (address, first_address) = (self.get_address(), get_address(group_hash));
+        if !self.is_member() {
+            return address == first_address & !GENERATION_MASK;
+        }
+        address ^ first_address < BLOCK_ADDRESS_COUNT
+            && address.wrapping_sub(first_address) % BLOCK_ADDRESS_COUNT < page_count.into()
+    }
+
+    pub fn matches_recipient(self, archived: &ArchivedRecipient) -> bool {
+        self == self.with_peer(archived.recipient.peer)
+            && archived.is_valid()
+            && self.is_member() == archived.recipient.get_open_interval().is_some()
+            && self.matches_group(archived.group.get_hash(), u32::MAX)
     }
 }
 
-/// A locator, and the number of the generation with which its row is dropped.
+/// A locator. That of a former member also has the number of the generation with which its row is dropped.
 #[derive(Clone, Copy)]
 struct Slot(u64);
-
-impl Slot {
-    fn get_generation(self) -> u8 {
-        (self.0 % (1 << GENERATION_BITS)) as u8
-    }
-}
 
 impl Keyed for Slot {
     type Key = Locator;
 
     fn get_key(&self) -> Locator {
-        Locator(self.0 >> GENERATION_BITS)
+        Locator(if self.0 & MEMBER_FLAG == 0 { self.0 & !GENERATION_MASK } else { self.0 })
     }
 }
 
 #[derive(Default)]
-pub(crate) struct Archive(SortedSet<Slot>);
+pub(crate) struct Archive {
+    slots: SortedSet<Slot>,
+    /// The number of locators of each page, by its address.
+    page_lengths: BTreeMap<u64, u32>,
+    /// The buckets that have changed since their record was last stored.
+    pub(super) dirty_buckets: BTreeSet<Bucket>,
+}
 
 impl Archive {
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.slots.len()
     }
 
     pub fn contains(&self, locator: Locator) -> bool {
-        self.0.get(locator).is_some()
+        self.slots.get(locator).is_some()
     }
 
-    pub fn iter_locators(&self) -> impl Iterator<Item = Locator> {
-        self.0.iter().map(Slot::get_key)
+    /// Returns the number of members that are still archived in the page whose key starts with `row_hash`.
+    pub fn get_page_length(&self, row_hash: u64) -> usize {
+        self.page_lengths.get(&get_address(row_hash)).map_or(0, |&length| length as usize)
     }
 
-    pub(super) fn iter_locators_from(&self, first: Locator) -> impl Iterator<Item = Locator> {
-        self.0.iter_from(first).map(Slot::get_key)
+    pub(super) fn find_free_page_number(&self, name: &GroupName, first_number: u32) -> Option<u32> {
+        (first_number..BLOCK_ADDRESS_COUNT as u32)
+            .find(|&next| !self.page_lengths.contains_key(&get_page_address(name, next)))
     }
 
     /// Returns the locators of `peer`, and of the few peers with the same hash.
     pub fn iter_peer_locators(&self, peer: PeerId) -> impl Iterator<Item = Locator> {
         let peer_hash = hash_peer(peer);
-        let locators = self.0.iter_from(Locator::from_hashes(0, peer_hash)).map(Slot::get_key);
+        let locators = self.slots.iter_from(Locator::from_hashes(0, peer_hash)).map(Slot::get_key);
         locators.take_while(move |locator| locator.get_peer_hash() == peer_hash)
     }
 
-    /// Returns the locators of the members of `name`, or of all its recipients, and of the few groups with the same
-    /// hash. It scans the archive, at about a nanosecond per locator.
-    pub fn list_group_locators(&self, name: &GroupName, has_former_members: bool) -> Vec<Locator> {
-        let group_hash = Locator::from_hashes(name.get_hash(), 0).get_group_hash();
-        let slots = self.0.iter().filter(|slot| slot.get_key().get_group_hash() == group_hash);
-        slots
-            .filter(|slot| has_former_members || slot.get_generation() == MEMBER_GENERATION)
-            .map(Slot::get_key)
-            .collect()
+    /// Returns those of [`Self::iter_peer_locators`] whose address is in the block of `group_hash`.
+    pub(super) fn iter_nearby_locators(&self, group_hash: u64, peer: PeerId) -> impl Iterator<Item = Locator> {
+        let block_start = Locator::from_hashes(group_hash, hash_peer(peer)).0 & !(BLOCK_ADDRESS_COUNT - 1);
+        [block_start, block_start | MEMBER_FLAG].into_iter().flat_map(|start| {
+            self.slots
+                .iter_from(Locator(start))
+                .map(Slot::get_key)
+                .take_while(move |next| next.0 - start < BLOCK_ADDRESS_COUNT)
+        })
     }
 
-    pub(super) fn get_generation(&self, locator: Locator) -> Option<u8> {
-        self.0.get(locator).map(|slot| slot.get_generation())
+    /// Returns the locators of the members of `name`, or of all its recipients, and of the few groups with a similar
+    /// hash, by address. It scans the archive, at about a nanosecond per locator.
+    pub(super) fn list_group_locators(
+        &self,
+        name: &GroupName,
+        page_count: u32,
+        has_former_members: bool,
+    ) -> Vec<Locator> {
+        let (hash, locators) = (name.get_hash(), self.slots.iter().map(Slot::get_key));
+        let locators =
+            locators.filter(|next| next.matches_group(hash, page_count) && (has_former_members || next.is_member()));
+        locators.sorted_unstable_by_key(|next| next.get_address()).collect()
     }
 
+    /// `generation` is 0 for a member.
     pub(super) fn insert(&mut self, locator: Locator, generation: u8) {
-        self.0.insert(Slot(locator.0 << GENERATION_BITS | u64::from(generation.min(MEMBER_GENERATION))));
+        self.dirty_buckets.insert((locator.0 >> BUCKET_SHIFT) as Bucket);
+        self.insert_slot(Slot(locator.0 | u64::from(generation)));
+    }
+
+    fn insert_slot(&mut self, slot: Slot) {
+        let (locator, old_length) = (slot.get_key(), self.slots.len());
+        self.slots.insert(slot);
+        if locator.is_member() && self.slots.len() > old_length {
+            *self.page_lengths.entry(locator.get_address()).or_default() += 1;
+        }
     }
 
     pub(super) fn remove(&mut self, locator: Locator) -> bool {
-        self.0.remove(locator).is_some()
+        let is_removed = self.remove_slot(locator);
+        self.dirty_buckets.extend(is_removed.then_some((locator.0 >> BUCKET_SHIFT) as Bucket));
+        is_removed
     }
 
-    /// Removes and returns the locators whose generation number has its bit in `generation_mask`.
-    pub(super) fn extract_generations(&mut self, generation_mask: u64) -> Self {
-        Self(self.0.extract_if(|slot| generation_mask >> slot.get_generation() & 1 == 1))
+    fn remove_slot(&mut self, locator: Locator) -> bool {
+        let (is_removed, address) = (self.slots.remove(locator).is_some(), locator.get_address());
+        if is_removed
+            && locator.is_member()
+            && let Some(length @ 2..) = self.page_lengths.remove(&address)
+        {
+            self.page_lengths.insert(address, length - 1);
+        }
+        is_removed
     }
 
+    /// Removes the former members whose generation number has its bit in `generation_mask`.
+    pub(super) fn drop_generations(&mut self, generation_mask: u64) {
+        let is_dropped =
+            |slot: &Slot| slot.0 & MEMBER_FLAG == 0 && generation_mask >> (slot.0 & GENERATION_MASK) & 1 == 1;
+        let dropped = self.slots.extract_if(is_dropped).into_items();
+        self.dirty_buckets.extend(dropped.map(|slot| (slot.0 >> BUCKET_SHIFT) as Bucket).dedup());
+    }
+
+    /// Removes and returns the locators of `shard`. All buckets of both parts are dirty afterwards.
     pub(super) fn extract_shard(&mut self, shard: ShardId) -> Self {
-        Self(self.0.extract_if(|slot| shard.contains_hash(slot.get_key().get_group_hash())))
+        self.mark_all_dirty();
+        let slots = self.slots.extract_if(|slot| shard.contains_hash(slot.get_key().get_row_hash()));
+        let page_lengths = self.page_lengths.split_off(&get_address(*shard.get_hash_range().start()));
+        let mut other = Self { slots, page_lengths, dirty_buckets: BTreeSet::new() };
+        other.mark_all_dirty();
+        other
+    }
+
+    fn iter_bucket(&self, bucket: Bucket) -> impl Iterator<Item = u64> {
+        let slots = self.slots.iter_from(Locator(u64::from(bucket) << BUCKET_SHIFT)).map(|slot| slot.0);
+        slots.take_while(move |slot| slot >> BUCKET_SHIFT == bucket.into())
+    }
+
+    /// Returns the buckets that are not empty.
+    pub(super) fn list_buckets(&self) -> Vec<Bucket> {
+        (0..=(u64::MAX >> BUCKET_SHIFT) as Bucket).filter(|&bucket| self.iter_bucket(bucket).next().is_some()).collect()
+    }
+
+    pub(super) fn mark_all_dirty(&mut self) {
+        self.dirty_buckets.extend(self.list_buckets());
+    }
+
+    /// Returns the record of `bucket`, unless it is empty: the difference of each slot from the previous one.
+    pub(super) fn get_record(&self, bucket: Bucket) -> Option<Vec<u64>> {
+        let slots = [u64::from(bucket) << BUCKET_SHIFT].into_iter().chain(self.iter_bucket(bucket));
+        let differences = slots.tuple_windows().map(|(previous, slot)| slot - previous).collect_vec();
+        (!differences.is_empty()).then_some(differences)
+    }
+
+    /// Replaces `bucket`. Returns `None` if `differences` lead beyond it.
+    pub(super) fn restore_record(&mut self, bucket: Bucket, differences: Vec<u64>) -> Option<()> {
+        self.iter_bucket(bucket).collect_vec().into_iter().for_each(|slot| _ = self.remove_slot(Slot(slot).get_key()));
+        let mut slot = u64::from(bucket) << BUCKET_SHIFT;
+        for difference in differences {
+            slot = slot.checked_add(difference).filter(|slot| slot >> BUCKET_SHIFT == bucket.into())?;
+            self.insert_slot(Slot(slot));
+        }
+        Some(())
     }
 }

@@ -46,7 +46,7 @@ pub(crate) enum Entry {
         peers: Vec<PeerId>,
     },
     /// Moves recipients back to memory.
-    Restore(Vec<ArchivedRecipient>),
+    Restore(Vec<(Locator, ArchivedRecipient)>),
     /// Removes the peers that were decommissioned up to `version` from these groups, with all that they are owed.
     RemovePeers {
         version: DirectoryVersion,

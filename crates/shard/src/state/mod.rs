@@ -11,13 +11,14 @@ pub(crate) mod entry;
 mod generations;
 pub(crate) mod group;
 pub(crate) mod hash_ordered_map;
+pub(crate) mod member_page;
 mod records;
 pub(crate) mod rows;
 mod sorted_set;
 #[cfg(test)]
 mod tests;
 
-use archive::{Archive, Locator};
+use archive::{Archive, Bucket, Locator};
 use call_history::CallHistory;
 use entry::ClockMillis;
 use generations::Generations;
@@ -44,7 +45,7 @@ pub(crate) struct Header {
 enum RecordKey {
     Group(GroupName),
     Caller(PeerId),
-    Locator(Locator),
+    Locators(Bucket),
 }
 
 pub(crate) struct ShardState {
@@ -56,7 +57,7 @@ pub(crate) struct ShardState {
     pub archive: Archive,
     /// The sum over `groups`.
     pub sizes: Sizes,
-    /// The records that were changed or removed since they were last stored.
+    /// The groups and callers that were changed or removed since they were last stored.
     dirty_keys: VecDeque<RecordKey>,
     /// Messages without a row, each with the index of the uncommitted entry that has trimmed it.
     trimmed_messages: VecDeque<(u64, GroupName, group::StoredMessage)>,
@@ -80,16 +81,21 @@ impl ShardState {
 
     /// Returns the locator of the row that may hold the recipient `peer` of `name`. Without one, memory has the truth.
     pub fn find_archived(&self, name: &GroupName, peer: PeerId) -> Option<Locator> {
-        let is_in_memory = || self.groups.get(name).is_some_and(|group| group.find_recipient(peer).is_some());
-        let locator = (self.archive.len() > 0 && !is_in_memory()).then(|| Locator::new(name, peer));
-        locator.filter(|&locator| self.archive.contains(locator))
+        let group = (self.archive.len() > 0).then(|| self.groups.get(name))?;
+        group.is_none_or(|group| group.find_recipient(peer).is_none()).then_some(())?;
+        let (hash, page_count) = (name.get_hash(), group.map_or(0, Group::get_page_count));
+        self.archive.iter_nearby_locators(hash, peer).find(|locator| locator.matches_group(hash, page_count))
     }
 
     /// Returns the locators of the archived members of `name`, and of its former members that may be owed `sequence`.
     pub fn list_archived(&self, name: &GroupName, sequence: Sequence) -> Vec<Locator> {
         match self.find_live_group(name) {
-            Some(group) if group.has_archived_former_members(sequence) => self.archive.list_group_locators(name, true),
-            Some(group) if group.get_archived_member_count() > 0 => self.archive.list_group_locators(name, false),
+            Some(group) if group.has_archived_former_members(sequence) => {
+                self.archive.list_group_locators(name, group.get_page_count(), true)
+            }
+            Some(group) if group.get_archived_member_count() > 0 => {
+                self.archive.list_group_locators(name, group.get_page_count(), false)
+            }
             _ => Vec::new(),
         }
     }

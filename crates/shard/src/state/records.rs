@@ -1,6 +1,5 @@
 //! The state as a header and records, from which the replicated log makes checkpoints and snapshots.
 
-use super::archive::Locator;
 use super::entry::{Entry, MAX_COUNTER};
 use super::group::{Group, Sizes};
 use super::hash_ordered_map::{END_PREFIX, HashPrefix, get_hash_prefix};
@@ -18,12 +17,11 @@ use serde::de::DeserializeOwned;
 const GROUP_BYTES: u64 = 64;
 const RECIPIENT_BYTES: u64 = 30;
 const CALLER_BYTES: u64 = 80;
-const ARCHIVED_BYTES: u64 = 80;
+const ARCHIVED_BYTES: u64 = 64;
 
 /// The cursors of [`StateMachine::list_record_keys`] at which the callers and the locators start.
 const FIRST_CALLER_CURSOR: u64 = END_PREFIX as u64;
 const FIRST_LOCATOR_CURSOR: u64 = 2 * FIRST_CALLER_CURSOR;
-const LOCATOR_PAGE_LENGTH: usize = 1024;
 
 fn convert_error(error: DecodeError) -> StorageError {
     StorageError(error.to_string())
@@ -46,7 +44,9 @@ impl ShardState {
         Bytes::from(match key {
             RecordKey::Group(name) => rows::create_key(name.get_hash(), kind::GROUP, &[name.as_str().as_bytes()]),
             RecordKey::Caller(peer) => rows::create_key(*self.shard.get_hash_range().start(), kind::CALLER, &[&peer.0]),
-            RecordKey::Locator(locator) => rows::get_archive_key(*locator),
+            RecordKey::Locators(bucket) => {
+                rows::create_key(*self.shard.get_hash_range().start(), kind::LOCATORS, &[&bucket.to_be_bytes(), &[0]])
+            }
         })
     }
 
@@ -56,7 +56,7 @@ impl ShardState {
                 rows::parse_name(name).filter(|name| name.get_hash() == hash).map(RecordKey::Group)
             }
             (_, kind::CALLER, peer) => Some(RecordKey::Caller(PeerId(peer.try_into().ok()?))),
-            (hash, kind::ARCHIVE, suffix) => rows::parse_locator(hash, suffix).map(RecordKey::Locator),
+            (_, kind::LOCATORS, &[high, low, 0]) => Some(RecordKey::Locators(u16::from_be_bytes([high, low]))),
             _ => None,
         }
     }
@@ -103,8 +103,7 @@ impl StateMachine for ShardState {
         self.sizes.replace_part(other.sizes, Sizes::default());
         (other.dirty_keys, self.dirty_keys) = self.dirty_keys.drain(..).partition(|key| match key {
             RecordKey::Group(name) => high.contains_hash(name.get_hash()),
-            RecordKey::Locator(locator) => high.contains_hash(locator.get_group_hash()),
-            RecordKey::Caller(_) => false,
+            RecordKey::Caller(_) | RecordKey::Locators(_) => false,
         });
         (other.trimmed_messages, self.trimmed_messages) =
             self.trimmed_messages.drain(..).partition(|(_, name, _)| high.contains_hash(name.get_hash()));
@@ -140,9 +139,7 @@ impl StateMachine for ShardState {
             let keys = self.history.callers.iter_range(range.clone()).map(|(peer, _)| RecordKey::Caller(*peer));
             (keys.collect(), Some(FIRST_CALLER_CURSOR + u64::from(range.end)))
         } else {
-            let mut locators = self.archive.iter_locators_from(Locator(cursor - FIRST_LOCATOR_CURSOR));
-            let keys = locators.by_ref().take(LOCATOR_PAGE_LENGTH).map(RecordKey::Locator).collect();
-            (keys, locators.next().map(|next| FIRST_LOCATOR_CURSOR + next.0))
+            (self.archive.list_buckets().into_iter().map(RecordKey::Locators).collect(), None)
         };
         (keys.iter().map(|key| self.encode_key(key)).collect(), next_cursor)
     }
@@ -151,7 +148,7 @@ impl StateMachine for ShardState {
         let value = self.decode_key(key).and_then(|key| match key {
             RecordKey::Group(name) => self.groups.get(&name).map(encode),
             RecordKey::Caller(peer) => self.history.callers.get(&peer).map(encode),
-            RecordKey::Locator(locator) => self.archive.get_generation(locator).as_ref().map(encode),
+            RecordKey::Locators(bucket) => self.archive.get_record(bucket).as_ref().map(encode),
         });
         value.unwrap_or_default()
     }
@@ -168,20 +165,21 @@ impl StateMachine for ShardState {
                 Some(caller) => *self.history.callers.get_or_insert_default(&peer) = caller,
                 None => _ = self.history.callers.remove(&peer),
             },
-            RecordKey::Locator(locator) => match decode_record(value)? {
-                Some(generation) => self.archive.insert(locator, generation),
-                None => _ = self.archive.remove(locator),
-            },
+            RecordKey::Locators(bucket) => (self
+                .archive
+                .restore_record(bucket, decode_record(value)?.unwrap_or_default()))
+            .ok_or_else(|| StorageError(format!("the record of bucket {bucket} has a locator of another bucket")))?,
         }
         Ok(())
     }
 
     fn get_dirty_count(&self) -> usize {
-        self.dirty_keys.len()
+        self.dirty_keys.len() + self.archive.dirty_buckets.len()
     }
 
     fn pop_dirty_record(&mut self, storage: &mut dyn Storage) -> Option<Bytes> {
-        let key = self.dirty_keys.pop_front()?;
+        let key =
+            self.dirty_keys.pop_front().or_else(|| self.archive.dirty_buckets.pop_first().map(RecordKey::Locators))?;
         if self.dirty_keys.is_empty() {
             self.dirty_keys.shrink_to(1024);
         }
@@ -211,7 +209,8 @@ impl StateMachine for ShardState {
         let callers = self.history.callers.iter_mut().filter_map(|(&peer, caller)| {
             (!std::mem::replace(&mut caller.is_dirty, true)).then_some(RecordKey::Caller(peer))
         });
-        self.dirty_keys.extend(groups.chain(callers).chain(self.archive.iter_locators().map(RecordKey::Locator)));
+        self.dirty_keys.extend(groups.chain(callers));
+        self.archive.mark_all_dirty();
     }
 
     fn get_unstaged_bytes(&self) -> u64 {

@@ -3,11 +3,12 @@
 //! A key is a big-endian hash, a kind byte and a suffix. A shard is therefore one key range, and a split moves nothing.
 
 use super::ShardState;
-use super::archive::Locator;
+use super::archive::{ArchivedRecipient, Locator};
+use super::member_page::decode_page;
 use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::{Read, ReadResult, Row, Storage};
-use listcast_wire::{PeerId, encode, encode_into, take_decoded};
+use listcast_wire::{PeerId, decode, encode, encode_into, take_decoded};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
@@ -17,8 +18,12 @@ pub(super) mod kind {
     pub const GROUP: u8 = b'g';
     /// A record at the shard's first hash. The suffix is the peer ID.
     pub const CALLER: u8 = b'c';
-    /// A row with a recipient, and a record with its generation. The suffix is a hash of the peer.
-    pub const ARCHIVE: u8 = b'a';
+    /// A record at the shard's first hash. The suffix is the number of a bucket of locators, and a zero byte.
+    pub const LOCATORS: u8 = b'l';
+    /// A row with an archived former member. The suffix is a hash of the peer.
+    pub const FORMER_MEMBER: u8 = b'a';
+    /// A row with archived members. The suffix is a zero byte.
+    pub const MEMBER_PAGE: u8 = b'p';
     /// A row. The suffix is the name's length, the name and the sequence.
     pub const MESSAGE: u8 = b'm';
     /// A row with the last sequence of a name whose group has left memory. The suffix is the name and its length.
@@ -57,12 +62,23 @@ pub(super) fn parse_name(bytes: &[u8]) -> Option<GroupName> {
     str::from_utf8(bytes).ok()?.parse().ok()
 }
 
-pub(super) fn parse_locator(hash: u64, suffix: &[u8]) -> Option<Locator> {
+fn parse_locator(hash: u64, suffix: &[u8]) -> Option<Locator> {
     Some(Locator::from_hashes(hash, u32::from_be_bytes(suffix.try_into().ok()?)))
 }
 
 pub(crate) fn get_archive_key(locator: Locator) -> Vec<u8> {
-    create_key(locator.get_group_hash(), kind::ARCHIVE, &[&locator.get_peer_hash().to_be_bytes()])
+    match locator.is_member() {
+        true => create_key(locator.get_row_hash(), kind::MEMBER_PAGE, &[&[0]]),
+        false => create_key(locator.get_row_hash(), kind::FORMER_MEMBER, &[&locator.get_peer_hash().to_be_bytes()]),
+    }
+}
+
+/// Returns the recipients in the row of `locator`, each with its own locator. Some may have been restored since.
+pub(crate) fn decode_archive_row(locator: Locator, value: &[u8]) -> Vec<(Locator, ArchivedRecipient)> {
+    let recipients =
+        if locator.is_member() { decode_page(value) } else { decode(value).ok().map(|former| vec![former]) };
+    let pairs = recipients.into_iter().flatten().map(|next| (locator.with_peer(next.recipient.peer), next));
+    pairs.filter(|(locator, archived)| locator.matches_recipient(archived)).collect()
 }
 
 pub(crate) fn get_deleted_name_key(name: &GroupName) -> Vec<u8> {
@@ -129,7 +145,8 @@ impl ShardState {
             kind::MESSAGE => is_retained(suffix) == Some(true),
             kind::IDEMPOTENCY_KEY => index >= self.header.generations.first_key_index,
             kind::DELETED_NAME => index >= self.header.generations.first_name_index,
-            kind::ARCHIVE => parse_locator(hash, suffix).is_some_and(|locator| self.archive.contains(locator)),
+            kind::MEMBER_PAGE => self.archive.get_page_length(hash) > 0,
+            kind::FORMER_MEMBER => parse_locator(hash, suffix).is_some_and(|locator| self.archive.contains(locator)),
             _ => false,
         })
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use listcast_group::{CreateOptions, GroupSettings, Position};
 use listcast_replication::StateMachine;
 use listcast_storage::{MemoryStorage, Read, Storage};
-use listcast_wire::{decode, encode};
+use listcast_wire::encode;
 use proptest::prelude::*;
 use std::collections::BTreeMap;
 
@@ -18,10 +18,12 @@ fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
     prop::collection::vec((0..20u8, 0..4u8, 0..3u8), 0..200)
 }
 
-fn read_archived(state: &ShardState, storage: &mut dyn Storage, peer: PeerId) -> Vec<ArchivedRecipient> {
+fn read_archived(state: &ShardState, storage: &mut dyn Storage, peer: PeerId) -> Vec<(Locator, ArchivedRecipient)> {
     let read_row = |locator| {
         storage.start_read(Read::from_key(rows::get_archive_key(locator)), 1);
-        decode(&storage.poll_read()?.1.rows.pop()?.value).ok()
+        rows::decode_archive_row(locator, &storage.poll_read()?.1.rows.pop()?.value)
+            .into_iter()
+            .find(|next| next.0 == locator)
     };
     state.archive.iter_peer_locators(peer).filter_map(read_row).collect()
 }
@@ -111,7 +113,12 @@ proptest! {
             prop_assert_eq!(half.sizes.unstored_bytes, 0);
         }
         prop_assert_eq!(&records, &split_records);
-        prop_assert!(encode_records(&expected).iter().all(|(key, value)| records.get(key) == Some(value)));
+        let is_kept = |(key, value): (&Bytes, _)| key[8] == rows::kind::LOCATORS || records.get(key) == Some(value);
+        prop_assert!(encode_records(&expected).iter().all(is_kept));
+        for peer in (0..3).map(|number| PeerId([number; 16])) {
+            let halves = [&restarted, &upper_half].map(|half| half.archive.iter_peer_locators(peer));
+            prop_assert!(itertools::kmerge(halves).eq(expected.archive.iter_peer_locators(peer)));
+        }
     }
 
     #[test]

@@ -228,3 +228,37 @@ fn decommissioned_peer_leaves_all_its_groups_and_frees_their_backlogs() {
         assert_eq!((info.member_count, info.admins), (0, vec![CALLER_ID]));
     }
 }
+
+/// Returns the size of the segments after a checkpoint and the compactions that follow it.
+fn measure_stored_bytes(harness: &mut Harness) -> u64 {
+    harness.disk.set_quota(Some(1));
+    harness.describe_group("room");
+    harness.advance_time(10 * SECOND);
+    harness.disk.set_quota(None);
+    harness.get_stored_bytes()
+}
+
+#[test]
+fn dormant_member_takes_at_most_32_bytes_of_disk_until_it_is_decommissioned() {
+    const MEMBER_COUNT: u64 = 10_000;
+    let mut harness = create_chat(PERIOD, GroupSettings::default());
+    for number in 0..MEMBER_COUNT {
+        harness.call_group("chat", Operation::Join { peer: Some(create_absent_peer(number)) }).unwrap();
+        harness.send_text("chat", "x");
+        harness.advance_time(PERIOD / 200);
+    }
+    harness.advance_time(10 * PERIOD);
+    let stored_bytes = measure_stored_bytes(&mut harness);
+    assert!((16 * MEMBER_COUNT..=32 * MEMBER_COUNT).contains(&stored_bytes), "{stored_bytes}");
+    harness.restart_intact_host();
+    for number in (0..MEMBER_COUNT).filter(|number| number % 10 > 0) {
+        harness.announce_change(Change::Decommission { peer_id: create_absent_peer(number) });
+    }
+    harness.advance_time(2 * PERIOD);
+    assert_eq!(get_counts(&harness), [1, 0, 1 + MEMBER_COUNT / 10]);
+    assert!(measure_stored_bytes(&mut harness) < stored_bytes / 4);
+    for number in (0..MEMBER_COUNT).step_by(10) {
+        let result = harness.call_group("chat", Operation::Join { peer: Some(create_absent_peer(number)) });
+        assert_eq!(result, Ok(Response::Joined { first_sequence: number + 2 }));
+    }
+}

@@ -81,6 +81,10 @@ impl Group {
         progress_clock.saturating_add(NOTICE_PERIOD_COUNT * self.get_retention_millis(header))
     }
 
+    fn is_dormant(&self, member: &Recipient, header: &Header) -> bool {
+        self.get_dormancy_clock(member.progress_clock, header) < header.clock
+    }
+
     /// Returns the clock after which the oldest message that `recipient` is owed expires.
     pub fn get_expiry_clock(&self, recipient: &Recipient, header: &Header) -> Option<ClockMillis> {
         let message_clock = self.backlog.get_clock_after(recipient.get_first_owed(self.last_sequence)? - 1)?;
@@ -181,19 +185,31 @@ impl Group {
         }
     }
 
-    /// Removes the recipient of `peer` from memory, and returns the value of its row. A trim must follow.
+    /// Returns whether a page may be written that is not full. That happens once per retention period, and at once
+    /// for a dormant one of `members`, which retains messages while it is in memory.
+    pub fn is_partial_page_due(&self, members: &[PeerId], header: &Header) -> bool {
+        self.get_page_count() == 0
+            || members.iter().filter_map(|&peer| self.find_member(peer)).any(|next| self.is_dormant(next, header))
+            || self.get_extras().page_clock.saturating_add(self.get_retention_millis(header)) <= header.clock
+    }
+
+    /// Removes the recipient of `peer` from memory, and returns what its row holds. A trim must follow.
     pub(in crate::state) fn archive_recipient(
         &mut self,
         (name, peer): (&GroupName, PeerId),
+        page_number: Option<u32>,
         index: u64,
         header: &Header,
     ) -> Option<ArchivedRecipient> {
         let recipient = self.remove_recipient(peer)?;
         let is_member = recipient.get_open_interval().is_some();
-        let is_dormant = is_member && self.get_dormancy_clock(recipient.progress_clock, header) < header.clock;
+        let is_dormant = is_member && self.is_dormant(&recipient, header);
         let (extras, mut hold_id) = (self.extras.get_or_insert_default(), 0);
         let last_sequence = if is_member { 0 } else { recipient.get_last_sequence() };
         extras.archived_member_count = extras.archived_member_count.saturating_add(is_member.into());
+        if let Some(number) = page_number {
+            (extras.page_count, extras.page_clock) = (extras.page_count.max(number + 1), header.clock);
+        }
         if recipient.acknowledged.sequence < last_sequence {
             extras.last_archived_sequence = extras.last_archived_sequence.max(last_sequence);
         }
@@ -227,6 +243,9 @@ impl Group {
         extras.archived_member_count = extras.archived_member_count.saturating_sub(is_member.into());
         extras.purged_through = extras.purged_through.max(purged_through);
         let has_archived_member = extras.archived_member_count > 0;
+        if !has_archived_member {
+            (extras.page_count, extras.page_clock) = (0, 0);
+        }
         extras.hold.take_if(|hold| {
             hold.recipient_count = hold.recipient_count.saturating_sub((hold.id == hold_id).into());
             hold.progress_clock.take_if(|_| !has_archived_member);

@@ -54,6 +54,9 @@ struct Extras {
     /// The history has the messages after this one.
     history_after: Sequence,
     archived_member_count: u32,
+    /// Greater than the number of each page of archived members, and the clock of the newest page.
+    page_count: u32,
+    page_clock: ClockMillis,
     /// No archived former member is owed a later message.
     last_archived_sequence: Sequence,
     hold: Option<expiry::Hold>,
@@ -153,6 +156,10 @@ impl Group {
 
     pub fn get_archived_member_count(&self) -> usize {
         self.get_extras().archived_member_count as usize
+    }
+
+    pub fn get_page_count(&self) -> u32 {
+        self.get_extras().page_count
     }
 
     pub fn get_former_member_count(&self) -> usize {

@@ -1,0 +1,109 @@
+//! The row that holds several archived members of one group, in about 20 bytes each.
+//!
+//! A member is its peer ID, a mask of the numbers that differ from those of the previous member, and the differences.
+
+use super::archive::ArchivedRecipient;
+use super::group::Recipient;
+use listcast_group::protocol::{Interval, Intervals};
+use listcast_group::{GroupName, Position};
+use listcast_wire::{encode_into, take_decoded};
+
+pub(crate) const MAX_PAGE_MEMBER_COUNT: usize = 64;
+const NUMBER_COUNT: usize = 7;
+/// The bit of the mask which says that the member's ended intervals follow.
+const ENDED_INTERVALS_FLAG: u8 = 1 << NUMBER_COUNT;
+
+/// `members` have an open interval, and have left the memory of one group together.
+pub(super) fn encode_page(members: &mut [ArchivedRecipient]) -> Vec<u8> {
+    members.sort_by_key(|next| next.recipient.get_open_interval().map(|interval| interval.join_index));
+    let (mut bytes, mut previous) = (Vec::new(), [0u64; NUMBER_COUNT]);
+    encode_into(&(&members[0].group, members[0].last_sequence, members[0].purged_through), &mut bytes);
+    for ArchivedRecipient { recipient, hold_id, .. } in members {
+        let (open, ended) = recipient.intervals.split_last().expect("a member has an open interval");
+        let numbers = [
+            open.first_sequence,
+            open.join_index,
+            recipient.acknowledged.sequence.wrapping_sub(open.first_sequence),
+            recipient.acknowledged.event_id,
+            recipient.expired_through,
+            recipient.progress_clock,
+            *hold_id,
+        ];
+        let changed_indexes = (0..NUMBER_COUNT).filter(|&index| numbers[index] != previous[index]);
+        let flag = if ended.is_empty() { 0 } else { ENDED_INTERVALS_FLAG };
+        encode_into(&(recipient.peer, changed_indexes.clone().fold(flag, |mask, index| mask | 1 << index)), &mut bytes);
+        changed_indexes
+            .for_each(|index| encode_into(&(numbers[index].wrapping_sub(previous[index]) as i64), &mut bytes));
+        if !ended.is_empty() {
+            encode_into(&ended, &mut bytes);
+        }
+        previous = numbers;
+    }
+    bytes
+}
+
+/// Returns `None` if `bytes` are malformed.
+pub(super) fn decode_page(mut bytes: &[u8]) -> Option<Vec<ArchivedRecipient>> {
+    let (group, last_sequence, purged_through): (GroupName, _, _) = take_decoded(&mut bytes).ok()?;
+    let (mut members, mut numbers) = (Vec::new(), [0u64; NUMBER_COUNT]);
+    while !bytes.is_empty() {
+        let (peer, mask): (_, u8) = take_decoded(&mut bytes).ok().filter(|_| members.len() < MAX_PAGE_MEMBER_COUNT)?;
+        for index in (0..NUMBER_COUNT).filter(|index| mask >> index & 1 == 1) {
+            numbers[index] = numbers[index].wrapping_add_signed(take_decoded(&mut bytes).ok()?);
+        }
+        let [first_sequence, join_index, offset, event_id, expired_through, progress_clock, hold_id] = numbers;
+        let has_ended_intervals = mask & ENDED_INTERVALS_FLAG != 0;
+        let mut intervals = if has_ended_intervals { take_decoded(&mut bytes).ok()? } else { Intervals::new() };
+        intervals.push(Interval::open(first_sequence, join_index));
+        let acknowledged = Position { sequence: first_sequence.wrapping_add(offset), event_id };
+        let recipient = Recipient {
+            peer,
+            acknowledged,
+            expired_through,
+            progress_clock,
+            intervals,
+            index_hint: Default::default(),
+        };
+        members.push(ArchivedRecipient { group: group.clone(), recipient, last_sequence, purged_through, hold_id });
+    }
+    Some(members)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_wire::{PeerId, encode};
+    use proptest::prelude::*;
+
+    fn create_member([first, join, sequence, event_id, expired, clock, hold_id, leave]: [u64; 8]) -> ArchivedRecipient {
+        let mut intervals = Intervals::from_elem(Interval::open(first, join), 1 + usize::from(leave == 1));
+        intervals.iter_mut().rev().skip(1).for_each(|interval| interval.close(sequence, leave));
+        let recipient = Recipient {
+            peer: PeerId([clock as u8; 16]),
+            acknowledged: Position { sequence, event_id },
+            expired_through: expired,
+            progress_clock: clock,
+            intervals,
+            index_hint: Default::default(),
+        };
+        ArchivedRecipient { group: "room".parse().unwrap(), recipient, last_sequence: 7, purged_through: 3, hold_id }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn page_keeps_every_field_and_damage_causes_no_panic(
+            numbers in prop::collection::vec(prop::array::uniform8(prop_oneof![0..3u64, any::<u64>()]), 1..=64),
+            offset: prop::sample::Index,
+            byte: u8,
+        ) {
+            let mut members: Vec<_> = numbers.into_iter().map(create_member).collect();
+            let mut bytes = encode_page(&mut members);
+            prop_assert_eq!(encode(&decode_page(&bytes).unwrap()), encode(&members));
+            prop_assert!(decode_page(&bytes[..bytes.len() - 1]).is_none());
+            *offset.get_mut(&mut bytes) = byte;
+            decode_page(&bytes);
+        }
+    }
+}
