@@ -97,7 +97,7 @@ pub(crate) fn encode_data(channel_tag: u8, header: &Header, route: &Route, body:
     };
     let lane_code: u8 = match header.lane {
         Lane::Control => 0,
-        Lane::Data | Lane::Recoverable => 1,
+        Lane::Data | Lane::Recoverable | Lane::LastHop => 1,
         Lane::Bulk => 2,
         Lane::Unreliable => 3,
     };

@@ -139,8 +139,10 @@ pub struct TransportStatistics {
     pub repaired_losses: u64,
     /// Incoming datagrams that short gaps in packet numbers show to be lost.
     pub datagrams_lost: u64,
-    /// Recoverable frames that were sent with an acknowledgment, because of loss, a detour or their rate.
+    /// Recoverable frames that were sent with an acknowledgment, because of a detour or their rate.
     pub recoverable_frames_acknowledged: u64,
+    /// Second copies of datagrams, sent because of random loss.
+    pub redundant_datagrams_sent: u64,
     /// Datagrams that carried only an acknowledgment.
     pub bare_acks_sent: u64,
     /// Probes sent through third peers in search of a detour.
@@ -149,7 +151,7 @@ pub struct TransportStatistics {
     pub datagrams_relayed: u64,
     /// Datagrams that were malformed, forged, or from or for a process that has been replaced.
     pub datagrams_rejected: u64,
-    /// Authentic datagrams dropped as duplicates.
+    /// Datagrams dropped as duplicates.
     pub datagrams_replayed: u64,
     /// Well-formed datagrams that failed the cluster secret check. Usually one side has the wrong secret.
     pub wrong_secret_datagrams: u64,

@@ -26,6 +26,7 @@ mod neighbor_table;
 mod packet;
 mod payload;
 mod receiver;
+mod redundancy;
 mod replay;
 mod send_queue;
 mod sender;

@@ -15,6 +15,11 @@ use std::time::Duration;
 
 /// An older timestamp is echoed only in an acknowledgment, because clock drift would distort the sample.
 const MAX_ECHO_DELAY: Duration = Duration::from_millis(500);
+const MIN_ROUND_TRIP_UNIT: Duration = Duration::from_micros(64);
+/// The minimum round trip rises by one unit every 2^15 microseconds, or 2 ms a second, so that it follows a longer route.
+const MIN_ROUND_TRIP_DRIFT_SHIFT: u32 = 15;
+/// It rises by at most this many units per packet, so that it survives the silence of a rarely heard neighbor.
+const MAX_DRIFT_PER_PACKET: u64 = 16;
 
 pub(crate) enum Name {
     Admitted { index: PeerIndex, site: SiteId, incarnation: Incarnation, token: Token },
@@ -57,6 +62,8 @@ pub(crate) struct Session {
     last_heard_at: Time,
     /// The neighbor's clock minus ours, as of `last_heard_at`.
     clock_offset: u32,
+    /// In units of [`MIN_ROUND_TRIP_UNIT`].
+    min_round_trip: u16,
     is_heard: bool,
     is_echo_pending: bool,
 }
@@ -81,6 +88,7 @@ impl Session {
             round_trip: RoundTripEstimator::INITIAL,
             last_heard_at: Time(0),
             clock_offset: 0,
+            min_round_trip: u16::MAX,
             is_heard: false,
             is_echo_pending: false,
         }
@@ -129,7 +137,17 @@ impl Session {
         if !self.is_echo_pending || received_at > self.last_heard_at {
             self.clock_offset = timestamp.wrapping_sub(received_at.0 as u32);
         }
+        let [previous_tick, tick] = [self.last_heard_at, received_at].map(|time| time.0 >> MIN_ROUND_TRIP_DRIFT_SHIFT);
+        let drift = tick.saturating_sub(previous_tick).min(MAX_DRIFT_PER_PACKET) as u16;
+        self.min_round_trip = self.min_round_trip.saturating_add(drift);
         (self.last_heard_at, self.is_heard, self.is_echo_pending) = (received_at.max(self.last_heard_at), true, true);
+    }
+
+    /// Lowers the minimum round trip to `sample`, and returns by how much `sample` exceeds it.
+    pub fn update_min_round_trip(&mut self, sample: Duration) -> Duration {
+        let unit_count = sample.as_micros() / MIN_ROUND_TRIP_UNIT.as_micros();
+        self.min_round_trip = unit_count.min(self.min_round_trip.into()) as u16;
+        sample - MIN_ROUND_TRIP_UNIT * self.min_round_trip.into()
     }
 
     /// Adds `sample` to this neighbor's estimate and, if `is_direct`, to its site's. Returns by how much it exceeds the

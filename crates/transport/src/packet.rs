@@ -32,6 +32,8 @@ pub(crate) mod kind {
     pub const FROM_RELAY: u8 = PROTOCOL_VERSION << 4 | 4;
     pub const TO_ADDRESS_RELAY: u8 = PROTOCOL_VERSION << 4 | 5;
     pub const FROM_ADDRESS_RELAY: u8 = PROTOCOL_VERSION << 4 | 6;
+    /// The second copy of an [`ADMITTED`] packet, from which it differs only in this byte.
+    pub const COPY: u8 = PROTOCOL_VERSION << 4 | 7;
 }
 
 /// Names an introduced process by the first bytes of its exchange key.

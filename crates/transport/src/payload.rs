@@ -2,7 +2,8 @@
 
 use crate::crypto::TAG_SIZE;
 use crate::detour::Path;
-use crate::packet::{COUNTER_SIZE, ENVELOPE_SIZE, MAX_HEADER_SIZE, read_counter};
+use crate::packet::{COUNTER_SIZE, ENVELOPE_SIZE, MAX_HEADER_SIZE, read_array, read_counter};
+use crate::redundancy::LossSignal;
 use bytes::{Buf, BufMut};
 use listcast_wire::{Lane, PeerIndex};
 
@@ -23,7 +24,7 @@ const IS_LAST: u8 = 8;
 pub(crate) const LANES: [Lane; 4] = [Lane::Control, Lane::Data, Lane::Bulk, Lane::Unreliable];
 
 /// The flags, the timestamp, the echo and the loss signal.
-const COMMON_HEADER_SIZE: usize = 1 + 4 + 4 + 1;
+const COMMON_HEADER_SIZE: usize = 1 + 4 + 4 + 2;
 const ACK_SIZE: usize = COUNTER_SIZE + 1;
 const SEGMENT_HEADER_SIZE: usize = COUNTER_SIZE + 2;
 pub(crate) const CHUNK_HEADER_SIZE: usize = 3;
@@ -70,8 +71,7 @@ pub(crate) struct PayloadHeader<'a> {
     pub timestamp: u32,
     /// A timestamp of the receiver, plus the microseconds since it arrived.
     pub echoed_timestamp: Option<u32>,
-    /// The number of further hops that protect their recoverable frames, because loss is measured.
-    pub loss_signal: u8,
+    pub loss_signal: Option<LossSignal>,
     pub ack: Option<Ack<'a>>,
     pub segment: Option<SegmentHeader>,
     pub is_probe: bool,
@@ -79,11 +79,6 @@ pub(crate) struct PayloadHeader<'a> {
 }
 
 impl<'a> PayloadHeader<'a> {
-    /// Returns whether the sender transmits the packet's datagram twice.
-    pub fn is_sent_twice(&self) -> bool {
-        self.loss_signal > 0 && self.segment.is_none()
-    }
-
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         buffer.push(
             (u8::from(self.ack.is_some()) * HAS_ACK)
@@ -93,14 +88,14 @@ impl<'a> PayloadHeader<'a> {
                 | (u8::from(self.is_probe) * IS_PROBE)
                 | (u8::from(self.probe_reply.is_some()) * HAS_PROBE_REPLY)
                 | (u8::from(self.echoed_timestamp.is_some()) * HAS_ECHO)
-                | (u8::from(self.loss_signal > 0) * HAS_LOSS_SIGNAL),
+                | (u8::from(self.loss_signal.is_some()) * HAS_LOSS_SIGNAL),
         );
         buffer.put_u32(self.timestamp);
         if let Some(timestamp) = self.echoed_timestamp {
             buffer.put_u32(timestamp);
         }
-        if self.loss_signal > 0 {
-            buffer.push(self.loss_signal);
+        if let Some(LossSignal { hop_count, rate_per_mille }) = self.loss_signal {
+            buffer.extend_from_slice(&[hop_count, rate_per_mille]);
         }
         if let Some(ack) = self.ack {
             buffer.put_uint(ack.next_sequence, COUNTER_SIZE);
@@ -126,7 +121,8 @@ impl<'a> PayloadHeader<'a> {
             header.echoed_timestamp = Some(input.try_get_u32().ok()?);
         }
         if flags & HAS_LOSS_SIGNAL != 0 {
-            header.loss_signal = input.try_get_u8().ok()?;
+            let [hop_count, rate_per_mille] = read_array(&mut input)?;
+            header.loss_signal = Some(LossSignal { hop_count, rate_per_mille });
         }
         if flags & HAS_ACK != 0 {
             let next_sequence = read_counter(&mut input)?;

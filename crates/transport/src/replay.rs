@@ -23,6 +23,11 @@ impl ReplayWindow {
         Self { next_number, bitmap: u128::MAX.to_ne_bytes() }
     }
 
+    /// Returns whether `number` is the highest that has been accepted.
+    pub fn is_newest(&self, number: u64) -> bool {
+        number + 1 == self.next_number
+    }
+
     /// Records `number`, or returns `None` if it is not new.
     pub fn accept_number(&mut self, number: u64) -> Option<PacketOrder> {
         let bitmap = u128::from_ne_bytes(self.bitmap);

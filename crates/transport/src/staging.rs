@@ -37,7 +37,7 @@ type FrameNumber = NonZeroU32;
 
 struct StagedFrame {
     content: Content,
-    needs_duplicate: bool,
+    needs_copy: bool,
     /// The next frame to the same neighbor.
     next: Option<FrameNumber>,
 }
@@ -99,9 +99,9 @@ impl Staging {
         is_allowed
     }
 
-    pub fn push_frame(&mut self, id: NeighborId, state: &mut StagingState, content: Content, needs_duplicate: bool) {
+    pub fn push_frame(&mut self, id: NeighborId, state: &mut StagingState, content: Content, needs_copy: bool) {
         let number = FrameNumber::MIN.saturating_add(self.frames.len() as u32);
-        self.frames.push(StagedFrame { content, needs_duplicate, next: None });
+        self.frames.push(StagedFrame { content, needs_copy, next: None });
         match state.last_frame.replace(number) {
             Some(previous) => self.frames[previous.get() as usize - 1].next = Some(number),
             None => self.neighbors.push_back((id, number)),
@@ -144,10 +144,10 @@ impl Staging {
     }
 
     /// Returns whether a frame from `cursor` on must be sent twice.
-    pub fn needs_duplicate(&self, cursor: &Cursor) -> bool {
+    pub fn needs_copy(&self, cursor: &Cursor) -> bool {
         let get_frame = |number: FrameNumber| &self.frames[number.get() as usize - 1];
         std::iter::successors(cursor.frame.map(get_frame), |frame| frame.next.map(get_frame))
-            .any(|frame| frame.needs_duplicate)
+            .any(|frame| frame.needs_copy)
     }
 
     /// Appends chunks to `output` until `cursor` is finished or `output` has exactly `max_length` bytes. Datagrams of

@@ -79,15 +79,22 @@ pub enum Lane {
     Bulk,
     /// Sent once and not acknowledged, for frames that their protocol supersedes, such as heartbeats.
     Unreliable,
-    /// For frames whose loss their protocol repairs by itself. They travel as [`Lane::Unreliable`] on a clean network,
-    /// and as [`Lane::Data`] while loss is measured.
+    /// For frames whose loss their protocol repairs within a few round trips. They are not acknowledged, and are sent
+    /// twice under heavy random loss.
     Recoverable,
+    /// Like [`Lane::Recoverable`], for the last hop of a multicast. Its repair is slow, so less loss justifies a copy.
+    LastHop,
 }
 
 impl Lane {
     /// Returns whether the transport always acknowledges and retransmits the frames of this lane.
     pub fn is_reliable(self) -> bool {
-        !matches!(self, Self::Unreliable | Self::Recoverable)
+        !matches!(self, Self::Unreliable | Self::Recoverable | Self::LastHop)
+    }
+
+    /// Returns whether the transport acknowledges the frames of this lane only on a detour or at a high rate.
+    pub fn is_recoverable(self) -> bool {
+        matches!(self, Self::Recoverable | Self::LastHop)
     }
 
     /// Returns the lane of a request that has been sent `attempt_count` times before. A repeat is acknowledged, so that

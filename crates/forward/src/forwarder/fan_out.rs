@@ -169,7 +169,7 @@ impl Forwarder {
             }
             Route::List(_) => false,
         };
-        self.emit_frame(context, next_hop, if is_leaf { Lane::Recoverable } else { payload.header.lane }, frame);
+        self.emit_frame(context, next_hop, if is_leaf { Lane::LastHop } else { payload.header.lane }, frame);
     }
 
     pub(super) fn emit_frame(&mut self, context: &Context, to: Endpoint, lane: Lane, frame: Bytes) {

@@ -17,11 +17,11 @@ use crate::fragments::Fragments;
 use crate::held::HeldPackets;
 use crate::hello::ClusterIds;
 use crate::late_acks::DelayEstimator;
-use crate::loss::LossDetector;
 use crate::neighbor::{Name, PacketProtector, Session};
 use crate::neighbor_table::{NeighborId, NeighborTable};
 use crate::packet::{KeyId, Token, encode_endpoint};
 use crate::receiver::ReassemblyUsage;
+use crate::redundancy::Redundancy;
 use crate::staging::Staging;
 use crate::{ClusterSecret, Identity, Source, TransportEvent, TransportStatistics};
 use bytes::Bytes;
@@ -40,7 +40,9 @@ pub struct Transport {
     protector: PacketProtector,
     neighbors: NeighborTable,
     staging: Staging,
-    loss: LossDetector,
+    redundancy: Redundancy,
+    /// A neighbor is reachable only over a detour. Others may be too, so all frames are acknowledged until this time.
+    cut_path_until: Time,
     statistics: TransportStatistics,
     /// Hellos, probes and datagrams relayed for other peers.
     outgoing: VecDeque<(SocketAddr, Vec<u8>)>,
@@ -87,7 +89,8 @@ impl Transport {
             protector: PacketProtector { packet_counter: 1, local: None, local_key_id, secret },
             neighbors: NeighborTable::default(),
             staging: Staging::default(),
-            loss: LossDetector::default(),
+            redundancy: Redundancy::default(),
+            cut_path_until: Time::default(),
             statistics: TransportStatistics::default(),
             outgoing: VecDeque::new(),
             events: VecDeque::new(),
@@ -183,6 +186,11 @@ impl Transport {
         std::mem::take(&mut self.has_new_conditions).then_some(&self.conditions)
     }
 
+    /// Records that a neighbor has reported overload. No datagram is sent twice for the next seconds.
+    pub fn record_overload(&mut self, now: Time) {
+        self.redundancy.estimator.record_overload(now);
+    }
+
     /// Authenticates `bytes` for the process `to`, whichever peers relay them. Returns `None` if `directory` lacks that
     /// process or this one is not admitted.
     pub fn compute_pair_mac(&mut self, directory: &Directory, to: Endpoint, bytes: &[u8]) -> Option<PairMac> {
@@ -214,7 +222,7 @@ impl Transport {
     pub fn statistics(&self) -> TransportStatistics {
         TransportStatistics {
             frames_dropped: self.reassembly.dropped_frames,
-            datagrams_lost: self.loss.lost_packet_count,
+            datagrams_lost: self.redundancy.estimator.lost_packet_count,
             neighbor_count: self.neighbors.neighbor_count() as u64,
             link_count: self.neighbors.link_count() as u64,
             queued_bytes: self.queued_bytes as u64,

@@ -3,7 +3,7 @@
 use super::{Transport, find_record};
 use crate::detour::Path;
 use crate::held::Arrival;
-use crate::loss::{LOSSY_CONDITION_LIFETIME, MAX_GAP_AGE, Protection};
+use crate::loss::MAX_GAP_AGE;
 use crate::neighbor::Name;
 use crate::neighbor_table::NeighborId;
 use crate::packet::{
@@ -11,6 +11,7 @@ use crate::packet::{
     verify_envelope,
 };
 use crate::payload::{Ack, Chunk, PayloadHeader, ProbeReply, SegmentHeader};
+use crate::redundancy::LOSSY_CONDITION_LIFETIME;
 use crate::{FrameList, ReceivedFrames, TransportEvent};
 use listcast_directory::Directory;
 use listcast_wire::{Endpoint, Lane, Time};
@@ -42,7 +43,9 @@ impl Transport {
         let arrival = Arrival { received_at: now, from, path: Path::Direct };
         let result = match datagram.first().copied() {
             _ if datagram.len() > MAX_DATAGRAM_SIZE => Err(Rejection::Invalid),
-            Some(kind::ADMITTED | kind::INTRODUCED) => self.handle_packet(now, directory, arrival, datagram),
+            Some(kind::ADMITTED | kind::COPY | kind::INTRODUCED) => {
+                self.handle_packet(now, directory, arrival, datagram)
+            }
             Some(kind::FROM_RELAY) => match verify_envelope(&self.protector.secret, datagram) {
                 Some(relay) => {
                     let arrival = Arrival { path: Path::Detour(relay), ..arrival };
@@ -105,6 +108,10 @@ impl Transport {
         arrival: Arrival,
         packet: &'a mut [u8],
     ) -> Result<ReceivedFrames<'a>, Rejection> {
+        let is_copy = packet.first() == Some(&kind::COPY);
+        if is_copy {
+            packet[0] = kind::ADMITTED;
+        }
         let (header, number, header_size) = Header::decode(packet).ok_or(Rejection::Invalid)?;
         let id = match header {
             Header::Introduced { sender } => self.neighbors.find_introduced(sender).ok_or(Rejection::Invalid)?,
@@ -113,12 +120,15 @@ impl Transport {
                 None => self.identify_sender(directory, arrival, (sender, receiver, token), packet)?,
             },
         };
+        if is_copy && self.neighbors[id].session.replay_window.is_newest(number) {
+            return Err(Rejection::Replayed);
+        }
         let incoming = ProbeReply { path: arrival.path, size: packet.len() as u16 };
         let (associated_data, sealed) = packet.split_at_mut(header_size);
         let payload = self.neighbors[id].session.key.open_payload(number, associated_data, sealed);
         let (header, chunks) = payload.and_then(PayloadHeader::decode).ok_or(Rejection::Invalid)?;
         self.require_confirmation(now, id)?;
-        let sample = self.record_packet(now, id, arrival, number, &header).ok_or(Rejection::Replayed)?;
+        let sample = self.record_packet(now, id, arrival, (number, is_copy), &header).ok_or(Rejection::Replayed)?;
 
         let mut frames = FrameList::new();
         let is_introduced = self.neighbors[id].session.endpoint().is_none();
@@ -182,19 +192,23 @@ impl Transport {
         now: Time,
         id: NeighborId,
         arrival: Arrival,
-        number: u64,
+        (number, is_copy): (u64, bool),
         header: &PayloadHeader<'_>,
     ) -> Option<Duration> {
         let (session, is_direct) = (&mut self.neighbors[id].session, arrival.path == Path::Direct);
         let Some(order) = session.replay_window.accept_number(number) else {
-            if header.is_sent_twice() {
-                self.loss.record_duplicate();
+            if !is_copy && header.loss_signal.is_some() {
+                self.redundancy.estimator.fill_gap();
             }
             return None;
         };
-        let is_measurable = is_direct && session.is_heard_within(now, MAX_GAP_AGE);
-        self.loss.record_packet(now, is_measurable.then_some(order), header);
-        if self.loss.get_protection(now) == Protection::Acknowledgment {
+        if is_direct && session.is_heard_within(now, MAX_GAP_AGE) {
+            self.redundancy.estimator.record_packet(now, order, is_copy);
+        }
+        if let Some(signal) = header.loss_signal {
+            self.redundancy.record_signal(now, signal);
+        }
+        if self.redundancy.is_lossy(now) || now < self.cut_path_until {
             (self.conditions.lossy_until, self.has_new_conditions) = (now + LOSSY_CONDITION_LIFETIME, true);
         }
         session.record_timestamp(arrival.received_at, header.timestamp);
@@ -204,7 +218,9 @@ impl Transport {
         let sample = Duration::from_micros(microseconds as u64);
         if let Some(excess) = session.add_round_trip_sample(&mut self.conditions, sample, is_direct) {
             self.queueing.record_delay(now, excess);
-            self.loss.record_round_trip_excess(excess);
+        }
+        if is_direct {
+            self.redundancy.estimator.record_round_trip_excess(now, session.update_min_round_trip(sample));
         }
         (self.conditions.queueing_delay, self.has_new_conditions) = (self.queueing.get_delay(now), true);
         Some(sample)

@@ -2,7 +2,6 @@
 
 use super::Transport;
 use crate::detour::Path;
-use crate::loss::Protection;
 use crate::neighbor_table::NeighborId;
 use crate::staging::Content;
 use crate::{Destination, MAX_FRAME_SIZE, QueueFull, Source};
@@ -62,8 +61,8 @@ impl Transport {
         };
         let result = match neighbor {
             Some(id) if self.try_reserve_staging(now, id, lane, content.len()) => {
-                let needs_duplicate = lane == Lane::Recoverable && self.loss.is_lossy(now);
-                self.staging.push_frame(id, &mut self.neighbors[id].staging, content, needs_duplicate);
+                let needs_copy = self.redundancy.take_copy(now, lane);
+                self.staging.push_frame(id, &mut self.neighbors[id].staging, content, needs_copy);
                 Ok(())
             }
             _ => {
@@ -86,10 +85,8 @@ impl Transport {
             .link
             .as_ref()
             .is_some_and(|link| link.path.current != Path::Direct || link.sender.queue.has_frames_in_lane(Lane::Data));
-        let is_eligible = lane == Lane::Unreliable
-            || (lane == Lane::Recoverable
-                && !needs_link
-                && self.loss.get_protection(now) != Protection::Acknowledgment);
+        let is_eligible =
+            lane == Lane::Unreliable || (lane.is_recoverable() && !needs_link && now >= self.cut_path_until);
         is_eligible && self.staging.try_reserve(now, &mut neighbor.staging, size)
     }
 
@@ -122,8 +119,8 @@ impl Transport {
         let is_quiet =
             self.neighbors[id].link.as_ref().is_none_or(|link| now - link.last_used_at >= QUIET_LINK_DURATION);
         let link = self.neighbors.open_link(now, id);
-        link.sender.is_ack_urgent |= lane == Lane::Recoverable && is_quiet;
-        self.statistics.recoverable_frames_acknowledged += u64::from(lane == Lane::Recoverable);
+        link.sender.is_ack_urgent |= lane.is_recoverable() && is_quiet;
+        self.statistics.recoverable_frames_acknowledged += u64::from(lane.is_recoverable());
         let result = link.sender.queue.push_frame(lane, frame, &mut self.queued_bytes);
         self.neighbors.reschedule_link(now, id);
         result

@@ -60,7 +60,7 @@ impl Transport {
     pub(super) fn update_link_timeouts(&mut self, now: Time, id: NeighborId) {
         let Neighbor { session, link: Some(link), .. } = &mut self.neighbors[id] else { return };
         let timeout = session.get_timeout(&self.conditions) + ACK_DELAY;
-        link.sender.is_lossy = self.loss.is_lossy(now);
+        link.sender.is_lossy = self.redundancy.is_lossy(now) || now < self.cut_path_until;
         link.sender.retransmission_timeout = timeout.max(self.late_acks.get_delay(now));
     }
 

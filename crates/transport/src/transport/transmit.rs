@@ -7,17 +7,20 @@ use crate::detour::{Path, PathState};
 use crate::link::PathMtu;
 use crate::neighbor::Neighbor;
 use crate::neighbor_table::NeighborId;
-use crate::packet::{ADDRESS_ENVELOPE_SIZE, BASE_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE};
+use crate::packet::{ADDRESS_ENVELOPE_SIZE, BASE_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE, kind};
 use crate::payload::{Chunk, PayloadHeader, SEGMENT_OVERHEAD};
 use crate::staging::Cursor;
 use listcast_directory::Directory;
 use listcast_wire::{Lane, Time};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// The most datagrams in one [`Transmit`].
 pub const MAX_BATCH_DATAGRAMS: usize = 32;
 /// At the limit, further hellos, probes and relayed datagrams are dropped.
 const MAX_OUTGOING_DATAGRAMS: usize = 1024;
+/// All frames are acknowledged for this long after the use of a lasting detour.
+const CUT_PATH_LIFETIME: Duration = Duration::from_secs(10);
 
 impl Transport {
     /// Appends the next datagrams for one address to `buffer`.
@@ -58,7 +61,7 @@ impl Transport {
             if let Some(address) = session.resolve_path(directory, path) {
                 link.last_used_at = now;
                 if link.path.is_direct_path_cut(now, self.queueing.get_delay(now)) {
-                    self.loss.record_cut_path(now);
+                    self.cut_path_until = now + CUT_PATH_LIFETIME;
                 }
                 if link.path.take_direct_probe(now) {
                     self.send_probe(now, directory, id, Path::Direct, 0);
@@ -84,8 +87,8 @@ impl Transport {
         let Neighbor { session, link, .. } = &mut self.neighbors[id];
         let mut ack = link.as_mut().and_then(|link| link.receiver.take_cumulative_ack());
         let size = BASE_DATAGRAM_SIZE - session.introduction_mut().map_or(0, |_| ADDRESS_ENVELOPE_SIZE);
-        let needs_duplicate = session.endpoint().is_some() && self.staging.needs_duplicate(&cursor);
-        let loss_signal = if needs_duplicate { self.loss.get_signal(now) } else { 0 };
+        let loss_signal = self.redundancy.get_signal(now);
+        let needs_copy = session.endpoint().is_some() && path == Path::Direct && self.staging.needs_copy(&cursor);
         let start = buffer.len();
         while !cursor.is_finished() {
             let header = PayloadHeader { loss_signal, ..session.take_header(now, ack.take()) };
@@ -96,12 +99,24 @@ impl Transport {
         }
         self.neighbors.reschedule_link(now, id);
         let first_size = size.min(buffer.len() - start);
-        if loss_signal > 0 && buffer.len() - start == first_size {
-            buffer.extend_from_within(start..);
-        } else if loss_signal > 0 {
-            buffer[start..].chunks(size).for_each(|datagram| self.queue_datagram(destination, datagram.to_vec()));
+        if needs_copy {
+            self.copy_datagrams(destination, start, first_size, buffer);
         }
         Some((destination, first_size))
+    }
+
+    /// Sends a copy of each datagram of `segment_size` bytes in `buffer[start..]`.
+    fn copy_datagrams(&mut self, destination: SocketAddr, start: usize, segment_size: usize, buffer: &mut Vec<u8>) {
+        self.statistics.redundant_datagrams_sent += (buffer.len() - start).div_ceil(segment_size) as u64;
+        if buffer.len() - start == segment_size {
+            // One system call sends both, so they usually share the receiver's wake-up.
+            buffer.extend_from_within(start..);
+            buffer[start + segment_size] = kind::COPY;
+        } else {
+            for datagram in buffer[start..].chunks(segment_size) {
+                self.queue_datagram(destination, [&[kind::COPY], &datagram[1..]].concat());
+            }
+        }
     }
 
     /// Writes packets of the link to `id` while they have equal sizes. Returns their destination and that size.
@@ -153,7 +168,8 @@ impl Transport {
             return false;
         };
         self.statistics.retransmissions += u64::from(segment.transmission_count > 1);
-        let header = PayloadHeader { segment: Some(segment_header), loss_signal: self.loss.get_signal(now), ..header };
+        let header =
+            PayloadHeader { segment: Some(segment_header), loss_signal: self.redundancy.get_signal(now), ..header };
         // The path may have begun to drop large datagrams.
         let is_oversized = segment.transmission_count > 2 && segment.size > BASE_DATAGRAM_SIZE - SEGMENT_OVERHEAD;
         if is_oversized {

@@ -6,6 +6,7 @@ mod failures;
 mod introduction;
 mod network;
 mod path_mtu;
+mod redundancy;
 mod rotation;
 mod security;
 mod unacknowledged;

@@ -1,4 +1,4 @@
-//! The unacknowledged lanes, and their acknowledgments under loss.
+//! The unacknowledged lanes.
 
 use crate::network::{Network, create_frame};
 use bytes::Bytes;
@@ -7,19 +7,12 @@ use listcast_wire::Lane;
 use std::time::Duration;
 
 /// Sends one small frame each way between nodes 0 and 1 in every millisecond.
-fn exchange_frames(network: &mut Network, millis: u64) {
+pub fn exchange_frames(network: &mut Network, millis: u64) {
     for _ in 0..millis {
-        network.send_frame(0, 1, Lane::Recoverable, "request".into());
-        network.send_frame(1, 0, Lane::Recoverable, "reply".into());
+        network.send_frame(0, 1, Lane::LastHop, "request".into());
+        network.send_frame(1, 0, Lane::LastHop, "reply".into());
         network.run_for_millis(1);
     }
-}
-
-fn is_frame_acknowledged(network: &mut Network, from: usize, to: usize) -> bool {
-    let initial_count = network.get_statistics(from).recoverable_frames_acknowledged;
-    network.send_frame(from, to, Lane::Recoverable, "frame".into());
-    network.run_for_millis(1);
-    network.get_statistics(from).recoverable_frames_acknowledged > initial_count
 }
 
 #[test]
@@ -59,76 +52,6 @@ fn burst_to_one_neighbor_is_congestion_controlled_and_keeps_its_order() {
     assert!(network.get_statistics(0).bytes_sent < 80_000);
     network.run_for_millis(100);
     assert!(network.list_frames(1) == expected);
-}
-
-#[test]
-fn distance_reordering_and_an_outage_do_not_count_as_loss() {
-    let mut network = Network::new(2, 0);
-    (network.delay_micros, network.jitter_micros, network.duplication_rate) = (400_000, 60_000, 0.1);
-    exchange_frames(&mut network, 5000);
-    network.block_pair(0, 1);
-    exchange_frames(&mut network, 500);
-    network.blocked.clear();
-    exchange_frames(&mut network, 5000);
-    assert_eq!([0, 1].map(|node| network.get_statistics(node).recoverable_frames_acknowledged), [0, 0]);
-}
-
-#[test]
-fn loss_is_measured_within_two_seconds_and_forgotten_after_it_ends() {
-    for seed in 0..10 {
-        let mut network = Network::new(2, seed);
-        exchange_frames(&mut network, 1000);
-        network.loss_rate = 0.01;
-        exchange_frames(&mut network, 2000);
-        network.run_for_millis(200);
-        network.nodes[1].events.clear();
-        exchange_frames(&mut network, 2000);
-        network.run_for_millis(200);
-        assert_eq!(network.list_frames(1).len(), 2000, "seed {seed}");
-        network.loss_rate = 0.0;
-        exchange_frames(&mut network, 11_000);
-        assert!(!is_frame_acknowledged(&mut network, 0, 1), "seed {seed}");
-    }
-}
-
-#[test]
-fn loss_causes_no_acknowledgments_while_answers_are_queued() {
-    let mut network = Network::new(2, 0);
-    (network.loss_rate, network.jitter_micros) = (0.05, 0);
-    exchange_frames(&mut network, 1000);
-    assert!(is_frame_acknowledged(&mut network, 0, 1));
-    network.jitter_micros = 80_000;
-    exchange_frames(&mut network, 3000);
-    assert!(!is_frame_acknowledged(&mut network, 0, 1));
-    // Duplicates take their place for as long as the loss lasts, and leave 5% of 5% of the frames lost.
-    network.jitter_micros = 0;
-    network.run_for_millis(200);
-    network.nodes[1].events.clear();
-    exchange_frames(&mut network, 30_000);
-    assert!((29_880..=30_000).contains(&network.list_frames(1).len()));
-    assert!(!is_frame_acknowledged(&mut network, 0, 1));
-    network.loss_rate = 0.0;
-    exchange_frames(&mut network, 11_000);
-    let initial_count = network.get_statistics(0).datagrams_sent;
-    exchange_frames(&mut network, 100);
-    assert_eq!(network.get_statistics(0).datagrams_sent, initial_count + 100);
-    network.loss_rate = 0.05;
-    exchange_frames(&mut network, 2000);
-    assert!(is_frame_acknowledged(&mut network, 0, 1));
-}
-
-#[test]
-fn loss_signal_follows_a_frame_for_a_bounded_number_of_hops() {
-    let mut network = Network::new(12, 0);
-    network.loss_rate = 0.05;
-    exchange_frames(&mut network, 1000);
-    network.loss_rate = 0.0;
-    let acknowledged_hops: Vec<_> =
-        (1..11).filter(|&from| is_frame_acknowledged(&mut network, from, from + 1)).collect();
-    assert_eq!(acknowledged_hops, [1, 2, 3, 4, 5, 6, 7, 8]);
-    assert_eq!(network.get_statistics(9).bare_acks_sent, 1, "a quiet link acknowledges without delay");
-    network.run_for_millis(100);
-    assert!(!is_frame_acknowledged(&mut network, 2, 3));
 }
 
 #[test]
