@@ -120,7 +120,7 @@ impl Admission {
             self.request.replaced_incarnation = Some(current_incarnation);
             self.retry = Retry::new(now);
         } else if self.retry.deadline().is_some() {
-            self.retry.expedite_attempt(now + TAKEOVER_RETRY_DELAY);
+            self.retry = Retry::new(now + TAKEOVER_RETRY_DELAY);
         }
     }
 
@@ -196,7 +196,7 @@ impl Admission {
 
     pub fn repeat_request(&mut self, now: Time) {
         if self.endpoint.is_none() && !self.is_fetching_directory() {
-            self.retry.expedite_attempt(now);
+            self.retry.replace_attempt(now);
         }
     }
 

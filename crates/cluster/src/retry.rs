@@ -34,6 +34,14 @@ impl Retry {
         self.deadline = Some(self.deadline.map_or(deadline, |current| current.min(deadline)));
     }
 
+    /// Like [`Self::expedite_attempt`], after an answer. The next attempt takes the place of the last one, so that only
+    /// silence lengthens the backoff.
+    pub fn replace_attempt(&mut self, deadline: Time) {
+        if self.deadline.is_none_or(|current| current > deadline) {
+            *self = Self { deadline: Some(deadline), attempt_count: self.attempt_count.saturating_sub(1) };
+        }
+    }
+
     /// If an attempt is due, schedules the next one and returns the number of earlier attempts.
     pub fn poll_attempt(&mut self, now: Time, random: &mut SmallRng) -> Option<u32> {
         self.poll_attempt_with_limit(now, MAX_DELAY, random)

@@ -55,12 +55,17 @@ fn measure_under_loss(cluster: &mut LoadedCluster, loss_probability: f64) -> Res
 }
 
 #[test]
-fn last_hops_are_acknowledged_only_under_loss_which_delays_no_delivery_for_long() -> TestResult {
+fn last_hops_are_copied_only_under_loss_which_delays_no_delivery_for_long() -> TestResult {
     let mut cluster = LoadedCluster::start(2, 300, 1, MILLISECOND)?;
     let (datagrams_per_send, base) = measure_under_loss(&mut cluster, 0.0)?;
     assert!(datagrams_per_send <= 15.0 && base.p50 < MILLISECOND * 15, "{datagrams_per_send}, {base:?}");
+    let (slight_loss_datagrams_per_send, latencies) = measure_under_loss(&mut cluster, 0.001)?;
+    assert!(slight_loss_datagrams_per_send < 1.05 * datagrams_per_send, "{slight_loss_datagrams_per_send}");
+    assert!(latencies.p99 < base.p99 + MILLISECOND * 50, "{latencies:?}");
+    // Every group is idle, so the reconciler repairs all lost last hops. They are 0.09% of the deliveries.
+    assert!(latencies.max < SECOND * 2, "{latencies:?}");
     let (datagrams_per_send, latencies) = measure_under_loss(&mut cluster, 0.01)?;
-    assert!(datagrams_per_send <= 27.0, "{datagrams_per_send}");
+    assert!(datagrams_per_send <= 26.0, "{datagrams_per_send}");
     assert!(latencies.p99 < base.p99 + MILLISECOND * 50, "{latencies:?}");
     assert!(latencies.p999 < MILLISECOND * 500 && latencies.max < SECOND * 2, "{latencies:?}");
     let (_, latencies) = measure_under_loss(&mut cluster, 0.05)?;
@@ -112,6 +117,29 @@ fn peer_that_cannot_reach_the_leader_is_admitted_through_others() -> TestResult 
         simulation.advance_time(SECOND * 2)?;
         assert!(simulation.start_call(peer, GROUP, Action::Describe, SECOND).is_some(), "peer {peer} is not admitted");
         acknowledge_call(&mut simulation, peer, Action::Join { peer })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn restarts_and_joins_under_loss_take_under_half_a_second_on_average() -> TestResult {
+    for is_restart in [true, false] {
+        let mut simulation = start_cluster(1, 2, |_| {})?;
+        simulation.apply_fault(set_loss(0.05))?;
+        let start_time = simulation.get_time();
+        for _ in 0..100 {
+            let peer = match is_restart {
+                true => apply_faults(&mut simulation, [Fault::Kill(SENDER), Fault::Start(SENDER)]).map(|()| SENDER)?,
+                false => simulation.add_peer(false)?,
+            };
+            while simulation.start_call(peer, GROUP, Action::Describe, SECOND).is_none()
+                || simulation.complete_call(peer, GROUP, Action::Describe)?
+                    == CallResult::Refused(ErrorCode::Unavailable)
+            {
+                assert!(simulation.get_time() - start_time < SECOND * 50, "is_restart {is_restart}");
+                simulation.advance_time(MILLISECOND * 10)?;
+            }
+        }
     }
     Ok(())
 }
