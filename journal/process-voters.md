@@ -56,3 +56,25 @@ provisional log that competes with a final one by no test, because a second chec
 
 The simulator then found an outage that those seeds had missed. A leader committed the end of a joint change, told nobody, and restarted.
 It saw a running majority and waited, while that majority needed its old process. A majority that elects nobody for 5 s is now fenced too.
+
+## Two outages after several disk faults
+
+**Only a superseded log was left** (seed 39000552). A learner had missed the change that created the final ID, and both voters lost their logs.
+`find_coordinator` skipped such logs, so nobody reported the outage. They now rank last, so any log yields a coordinator. The script showed two
+further faults on that path: nodes that knew the final ID ignored the coordinator's fence (by reading), and the new leader refused them as diverged
+because it published the ID after their admissions. No rule changed: all of this needs `--accept-data-loss`, which the model excludes.
+
+**Three voters became four** (seed 39010020). The leader committed the end of the joint change, and 0.5 ms later it was erased and the others
+restarted. None had stored that commit, so rule 9 also read the old three voters, who tolerate no empty disk. The outage was reported, and the command
+recovers without loss. The test's oracle took a commit index that was *sent* for one that was *stored*. But `status` made the same mistake.
+
+| option | outcome |
+|---|---|
+| Skip the outgoing voters once the joint entry is known to be committed | Rejected on paper. raft-rs changes its quorum when it applies an entry, so a new leader that does not know of that commit still commits with the old voters alone, and a recovery would miss the entry. It also only moves the window |
+| **Answer `status` only once a majority has stored the configuration's commit** | Chosen. It delays an answer by one sync. A script erases the leader at 60 instants of the change |
+
+## The founder's image from before its second node
+
+It had the cluster's `cluster_id`, so old cursors skipped its messages. Unless `--replicas 1`, a founder alone serves nothing, so each of its starts now
+takes a new ID, until the final ID exists. Teaching the three clients the final ID was not built. The price: a client of a founder that restarts
+while still alone must connect anew. An image that rejoins the real cluster closes its connections, so that their clients check the ID.

@@ -90,13 +90,11 @@ Not read: the Python and TypeScript clients and their tests, and part of the tra
 | Seeds | Failure | Rate |
 |---|---|---|
 | 35401785, 36000678, 36215045, 36218469 | With two replicas, one faulty disk leaves a hole that nobody fills | 4 of 100,000 at aced39b |
-| 37003922, 37005448, 37013510 of `reconfiguration_faults`, at b14c9a9 | No controller reports the outage | 3 of 16,000 |
 | 38109187, 39003236, 39025117, 39112032, 39118902 | With two replicas, "a part of its backlog is on no live peer", as in the first row | 5 of 181,448 |
-| 39000552 and 39010020 of `reconfiguration_faults` | No controller reports the outage; the directory stays stopped after a rollback and two erasures among four nodes | 2 of 12,000 |
 | 33403328, only at fa37467 | `overloaded` from an idle cluster, 6 s after heavy loss. It has not recurred, but no fix is known to address it | 1 of 108,000 |
 
 In seed 35401785, the new primary and its only backup are both incomplete, and the former member, which was paused during the failover, does not
-supply the missing rows. In seed 39000552, two controllers have no log and the third has only a superseded one, so `find_coordinator` names nobody.
+supply the missing rows. Five of 28,000 seeds of `reconfiguration_faults` also failed, and are [fixed](process-voters.md#two-outages-after-several-disk-faults).
 
 Two more were fixed after the check, each with a test. In seed 35300982, the halves of a split inherited a short target but not the
 parent's entry among the shards to review, so they never got the replicas that their activation needed. In seed 239, a reachability

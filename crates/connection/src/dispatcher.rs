@@ -166,7 +166,10 @@ impl<S: Stream> Dispatcher<S> {
                 connection.begin_close(now, CloseCode::Error, "acks may be unsaved: the node stops or restarts");
             }
         }
-        self.close_connections(now, |connection| connection.is_interrupted);
+        // An image of the founder rejoins the real cluster, whose ID its clients must check before they acknowledge.
+        let has_forked =
+            peer.needs_restart() && peer.get_directory().is_some_and(|directory| directory.final_id().is_none());
+        self.close_connections(now, if has_forked { |_| true } else { |connection| connection.is_interrupted });
         self.write_streams(now);
     }
 

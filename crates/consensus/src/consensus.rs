@@ -160,7 +160,8 @@ impl<M: StateMachine> Consensus<M> {
 
     fn update_final_id(&mut self) {
         if self.environment.final_id.is_none() {
-            let final_id = self.get_log().and_then(|log| log.get_last_configuration().get_final_id());
+            let final_id =
+                self.get_log().and_then(|log| log.superseding_id.or(log.get_last_configuration().get_final_id()));
             self.environment.final_id = final_id.or(self.environment.view.final_id);
         }
     }
@@ -245,7 +246,11 @@ impl<M: StateMachine> Consensus<M> {
                     instance.handle_snapshot_ack(now, raft_id, (index, byte_count), &mut self.environment);
                 }
             }
-            Body::Query { round, fence, report } => self.handle_query(now, origin, round, fence, *report),
+            Body::Query { round, fence, report } => {
+                // A sender that knows its log to be superseded fences only on an operator's command.
+                let fence = fence.filter(|_| message.final_id.is_some() || !self.is_provisional(&report));
+                self.handle_query(now, origin, round, fence, *report);
+            }
             Body::Report { round, report, member_addresses } => {
                 self.handle_report(now, origin, round, *report);
                 self.query_addresses(member_addresses);
@@ -371,6 +376,12 @@ impl<M: StateMachine> Consensus<M> {
     /// Returns whether this is an idle leader that is not transferring its leadership.
     pub fn can_propose(&self) -> bool {
         self.instance.as_ref().is_some_and(|instance| instance.is_idle_leader() && !instance.is_transferring())
+    }
+
+    /// Returns whether this is the leader and a majority has stored the commit of its configuration. Until then, a
+    /// recovery may also need a quorum of the previous voters (rule 9).
+    pub fn is_configuration_confirmed(&self) -> bool {
+        self.instance.as_ref().is_some_and(|instance| instance.is_configuration_confirmed())
     }
 
     /// Appends `command`, which may be empty, and the next step toward `desired_members`, which must include this

@@ -137,12 +137,12 @@ impl<M: StateMachine> Consensus<M> {
         addresses.into_iter().flatten().for_each(|address| self.send_query(address, 0, None));
     }
 
-    fn is_provisional(&self, report: &Report) -> bool {
+    pub(crate) fn is_provisional(&self, report: &Report) -> bool {
         self.environment.final_id.is_some() && report.log.is_some_and(|log| log.log_id != self.environment.final_id)
     }
 
     pub(crate) fn handle_query(&mut self, now: Time, origin: Origin, round: u64, fence: Option<Fence>, report: Report) {
-        if let Some(fence) = fence.filter(|_| !self.is_provisional(&report)) {
+        if let Some(fence) = fence {
             self.handle_fence(Some((origin.address, now + MAX_ROUND_INTERVAL)), fence);
         }
         self.handle_report(now, origin, 0, report);
@@ -155,7 +155,8 @@ impl<M: StateMachine> Consensus<M> {
         }
         if self.is_provisional(&report) {
             // An image from before the final ID is never the best log. It counts as the one rolled-back disk (rule 12).
-            (report.log, report.has_leader) = (Some(LogSummary::default()), false);
+            report.log = report.log.map(|log| LogSummary { is_candidate: log.is_candidate, ..LogSummary::default() });
+            report.has_leader = false;
         }
         self.observe_published_state(report.published.0, report.published.1);
         if let Some(survey) = &mut self.survey {
@@ -228,13 +229,12 @@ impl<M: StateMachine> Consensus<M> {
 }
 
 /// Returns a node that has a leader, or else the candidate with the best log, or else the non-voter with the best log.
-/// Only that one starts a recovery, so recoveries compete only while the nodes see different reports.
+/// Superseded logs come last, so there is a result whenever any log is left. Only that node starts a recovery, so
+/// recoveries compete only while the nodes see different reports.
 pub(crate) fn find_coordinator(reports: &Reports) -> Option<PeerId> {
-    let candidates = reports.iter().filter_map(|(&peer_id, report)| {
+    let ranks = reports.iter().filter_map(|(&peer_id, report)| {
         let LogSummary { position, is_candidate, .. } = report.log?;
-        let is_preferred = is_candidate || report.has_leader;
-        let rank = (report.has_leader, is_preferred, position, peer_id);
-        (is_preferred || position != LogPosition::default()).then_some(rank)
+        Some((report.has_leader, position != LogPosition::default(), is_candidate, position, peer_id))
     });
-    candidates.max().map(|(.., peer_id)| peer_id)
+    ranks.max().map(|(.., peer_id)| peer_id)
 }

@@ -368,7 +368,7 @@ impl Contents {
             Change::Split { shard } => self.shards.split_leaf(shard),
             Change::SetControllers { ref controllers } => self.controllers.clone_from(controllers),
             Change::StartGeneration { generation_id } => {
-                Arc::make_mut(&mut self.lineage).start_generation(self.version, generation_id);
+                Arc::make_mut(&mut self.lineage).start_generation(self.version, generation_id, &self.settings);
             }
             Change::SetFinalId { final_id } => Arc::make_mut(&mut self.lineage).final_id = Some(final_id),
             Change::Restore => Arc::make_mut(&mut self.lineage).restored_version = self.version,

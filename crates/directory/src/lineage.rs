@@ -3,8 +3,8 @@
 //! Each delta names the hash of the history before it. A snapshot cannot show that chain, but a history can fork only
 //! where the controllers start a generation, so a directory lists its generations. See `journal/directory-lineage.md`.
 
-use crate::Directory;
 use crate::retention_history::RetentionHistory;
+use crate::{ClusterSettings, Directory};
 use listcast_wire::{DirectoryVersion, Endpoint};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -37,7 +37,11 @@ pub(crate) struct Lineage {
 }
 
 impl Lineage {
-    pub fn start_generation(&mut self, version: DirectoryVersion, generation_id: u64) {
+    pub fn start_generation(&mut self, version: DirectoryVersion, generation_id: u64, settings: &ClusterSettings) {
+        // A founder that starts alone may be an old image. If shards need two replicas, it has served nothing yet.
+        if self.final_id.is_none() && settings.get_min_replica_count() > 1 {
+            self.generations.clear();
+        }
         if self.generations.len() >= MAX_GENERATION_COUNT {
             self.generations.remove(1);
         }
@@ -58,7 +62,8 @@ impl Directory {
         self.contents.lineage.final_id
     }
 
-    /// The random ID of the founder's first start. It never changes, and each start from an `init` image has another.
+    /// The random ID of the founder's last start before its shards could serve. A cluster that starts from an image of
+    /// that time has another.
     pub fn first_generation_id(&self) -> Option<u64> {
         self.contents.lineage.generations.front().map(|&(_, generation_id)| generation_id)
     }
@@ -116,6 +121,15 @@ mod tests {
         let directory = extend_directory(&ancestor, &changes);
         assert_eq!(directory.first_generation_id(), Some(1));
         assert!(is_descendant(&directory, &ancestor));
+    }
+
+    #[test]
+    fn image_of_the_founder_alone_gets_another_first_generation_id_unless_it_can_serve_alone() {
+        for (replica_count, expected_id) in [(1, 1), (2, 2), (5, 2)] {
+            let directory = Directory::new([0; 16], ClusterSettings { replica_count, ..ClusterSettings::default() });
+            let changes = [1, 2].map(|generation_id| Change::StartGeneration { generation_id });
+            assert_eq!(extend_directory(&directory, &changes).first_generation_id(), Some(expected_id));
+        }
     }
 
     #[test]

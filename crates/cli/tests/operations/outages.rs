@@ -291,3 +291,28 @@ async fn founder_image_draws_no_intact_peer_into_a_second_cluster() {
     assert_backlog_intact(&cluster, 2).await;
     assert_eq!(wait_for_status(&cluster, 0, |_| true).await["live_peer_count"], 2);
 }
+
+#[tokio::test]
+async fn image_from_before_the_second_node_refuses_the_clusters_cursors_and_ends_its_own_clients_when_it_rejoins() {
+    let cluster = LocalCluster::launch(create_default_options(1)).await.unwrap();
+    let (founder, image) = (cluster.get_data_directory(0), cluster.directory().join("image"));
+    cluster.kill_node(0).await.unwrap();
+    copy_directory(&founder, &image);
+    cluster.restart_node(0).await.unwrap();
+    for _ in 0..2 {
+        cluster.add_node().await.unwrap();
+    }
+    wait_for_voters(&cluster, 0, 3).await;
+    let session = JsonSocket::connect(&cluster, 0).await.call_ok(json!({"op": "session"})).await;
+
+    kill_nodes(&cluster, 0..3).await;
+    copy_directory(&image, &founder);
+    cluster.restart_node(0).await.unwrap();
+    let client = crate::connect_client(&cluster, 0).await;
+    wait_until(async || client.cluster_id().is_some()).await;
+    assert_ne!(client.cluster_id().unwrap(), session["cluster_id"].as_str().unwrap());
+
+    (1..3).for_each(|index| cluster.spawn_node(index).unwrap());
+    let state = client.watch_connection_state();
+    wait_until(async || format!("{:?}", *state.borrow()).contains("the cursors belong to cluster")).await;
+}

@@ -151,6 +151,10 @@ impl<M: StateMachine> Instance<M> {
         candidates.filter_map(|peer_id| environment.find_address(self.log(), peer_id)).collect()
     }
 
+    pub fn is_configuration_confirmed(&self) -> bool {
+        self.leadership.confirmation_index.is_some_and(|index| index <= self.log().applied_index)
+    }
+
     /// Notices the end of a voter, and dismisses a process that takes itself for a member.
     pub fn handle_report(&mut self, now: Time, origin: Origin, report: &Report, environment: &mut Environment<M>) {
         if self.is_leader() {
@@ -160,7 +164,7 @@ impl<M: StateMachine> Instance<M> {
         if !self.is_leader() || !self.log().is_state_committed() || configuration.find_peer(report.raft_id).is_some() {
             return;
         }
-        let may_erase = self.leadership.confirmation_index.is_some_and(|index| index <= self.log().applied_index)
+        let may_erase = self.is_configuration_confirmed()
             && configuration.find_newest_process(origin.peer_id).is_none()
             && !self.leadership.desired_members.contains(&origin.peer_id);
         if report.is_running || (report.log.is_some() && may_erase) {

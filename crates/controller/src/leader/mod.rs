@@ -226,7 +226,10 @@ impl Leader {
         let Some(state) = consensus.get_committed_state().filter(|_| consensus.can_propose()) else { return Ok(false) };
         let members = consensus.list_members(now);
         self.draft.begin_batch(now, &state.directory);
-        self.answer_status_queries(state, &members, outputs);
+        // A status must not promise the fault tolerance of voters that a recovery cannot rely on yet.
+        if consensus.is_configuration_confirmed() {
+            self.answer_status_queries(state, &members, outputs);
+        }
         let batch = self.plan_batch(state, &members, consensus.get_committed_final_id())?;
         let (directory, loads) = (&self.draft.directory, &self.shards.loads);
         self.survey.send_probes(now, directory, loads, outputs);
@@ -276,6 +279,11 @@ impl Leader {
         }
         let mut voters = Vec::from_iter(members.iter().filter(|member| member.has_vote).map(|voter| voter.peer_id));
         voters.sort_by_key(|&voter| voter != self.peer_id);
+        // After a recovery from a superseded log, peers that know the final ID would otherwise be refused as diverged.
+        if let Some(final_id) = final_id.filter(|_| state.directory.final_id().is_none()) {
+            self.draft.changes.push(Change::SetFinalId { final_id });
+            self.draft.apply_changes()?;
+        }
         self.plan_commands(&voters)?;
         let failures = self.detector.take_failures();
         self.sweep_sites(&failures);
@@ -312,8 +320,6 @@ impl Leader {
         if controllers != draft.directory.controllers() {
             draft.changes.push(Change::SetControllers { controllers });
         }
-        let final_id = final_id.filter(|_| draft.directory.final_id().is_none());
-        draft.changes.extend(final_id.map(|final_id| Change::SetFinalId { final_id }));
         draft.batch.host_names.retain(|(index, name)| state.tables.host_names.get(index.0 as usize) != Some(name));
         draft.apply_changes()?;
         shards.finish_batch(draft);

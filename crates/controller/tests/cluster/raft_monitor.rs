@@ -62,6 +62,10 @@ pub struct RaftMonitor {
     /// The size of the smallest set of voters that a recovery may have to read.
     pub min_voter_count: usize,
     last_voter_count: usize,
+    /// The leader's generation and term, and the index, of the newest entry.
+    last_entry: ((Generation, u64), u64),
+    /// The same of the first entry that was appended after the last joint configuration had ended.
+    confirmation: Option<((Generation, u64), u64)>,
     /// The exchange key of each term's leader, which identifies its process.
     leader_keys: BTreeMap<(Generation, u64), [u8; 32]>,
     /// The term of each committed index. Deltas alone do not show a lost entry whose replacement has the same delta.
@@ -87,10 +91,21 @@ impl RaftMonitor {
             .for_each(|entry| self.record_change(generation, entry));
         if let Some((&(change_generation, _, index), MemberChange::LeaveJoint)) = self.member_changes.last_key_value()
             && change_generation == generation
-            && index < append.commit
+            && index <= append.commit
         {
-            self.min_voter_count = self.last_voter_count;
+            // The commit index becomes durable with the first entry that is appended after it has advanced.
+            if self
+                .confirmation
+                .is_none_or(|(term, confirmation_index)| term != leader_term || confirmation_index <= index)
+            {
+                let new_entry = append.entries.last().filter(|entry| (leader_term, entry.index) > self.last_entry);
+                self.confirmation = new_entry.map(|entry| (leader_term, entry.index));
+            }
+            if self.confirmation.is_some_and(|(_, confirmation_index)| confirmation_index <= append.commit) {
+                self.min_voter_count = self.last_voter_count;
+            }
         }
+        self.last_entry = self.last_entry.max((leader_term, append.index + append.entries.len() as u64));
         // A generation's start entry is the only one that precedes its leader's first entry without being committed.
         let previous_position = (append.index < append.commit).then_some((append.index, append.log_term));
         let last_position = (append.log_term == append.term).then_some((append.index, append.log_term));

@@ -214,3 +214,58 @@ fn no_site_holds_half_of_the_voters_if_the_hosts_allow_that() {
         }
     }
 }
+
+/// The learner has missed the change that created the final ID, and knows from the other peers that its log is superseded.
+#[test]
+fn superseded_log_that_is_the_only_one_reports_the_outage_and_recovers_with_accepted_data_loss() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(seed, 1, ClusterSettings::default());
+        cluster.has_local_views = true;
+        cluster.add_nodes(3);
+        let has_learner_log =
+            |cluster: &Cluster| cluster.find_nodes(|process| process.controller.is_controller()).contains(&1);
+        assert!(cluster.run_until(Duration::from_secs(10), has_learner_log));
+        let learner_image = cluster.get_process(1).disk.capture_image(CrashOutcome::KEEP_ALL);
+        cluster.wait_until_settled();
+        for (node, image) in [DiskImage::default(), learner_image, DiskImage::default()].into_iter().enumerate() {
+            cluster.kill_node(node);
+            cluster.nodes[node].image = image;
+        }
+        (0..3).for_each(|node| cluster.start_node(node));
+        cluster.run_for(Duration::from_secs(10));
+        assert!(cluster.query_outage().expect("no controller reports the outage").outage.unwrap().may_lose_data);
+        cluster.recover_controllers(true);
+        cluster.wait_until_settled();
+    }
+}
+
+/// A recovery needs the previous voters until a majority has stored that the change has ended, and three voters tolerate
+/// no empty disk. Until then one command recovers without loss, and no status promises more.
+#[test]
+fn group_that_grows_to_four_tolerates_an_empty_disk_as_soon_as_a_status_lists_four_voters() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for step_count in 0..60 {
+        let mut cluster = Cluster::start_settled(1, 3, 1);
+        cluster.add_nodes(1);
+        let has_learner =
+            |cluster: &Cluster| cluster.find_nodes(|process| process.controller.is_controller()).len() == 4;
+        assert!(cluster.run_until(Duration::from_secs(10), has_learner));
+        for _ in 0..step_count {
+            cluster.send_request(0, ToController::QueryStatus { token: 0 });
+            cluster.run_for(Duration::from_micros(250));
+        }
+        let is_promised =
+            cluster.status.take().unwrap().controllers.iter().filter(|member| member.is_voter).count() == 4;
+        (0..4).for_each(|node| cluster.kill_node(node));
+        cluster.nodes[0].image = DiskImage::default();
+        (0..4).for_each(|node| cluster.start_node(node));
+        cluster.run_for(Duration::from_secs(5));
+        let needs_command = cluster.query_outage().is_some();
+        if needs_command {
+            cluster.recover_controllers(false);
+        }
+        cluster.wait_until_settled();
+        outcomes.insert((is_promised, needs_command));
+    }
+    assert_eq!(Vec::from_iter(outcomes), [(false, false), (false, true), (true, false)]);
+}
