@@ -71,6 +71,7 @@ pub(crate) struct Environment<M: StateMachine> {
     pub view: LocalView,
     /// The final ID of the log or, without one, of the view.
     pub final_id: Option<FinalId>,
+    pub is_draining: bool,
     pub disk: Disk,
     pub contacts: Contacts,
     pub random: SmallRng,
@@ -133,6 +134,7 @@ impl<M: StateMachine> Consensus<M> {
             options,
             view: LocalView::default(),
             final_id: None,
+            is_draining: false,
             disk,
             contacts: Contacts::default(),
             outputs: VecDeque::new(),
@@ -395,6 +397,11 @@ impl<M: StateMachine> Consensus<M> {
     /// Starts handing the leadership to the voter `peer_id`. Returns false if a transfer is running or has just failed.
     pub fn transfer_leadership(&mut self, now: Time, peer_id: &PeerId) -> bool {
         self.instance.as_mut().is_some_and(|instance| instance.transfer_leadership(now, peer_id))
+    }
+
+    /// Lets the other voters campaign first from now on, because this process is about to exit.
+    pub fn begin_drain(&mut self) {
+        self.environment.is_draining = true;
     }
 
     /// Ends this process's Raft instance, so that it returns as a learner.

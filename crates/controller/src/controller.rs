@@ -310,6 +310,7 @@ impl Controller {
 
     /// Starts handing over the leadership. The peer must also report that it is draining, so that it is replaced.
     pub fn begin_drain(&mut self, now: Time) {
+        self.consensus.begin_drain();
         self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
     }
 

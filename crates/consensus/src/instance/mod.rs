@@ -164,6 +164,7 @@ impl<M: StateMachine> Instance<M> {
 
     /// Runs due timers and everything that raft-rs has to do. After an error the instance must be discarded.
     pub fn flush(&mut self, now: Time, environment: &mut Environment<M>) -> Result<(), ConsensusError> {
+        self.timers.is_campaign_delayed = environment.is_draining;
         self.process_readies(now, environment)?;
         self.run_timer(now, &environment.contacts);
         self.process_readies(now, environment)?;

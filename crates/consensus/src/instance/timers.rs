@@ -30,6 +30,8 @@ pub(super) struct Timers {
     pub deadline: Time,
     /// The last leader other than this process.
     pub last_leader_id: RaftId,
+    /// Whether this process campaigns only after the other voters have had their turn.
+    pub is_campaign_delayed: bool,
     role: (StateRole, u64),
     last_contact_time: Time,
     max_contact_gap: Duration,
@@ -45,6 +47,7 @@ impl Timers {
         Self {
             deadline: now,
             last_leader_id: raft::INVALID_ID,
+            is_campaign_delayed: false,
             role: (StateRole::Follower, 0),
             last_contact_time: now,
             max_contact_gap: Duration::ZERO,
@@ -71,6 +74,7 @@ impl<M: StateMachine> Instance<M> {
         let scale = timeout.div_duration_f32(MIN_ELECTION_TIMEOUT);
         timers.deadline = now
             + timeout.max(timers.max_contact_gap * CONTACT_GAP_MULTIPLE)
+            + MAX_ELECTION_TIMEOUT * u32::from(timers.is_campaign_delayed)
             + (jitter + ELECTION_STAGGER * rank).mul_f32(scale);
     }
 

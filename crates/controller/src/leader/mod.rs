@@ -227,10 +227,11 @@ impl Leader {
         let members = consensus.list_members(now);
         self.draft.begin_batch(now, &state.directory);
         // A status must not promise the fault tolerance of voters that a recovery cannot rely on yet.
-        if consensus.is_configuration_confirmed() {
+        let is_confirmed = consensus.is_configuration_confirmed();
+        if is_confirmed {
             self.answer_status_queries(state, &members, outputs);
         }
-        let batch = self.plan_batch(state, &members, consensus.get_committed_final_id())?;
+        let batch = self.plan_batch(state, &members, consensus.get_committed_final_id(), is_confirmed)?;
         let (directory, loads) = (&self.draft.directory, &self.shards.loads);
         self.survey.send_probes(now, directory, loads, outputs);
         let desired_members = self.group.choose_members(now, directory, loads, &members, self.peer_id);
@@ -269,6 +270,7 @@ impl Leader {
         state: &State,
         members: &[Member],
         final_id: Option<FinalId>,
+        is_configuration_confirmed: bool,
     ) -> Result<Batch, DeltaError> {
         if self.plan_restore()? {
             return Ok(std::mem::take(&mut self.draft.batch));
@@ -284,7 +286,10 @@ impl Leader {
             self.draft.changes.push(Change::SetFinalId { final_id });
             self.draft.apply_changes()?;
         }
-        self.plan_commands(&voters)?;
+        // A removal is checked only against `voters`, so it waits while the previous voters are still needed.
+        if is_configuration_confirmed {
+            self.plan_commands(&voters)?;
+        }
         let failures = self.detector.take_failures();
         self.sweep_sites(&failures);
         if !failures.is_empty() && self.detector.detect_mass_failure(self.draft.now) {

@@ -52,3 +52,29 @@ fn delayed_change_of_the_retention_does_not_undo_a_later_one() {
     }
     assert_eq!(cluster.directory.settings().retention, Duration::from_hours(2));
 }
+
+/// The three replacements are promoted by a joint change, whose outgoing voters have no majority without the leader.
+#[test]
+fn decommissioning_the_leader_while_three_voters_are_replaced_leaves_a_quorum() {
+    for step in 0..40 {
+        let mut cluster = Cluster::start_settled(1, 11, 1);
+        let voters =
+            cluster.find_nodes(|process| process.controller.is_controller() && !process.controller.is_leader());
+        for &node in &voters[..3] {
+            cluster.kill_node(node);
+        }
+        let change_count = cluster.monitor.member_changes.len();
+        assert!(
+            cluster.run_until(Duration::from_secs(10), |cluster| cluster.monitor.member_changes.len() > change_count)
+        );
+        cluster.run_for(Duration::from_micros(500) * step);
+        let is_removed = |cluster: &Cluster| cluster.directory.find_index(&get_peer_id(0)).is_none();
+        assert!((0..10_000).any(|_| {
+            send_command(&mut cluster, OperatorCommand::Decommission { peer_id: get_peer_id(0) });
+            cluster.run_until(Duration::from_millis(1), is_removed)
+        }));
+        cluster.kill_node(0);
+        cluster.drop_consensus_messages();
+        cluster.wait_until_settled();
+    }
+}

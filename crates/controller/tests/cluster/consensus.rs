@@ -241,3 +241,17 @@ fn data_of_a_newer_format_is_an_error_and_not_an_empty_disk() {
     cluster.nodes[1].image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
     cluster.start_node(1);
 }
+
+#[test]
+fn draining_voters_leave_the_election_to_one_that_stays() {
+    for staying_node in 1..5 {
+        let mut cluster = Cluster::start_settled(1, 5, 1);
+        (1..5).filter(|&node| node != staying_node).for_each(|node| cluster.drain_node(node));
+        cluster.run_for(Duration::from_millis(200));
+        cluster.kill_node(0);
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(cluster.find_nodes(|process| process.controller.is_leader()), [staying_node]);
+        // The founder has led term 2.
+        assert_eq!(cluster.monitor.leader_term.1, 3);
+    }
+}

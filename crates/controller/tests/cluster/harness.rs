@@ -207,6 +207,11 @@ impl Cluster {
         }
     }
 
+    /// Drops the messages between controllers that are in flight.
+    pub fn drop_consensus_messages(&mut self) {
+        self.events.retain(|_, (.., input)| !matches!(input, Input::Consensus(..)));
+    }
+
     pub fn drain_node(&mut self, node: usize) {
         if let Some(process) = &mut self.nodes[node].process {
             process.is_draining = true;
