@@ -11,7 +11,7 @@ use listcast_directory::{Context, ShardId};
 use listcast_group::credit::{CALL_OVERHEAD_BYTES, Credit};
 use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToShard};
-use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Refusal, Request, Response};
+use listcast_group::{ErrorCode, GroupName, MAX_PAGE_BYTES, Operation, OperationError, Refusal, Request, Response};
 use listcast_wire::{Backoff, Endpoint, Lane, RoundTripEstimator, Time, Timers};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -31,6 +31,7 @@ const MIN_REDIRECT_DELAY: Duration = Duration::from_millis(1);
 struct PendingCall {
     token: u64,
     request: Request,
+    page_bytes: usize,
     submission_time: Time,
     /// The first transmission to the present primary.
     transmit_time: Option<Time>,
@@ -46,7 +47,9 @@ struct GroupQueue {
     /// The number and the size of the first calls, which were sent to `primary`.
     sent_count: usize,
     sent_bytes: usize,
-    /// Whether the group is in [`ShardWindow::waiting_groups`].
+    /// Their share of [`ShardWindow::page_bytes`].
+    page_bytes: usize,
+    /// Whether the group is in [`ShardWindow::waiting_groups`] or [`ShardWindow::reading_groups`].
     is_waiting: bool,
     /// The calls that the last reply timeout repeated. It starts at one, because most late replies are only queued.
     repeated_count: usize,
@@ -63,6 +66,7 @@ impl GroupQueue {
             pending_bytes: 0,
             sent_count: 0,
             sent_bytes: 0,
+            page_bytes: 0,
             is_waiting: false,
             repeated_count: 0,
             backoff,
@@ -100,8 +104,10 @@ impl Calls {
         self.deadlines.insert((context.now + request.timeout, self.last_counter));
         let window = self.windows.entry(shard).or_default();
         window.pending_bytes += size;
-        let has_reserve = window.has_reserve(context.now, is_new_load(&request));
-        let call = PendingCall { token, request, submission_time: context.now, transmit_time: None };
+        let page_bytes = estimate_page_size(context, &request);
+        let has_reserve =
+            window.has_reserve(context.now, is_new_load(&request)) && (window.has_room_for_page() || page_bytes == 0);
+        let call = PendingCall { token, request, page_bytes, submission_time: context.now, transmit_time: None };
         self.pending.insert(self.last_counter, call);
         let queue = self
             .queues
@@ -162,11 +168,11 @@ impl Calls {
                 None if window.pending_bytes == 0 => return drop(self.windows.remove(&shard)),
                 None => {}
             }
-            let Some(group) = window.waiting_groups.pop_front() else { return };
+            let Some(group) = window.pop_next_group() else { return };
             let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.shard == shard) else { continue };
             queue.is_waiting = false;
             let Some(&counter) = queue.counters.get(queue.sent_count) else { continue };
-            let PendingCall { ref request, submission_time, transmit_time, .. } = self.pending[&counter];
+            let PendingCall { ref request, page_bytes, submission_time, transmit_time, .. } = self.pending[&counter];
             // A call that would time out in flight is refused while that is still true.
             let needed_time = (request.timeout / 2).min(2 * self.reply_latency.get_timeout());
             let is_too_late = context.now + needed_time > submission_time + request.timeout;
@@ -175,6 +181,10 @@ impl Calls {
                 None if is_excess => self.fail_call(counter, ErrorCode::Overloaded, describe_overload(request)),
                 None if is_too_late => {
                     self.fail_call(counter, ErrorCode::Unavailable, describe_timeout(context, request))
+                }
+                _ if !window.has_room_for_page() && page_bytes > 0 => {
+                    queue.is_waiting = true;
+                    window.reading_groups.push_back(group.clone());
                 }
                 _ if pause_end.is_some() || window.is_full() => {
                     queue.is_waiting = true;
@@ -194,6 +204,8 @@ impl Calls {
         outbox.statistics.call_retry_count += u64::from(call.transmit_time.replace(context.now).is_some());
         let size = get_request_size(&call.request);
         window.in_flight_bytes += size;
+        window.page_bytes += call.page_bytes;
+        queue.page_bytes += call.page_bytes;
         window.is_pipeline |= window.in_flight_bytes > MAX_BURST_BYTES;
         if queue.sent_count == 0 {
             self.retries.set(group.clone(), context.now + reply_timeout);
@@ -290,6 +302,7 @@ impl Calls {
         let (old_shard, shard) = (queue.shard, context.directory.find_shard(group.get_hash()));
         let old_window = self.windows.entry(old_shard).or_default();
         old_window.in_flight_bytes -= queue.sent_bytes;
+        old_window.page_bytes -= std::mem::take(&mut queue.page_bytes);
         old_window.pending_bytes -= queue.pending_bytes;
         self.windows.entry(shard).or_default().pending_bytes += queue.pending_bytes;
         queue.is_waiting &= shard == old_shard;
@@ -360,6 +373,8 @@ impl Calls {
             queue.sent_count -= 1;
             queue.sent_bytes -= size;
             window.in_flight_bytes -= size;
+            queue.page_bytes -= call.page_bytes;
+            window.page_bytes -= call.page_bytes;
         }
         queue.pending_bytes -= size;
         window.pending_bytes -= size;
@@ -408,6 +423,20 @@ fn is_new_load(request: &Request) -> bool {
 
 fn describe_overload(Request { group, .. }: &Request) -> String {
     format!("the shard of group {group:?} receives more operations than it can answer")
+}
+
+/// Returns about the largest size of the page that `request` reads, or 0 if it reads none.
+fn estimate_page_size(context: &Context, request: &Request) -> usize {
+    const ITEM_BYTES: usize = 32;
+    match &request.operation {
+        Operation::ReadMessages { limit, .. } | Operation::ReadState { limit, .. } => {
+            let message_bytes = ITEM_BYTES + context.directory.settings().max_payload_bytes as usize;
+            MAX_PAGE_BYTES.min(*limit as usize * message_bytes)
+        }
+        Operation::ListMembers { limit, .. } | Operation::GetReceipts { limit, .. } => *limit as usize * ITEM_BYTES,
+        Operation::ListGroups(query) => query.limit as usize * ITEM_BYTES,
+        _ => 0,
+    }
 }
 
 fn get_request_size(request: &Request) -> usize {

@@ -294,3 +294,21 @@ fn late_commits_pause_many_senders_but_not_a_dozen() {
     });
     assert!(few < 500 && many > 2000, "{few} and {many} ms");
 }
+
+#[test]
+fn pages_in_flight_are_bounded_and_delay_no_send_of_another_group() {
+    let mut sender = Sender::default();
+    let operation = Operation::ReadMessages { after: 0, limit: 1000 };
+    (0..100).for_each(|index| {
+        sender.submit_request(0, Request { operation: operation.clone(), ..create_send(index % 50, 0) })
+    });
+    (0..2).for_each(|_| sender.submit_request(0, create_send(50, 8)));
+    let mut in_flight: VecDeque<_> = sender.take_calls(0).iter().map(|call| call.counter).collect();
+    assert_eq!(in_flight, [1, 2, 3, 4, 101, 102]);
+    while let Some(counter) = in_flight.pop_front() {
+        sender.acknowledge_send(1, counter, Credit::INITIAL);
+        in_flight.extend(sender.take_calls(1).iter().map(|call| call.counter));
+        assert!(in_flight.iter().filter(|&&counter| counter <= 100).count() <= 4);
+    }
+    assert_eq!(sender.calls.get_pending_count(), 0);
+}

@@ -10,6 +10,8 @@ use std::time::Duration;
 const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(500);
 /// More than this in flight is a pipeline, which needs the transport's order and congestion control.
 pub(super) const MAX_BURST_BYTES: usize = 8 << 10;
+/// A quarter of what a transport queues for a neighbor. More would be dropped, or be so late that its calls are repeated.
+const MAX_PAGE_BYTES_IN_FLIGHT: usize = 4 << 20;
 
 /// The unresolved calls to one shard. It exists while there are any, or until the end of a pause.
 pub(super) struct ShardWindow {
@@ -23,6 +25,10 @@ pub(super) struct ShardWindow {
     pub in_flight_bytes: usize,
     /// The groups with a call that waits for credit, in round-robin order.
     pub waiting_groups: VecDeque<GroupName>,
+    /// The largest possible size of the pages that the calls in flight ask for.
+    pub page_bytes: usize,
+    /// The groups whose next call waits for `page_bytes` to fall. They do not delay `waiting_groups`.
+    pub reading_groups: VecDeque<GroupName>,
 }
 
 impl Default for ShardWindow {
@@ -35,6 +41,8 @@ impl Default for ShardWindow {
             pending_bytes: 0,
             in_flight_bytes: 0,
             waiting_groups: VecDeque::new(),
+            page_bytes: 0,
+            reading_groups: VecDeque::new(),
         }
     }
 }
@@ -55,6 +63,15 @@ impl ShardWindow {
 
     pub fn is_full(&self) -> bool {
         self.in_flight_bytes >= self.window_bytes
+    }
+
+    pub fn has_room_for_page(&self) -> bool {
+        self.page_bytes < MAX_PAGE_BYTES_IN_FLIGHT
+    }
+
+    pub fn pop_next_group(&mut self) -> Option<GroupName> {
+        let has_room = self.has_room_for_page();
+        self.reading_groups.pop_front_if(|_| has_room).or_else(|| self.waiting_groups.pop_front())
     }
 
     /// Returns the end of the present pause.

@@ -2,8 +2,11 @@
 
 use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER};
 use crate::operations::{CALLER_ID, PERIOD, SECOND, create_ack, create_text_send};
+use listcast_group::protocol::ToMember;
 use listcast_group::{CreateOptions, ErrorCode, GroupSettings, Operation, Response, SendOptions, Sequence};
+use listcast_shard::ShardOutput;
 use listcast_wire::PeerId;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Returns every message that peer `number` can read, each of which must have its sequence as the payload.
@@ -136,4 +139,27 @@ fn new_group_can_neither_read_nor_drop_what_a_deleted_one_of_its_name_owes() {
         harness.complete_call(CALLER, purge).unwrap();
         assert_eq!(harness.fetch_backlog(OFFLINE_PEER.0[0], "chat").1, Vec::<Sequence>::new());
     }
+}
+
+#[test]
+fn concurrent_pages_wait_for_the_disk_instead_of_being_repeated() {
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &[CALLER_ID], GroupSettings::default());
+    (1..=100).for_each(|sequence| _ = harness.send_text("chat", &sequence.to_string()));
+    harness.restart_intact_host();
+    harness.disk.set_reads_deferred(true);
+    harness.outputs.clear();
+    (0..100).for_each(|after| harness.submit_call("chat", Operation::ReadMessages { after, limit: 1 }));
+    assert!(harness.disk.has_pending_reads());
+    while harness.disk.has_pending_reads() {
+        harness.disk.complete_reads();
+        harness.call_host(|_, _| {});
+    }
+    let sequences = harness.outputs.iter().filter_map(|output| match output {
+        ShardOutput::ToMember { message: ToMember::Reply { result: Ok(Response::Messages(page)), .. }, .. } => {
+            Some(page.messages[0].sequence)
+        }
+        _ => None,
+    });
+    assert_eq!(sequences.collect::<BTreeSet<_>>(), BTreeSet::from_iter(1..=100));
 }

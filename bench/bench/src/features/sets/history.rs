@@ -141,11 +141,13 @@ pub async fn measure_history_load(fixture: &mut Fixture<'_>) -> Result<()> {
             setup.run_calls(vec![call]).await.map(|_| start.elapsed())
         });
         let reading = run_open_loop(choose_pages(message_count, page_count), page_interval, |after| async move {
-            Ok((after, reader.run_calls(vec![(history.clone(), build_page_read(after))]).await?.remove(0)))
+            let start = Instant::now();
+            let pages = reader.run_calls(vec![(history.clone(), build_page_read(after))]).await?;
+            check_page(&pages[0], own_id, after, PAGE_LENGTH, LARGE_PAYLOAD_BYTES).map(|()| start.elapsed())
         });
-        let (times, pages) = tokio::try_join!(sending, reading)?;
-        for (after, page) in pages {
-            check_page(&page, own_id, after, PAGE_LENGTH, LARGE_PAYLOAD_BYTES)?;
+        let (times, page_times) = tokio::try_join!(sending, reading)?;
+        if page_count > 0 {
+            record_p99(fixture, "history page at 100 MB/s", page_times)?;
         }
         if let Some(label) = label {
             fixture.record_median(&format!("1000 sends/s beside {label}"), times.clone())?;

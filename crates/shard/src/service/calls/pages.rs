@@ -17,8 +17,10 @@ use listcast_storage::{ReadId, ReadResult};
 use listcast_wire::{Endpoint, Lane};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-/// Further readers are told to try again.
+/// Further pages wait for the disk, with at most 80 kB of sequences each.
 const MAX_PAGE_READ_COUNT: usize = 8;
+/// Further readers are told to try again, which also makes them repeat the calls whose pages are in transit.
+const MAX_PAGE_COUNT: usize = 256;
 /// A page has no more messages than fit in this size at the cluster's payload limit.
 const MAX_READ_BYTES: usize = 4 << 20;
 
@@ -102,9 +104,7 @@ impl Server<'_> {
             }
             _ => unreachable!("answer_call passes only reads of messages"),
         };
-        let unstored =
-            sequences.iter().filter_map(|&sequence| Some((sequence, group.find_unstored(sequence)?.clone())));
-        let (messages, read_ids) = (unstored.collect(), FxHashSet::default());
+        let (messages, read_ids) = Default::default();
         Ok(PageRead {
             from,
             counter: call.counter,
@@ -118,15 +118,33 @@ impl Server<'_> {
         })
     }
 
-    pub(super) fn start_page_read(&mut self, mut page: PageRead) {
+    pub(super) fn start_page_read(&mut self, page: PageRead) {
         let pages = &self.service.calls.pages;
         if pages.iter().any(|other| (other.from, other.counter) == (page.from, page.counter)) {
             return;
         }
-        let needs_disk = page.messages.len() < page.sequences.len();
-        if self.is_output_blocked() || (needs_disk && pages.len() >= MAX_PAGE_READ_COUNT) {
+        if self.is_output_blocked() || pages.len() >= MAX_PAGE_COUNT {
             return self.request_repetition(page.from, page.name);
         }
+        self.service.calls.pages.push(page);
+        self.read_waiting_pages();
+    }
+
+    /// The pages that are being read precede those that wait.
+    fn read_waiting_pages(&mut self) {
+        let is_waiting = |page: &PageRead| page.read_ids.is_empty();
+        while let Some(index) = self.service.calls.pages.iter().take(MAX_PAGE_READ_COUNT).position(is_waiting) {
+            let mut page = self.service.calls.pages.remove(index);
+            self.read_messages(&mut page);
+            if page.read_ids.is_empty() { self.answer_page(page) } else { self.service.calls.pages.insert(index, page) }
+        }
+    }
+
+    fn read_messages(&mut self, page: &mut PageRead) {
+        let group = self.state.groups.get(&page.name);
+        let unstored =
+            page.sequences.iter().filter_map(|&sequence| Some((sequence, group?.find_unstored(sequence)?.clone())));
+        page.messages = unstored.collect();
         let stored = page.sequences.iter().filter(|sequence| !page.messages.contains_key(sequence)).sorted_unstable();
         let ranges = stored.map(|&sequence| (sequence, sequence)).coalesce(|earlier, later| {
             let can_merge = later.0 == earlier.1 + 1 && later.0 <= rows::get_last_readable(earlier.0);
@@ -134,7 +152,6 @@ impl Server<'_> {
         });
         let reads = ranges.map(|(first, last)| rows::get_message_read(&page.name, first, last));
         page.read_ids = reads.map(|read| self.start_read(read, 2 * MAX_PAGE_BYTES)).collect();
-        if needs_disk { self.service.calls.pages.push(page) } else { self.answer_page(page) }
     }
 
     /// Returns `result` unless it belongs to a page.
@@ -147,8 +164,9 @@ impl Server<'_> {
         let missing = page.sequences.iter().copied().filter(|sequence| !page.messages.contains_key(sequence));
         page.lost_sequences.extend(missing.filter(|&sequence| self.state.is_row_lost(&page.name, sequence, &result)));
         if page.read_ids.is_empty() {
-            let page = pages.swap_remove(index);
+            let page = pages.remove(index);
             self.answer_page(page);
+            self.read_waiting_pages();
         }
         None
     }
