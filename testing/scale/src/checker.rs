@@ -66,6 +66,8 @@ pub struct Checker {
     pub last_creation_duration: Duration,
     /// The latencies of joins and leaves, in microseconds.
     pub membership_latencies: Vec<u32>,
+    /// The last answer to a request for receipts, with its time.
+    pub last_receipts: Option<(Time, listcast_group::Receipts)>,
 }
 
 fn get_micros(duration: Duration) -> u32 {
@@ -83,7 +85,12 @@ impl Checker {
             created_count: 0,
             last_creation_duration: Duration::ZERO,
             membership_latencies: Vec::new(),
+            last_receipts: None,
         }
+    }
+
+    pub fn get_last_sequence(&self, group: u32) -> Sequence {
+        self.groups.get(&group).map_or(0, |record| record.checksums.len() as Sequence)
     }
 
     pub fn record_observation(&mut self, now: Time, peer: u32, observation: Observation) -> Result<()> {
@@ -145,6 +152,10 @@ impl Checker {
                 let record = self.phases.entry(phase).or_default();
                 record.failed_count += 1;
                 record.latencies.extend((0..self.workload.get_roster(call.group).size()).map(|_| u32::MAX));
+                return Ok(());
+            }
+            (Some(Ok(Response::Receipts(receipts))), _) => {
+                self.last_receipts = Some((now, *receipts));
                 return Ok(());
             }
             (Some(Ok(Response::Created { .. })), _) => {

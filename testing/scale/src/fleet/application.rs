@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 pub struct Application {
     /// The peer's sink.
     pub events: Vec<Event>,
+    /// While set, it neither reads nor acknowledges events.
+    pub is_paused: bool,
     subscription_time: Option<Time>,
     calls: BTreeMap<u64, Call>,
     call_count: u32,
@@ -53,6 +55,9 @@ impl Application {
             self.subscription_time = is_subscribed.then_some(now);
             return is_subscribed;
         };
+        if self.is_paused {
+            return false;
+        }
         for event in std::mem::take(&mut self.events) {
             if let Some((group, sequence, event_id)) = event.get_ack() {
                 peer.record_ack(now, SubscriberId::default(), group, sequence, event_id);

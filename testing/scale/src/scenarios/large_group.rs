@@ -3,7 +3,8 @@
 use crate::experiment::Experiment;
 use crate::fleet::{Action, Counters};
 use crate::{FleetOptions, Report};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use listcast_group::Operation;
 use listcast_workload::MAX_PAYLOAD_BYTES;
 use rand::RngExt;
 use std::time::Duration;
@@ -25,7 +26,7 @@ pub struct LargeGroupOptions {
     pub simultaneous_sender_count: u32,
 }
 
-/// Measures one send, a stream of sends beside the regular traffic, many at once, and one whose sender dies.
+/// Measures one send, a stream of sends beside the regular traffic, many at once, receipts, and one whose sender dies.
 pub fn run_large_group(fleet_options: &FleetOptions, options: &LargeGroupOptions) -> Result<Report> {
     let mut experiment = Experiment::set_up(fleet_options, vec![options.member_count], 0)?;
     let (group, mut report) = (experiment.workload.large_groups().start, Report::default());
@@ -44,6 +45,7 @@ pub(super) fn measure_large_group(
     run.measure_one_send()?;
     run.measure_stream(options.send_count)?;
     run.measure_simultaneous_sends(options.simultaneous_sender_count)?;
+    run.measure_receipts()?;
     run.measure_dead_sender()
 }
 
@@ -130,6 +132,40 @@ impl<'a> Run<'a> {
         self.report.add_figure("simultaneous sends: failed", record.failed_count as f64);
         self.report.add_latencies("simultaneous sends: last member", record.take_last_member_latencies());
         Ok(())
+    }
+
+    /// Asks for the receipts of a message, and lets one member acknowledge it late, at several phases of the reports.
+    fn measure_receipts(&mut self) -> Result<()> {
+        let mut latencies = Vec::new();
+        for delay in (0..10).map(|index| Duration::from_millis(370 * index)) {
+            let (sender, late_member, group) = (self.choose_sender(), self.choose_sender(), self.group);
+            self.set_paused(late_member, true);
+            self.schedule_send(Duration::ZERO, sender, BURST_PAYLOAD_BYTES);
+            let experiment = &mut *self.experiment;
+            let sequence = experiment.checker.get_last_sequence(group) + 1;
+            experiment.wait_until("the send is saved", |next| Ok(next.checker.get_last_sequence(group) == sequence))?;
+            let operation = Operation::GetReceipts { sequence, after: None, limit: 1, wait: Duration::from_secs(60) };
+            let action = Action::Submit { group, operation: operation.into() };
+            experiment.fleet.schedule_action(experiment.fleet.now(), sender, action);
+            experiment.run_for(delay)?;
+            ensure!(experiment.checker.last_receipts.is_none(), "the wait for receipts ended before the last ack");
+            self.set_paused(late_member, false);
+            let ack_time = self.experiment.fleet.now();
+            self.experiment.wait_until("the receipts arrive", |next| Ok(next.checker.last_receipts.is_some()))?;
+            let (time, receipts) = self.experiment.checker.last_receipts.take().context("no receipts")?;
+            let member_count = self.experiment.workload.get_roster(group).size();
+            let is_exact = (receipts.owed_count, receipts.acknowledged_count) == (member_count, member_count);
+            ensure!(is_exact, "expected the acks of {member_count} members, got {receipts:?}");
+            latencies.push((time - ack_time).as_micros() as u32);
+        }
+        self.report.add_latencies("receipts after the last ack", latencies);
+        Ok(())
+    }
+
+    fn set_paused(&mut self, peer: u32, is_paused: bool) {
+        let fleet = &mut self.experiment.fleet;
+        fleet.get_machine_mut(peer).process.iter_mut().for_each(|process| process.application.is_paused = is_paused);
+        fleet.schedule_action(fleet.now(), peer, Action::Flush);
     }
 
     fn measure_dead_sender(&mut self) -> Result<()> {

@@ -2,11 +2,11 @@
 
 use super::fan_out::{Destinations, share_relays};
 use super::reads::Purpose;
-use super::watch::{TRANSIT_ALLOWANCE, get_report_timeout, get_size_class};
+use super::watch::{TRANSIT_ALLOWANCE, get_size_class};
 use super::{FRAME_COST_BYTES, RECIPIENT_COST_BYTES};
 use crate::outbox::ShardOutput;
 use crate::service::Server;
-use listcast_group::delivery::{Broadcast, Fetch, MessageBatch, ReportMode, SizeClass};
+use listcast_group::delivery::{Broadcast, Fetch, MessageBatch, ReportMode, get_report_period};
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::{DestinationSet, Lane, PeerId, RateBudget, Time, encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -159,7 +159,10 @@ impl Server<'_> {
             Task::RepeatFanOuts => self.repeat_overdue_fan_outs(&name),
             Task::AnnounceHead => self.announce_head(&name, Sequence::MAX, ReportMode::Regular),
             Task::SolicitReports => {
-                let next_time = self.context.now + get_report_timeout(self.context, SizeClass::default());
+                // A member then sends its ack with its next report.
+                let directory = self.context.directory;
+                let next_time =
+                    self.context.now + get_report_period(directory.live_peer_count(), directory.settings().retention);
                 let sequence = self.find_large_group(&name).map_or(0, |large_group| {
                     large_group.next_solicitation_time = next_time;
                     std::mem::take(&mut large_group.solicited_sequence)
