@@ -6,6 +6,7 @@
 use crate::{ClusterSettings, Directory, ShardId};
 use listcast_wire::{DirectoryVersion, Endpoint};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// The oldest former members are kept, because they have the oldest rows.
 const MAX_FORMER_MEMBER_COUNT: usize = 64;
@@ -74,7 +75,7 @@ pub struct Assignment {
     pub directory_version: DirectoryVersion,
     /// The epoch of `primary`'s appointment.
     pub epoch: Epoch,
-    /// The appointed primary. It serves once the record [is activated](Self::is_activated).
+    /// The appointed primary. It commits once the record [is activated](Self::is_activated).
     pub primary: Endpoint,
     /// The last activated configuration, or `None` if the shard has never served.
     pub active: Option<Configuration>,
@@ -235,6 +236,13 @@ pub enum ShardReport {
         shard: ShardId,
         /// The sender's epoch.
         epoch: Epoch,
+    },
+    /// A backup has missed the heartbeats of its primary. Unlike other suspicions, this has no rate limit.
+    Silent {
+        /// The primary.
+        primary: Endpoint,
+        /// How much later than planned its recent heartbeats have arrived.
+        answer_delay: Duration,
     },
 }
 

@@ -3,11 +3,12 @@
 use crate::StateMachine;
 use crate::copy::ShardCopy;
 use crate::environment::Environment;
+use crate::heartbeat::HeartbeatWatch;
 use crate::log::Batch;
 use crate::message::{Ack, Body, IntactLog, RequiredSpace, SnapshotPart, ToBackup, ToPrimary};
 use crate::persistence::delete_keys;
 use crate::snapshot::SnapshotReceiver;
-use listcast_directory::{Epoch, LogPosition, ShardId};
+use listcast_directory::{Epoch, LogPosition, ShardId, ShardReport};
 use listcast_storage::Partition;
 use listcast_wire::{Endpoint, Lane, PeerIndex, Time};
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ pub(crate) struct Backup<M> {
     pub primary: Endpoint,
     /// The peers from which holes are filled.
     pub holders: Vec<PeerIndex>,
+    pub watch: HeartbeatWatch,
     shard: ShardId,
     epoch: Epoch,
     /// The newest round that the primary has started.
@@ -48,6 +50,7 @@ impl<M: StateMachine> Backup<M> {
         Self {
             primary,
             holders: vec![primary.index],
+            watch: HeartbeatWatch::default(),
             shard,
             epoch,
             round: 0,
@@ -103,6 +106,7 @@ impl<M: StateMachine> Backup<M> {
                 members.iter().for_each(|&to| environment.send_message(to, Lane::Data, self.shard, Body::Ping(token)));
                 self.measurement = Some((token, environment.context.now, members));
             }
+            (ToBackup::Heartbeat { is_last }, _) => self.watch.handle_heartbeat(environment.context.now, is_last),
             (ToBackup::Release, _) => {
                 if let Some(copy) = copy.take() {
                     delete_keys(environment.storage, copy.get_keys());
@@ -200,6 +204,9 @@ impl<M: StateMachine> Backup<M> {
 
     /// Sends the acknowledgment that is due. Returns whether another one waits for the disk.
     pub fn flush(&mut self, environment: &mut Environment, copy: Option<&mut ShardCopy<M>>) -> bool {
+        if let Some(answer_delay) = self.watch.poll_silence(environment.context.now) {
+            environment.send_report(ShardReport::Silent { primary: self.primary, answer_delay });
+        }
         let Some(copy) = copy.filter(|_| self.is_matched) else { return false };
         self.append_queued_batches(environment, copy);
         if copy.is_damaged {

@@ -18,7 +18,7 @@ pub enum Output {
 /// What the user of the log must react to.
 #[derive(Debug)]
 pub enum Event {
-    /// This process has become the shard's serving primary.
+    /// This process has become the shard's serving primary. Its entries commit once the controllers have confirmed that.
     Activated(ShardId),
     /// The entries of an activated primary up to this index are committed.
     Committed(ShardId, u64),

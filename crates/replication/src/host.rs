@@ -108,7 +108,10 @@ impl<M: StateMachine> ReplicaHost<M> {
             }
             body => {
                 let starts_role = matches!(body, Body::ToBackup { .. });
-                let is_append = matches!(body, Body::ToBackup { message: ToBackup::Append { .. }, .. });
+                let is_frequent = matches!(
+                    body,
+                    Body::ToBackup { message: ToBackup::Append { .. } | ToBackup::Heartbeat { .. }, .. }
+                );
                 if starts_role && table.find_by_shard(shard).is_none() {
                     split_ancestor(environment, table, &mut self.touched, shard);
                     table.get_or_create(shard);
@@ -117,7 +120,7 @@ impl<M: StateMachine> ReplicaHost<M> {
                     self.touched.push(get_replica_key(shard));
                     replica.handle_message(environment, from, body);
                 }
-                if starts_role && !is_append {
+                if starts_role && !is_frequent {
                     self.handle_layout_change();
                 }
             }

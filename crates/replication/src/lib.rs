@@ -5,8 +5,8 @@
 //!   continue receives a snapshot, and keeps its old state until that is complete.
 //! - An entry commits once it is durable on a write quorum, rows included. An acknowledgment counts only if it comes
 //!   from the incarnation that the configuration names.
-//! - A new primary serves only after it has fenced a recovery quorum, holds the best of their logs, and has had its
-//!   configuration activated by the controllers.
+//! - A new primary appends only after it has fenced a recovery quorum and holds the best of their logs. It commits only
+//!   after the controllers have activated its configuration.
 //! - The committed rows that a replica lacks are *holes*. A read of a hole goes to another replica.
 //! - No copy is deleted before the shard has its target number of copies without holes.
 
@@ -14,6 +14,7 @@ mod backup;
 mod copy;
 mod environment;
 mod evacuation;
+mod heartbeat;
 mod holes;
 mod host;
 mod log;

@@ -75,6 +75,8 @@ pub(crate) enum ToBackup {
     MeasureRoundTrip { token: u64, members: Vec<Endpoint> },
     /// The receiver's copy is not needed, and may be deleted.
     Release,
+    /// Unless it is the last, the receiver reports the primary if no other one follows in time.
+    Heartbeat { is_last: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -193,7 +193,11 @@ impl<M: StateMachine> Replica<M> {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        let primary_timeout = if let Role::Primary(primary) = &self.role { primary.poll_timeout() } else { None };
-        primary_timeout.into_iter().chain(self.inquiry_deadline).min()
+        let role_timeout = match &self.role {
+            Role::Idle => None,
+            Role::Backup(backup) => backup.watch.poll_timeout(),
+            Role::Primary(primary) => primary.poll_timeout(),
+        };
+        role_timeout.into_iter().chain(self.inquiry_deadline).min()
     }
 }

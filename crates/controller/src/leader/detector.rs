@@ -210,6 +210,7 @@ impl Detector {
         let delay = if investigation.is_port_open { delay.max(OPEN_PORT_GRACE_PERIOD) } else { delay };
         let confirmation_time = *investigation.evidence_time.get_or_insert(now) + delay;
         if now < confirmation_time {
+            tracing::debug!(?suspect, ?delay, ?cluster_delay, ?investigation.host_delay, "deferring a verdict");
             self.schedule_investigation(confirmation_time, suspect, investigation);
         } else {
             self.recent_failure_times.push_back(now);
@@ -257,6 +258,7 @@ impl Detector {
             let Some(mut investigation) = self.take_investigation(target) else { continue };
             let location = directory.get_live_location(target.index).filter(|location| location.endpoint == target);
             let Some(location) = location else { continue };
+            tracing::debug!(?target, investigation.round_count, ?investigation.reporter_host, "probing a suspect");
             self.last_probe_id += 1;
             investigation.probe_id = Some(self.last_probe_id);
             investigation.round_count += 1;

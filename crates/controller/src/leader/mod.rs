@@ -140,9 +140,13 @@ impl Leader {
                 return push_bounded(&mut self.commands, (sender, token, command));
             }
             (ToController::Shards(reports), Some(endpoint)) => {
-                return reports
-                    .into_iter()
-                    .all(|report| push_bounded(&mut self.shard_reports, (sender, endpoint, report)));
+                for report in reports {
+                    if let ShardReport::Silent { primary, answer_delay } = report {
+                        self.detector.add_suspicion(now, &self.draft.directory, endpoint, primary, answer_delay);
+                    } else if !push_bounded(&mut self.shard_reports, (sender, endpoint, report)) {
+                        return false;
+                    }
+                }
             }
             (ToController::Suspect { endpoints, answer_delay }, Some(reporter)) => {
                 for suspect in endpoints {

@@ -132,7 +132,7 @@ impl ShardTable {
     }
 
     /// Completes short targets and improves layouts. A shard that finds no budget stays queued.
-    fn review_shards(&mut self, draft: &Draft) {
+    fn review_shards(&mut self, draft: &mut Draft) {
         let mut postponed_shards = Vec::new();
         for _ in 0..MAX_BATCH_ITEM_COUNT {
             let Some(shard) = self.schedule.review_queue.pop_first() else { break };

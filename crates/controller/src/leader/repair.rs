@@ -3,7 +3,7 @@
 use super::MAX_BATCH_ITEM_COUNT;
 use super::draft::Draft;
 use super::shard_table::ShardTable;
-use listcast_directory::{Assignment, Configuration, Directory, Location, PeerState, ShardId};
+use listcast_directory::{Assignment, Change, Configuration, Directory, Location, PeerState, ShardId};
 use listcast_wire::{Endpoint, PeerIndex};
 
 /// Gives `primary` a new epoch. With `is_preferred`, it also keeps the role if it is a target.
@@ -25,14 +25,14 @@ pub(super) fn find_eligible_peer(directory: &Directory, index: PeerIndex) -> Opt
 }
 
 impl ShardTable {
-    pub fn repair_shards(&mut self, draft: &Draft) {
+    pub fn repair_shards(&mut self, draft: &mut Draft) {
         for _ in 0..MAX_BATCH_ITEM_COUNT {
             let Some(shard) = self.dirty_shards.pop_first() else { return };
             self.repair_shard(draft, shard);
         }
     }
 
-    pub fn repair_shard(&mut self, draft: &Draft, shard: ShardId) {
+    pub fn repair_shard(&mut self, draft: &mut Draft, shard: ShardId) {
         let directory = &draft.directory;
         let Some(mut assignment) = self.copy_assignment(shard).or_else(|| self.create_assignment(directory, shard))
         else {
@@ -49,6 +49,12 @@ impl ShardTable {
             && let Some(&primary) = self.rank_primary_candidates(directory, &assignment).first()
         {
             appoint_primary(&mut assignment, primary, true);
+            // The senders then reach the successor while it recovers. Without enough members, they must keep their calls,
+            // which would otherwise end as unknown instead of refused.
+            let live_members = assignment.get_members().iter().filter(|&&member| directory.is_live(member));
+            if live_members.count() >= directory.get_replica_floor().max(1) {
+                draft.changes.push(Change::SetPrimary { shard, primary: Some(primary.index) });
+            }
             if assignment.active.is_some() {
                 self.cooldowns.start_cooldown(draft, Some(shard));
             }

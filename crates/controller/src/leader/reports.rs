@@ -21,7 +21,7 @@ impl ShardTable {
             ShardReport::Query { shards } => {
                 return shards.into_iter().for_each(|shard| self.send_assignment(from.index, shard));
             }
-            ShardReport::Decommissioned { .. } => return,
+            ShardReport::Decommissioned { .. } | ShardReport::Silent { .. } => return,
             ShardReport::Activate { shard, epoch, .. }
             | ShardReport::Resign { shard, epoch, .. }
             | ShardReport::Blocked { shard, epoch, .. }

@@ -180,7 +180,7 @@ impl HoleFiller {
             return None;
         }
         if let Role::Primary(primary) = &replica.role
-            && primary.is_serving()
+            && primary.is_activated()
             && task.failure_count >= MISSING_FAILURE_COUNT
             && request_count == 0
         {

@@ -10,14 +10,15 @@ mod spares;
 
 pub use batching::LogHandle;
 
+use crate::StateMachine;
 use crate::copy::{ShardCopy, get_shard_keys};
 use crate::environment::Environment;
-use crate::message::ToPrimary;
-use crate::{Event, StateMachine};
+use crate::heartbeat::HeartbeatSender;
+use crate::message::{ToBackup, ToPrimary};
 use follower::Follower;
 use listcast_directory::{Assignment, Configuration, DirectoryUpdate, ShardReport};
 use listcast_storage::{ReadId, ReadResult};
-use listcast_wire::{Endpoint, PeerIndex, Time};
+use listcast_wire::{Endpoint, Lane, PeerIndex, Time};
 use std::time::Duration;
 
 /// The interval at which an unanswered report to the controllers is repeated.
@@ -43,6 +44,9 @@ pub(crate) struct Primary {
     batcher: batching::Batcher,
     spares: spares::Spares,
     latency_check: latency::LatencyCheck,
+    heartbeats: HeartbeatSender,
+    /// The follower that expects another heartbeat.
+    watcher: Option<Endpoint>,
     local_durable_index: u64,
     /// Since when the local disk has made no progress with released entries.
     local_waiting_since: Option<Time>,
@@ -74,6 +78,8 @@ impl Primary {
             batcher: batching::Batcher::default(),
             spares: spares::Spares::default(),
             latency_check: latency::LatencyCheck::default(),
+            heartbeats: HeartbeatSender::default(),
+            watcher: None,
             local_durable_index: 0,
             local_waiting_since: None,
             is_local_complete: false,
@@ -89,12 +95,13 @@ impl Primary {
         primary
     }
 
-    fn is_activated(&self) -> bool {
+    pub fn is_activated(&self) -> bool {
         self.start_index.is_some() && self.assignment.is_activated()
     }
 
+    /// Calls are replicated during the two round trips of the activation, so that they commit with it.
     pub fn is_serving(&self) -> bool {
-        self.is_activated() && self.resignation.is_none()
+        self.start_index.is_some() && self.resignation.is_none()
     }
 
     /// Returns whether no replica is joining, leaving or taking over.
@@ -132,15 +139,12 @@ impl Primary {
         if assignment.is_loss_accepted() && !self.assignment.is_loss_accepted() {
             environment.storage.fill_hole(&get_shard_keys(assignment.shard).into());
         }
-        let (was_activated, holders) = (self.is_activated(), self.list_holders());
+        tracing::debug!(?assignment, "received an assignment");
+        let holders = self.list_holders();
         self.assignment = assignment;
         self.update_followers(environment);
         for holder in holders.into_iter().filter_map(|index| environment.context.directory.get_live_endpoint(index)) {
             self.release_if_unneeded(environment, holder);
-        }
-        if !was_activated && self.is_activated() {
-            tracing::debug!(assignment = ?self.assignment, "serving");
-            environment.host.events.push_back(Event::Activated(self.assignment.shard));
         }
     }
 
@@ -190,6 +194,7 @@ impl Primary {
             self.replicate_entries(environment, copy);
             self.advance_reconfiguration(environment, copy);
             self.check_latency(environment);
+            self.send_heartbeat(environment);
             is_waiting =
                 self.local_waiting_since.is_some() || copy.staged_keys.is_some() || copy.is_completing(environment);
         } else if self.resignation.is_some() {
@@ -199,8 +204,23 @@ impl Primary {
         is_waiting
     }
 
+    fn send_heartbeat(&mut self, environment: &mut Environment) {
+        let entry_count = self.batcher.released_index.saturating_sub(self.start_index.unwrap_or(0));
+        let Some(is_last) = self.heartbeats.poll_heartbeat(environment.context.now, entry_count) else { return };
+        let watchers = self.watcher.and_then(|watcher| self.find_follower(watcher)).into_iter().chain(&self.followers);
+        let watcher = watchers.min_by_key(|follower| follower.is_stalled);
+        watcher
+            .inspect(|watcher| watcher.send_message(environment, Lane::Recoverable, ToBackup::Heartbeat { is_last }));
+        self.watcher = watcher.map(|watcher| watcher.endpoint);
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
-        let timeouts = [self.batcher.get_release_time(), self.get_spare_release_time(), self.review_deadline];
+        let timeouts = [
+            self.batcher.get_release_time(),
+            self.get_spare_release_time(),
+            self.heartbeats.poll_timeout(),
+            self.review_deadline,
+        ];
         timeouts.into_iter().chain(self.followers.iter().map(Follower::poll_timeout)).flatten().min()
     }
 

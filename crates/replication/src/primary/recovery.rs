@@ -1,11 +1,11 @@
 //! The start of an epoch: fences the last active configuration, and adopts the best log.
 
 use super::{Primary, Resignation};
-use crate::StateMachine;
 use crate::copy::{ShardCopy, get_shard_keys};
 use crate::environment::Environment;
 use crate::log::{Batch, LogHistory};
 use crate::persistence::delete_keys;
+use crate::{Event, StateMachine};
 use listcast_directory::{Configuration, Directory, LogPosition, ShardReport};
 use listcast_storage::Region;
 use listcast_wire::Endpoint;
@@ -159,5 +159,7 @@ impl Primary {
         self.phase_start = now;
         self.update_followers(environment);
         self.release_entries(environment, copy);
+        tracing::debug!(%shard, "serving");
+        environment.host.events.push_back(Event::Activated(shard));
     }
 }

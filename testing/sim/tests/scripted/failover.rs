@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use listcast_group::DEFAULT_TIMEOUT;
 use listcast_sim::check::Violation;
 use listcast_sim::history::CallResult;
 use listcast_sim::{DiskCondition, Fault, Simulation};
@@ -52,6 +53,58 @@ fn send_is_saved_within_seven_round_trips_after_its_primary_is_marked_down() -> 
         assert!(simulation.wait_until(SECOND * 20, |simulation| count_live_peers(simulation) == RECEIVER)?);
         let duration = time_send(&mut simulation)?;
         assert!(duration <= 14 * delay + 20 * MILLISECOND, "{duration:?} at a one-way delay of {delay:?}");
+    }
+    Ok(())
+}
+
+/// Offers 200 sends a second for `duration`, and returns their longest latency.
+fn offer_sends(simulation: &mut Simulation, duration: Duration) -> Result<Duration, Violation> {
+    let first_index = simulation.get_history().calls.len();
+    for _ in 0..duration.as_millis() / 5 {
+        let send = simulation.create_send(SENDER, 10, false);
+        simulation.start_call(SENDER, GROUP, send, DEFAULT_TIMEOUT).unwrap();
+        simulation.advance_time(MILLISECOND * 5)?;
+    }
+    simulation
+        .wait_until(DEFAULT_TIMEOUT, |simulation| simulation.get_history().calls.last().unwrap().get_end().is_some())?;
+    let calls = simulation.get_history().calls[first_index..]
+        .iter()
+        .inspect(|call| assert!(call.get_response().is_some(), "{call}"));
+    Ok(calls.map(|call| call.get_end().unwrap().time - call.get_start().time).max().unwrap())
+}
+
+/// Returns the longest delay that the kill of a busy primary adds to a send. With `is_leader`, it also leads the controllers.
+fn measure_failover_stall(seed: u64, round_trip: Duration, is_leader: bool) -> Result<Duration, Violation> {
+    let mut simulation = start_cluster(seed, 2, |_| {})?;
+    while let Some(leader) = simulation.find_controller_leader()
+        && (simulation.find_primary(GROUP) == Some(leader)) != is_leader
+    {
+        simulation.apply_fault(Fault::Drain(leader))?;
+        simulation.schedule_fault(SECOND, Fault::Start(leader));
+        simulation.advance_time(SECOND * 5)?;
+    }
+    apply_faults(&mut simulation, (0..=RECEIVER).map(|peer| Fault::SetDelay(peer, round_trip / 2)))?;
+    send_for(&mut simulation, SECOND * 20)?;
+    let (base_latency, primary) = (offer_sends(&mut simulation, SECOND)?, list_replicas(&simulation)[0]);
+    assert_eq!(simulation.find_controller_leader() == Some(primary), is_leader);
+    simulation.schedule_fault(SECOND + MILLISECOND * 25 * seed as u32, Fault::Kill(primary));
+    let stall = offer_sends(&mut simulation, SECOND * 3)? - base_latency;
+    println!("a stall of {stall:?} at a round trip of {round_trip:?}, is_leader {is_leader}");
+    Ok(stall)
+}
+
+#[test]
+fn killed_primary_stalls_sends_for_at_most_half_a_second_and_eight_round_trips() -> TestResult {
+    for (seed, round_trip) in (1..=3).flat_map(|seed| [0, 30, 80, 160].map(|millis| (seed, MILLISECOND * millis))) {
+        assert!(measure_failover_stall(seed, round_trip, false)? <= SECOND / 2 + 8 * round_trip);
+    }
+    Ok(())
+}
+
+#[test]
+fn election_of_a_controller_leader_adds_at_most_eight_round_trips_to_a_failover() -> TestResult {
+    for (seed, round_trip) in (1..=3).flat_map(|seed| [0, 30, 80, 160].map(|millis| (seed, MILLISECOND * millis))) {
+        assert!(measure_failover_stall(seed, round_trip, true)? <= SECOND / 2 + 16 * round_trip);
     }
     Ok(())
 }
