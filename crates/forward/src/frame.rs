@@ -122,6 +122,12 @@ pub(crate) fn encode_report(channel_tag: u8, report: &TraceReport) -> Bytes {
     listcast_wire::encode(&(channel_tag, FORMAT_VERSION << FORMAT_SHIFT | KIND_REPORT, report))
 }
 
+/// Returns whether `frame` is only for its receiver, so that handling it causes no output and no timeout.
+#[inline]
+pub fn is_last_hop(frame: &[u8]) -> bool {
+    frame.get(1).is_some_and(|flags| flags & (KIND_MASK | TRACED_FLAG) == KIND_DIRECT)
+}
+
 /// Returns `None` if `frame` is malformed or has another tag or format version.
 #[inline]
 pub(crate) fn decode_frame(channel_tag: u8, frame: &[u8]) -> Option<Frame<'_>> {

@@ -27,6 +27,7 @@ mod suspects;
 mod trace;
 
 pub use forwarder::Forwarder;
+pub use frame::is_last_hop;
 pub use merger::{Envelope, EnvelopeMerger};
 pub use options::ForwardOptions;
 pub use output::{ForwardOutput, ForwardStatistics};

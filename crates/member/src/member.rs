@@ -181,9 +181,10 @@ impl Member {
     }
 
     /// Handles a multicast that lists this peer. A message that is in order is written to `sink` at once.
+    /// Returns whether [`Member::flush`] must follow.
     #[inline]
-    pub fn handle_broadcast(&mut self, context: &Context, broadcast: Broadcast, sink: &mut dyn EventSink) {
-        self.inbox.handle_broadcast(context, &mut self.outbox, sink, broadcast);
+    pub fn handle_broadcast(&mut self, context: &Context, broadcast: Broadcast, sink: &mut dyn EventSink) -> bool {
+        self.inbox.handle_broadcast(context, &mut self.outbox, sink, broadcast)
     }
 
     /// Redirects the calls and fetches whose primary has changed.

@@ -1,6 +1,7 @@
 //! Drives one peer instance: takes a batch of inputs, flushes once, writes the outputs, and waits.
 //!
-//! A delivery is three system calls: `epoll_wait`, `recvmmsg` and `send`. See `journal/data-thread.md`.
+//! A delivery is three system calls: `epoll_wait`, `recvmmsg` and `send`, and needs no flush. See
+//! `journal/data-thread.md` and `journal/cold-node.md`.
 
 use crate::NodeError;
 use crate::absence::AbsenceTracker;
@@ -11,7 +12,8 @@ use crate::handle::Lifecycle;
 use crate::hints::HintWriter;
 use crate::inbox::{ACK_DEFERRAL, Command, StopMode};
 use crate::moderation::Moderator;
-use crate::supervisor::{PeerInstance, Supervisor};
+use crate::receive_batch::{RECEIVE_BATCH, ReceiveBatch};
+use crate::supervisor::{PeerInstance, PollSummary, Supervisor};
 use listcast_peer::FatalError;
 use listcast_wire::Time;
 use std::task::{Context, Poll};
@@ -51,6 +53,8 @@ pub(crate) struct EventLoop<'a> {
     drain_deadline: Option<Time>,
     /// Until this time, an ack does not wake the loop.
     ack_deadline: Option<Time>,
+    /// The earliest of all deadlines, as of the latest flush.
+    deadline: Time,
     /// The start of the latest iteration, and its number of inputs.
     iteration_time: Time,
     input_count: usize,
@@ -74,6 +78,7 @@ impl<'a> EventLoop<'a> {
             hint_deadline: None,
             drain_deadline: None,
             ack_deadline: None,
+            deadline: Time::default(),
             iteration_time: Time::default(),
             input_count: 0,
             has_more_work: true,
@@ -82,7 +87,11 @@ impl<'a> EventLoop<'a> {
     }
 
     pub(crate) async fn run(mut self) -> Result<Exit, NodeError> {
-        let exit = if self.supervisor.has_own_thread { self.run_blocking() } else { self.run_as_task().await };
+        let exit = if self.supervisor.has_own_thread {
+            RECEIVE_BATCH.with_borrow_mut(|batch| self.run_blocking(batch))
+        } else {
+            self.run_as_task().await
+        };
         self.supervisor.lifecycle.send_replace(Lifecycle::NotReady);
         self.supervisor.dispatcher.handle_peer_stopped(&self.instance.peer, self.supervisor.poller.get_time());
         drop(self.callers);
@@ -91,11 +100,11 @@ impl<'a> EventLoop<'a> {
         exit.map_err(NodeError::for_system("wait for events"))
     }
 
-    fn run_blocking(&mut self) -> std::io::Result<Exit> {
+    fn run_blocking(&mut self, batch: &mut ReceiveBatch) -> std::io::Result<Exit> {
         self.supervisor.inbox.set_waker(self.supervisor.poller.create_waker()?);
         let mut moderator = Moderator::new();
         loop {
-            if let Some(exit) = self.run_iteration(!self.has_more_work) {
+            if let Some(exit) = self.run_iteration(batch, !self.has_more_work) {
                 return Ok(exit);
             }
             let interval = moderator.record_iteration(self.iteration_time, self.input_count, &mut self.instance.peer);
@@ -118,7 +127,7 @@ impl<'a> EventLoop<'a> {
             poll => poll.map_ok(|mut guard| guard.clear_ready()),
         };
         loop {
-            if let Some(exit) = self.run_iteration(false) {
+            if let Some(exit) = RECEIVE_BATCH.with_borrow_mut(|batch| self.run_iteration(batch, false)) {
                 return Ok(exit);
             }
             // Under load an input is always ready, and other tasks, the subscriber among them, must run too.
@@ -130,8 +139,21 @@ impl<'a> EventLoop<'a> {
         }
     }
 
-    fn run_iteration(&mut self, may_block: bool) -> Option<Exit> {
-        let now = self.read_sockets(may_block);
+    #[inline]
+    fn run_iteration(&mut self, batch: &mut ReceiveBatch, may_block: bool) -> Option<Exit> {
+        if !self.read_sockets(batch, may_block) {
+            let dispatcher = &mut self.supervisor.dispatcher;
+            dispatcher.write_streams(self.iteration_time);
+            if dispatcher.poll_timeout().is_none_or(|timeout| timeout >= self.deadline) {
+                return None;
+            }
+        }
+        self.flush_outputs(self.iteration_time)
+    }
+
+    /// Runs the commands and timers, writes all outputs, and sets the next deadline.
+    #[inline(never)]
+    fn flush_outputs(&mut self, now: Time) -> Option<Exit> {
         if let Some(is_absent) = self.absence.check_if_due(&self.instance.peer, now) {
             self.supervisor.dispatcher.set_long_absence(is_absent);
         }
@@ -165,25 +187,29 @@ impl<'a> EventLoop<'a> {
             self.absence.check_time,
         ];
         let deadline = deadlines.into_iter().flatten().min();
-        self.has_more_work |= socket.is_readable || deadline.is_some_and(|deadline| deadline <= now);
+        self.deadline = deadline.unwrap_or(Time(u64::MAX));
+        self.has_more_work |= socket.is_readable || self.deadline <= now;
         if !self.has_more_work {
             poller.set_deadline(deadline);
         }
         is_status_due.then(|| self.check_exit(now))?
     }
 
-    /// Passes the received datagrams to the peer, and marks the ready connections. Returns the iteration's time.
-    fn read_sockets(&mut self, may_block: bool) -> Time {
-        (self.input_count, self.has_more_work) = self.supervisor.poll_sockets(may_block);
-        let Supervisor { dispatcher, poller, socket, .. } = &mut *self.supervisor;
+    /// Passes the received datagrams to the peer, and marks the ready connections. Returns whether a flush must follow.
+    fn read_sockets(&mut self, batch: &mut ReceiveBatch, may_block: bool) -> bool {
+        let PollSummary { connection_count, has_signal, has_more } = self.supervisor.poll_sockets(may_block);
+        let Supervisor { dispatcher, poller, socket, inbox, .. } = &mut *self.supervisor;
         let now = poller.get_time();
-        self.input_count += socket.receive_datagrams(MAX_BATCH_DATAGRAMS, |from, datagram| {
-            self.instance.peer.handle_datagram(now, from, datagram, dispatcher);
+        // A task is woken without an event.
+        let is_woken = has_signal || (!may_block && inbox.is_woken());
+        let mut needs_flush = is_woken || connection_count > 0 || self.has_more_work || self.deadline <= now;
+        let datagram_count = socket.receive_datagrams(batch, MAX_BATCH_DATAGRAMS, |from, datagram| {
+            needs_flush |= self.instance.peer.handle_datagram(now, from, datagram, dispatcher);
         });
-        self.instance.peer.set_input_backlog(now, socket.is_readable);
         self.counters.iteration_count += 1;
-        self.iteration_time = now;
-        now
+        (self.iteration_time, self.input_count, self.has_more_work) =
+            (now, connection_count + datagram_count, has_more);
+        needs_flush || socket.is_readable
     }
 
     /// Applies the handles' commands, and returns their stop request.
@@ -203,6 +229,7 @@ impl<'a> EventLoop<'a> {
 
     fn write_outputs(&mut self, now: Time) {
         let (Supervisor { dispatcher, socket, .. }, peer) = (&mut *self.supervisor, &mut *self.instance.peer);
+        peer.set_input_backlog(now, socket.is_readable);
         dispatcher.flush(peer, now);
         // Other peers go first: a relay's subtree waits for these datagrams.
         socket.send_datagrams(|buffer| peer.append_transmit(now, buffer));

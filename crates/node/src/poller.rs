@@ -27,13 +27,21 @@ const READ_FLAGS: EventFlags = EventFlags::IN.union(EventFlags::RDHUP).union(Eve
 
 pub(crate) enum Readiness {
     Socket,
-    Connection { id: ConnectionId, has_input: bool, has_ended: bool },
+    /// The timer or the waker.
+    Signal,
+    Connection {
+        id: ConnectionId,
+        has_input: bool,
+        has_ended: bool,
+    },
 }
 
 pub(crate) struct Poller {
     origin: Duration,
     deadline: Option<Time>,
     pub(crate) epoll: Arc<OwnedFd>,
+    /// A duplicate of `epoll`, whose allocation would be one more cold page in each wait.
+    wait_descriptor: OwnedFd,
     /// A delivery leaves it alone, whereas a timeout would start and cancel a kernel timer in each wait.
     timer: OwnedFd,
 }
@@ -44,7 +52,7 @@ impl Poller {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
         epoll::add(&epoll, socket, EventData::new_u64(SOCKET_TOKEN), READ_FLAGS)?;
         epoll::add(&epoll, &timer, EventData::new_u64(TIMER_TOKEN), READ_FLAGS)?;
-        Ok(Self { origin: read_clock(), deadline: None, epoll, timer })
+        Ok(Self { origin: read_clock(), deadline: None, wait_descriptor: epoll.try_clone()?, epoll, timer })
     }
 
     pub(crate) fn get_time(&self) -> Time {
@@ -71,26 +79,31 @@ impl Poller {
             return;
         }
         // A zero value disarms the timer. Setting it also resets its counter, so it need not be read.
-        let delay = deadline.map(|deadline| (deadline - self.get_time()).max(Duration::from_nanos(1)));
-        let it_value = delay.and_then(|delay| Timespec::try_from(delay).ok()).unwrap_or_default();
+        let clock_time = deadline.map(|deadline| self.origin + (deadline - Time::default()));
+        let it_value = clock_time.and_then(|time| Timespec::try_from(time).ok()).unwrap_or_default();
         let setting = Itimerspec { it_interval: Timespec::default(), it_value };
-        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)
-            .expect("the descriptor and the delay are valid");
+        timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &setting)
+            .expect("the descriptor and the time are valid");
     }
 
     /// Passes the ready sockets to `visit`, after waiting for any event if `may_block`. Returns whether more are ready.
     pub(crate) fn poll_events(&mut self, may_block: bool, mut visit: impl FnMut(Readiness)) -> bool {
         let mut buffer = [MaybeUninit::uninit(); MAX_EVENT_COUNT];
-        let events = match epoll::wait(&self.epoll, &mut buffer, (!may_block).then_some(&Timespec::default())) {
-            // After a pause of the process, its inputs must be read before its timeouts expire.
-            Err(rustix::io::Errno::INTR) => return self.poll_events(false, visit),
-            result => result.expect("the descriptor and the buffer are valid").0,
+        let mut timeout = (!may_block).then(Timespec::default);
+        let events = loop {
+            match epoll::wait(&self.wait_descriptor, &mut buffer, timeout.as_ref()) {
+                // After a pause of the process, its inputs must be read before its timeouts expire.
+                Err(rustix::io::Errno::INTR) => timeout = Some(Timespec::default()),
+                result => break result.expect("the descriptor and the buffer are valid").0,
+            }
         };
         for &epoll::Event { flags, data, .. } in &*events {
             match data.u64() {
                 SOCKET_TOKEN => visit(Readiness::Socket),
-                TIMER_TOKEN => self.deadline = None,
-                WAKER_TOKEN => {}
+                token @ (TIMER_TOKEN | WAKER_TOKEN) => {
+                    self.deadline.take_if(|_| token == TIMER_TOKEN);
+                    visit(Readiness::Signal);
+                }
                 token => visit(Readiness::Connection {
                     id: SubscriberId(token as u32),
                     has_input: flags.contains(EventFlags::IN),

@@ -6,6 +6,7 @@
 #![allow(unsafe_code, reason = "rustix has no recvmmsg")]
 
 use libc::{c_int, mmsghdr, sockaddr_in, sockaddr_in6, socklen_t};
+use std::cell::RefCell;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
@@ -34,12 +35,21 @@ struct Slot {
     control: SegmentSize,
 }
 
-/// `headers` point into `slots`, and those into `contents`. None of the three is ever resized.
-pub(crate) struct ReceiveBatch {
-    headers: Vec<mmsghdr>,
-    slots: Vec<Slot>,
+/// `headers` point into `slots`, and those into `contents`. A single datagram uses only the first page.
+#[repr(C)]
+struct Buffers {
+    headers: [mmsghdr; SLOT_COUNT],
+    slots: [Slot; SLOT_COUNT],
     /// Only the pages that the kernel writes to become resident.
-    contents: Vec<u8>,
+    contents: [[u8; SLOT_BYTES]; SLOT_COUNT],
+}
+
+/// Its buffers never move.
+pub(crate) struct ReceiveBatch(Box<Buffers>);
+
+thread_local! {
+    /// Shared by all nodes on a thread.
+    pub(crate) static RECEIVE_BATCH: RefCell<ReceiveBatch> = RefCell::new(ReceiveBatch::new());
 }
 
 /// Turns off the control messages that quinn-udp has enabled, except that of receive offload.
@@ -67,15 +77,14 @@ pub(crate) fn disable_unused_control_messages(socket: &UdpSocket) {
 }
 
 impl ReceiveBatch {
-    pub(crate) fn new() -> Self {
-        // SAFETY: Both types hold only integers and raw pointers.
-        let (mut headers, mut slots): (Vec<mmsghdr>, Vec<Slot>) =
-            (0..SLOT_COUNT).map(|_| unsafe { std::mem::zeroed::<(mmsghdr, Slot)>() }).unzip();
-        let mut contents = vec![0; SLOT_BYTES * SLOT_COUNT];
-        for ((header, slot), bytes) in headers.iter_mut().zip(&mut slots).zip(contents.chunks_mut(SLOT_BYTES)) {
+    fn new() -> Self {
+        // SAFETY: `Buffers` holds only integers and raw pointers.
+        let mut buffers = unsafe { Box::<Buffers>::new_zeroed().assume_init() };
+        let Buffers { headers, slots, contents } = &mut *buffers;
+        for ((header, slot), bytes) in headers.iter_mut().zip(slots).zip(contents) {
             slot.attach_to(header, bytes);
         }
-        Self { headers, slots, contents }
+        Self(buffers)
     }
 
     /// Makes one system call, passes each datagram to `visit`, and returns the number of slots that were filled.
@@ -85,11 +94,12 @@ impl ReceiveBatch {
         mut visit: impl FnMut(SocketAddr, &mut [u8]),
     ) -> io::Result<usize> {
         let (descriptor, timeout) = (socket.as_raw_fd(), std::ptr::null::<libc::timespec>());
+        let Buffers { headers, slots, contents } = &mut *self.0;
         // SAFETY: Each of the `SLOT_COUNT` headers describes buffers that `self` owns.
         let result =
-            unsafe { libc::syscall(libc::SYS_recvmmsg, descriptor, self.headers.as_mut_ptr(), SLOT_COUNT, 0, timeout) };
+            unsafe { libc::syscall(libc::SYS_recvmmsg, descriptor, headers.as_mut_ptr(), SLOT_COUNT, 0, timeout) };
         let message_count = usize::try_from(result).map_err(|_| io::Error::last_os_error())?;
-        let messages = self.headers.iter_mut().zip(&mut self.slots).zip(self.contents.chunks_mut(SLOT_BYTES));
+        let messages = headers.iter_mut().zip(slots).zip(contents);
         for ((header, slot), bytes) in messages.take(message_count) {
             let is_coalesced = header.msg_hdr.msg_controllen > 0 && slot.control.header.cmsg_type == libc::UDP_GRO;
             let segment_bytes = if is_coalesced { slot.control.value.max(1) as usize } else { SLOT_BYTES };

@@ -22,7 +22,6 @@ type Batch<T> = SmallVec<[T; SEND_BATCH_COUNT]>;
 
 thread_local! {
     /// Shared by all nodes on a thread.
-    static RECEIVE_BUFFER: RefCell<ReceiveBatch> = RefCell::new(ReceiveBatch::new());
     static SEND_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -61,14 +60,19 @@ impl Socket {
     }
 
     /// Passes queued datagrams to `visit` until none is left or it has passed at least `limit`. Returns their number.
-    pub(crate) fn receive_datagrams(&mut self, limit: usize, mut visit: impl FnMut(SocketAddr, &mut [u8])) -> usize {
+    pub(crate) fn receive_datagrams(
+        &mut self,
+        batch: &mut ReceiveBatch,
+        limit: usize,
+        mut visit: impl FnMut(SocketAddr, &mut [u8]),
+    ) -> usize {
         let mut datagram_count = 0;
         while self.is_readable && datagram_count < limit {
             let visit = |from, datagram: &mut [u8]| {
                 datagram_count += 1;
                 visit(from, datagram);
             };
-            match RECEIVE_BUFFER.with_borrow_mut(|batch| batch.receive_datagrams(&self.socket, visit)) {
+            match batch.receive_datagrams(&self.socket, visit) {
                 // A short batch has emptied the queue, so the system call that would return EAGAIN is saved.
                 Ok(message_count) => self.is_readable = message_count == SLOT_COUNT,
                 Err(error) => self.is_readable = error.kind() != io::ErrorKind::WouldBlock,
@@ -184,9 +188,11 @@ mod tests {
         let mut received = Vec::new();
         while received.len() < expected.len() {
             poller.poll_events(!receiver.is_readable, |_| receiver.is_readable = true);
-            receiver.receive_datagrams(1, |from, datagram| {
-                assert_eq!(from, sender.local_address);
-                received.push(datagram.to_vec());
+            crate::receive_batch::RECEIVE_BATCH.with_borrow_mut(|batch| {
+                receiver.receive_datagrams(batch, 1, |from, datagram| {
+                    assert_eq!(from, sender.local_address);
+                    received.push(datagram.to_vec());
+                })
             });
         }
         assert_eq!((received, sender.send_error_count), (expected.into_iter().map(Vec::from).collect(), 1));

@@ -33,6 +33,15 @@ pub(crate) struct PeerInstance {
     pub(crate) monitors: [StorageMonitor; 2],
 }
 
+/// The events of one wait, other than the UDP socket's.
+pub(crate) struct PollSummary {
+    pub(crate) connection_count: usize,
+    /// Whether the timer has expired, or another thread has woken a blocking loop.
+    pub(crate) has_signal: bool,
+    /// Whether more sockets are ready.
+    pub(crate) has_more: bool,
+}
+
 pub(crate) struct Supervisor {
     pub(crate) data_directory: Arc<DataDirectory>,
     pub(crate) socket: Socket,
@@ -150,12 +159,13 @@ impl Supervisor {
         self.dispatcher.shut_down(self.poller.get_time())
     }
 
-    /// Marks the ready sockets, after waiting for any event if `may_block`. Returns the number of ready connections,
-    /// and whether more sockets are ready.
-    pub(crate) fn poll_sockets(&mut self, may_block: bool) -> (usize, bool) {
-        let mut connection_count = 0;
+    /// Marks the ready sockets, after waiting for any event if `may_block`.
+    #[inline]
+    pub(crate) fn poll_sockets(&mut self, may_block: bool) -> PollSummary {
+        let (mut connection_count, mut has_signal) = (0, false);
         let has_more = self.poller.poll_events(may_block, |readiness| match readiness {
             Readiness::Socket => self.socket.is_readable = true,
+            Readiness::Signal => has_signal = true,
             Readiness::Connection { id, has_input, has_ended } => {
                 self.dispatcher
                     .get_stream(id)
@@ -165,7 +175,7 @@ impl Supervisor {
                 connection_count += 1;
             }
         });
-        (connection_count, has_more)
+        PollSummary { connection_count, has_signal, has_more }
     }
 
     async fn run_instances(&mut self, mut instance: PeerInstance) -> Result<(), NodeError> {

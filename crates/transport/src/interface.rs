@@ -46,6 +46,8 @@ pub struct ReceivedFrames<'a> {
     pub source: Source,
     /// At least one frame.
     pub frames: FrameList<'a>,
+    /// False if the datagram has caused no event, no transmission and no earlier timeout.
+    pub needs_poll: bool,
 }
 
 /// What the transport reports to its caller.

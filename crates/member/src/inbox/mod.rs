@@ -171,13 +171,18 @@ impl Inbox {
         outbox: &mut Outbox,
         sink: &mut dyn EventSink,
         broadcast: Broadcast,
-    ) {
+    ) -> bool {
         self.blocked.multicast_time = Some(context.now);
+        let is_period_running = self.reports.poll_timeout().is_some() && !self.reports.is_due(context.now);
         match broadcast {
             Broadcast::Message(message) if self.try_deliver_message(context, sink, &message) => {
                 outbox.statistics.delivery_count += 1;
+                !is_period_running
             }
-            broadcast => self.record_broadcast(context, broadcast),
+            broadcast => {
+                self.record_broadcast(context, broadcast);
+                true
+            }
         }
     }
 

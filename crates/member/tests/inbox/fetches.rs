@@ -117,7 +117,7 @@ fn member_of_a_large_group_names_its_hole_and_backs_off_until_a_repair_arrives()
     let ranges: Vec<_> = harness.fetches.drain(..).map(|fetch| (fetch.after, fetch.through)).collect();
     assert!((4..=20).contains(&ranges.len()) && ranges.iter().all(|&range| range == (0, 2)), "{ranges:?}");
     let repair = Broadcast::Repair(get_group(0), create_batch(0, 2));
-    harness.call_member(|member, context, sink| member.handle_broadcast(context, repair, sink));
+    harness.call_member(|member, context, sink| _ = member.handle_broadcast(context, repair, sink));
     harness.deliver_multicast(0, 4, 40_000, BehindMask::ALL);
     harness.advance_time(SECOND * 60);
     assert_eq!(harness.fetches, []);

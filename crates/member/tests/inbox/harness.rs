@@ -174,7 +174,9 @@ impl Harness {
         let group = group.as_str();
         let message =
             MulticastMessage { group, size_class, behind_mask, sequence, sender, key: None, payload: &PAYLOAD };
-        self.call_member(|member, context, sink| member.handle_broadcast(context, Broadcast::Message(message), sink));
+        self.call_member(|member, context, sink| {
+            _ = member.handle_broadcast(context, Broadcast::Message(message), sink)
+        });
     }
 
     /// Answers the fetches that have been sent, and returns the number of messages in the answers.

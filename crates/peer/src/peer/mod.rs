@@ -237,13 +237,38 @@ impl Peer {
     }
 
     /// Processes one datagram, which is decrypted in place. A message that is in order goes to `sink` at once.
-    pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8], sink: &mut dyn EventSink) {
+    ///
+    /// Returns whether [`Self::flush`] must follow. If not, the peer has no new output and no new timeout, which is the
+    /// case after most deliveries. See `journal/cold-node.md`.
+    pub fn handle_datagram(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        sink: &mut dyn EventSink,
+    ) -> bool {
+        #[cfg(debug_assertions)]
+        let previous_timeout = self.poll_timeout();
+        let mut needs_flush = true;
         if let Some(received) =
             self.network.transport.handle_datagram(now, self.cluster.get_directory(), from, datagram)
         {
-            received.frames.iter().for_each(|frame| self.dispatch_frame(now, received.source, frame, sink));
+            needs_flush = received.needs_poll;
+            for frame in &received.frames {
+                needs_flush |= self.dispatch_frame(now, received.source, frame, sink);
+            }
         }
-        self.dispatch_inputs(now, sink);
+        if needs_flush {
+            self.dispatch_inputs(now, sink);
+        } else {
+            self.publish_conditions();
+        }
+        #[cfg(debug_assertions)]
+        assert!(
+            needs_flush || self.poll_timeout() == previous_timeout,
+            "the timeout changed, but needs_flush is false"
+        );
+        needs_flush
     }
 
     /// Replaces the content of `buffer` with the next datagrams for one address.

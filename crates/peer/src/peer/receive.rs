@@ -45,7 +45,7 @@ impl Peer {
 
     fn dispatch_event(&mut self, now: Time, event: TransportEvent, sink: &mut dyn EventSink) {
         match event {
-            TransportEvent::Frame { source, frame } => self.dispatch_frame(now, source, &frame, sink),
+            TransportEvent::Frame { source, frame } => _ = self.dispatch_frame(now, source, &frame, sink),
             TransportEvent::Stalled { endpoint } => {
                 if let Some(context) = self.cluster.get_context(now) {
                     let frames = self.network.transport.iter_unacknowledged_frames(endpoint).cloned();
@@ -80,26 +80,33 @@ impl Peer {
         }
     }
 
-    pub(super) fn dispatch_frame(&mut self, now: Time, source: Source, frame: &[u8], sink: &mut dyn EventSink) {
+    /// Returns whether a flush must follow.
+    pub(super) fn dispatch_frame(&mut self, now: Time, source: Source, frame: &[u8], sink: &mut dyn EventSink) -> bool {
         if frame.first() != Some(&FORWARD_CHANNEL_TAG) {
-            match listcast_wire::decode(frame) {
-                Ok(message) => self.dispatch_message(now, source, message),
-                Err(error) => self.drop_malformed_frame(&error),
-            }
+            self.decode_message(now, source, frame);
         } else if let (Source::Admitted { endpoint }, Some(context)) = (source, self.cluster.get_context(now))
             && let Some(body) = self.forwarder.handle_frame(&context, endpoint, frame)
         {
-            self.dispatch_multicast(now, body, sink);
+            return self.dispatch_multicast(now, body, sink) || !listcast_forward::is_last_hop(frame);
         }
+        true
     }
 
-    fn dispatch_multicast(&mut self, now: Time, body: &[u8], sink: &mut dyn EventSink) {
-        let Some(context) = self.cluster.get_context(now) else { return };
+    /// Returns whether a flush must follow.
+    fn dispatch_multicast(&mut self, now: Time, body: &[u8], sink: &mut dyn EventSink) -> bool {
+        let Some(context) = self.cluster.get_context(now) else { return true };
         match listcast_wire::decode(body) {
-            Ok(broadcast) => {
-                self.member.handle_broadcast(&context, broadcast, sink);
-                self.unflushed.member = true;
-            }
+            Ok(broadcast) => self.unflushed.member |= self.member.handle_broadcast(&context, broadcast, sink),
+            Err(error) => self.drop_malformed_frame(&error),
+        }
+        self.unflushed.member
+    }
+
+    /// A [`Message`] would otherwise enlarge the stack frame of every delivery.
+    #[inline(never)]
+    fn decode_message(&mut self, now: Time, source: Source, frame: &[u8]) {
+        match listcast_wire::decode(frame) {
+            Ok(message) => self.dispatch_message(now, source, message),
             Err(error) => self.drop_malformed_frame(&error),
         }
     }

@@ -24,9 +24,7 @@ impl Peer {
     /// Runs the due timers and the work that inputs and storage progress have made possible. Events go to `sink`.
     pub fn flush(&mut self, now: Time, sink: &mut dyn EventSink) {
         self.network.transport.handle_timeout(now, self.cluster.get_directory());
-        if let Some(conditions) = self.network.transport.poll_conditions() {
-            self.cluster.set_measurements(conditions);
-        }
+        self.publish_conditions();
         self.forwarder.handle_timeout(now);
         let is_draining = self.drain_phase != DrainPhase::Serving;
         self.unflushed.member = true;
@@ -35,6 +33,13 @@ impl Peer {
         self.unflushed.controller |= is_draining
             || self.controller_timeout.is_some_and(|timeout| timeout <= now || self.controller.has_disk_progress());
         self.resume_time = (0..MAX_FLUSH_ROUNDS).all(|_| self.run_round(now, sink)).then_some(now);
+    }
+
+    /// Gives the roles the transport's measurements, if it has new ones.
+    pub(super) fn publish_conditions(&mut self) {
+        if let Some(conditions) = self.network.transport.poll_conditions() {
+            self.cluster.set_measurements(conditions);
+        }
     }
 
     /// Runs each role that has work, and returns whether that produced local inputs for another round.

@@ -184,7 +184,7 @@ impl Harness {
                 let segment_size = transmit.segment_size.unwrap_or(buffer.len());
                 buffer
                     .chunks_mut(segment_size)
-                    .for_each(|bytes| peer.handle_datagram(*now, get_address(number), bytes, events));
+                    .for_each(|bytes| _ = peer.handle_datagram(*now, get_address(number), bytes, events));
                 buffer.clear();
                 has_datagram = true;
             }

@@ -264,7 +264,8 @@ impl Network {
                 self.nodes.get_mut(to)
             {
                 let _span = tracing::error_span!("node", index = to, time = now.0).entered();
-                peer.handle_datagram(now, get_address(from), &mut datagram, unread_events);
+                let needs_flush = peer.handle_datagram(now, get_address(from), &mut datagram, unread_events);
+                assert!(needs_flush || has_input[to] || peer.poll_transmit(now, &mut Vec::new()).is_none());
                 has_input[to] = true;
             }
         }

@@ -95,7 +95,7 @@ impl Transport {
         self.should_retry_held = false;
         for (arrival, mut packet) in self.held.take_packets(now) {
             let result = self.handle_packet(now, directory, arrival, &mut packet);
-            let Some(ReceivedFrames { source, frames }) = self.count_result(result) else { continue };
+            let Some(ReceivedFrames { source, frames, .. }) = self.count_result(result) else { continue };
             let frames = frames.into_iter().map(|frame| frame.into_owned().into());
             self.events.extend(frames.map(|frame| TransportEvent::Frame { source, frame }));
         }
@@ -146,7 +146,8 @@ impl Transport {
             }
         }
         self.neighbors.reschedule_link(now, id);
-        Ok(ReceivedFrames { source: self.neighbors[id].session.source(), frames })
+        let needs_poll = self.neighbors[id].link.is_some() || !self.events.is_empty();
+        Ok(ReceivedFrames { source: self.neighbors[id].session.source(), frames, needs_poll })
     }
 
     /// Finds the sender of a packet without reading the directory or computing its token.

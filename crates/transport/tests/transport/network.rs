@@ -152,7 +152,7 @@ impl Network {
         if !node.is_paused {
             let from = get_address(datagram.from);
             let received = node.transport.handle_datagram(self.now, node.directory.as_ref(), from, &mut datagram.bytes);
-            if let Some(ReceivedFrames { source, frames }) = received {
+            if let Some(ReceivedFrames { source, frames, .. }) = received {
                 let frames = frames.into_iter().map(|frame| frame.into_owned().into());
                 node.events.extend(frames.map(|frame| (self.now, TransportEvent::Frame { source, frame })));
             }
