@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use listcast_group::{GroupName, Operation, OperationError, Outcome, Request, Response, SessionId, SessionTag};
-use listcast_wire::{PeerId, Time};
+use listcast_wire::PeerId;
 
-use crate::history::{Action, Attempt, Call, CallResult, GroupNumber, History, MessageNumber, PeerNumber};
+use crate::history::{Action, CallResult, GroupNumber, MessageNumber};
+use crate::journal::{Entry, Journal};
 use crate::machine::Process;
 
 /// A session gives up on a call after this many unknown attempts.
@@ -21,27 +22,27 @@ pub fn parse_group_name(name: &GroupName) -> GroupNumber {
     name.as_str().strip_prefix("group-").and_then(|number| number.parse().ok()).expect("no application used this name")
 }
 
-/// The sender and the bytes of every message.
+/// The sender and the length of every message. A payload repeats the number of its message.
 #[derive(Default)]
-pub struct MessageTable(Vec<(PeerId, Bytes)>);
+pub struct MessageTable(Vec<(PeerId, usize)>);
 
 impl MessageTable {
     /// Creates a unique payload of `byte_count` bytes, or of 4 if that is more.
     pub fn create_message(&mut self, sender: PeerId, byte_count: usize) -> MessageNumber {
-        let message = self.0.len();
-        let payload = (message as u32).to_le_bytes().into_iter().cycle().take(byte_count.max(4)).collect();
-        self.0.push((sender, payload));
-        message
+        self.0.push((sender, byte_count.max(4)));
+        self.0.len() - 1
     }
 
     pub fn get_payload(&self, message: MessageNumber) -> Bytes {
-        self.0[message].1.clone()
+        let byte_count = self.0[message].1;
+        Bytes::from((message as u32).to_le_bytes().repeat(byte_count.div_ceil(4))).slice(..byte_count)
     }
 
     /// Returns the message that has exactly this sender and payload.
-    pub fn find_message(&self, sender: PeerId, payload: &Bytes) -> Option<MessageNumber> {
-        let message = u32::from_le_bytes(*payload.first_chunk()?) as MessageNumber;
-        self.0.get(message).filter(|entry| entry.0 == sender && entry.1 == payload).map(|_| message)
+    pub fn find_message(&self, sender: PeerId, payload: &[u8]) -> Option<MessageNumber> {
+        let (number, rest) = payload.split_first_chunk()?;
+        let message = u32::from_le_bytes(*number) as MessageNumber;
+        (self.0.get(message) == Some(&(sender, payload.len())) && payload.starts_with(rest)).then_some(message)
     }
 }
 
@@ -49,6 +50,16 @@ impl MessageTable {
 struct OpenCall {
     request: Request,
     is_in_flight: bool,
+    attempt_count: usize,
+}
+
+/// A call that has yet to start.
+pub struct NewCall {
+    pub token: u64,
+    pub group: GroupNumber,
+    pub action: Action,
+    pub operation: Operation,
+    pub timeout: Duration,
 }
 
 /// Submits calls. With a session it retries unknown ones in order, also through a restarted node, like a library.
@@ -56,8 +67,8 @@ struct OpenCall {
 pub struct Client {
     pub uses_session: bool,
     session: Option<SessionId>,
-    /// Keyed by the index in [`History::calls`], which is also the token and the session counter.
-    open_calls: BTreeMap<usize, OpenCall>,
+    /// Keyed by the token, which also gives the session counter.
+    open_calls: BTreeMap<u64, OpenCall>,
 }
 
 impl Client {
@@ -72,55 +83,54 @@ impl Client {
         self.open_calls.values_mut().for_each(|call| call.request.session = None);
     }
 
-    /// Starts a call and returns its index in the history, or `None` if it needs a session that the node cannot serve.
-    pub fn start_call(
-        &mut self,
-        now: Time,
-        process: &mut Process,
-        history: &mut History,
-        (peer, group, action): (PeerNumber, GroupNumber, Action),
-        (operation, timeout): (Operation, Duration),
-    ) -> Option<usize> {
+    /// Starts `call`, and returns false if it needs a session that the node cannot serve.
+    pub fn start_call(&mut self, process: &mut Process, journal: &mut Journal, call: NewCall) -> bool {
         if self.uses_session {
-            process.peer.get_directory()?;
-            self.retry_calls(now, process, history);
+            if process.peer.get_directory().is_none() {
+                return false;
+            }
+            self.retry_calls(process, journal);
+            self.session = self.session.or_else(|| process.peer.create_session(process.read_clock(journal.now)).ok());
             if self.session.is_none() {
-                self.session = Some(process.peer.create_session(process.read_clock(now)).ok()?);
+                return false;
             }
         }
-        let index = history.calls.len();
+        let NewCall { token, group, action, operation, timeout } = call;
         let is_operator = action == Action::Purge { is_operator: true };
-        history.calls.push(Call { peer, group, action, attempts: Vec::new() });
-        let session = self.session.map(|id| SessionTag { id, counter: index as u64 + 1, floor: 0, is_retry: false });
+        tracing::debug!(token, group, ?action, "call");
+        journal.record_entry(Entry::CallStarted { token, group, action });
+        let session = self.session.map(|id| SessionTag { id, counter: token + 1, floor: 0, is_retry: false });
         let request = Request { group: format_group_name(group), operation, session, timeout, is_operator };
-        self.open_calls.insert(index, OpenCall { request, is_in_flight: false });
-        self.start_attempt(now, process, history, index);
-        Some(index)
+        self.open_calls.insert(token, OpenCall { request, is_in_flight: false, attempt_count: 0 });
+        self.start_attempt(process, journal, token);
+        true
     }
 
-    fn start_attempt(&mut self, now: Time, process: &mut Process, history: &mut History, index: usize) {
+    pub fn find_request(&self, token: u64) -> Option<&Request> {
+        self.open_calls.get(&token).map(|call| &call.request)
+    }
+
+    fn start_attempt(&mut self, process: &mut Process, journal: &mut Journal, token: u64) {
         let floor = self.open_calls.values().find_map(|call| call.request.session).map_or(0, |tag| tag.counter);
-        let Some(open_call) = self.open_calls.get_mut(&index) else { return };
-        let start = history.create_stamp(now);
-        let call = &mut history.calls[index];
-        if let Some(tag) = &mut open_call.request.session {
-            (tag.floor, tag.is_retry) = (floor, !call.attempts.is_empty());
+        let Some(call) = self.open_calls.get_mut(&token) else { return };
+        if let Some(tag) = &mut call.request.session {
+            (tag.floor, tag.is_retry) = (floor, call.attempt_count > 0);
+            tracing::debug!(token, ?tag, "attempt");
         }
-        open_call.is_in_flight = true;
-        call.attempts.push(Attempt { start, deadline: now + open_call.request.timeout, end: None });
-        tracing::debug!(index, group = call.group, action = ?call.action, session = ?open_call.request.session, "call");
-        process.submit_request(now, index as u64, open_call.request.clone());
+        (call.is_in_flight, call.attempt_count) = (true, call.attempt_count + 1);
+        let wait = if let Operation::GetReceipts { wait, .. } = call.request.operation { wait } else { Duration::ZERO };
+        journal.record_entry(Entry::AttemptStarted { token, deadline: journal.now + wait + call.request.timeout });
+        process.submit_request(journal.now, token, call.request.clone());
     }
 
     /// Resubmits the unknown calls of the session in order, and returns whether there were any.
-    pub fn retry_calls(&mut self, now: Time, process: &mut Process, history: &mut History) -> bool {
-        if self.open_calls.is_empty() || process.peer.get_directory().is_none() {
+    pub fn retry_calls(&mut self, process: &mut Process, journal: &mut Journal) -> bool {
+        if self.session.is_none() || process.peer.get_directory().is_none() {
             return false;
         }
-        let waiting_calls = self.open_calls.iter().filter(|(_, call)| !call.is_in_flight);
-        let indexes: Vec<usize> = waiting_calls.map(|(index, _)| *index).collect();
-        indexes.iter().for_each(|index| self.start_attempt(now, process, history, *index));
-        !indexes.is_empty()
+        let tokens = self.list_tokens(false);
+        tokens.iter().for_each(|token| self.start_attempt(process, journal, *token));
+        !tokens.is_empty()
     }
 
     /// Records a completion.
@@ -128,50 +138,38 @@ impl Client {
     /// # Panics
     ///
     /// If no attempt with that token is in flight.
-    pub fn handle_completion(
-        &mut self,
-        now: Time,
-        history: &mut History,
-        index: usize,
-        result: Result<Response, OperationError>,
-    ) {
-        tracing::debug!(index, group = history.calls[index].group, ?result, "result");
+    pub fn handle_completion(&mut self, journal: &mut Journal, token: u64, result: Result<Response, OperationError>) {
+        tracing::debug!(token, group = ?self.find_request(token).map(|request| &request.group), ?result, "result");
         let result = match result {
             Ok(response) => CallResult::Acknowledged(response),
             Err(error) if error.outcome == Outcome::Refused => CallResult::Refused(error.code),
             Err(_) => CallResult::Unknown,
         };
-        self.end_attempt(now, history, index, result);
+        self.end_attempt(journal, token, Some(result));
     }
 
-    fn end_attempt(&mut self, now: Time, history: &mut History, index: usize, result: CallResult) {
-        let open_call = self.open_calls.get_mut(&index).filter(|call| call.is_in_flight);
-        let open_call = open_call.unwrap_or_else(|| panic!("token {index} completed, but is not in flight"));
-        open_call.is_in_flight = false;
-        let end = history.create_stamp(now);
-        let attempts = &mut history.calls[index].attempts;
-        if result != CallResult::Unknown || open_call.request.session.is_none() || attempts.len() >= MAX_ATTEMPT_COUNT {
-            self.open_calls.remove(&index);
+    fn end_attempt(&mut self, journal: &mut Journal, token: u64, result: Option<CallResult>) {
+        let call = self.open_calls.get_mut(&token).filter(|call| call.is_in_flight);
+        let call = call.unwrap_or_else(|| panic!("token {token} completed, but is not in flight"));
+        call.is_in_flight = false;
+        let is_unknown = matches!(result, None | Some(CallResult::Unknown));
+        if !is_unknown || call.request.session.is_none() || call.attempt_count >= MAX_ATTEMPT_COUNT {
+            self.open_calls.remove(&token);
         }
-        attempts.last_mut().expect("a call has an attempt").end = Some((end, result));
+        journal.record_entry(Entry::AttemptEnded { token, result });
     }
 
-    fn list_calls_in_flight(&self) -> Vec<usize> {
-        self.open_calls.iter().filter(|(_, call)| call.is_in_flight).map(|(index, _)| *index).collect()
+    fn list_tokens(&self, is_in_flight: bool) -> Vec<u64> {
+        self.open_calls.iter().filter(|(_, call)| call.is_in_flight == is_in_flight).map(|(token, _)| *token).collect()
     }
 
     /// Ends every attempt in flight as unknown, because the node's process has ended.
-    pub fn handle_disconnection(&mut self, now: Time, history: &mut History) {
-        for index in self.list_calls_in_flight() {
-            self.end_attempt(now, history, index, CallResult::Unknown);
-        }
+    pub fn handle_disconnection(&mut self, journal: &mut Journal) {
+        self.list_tokens(true).into_iter().for_each(|token| self.end_attempt(journal, token, None));
     }
 
     /// Extends the deadlines that passed while the node's process was paused.
-    pub fn handle_pause_end(&self, now: Time, history: &mut History) {
-        for index in self.list_calls_in_flight() {
-            let attempt = history.calls[index].attempts.last_mut().expect("a call has an attempt");
-            attempt.deadline = attempt.deadline.max(now);
-        }
+    pub fn handle_pause_end(&self, journal: &mut Journal) {
+        self.list_tokens(true).into_iter().for_each(|token| journal.record_entry(Entry::DeadlineExtended { token }));
     }
 }

@@ -1,33 +1,81 @@
-//! The I/O driver of all peers: it plays the part of the operating system, and knows no application.
+//! All machines and the network between them. The machines are divided among workers, which advance in parallel
+//! through time windows that are shorter than any link's latency.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::ops::{Index, IndexMut};
 
-use listcast_connection::AbsenceDetector;
-use listcast_peer::{MulticastSource, Peer, PeerOptions, create_cluster};
-use listcast_storage::{CrashOutcome, MemoryStorage};
-use listcast_wire::{PeerId, Time};
+use listcast_directory::{Directory, DirectoryCache};
+use listcast_wire::Time;
 use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
 
-use crate::check::{Promise, Violation};
-use crate::disk::Write;
+use crate::check::Violation;
+use crate::client::MessageTable;
+use crate::driver::Driver;
 use crate::history::PeerNumber;
-use crate::machine::{CONTROLLER_VOLUME, ClusterFile, Machine, Process, SHARD_VOLUME, read_wall_clock};
-use crate::network::{Network, create_address, find_peer};
-use crate::queue::EventQueue;
-use crate::{DiskCondition, Random, RunConfiguration, draw_duration, trace};
+use crate::journal::Entries;
+use crate::machine::{Machine, Process};
+use crate::network::{Network, find_peer};
+use crate::worker::Worker;
+use crate::{Random, RunConfiguration, trace};
 
-const CLUSTER_ID: [u8; 16] = *b"simulatedcluster";
-const CLUSTER_SECRET: &[u8] = b"the secret of a simulated cluster";
-const MAX_DATAGRAM_BYTES: usize = 1400;
-const SOCKET_BUFFER_DATAGRAMS: usize = 256;
-/// A peer whose timer is still due after this many consecutive flushes would use a whole core.
-const MAX_SPIN_COUNT: u32 = 10_000;
+/// A window with fewer events is not worth waking the other threads for.
+const MIN_PARALLEL_EVENT_COUNT: u64 = 96;
+const CACHED_DIRECTORY_COUNT: usize = 8192;
 
-enum IoEvent {
-    Datagram { from: SocketAddr, to: SocketAddr, bytes: Vec<u8> },
-    Wake,
-    WriteCompleted { run_count: u32, volume: usize, write: Write },
+/// The machines by peer number. They belong to the workers in turn.
+pub struct Machines {
+    pub workers: Vec<Worker>,
+    count: usize,
+}
+
+impl Machines {
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Machine> {
+        (0..self.count).map(|peer| &self[peer])
+    }
+
+    pub fn get_worker(&mut self, peer: PeerNumber) -> &mut Worker {
+        let index = peer % self.workers.len();
+        &mut self.workers[index]
+    }
+}
+
+impl Index<PeerNumber> for Machines {
+    type Output = Machine;
+
+    fn index(&self, peer: PeerNumber) -> &Machine {
+        &self.workers[peer % self.workers.len()].machines[peer / self.workers.len()]
+    }
+}
+
+impl IndexMut<PeerNumber> for Machines {
+    fn index_mut(&mut self, peer: PeerNumber) -> &mut Machine {
+        let index = peer / self.workers.len();
+        &mut self.get_worker(peer).machines[index]
+    }
+}
+
+/// How the peers of a run with several workers share directories.
+pub struct SharedDirectories {
+    pub cache: DirectoryCache,
+    /// The newest directory that a controller leader has committed, and that leader.
+    pub newest: Directory,
+    pub leader: Option<PeerNumber>,
+    /// Whether every peer is given `newest` before each event, and no deltas are spread.
+    pub is_offered: bool,
+}
+
+/// What the workers read while time passes.
+#[derive(Clone, Copy)]
+pub struct Environment<'a> {
+    pub configuration: &'a RunConfiguration,
+    pub network: &'a Network,
+    pub messages: &'a MessageTable,
+    pub directories: Option<&'a SharedDirectories>,
 }
 
 pub struct Cluster {
@@ -35,51 +83,42 @@ pub struct Cluster {
     pub now: Time,
     pub random: Random,
     pub network: Network,
-    pub machines: Vec<Machine>,
-    events: EventQueue<(PeerNumber, IoEvent)>,
-    transmit_buffer: Vec<u8>,
+    pub messages: MessageTable,
+    pub directories: Option<SharedDirectories>,
+    pub machines: Machines,
+    is_window_parallel: bool,
 }
 
 impl Cluster {
     pub fn new(configuration: RunConfiguration) -> Self {
+        let workers = std::iter::repeat_with(Worker::default).take(configuration.worker_count).collect();
         Self {
             now: Time(0),
             random: Random::seed_from_u64(configuration.seed),
-            network: Network::new(configuration.link_quality, configuration.uplink_bytes_per_second),
-            machines: Vec::new(),
-            events: EventQueue::new(),
-            transmit_buffer: Vec::new(),
+            network: Network::new(&configuration),
+            messages: MessageTable::default(),
+            directories: (configuration.worker_count > 1).then(|| SharedDirectories {
+                cache: DirectoryCache::new(CACHED_DIRECTORY_COUNT),
+                newest: Directory::new([0; 16], configuration.settings.clone()),
+                leader: None,
+                is_offered: false,
+            }),
+            machines: Machines { workers, count: 0 },
+            is_window_parallel: false,
             configuration,
         }
     }
 
     /// Adds a stopped machine. The first one holds the result of `init`.
     pub fn add_machine(&mut self, is_storage: bool, host: usize) -> PeerNumber {
-        let peer = self.machines.len();
-        let site = host % self.configuration.topology.site_count;
-        let mut machine = Machine {
-            identity_seed: self.random.random(),
-            peer_id: PeerId::default(),
-            address: create_address(peer, 1),
-            site,
-            host,
-            is_storage,
-            is_retired: false,
-            cluster_file: ClusterFile::default(),
-            caught_up_mark: Some(read_wall_clock(self.now).into()),
-            volumes: Default::default(),
-            disk_condition: DiskCondition::Healthy,
-            run_count: 0,
-            process: None,
-        };
+        let (peer, site) = (self.machines.count, host % self.configuration.topology.site_count);
+        let mut machine = Machine { site, host, is_storage, ..Machine::new(self.now, peer, self.random.random()) };
         if peer == 0 {
-            let mut storage = MemoryStorage::new();
-            create_cluster(&mut storage, machine.identity_seed, CLUSTER_ID, self.configuration.settings.clone());
-            machine.volumes[CONTROLLER_VOLUME].image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
-            machine.cluster_file.cluster_id = Some(CLUSTER_ID);
+            machine.create_cluster(self.configuration.settings.clone());
         }
-        self.network.add_interface(site);
-        self.machines.push(machine);
+        self.network.sites.push(site as u8);
+        self.machines.get_worker(peer).machines.push(machine);
+        self.machines.count += 1;
         peer
     }
 
@@ -90,192 +129,92 @@ impl Cluster {
 
     /// Returns the process of `peer` if it is running and not paused.
     pub fn get_active_process(&mut self, peer: PeerNumber) -> Option<&mut Process> {
-        self.machines[peer].process.as_deref_mut().filter(|process| !process.is_paused)
+        self.machines[peer].get_active_process()
     }
 
-    /// Returns what an operator would configure as seeds: the oldest current peers, and the remembered addresses.
+    /// Returns what an operator would configure as the seeds of `peer`: the oldest current peers.
     pub fn list_seeds(&self, peer: PeerNumber) -> Vec<SocketAddr> {
-        let configured =
-            self.machines.iter().filter(|machine| !machine.is_retired).take(3).map(|machine| machine.address);
+        let oldest = self.machines.iter().filter(|machine| !machine.is_retired).take(3);
         let is_admitted = |machine: &&Machine| machine.process.as_ref().is_some_and(|process| process.peer.is_ready());
         // The oldest peers may all have lost their disks too.
         let admitted = self.machines[peer].caught_up_mark.is_none().then(|| self.machines.iter().find(is_admitted));
-        configured
-            .chain(admitted.flatten().map(|machine| machine.address))
-            .chain(self.machines[peer].cluster_file.remembered_addresses.iter().copied())
-            .collect()
+        oldest.chain(admitted.flatten()).map(|machine| machine.address).collect()
     }
 
-    pub fn start_process(&mut self, peer: PeerNumber) -> Result<(), Violation> {
-        let seeds = self.list_seeds(peer);
-        let machine = &mut self.machines[peer];
-        let options = PeerOptions {
-            identity_seed: machine.identity_seed,
-            secret: CLUSTER_SECRET.to_vec(),
-            advertised_address: machine.address,
-            site: format!("site-{}", machine.site),
-            host: format!("host-{}", machine.host),
-            is_storage: machine.is_storage,
-            seeds,
-            expected_cluster_id: machine.cluster_file.cluster_id,
-            random_seed: self.random.random(),
-        };
-        // Monotonic clocks of different processes are unrelated, and may be days apart in either direction.
-        let clock_offset = draw_duration(&mut self.random, Duration::from_secs(1), Duration::from_secs(30 * 24 * 3600));
-        let size_shift = self.configuration.storage_size_shift;
-        let shard_storage = machine.volumes[SHARD_VOLUME].open_storage(machine.disk_condition, size_shift);
-        let controller_storage = machine.volumes[CONTROLLER_VOLUME].open_storage(machine.disk_condition, size_shift);
-        trace::set_context(self.now, Some(peer));
-        let mut state_machine = Peer::new(self.now + clock_offset, options, shard_storage, controller_storage)
-            .or_else(|error| Promise::NoCrash.fail(format!("peer {peer} failed to start: {error}")))?;
-        if self.configuration.seed % 5 == 1 && !peer.is_multiple_of(3) {
-            state_machine.set_multicast_source(MulticastSource::Primary);
-        }
-        if let Some(directory) = &machine.cluster_file.directory {
-            state_machine.restore_directory(self.now + clock_offset, directory);
-        }
-        machine.peer_id = state_machine.peer_id();
-        machine.run_count += 1;
-        machine.process =
-            Some(Box::new(Process::new(state_machine, AbsenceDetector::new(machine.caught_up_mark), clock_offset)));
-        tracing::info!(peer_id = %machine.peer_id, address = %machine.address, "process started");
-        self.request_flush(peer);
-        Ok(())
+    fn split_borrow(&mut self) -> (Environment<'_>, &mut Random, &mut Machines) {
+        let Self { configuration, network, messages, directories, random, machines, .. } = self;
+        (Environment { configuration, network, messages, directories: directories.as_ref() }, random, machines)
     }
 
-    /// Ends the process. Incomplete writes end with `outcome`, or with a random legal one.
-    pub fn stop_process(&mut self, peer: PeerNumber, outcome: Option<CrashOutcome>) {
-        let machine = &mut self.machines[peer];
-        let Some(process) = machine.process.take() else { return };
-        machine.caught_up_mark = process.absence.get_mark();
-        if let Some(directory) = process.peer.get_directory() {
-            let directory = directory.get_position().map(|_| directory.clone());
-            let remembered_addresses = process.peer.get_remembered_addresses();
-            machine.cluster_file =
-                ClusterFile { cluster_id: process.peer.get_cluster_id(), remembered_addresses, directory };
-        }
-        machine.volumes.iter_mut().for_each(|volume| volume.close_storage(&mut self.random, outcome));
+    /// Returns the driver of `peer` at the present time.
+    pub fn get_driver(&mut self, peer: PeerNumber) -> Driver<'_> {
+        let now = self.now;
+        let (environment, random, machines) = self.split_borrow();
+        machines.get_worker(peer).get_driver(environment, random, now, peer)
     }
 
-    pub fn resume_process(&mut self, peer: PeerNumber) {
-        let Some(process) = self.machines[peer].process.as_deref_mut() else { return };
-        process.is_paused = false;
-        process.wake_time = None;
-        trace::set_context(self.now, Some(peer));
-        for (from, mut bytes) in std::mem::take(&mut process.socket_buffer) {
-            process.peer.handle_datagram(process.read_clock(self.now), from, &mut bytes, &mut process.dispatcher);
-        }
-        self.request_flush(peer);
-    }
-
-    /// Wakes `peer` after a scheduling delay, during which more inputs may arrive.
+    /// Wakes `peer` after a scheduling delay.
     pub fn request_flush(&mut self, peer: PeerNumber) {
-        let delay = self.random.random_range(0..=self.configuration.max_scheduling_delay.as_micros() as u64);
-        self.schedule_wake(peer, Time(self.now.0 + delay));
+        self.get_driver(peer).request_flush();
     }
 
-    fn schedule_wake(&mut self, peer: PeerNumber, time: Time) {
-        let Some(process) = self.get_active_process(peer) else { return };
-        if process.wake_time.is_none_or(|wake_time| time < wake_time) {
-            process.wake_time = Some(time);
-            self.events.push(time, (peer, IoEvent::Wake));
+    /// Returns the journal entries of all workers.
+    pub fn take_entries(&mut self) -> Entries {
+        self.machines.workers.iter_mut().flat_map(|worker| worker.output.entries.drain(..)).collect()
+    }
+
+    pub fn count_events(&self) -> u64 {
+        self.machines.workers.iter().map(|worker| worker.event_count).sum()
+    }
+
+    /// Runs all events up to and including `limit`, or until a violation.
+    pub fn run_until(&mut self, limit: Time) -> Result<(), Violation> {
+        let (environment, random, machines) = self.split_borrow();
+        if let [worker] = &mut machines.workers[..] {
+            worker.run_until(environment, random, limit).inspect_err(|_| self.now = trace::get_time())?;
         }
-    }
-
-    /// Delivers inputs until a peer is due for a flush, and returns it. Returns `None` once the time is `limit`.
-    pub fn poll_woken_peer(&mut self, limit: Time) -> Option<PeerNumber> {
-        while let Some((time, (peer, event))) = self.events.pop_due(limit) {
-            self.now = time;
-            trace::set_context(time, Some(peer));
-            match event {
-                IoEvent::Datagram { from, to, bytes } => self.deliver_datagram(peer, from, to, bytes),
-                IoEvent::WriteCompleted { run_count, volume, write } if run_count == self.machines[peer].run_count => {
-                    self.machines[peer].volumes[volume].complete_write(write);
-                    self.request_flush(peer);
-                }
-                IoEvent::WriteCompleted { .. } => {}
-                IoEvent::Wake => {
-                    let process = self.get_active_process(peer);
-                    if process.is_some_and(|process| process.wake_time.take_if(|due| *due == time).is_some()) {
-                        return Some(peer);
-                    }
-                }
-            }
+        while let Some(start) = self.machines.workers.iter().filter_map(|worker| worker.output.events.peek_time()).min()
+            && start <= limit
+        {
+            self.now = limit.min(Time((start + self.configuration.link_model.local_latency).0 - 1));
+            self.run_window()?;
         }
         self.now = self.now.max(limit);
         trace::set_context(self.now, None);
-        None
-    }
-
-    fn deliver_datagram(&mut self, peer: PeerNumber, from: SocketAddr, to: SocketAddr, mut bytes: Vec<u8>) {
-        let machine = &mut self.machines[peer];
-        let Some(process) = machine.process.as_deref_mut().filter(|_| machine.address == to) else { return };
-        if !process.is_paused {
-            process.peer.handle_datagram(process.read_clock(self.now), from, &mut bytes, &mut process.dispatcher);
-            self.request_flush(peer);
-        } else if process.socket_buffer.len() < SOCKET_BUFFER_DATAGRAMS {
-            process.socket_buffer.push((from, bytes));
-        }
-    }
-
-    /// Performs the I/O that `peer` has asked for in its last flush, and sets its timer.
-    pub fn perform_io(&mut self, peer: PeerNumber) -> Result<(), Violation> {
-        self.send_datagrams(peer)?;
-        self.start_writes(peer);
-        let now = self.now;
-        let Some(process) = self.get_active_process(peer) else { return Ok(()) };
-        let deadline = process.poll_timeout();
-        process.spin_count = if deadline.is_some_and(|deadline| deadline <= now) { process.spin_count + 1 } else { 0 };
-        if process.spin_count > MAX_SPIN_COUNT {
-            return Promise::NoCrash
-                .fail(format!("the timer of peer {peer} is still due after {MAX_SPIN_COUNT} flushes"));
-        }
-        if let Some(deadline) = deadline {
-            self.schedule_wake(peer, deadline.max(Time(now.0 + 1)));
-        }
         Ok(())
     }
 
-    fn send_datagrams(&mut self, peer: PeerNumber) -> Result<(), Violation> {
-        let (from, peer_count) = (self.machines[peer].address, self.machines.len());
-        let Some(process) = self.machines[peer].process.as_deref_mut() else { return Ok(()) };
-        loop {
-            self.transmit_buffer.clear();
-            let Some(transmit) = process.peer.poll_transmit(process.read_clock(self.now), &mut self.transmit_buffer)
-            else {
-                return Ok(());
-            };
-            let (to, segment_size) =
-                (transmit.destination, transmit.segment_size.unwrap_or(self.transmit_buffer.len()));
-            let is_size_valid = (1..=MAX_DATAGRAM_BYTES).contains(&segment_size);
-            let Some(receiver) = find_peer(to).filter(|receiver| *receiver < peer_count && is_size_valid) else {
-                return Promise::NoCrash.fail(format!("peer {peer} sent a datagram of {segment_size} bytes to {to}"));
-            };
-            for datagram in self.transmit_buffer.chunks(segment_size) {
-                let arrivals = self.network.route_datagram(&mut self.random, self.now, peer, receiver, datagram.len());
-                for arrival in arrivals.into_iter().flatten() {
-                    self.events.push(arrival, (receiver, IoEvent::Datagram { from, to, bytes: datagram.to_vec() }));
-                }
-            }
-        }
-    }
-
-    fn start_writes(&mut self, peer: PeerNumber) {
-        let machine = &mut self.machines[peer];
-        let (min_latency, max_latency) = match machine.disk_condition {
-            DiskCondition::Healthy | DiskCondition::AtQuota => {
-                (self.configuration.sync_latency / 2, self.configuration.sync_latency * 2)
-            }
-            DiskCondition::Slow => (Duration::from_millis(10), Duration::from_secs(2)),
-            DiskCondition::Full | DiskCondition::Stalled => return,
+    /// Runs each worker until the present time, and then passes on the datagrams that they have sent.
+    fn run_window(&mut self) -> Result<(), Violation> {
+        let (end, is_parallel, previous_count) = (self.now, self.is_window_parallel, self.count_events());
+        let (environment, random, Machines { workers, .. }) = self.split_borrow();
+        let seed: u64 = random.random();
+        let run_worker = |(index, worker): (usize, &mut Worker)| {
+            worker.output.events.peek_time().filter(|&time| time <= end)?;
+            worker.run_until(environment, &mut Random::seed_from_u64(seed ^ index as u64), end).err()
         };
-        for (index, volume) in machine.volumes.iter_mut().enumerate() {
-            while let Some(write) = volume.poll_write() {
-                let sync_count = if matches!(write, Write::Checkpoint) { 3 } else { 1 };
-                let completion = self.now + draw_duration(&mut self.random, min_latency, max_latency * sync_count);
-                let event = IoEvent::WriteCompleted { run_count: machine.run_count, volume: index, write };
-                self.events.push(completion, (peer, event));
+        let violation = match is_parallel {
+            true => workers.par_iter_mut().enumerate().find_map_first(run_worker),
+            false => workers.iter_mut().enumerate().find_map(run_worker),
+        };
+        let mut sent_count = 0;
+        for index in 0..self.machines.workers.len() {
+            let mut outbox = std::mem::take(&mut self.machines.workers[index].output.outbox);
+            sent_count += outbox.len() as u64;
+            for (time, (peer, event)) in outbox.drain(..) {
+                self.machines.get_worker(peer).output.events.push(time, (peer, event));
+            }
+            let output = &mut self.machines.workers[index].output;
+            output.outbox = outbox;
+            if let (Some(directory), Some(shared)) = (output.leader_directory.take(), &mut self.directories)
+                && directory.version() > shared.newest.version()
+            {
+                shared.leader =
+                    directory.controllers().first().and_then(|&index| find_peer(directory.get_peer(index)?.address));
+                shared.newest = directory;
             }
         }
+        self.is_window_parallel = self.count_events() - previous_count + sent_count >= MIN_PARALLEL_EVENT_COUNT;
+        violation.map_or(Ok(()), Err)
     }
 }

@@ -6,7 +6,7 @@ use listcast_directory::ClusterSettings;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::{LinkQuality, Random, draw_duration};
+use crate::{LinkModel, LinkQuality, Random, draw_duration};
 
 /// A class of faults that the injector draws from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,6 +120,8 @@ pub struct RunConfiguration {
     pub topology: Topology,
     /// The network's condition between faults.
     pub link_quality: LinkQuality,
+    /// The latency and the buffers of the links.
+    pub link_model: LinkModel,
     /// The uplink of each peer.
     pub uplink_bytes_per_second: u64,
     /// The typical duration of an fsync.
@@ -128,6 +130,10 @@ pub struct RunConfiguration {
     pub storage_size_shift: u32,
     /// The longest time between a peer's input and its flush, which sets how much it batches.
     pub max_scheduling_delay: Duration,
+    /// The number of workers, which run in parallel. With more than one, the peers share their directories.
+    pub worker_count: usize,
+    /// Whether two of three peers leave their multicasts to the primary.
+    pub has_primary_multicast: bool,
     /// The number of group names that the workload uses.
     pub group_count: usize,
     /// The mean time between two steps of the workload.
@@ -159,6 +165,9 @@ impl RunConfiguration {
             sync_latency: Duration::from_millis(1),
             storage_size_shift: 0,
             max_scheduling_delay: Duration::from_micros(50),
+            link_model: LinkModel::default(),
+            worker_count: 1,
+            has_primary_multicast: seed % 5 == 1,
             group_count: 4,
             workload_interval: Duration::from_millis(100),
             large_payload_probability: 0.02,
@@ -198,7 +207,6 @@ impl RunConfiguration {
             fault_kinds.push(FaultKind::Kill);
         }
         Self {
-            seed,
             settings: ClusterSettings {
                 replica_count,
                 write_quorum,
@@ -236,6 +244,7 @@ impl RunConfiguration {
             overlaps_destructive_faults: random.random_bool(0.25),
             storage_size_shift: choose_value(random, &[0, 8, 11, 14]),
             changes_group_settings: random.random_bool(0.4),
+            ..Self::new(seed, 0, 0)
         }
     }
 }

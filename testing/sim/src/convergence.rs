@@ -18,13 +18,19 @@ const HEALTHY_ANSWER_COUNT: usize = 3;
 const STATUS_INTERVAL: Duration = Duration::from_millis(400);
 
 impl Simulation {
-    /// Asks the controllers through `peer`, and lets time pass until the answer.
-    pub fn query_cluster_status(&mut self, peer: PeerNumber) -> Result<Result<ClusterStatus, String>, Violation> {
+    /// Asks the controllers through `peer`, and returns whether that peer runs.
+    pub(crate) fn start_status_query(&mut self, peer: PeerNumber) -> bool {
         let (now, token) = (self.cluster.now, self.status_query.0 + 1);
         self.status_query = (token, None);
-        if let Some(process) = self.cluster.get_active_process(peer) {
-            process.peer.query_cluster_status(process.read_clock(now), token);
-            self.cluster.request_flush(peer);
+        let Some(process) = self.cluster.get_active_process(peer) else { return false };
+        process.peer.query_cluster_status(process.read_clock(now), token);
+        self.cluster.request_flush(peer);
+        true
+    }
+
+    /// Asks the controllers through `peer`, and lets time pass until the answer.
+    pub fn query_cluster_status(&mut self, peer: PeerNumber) -> Result<Result<ClusterStatus, String>, Violation> {
+        if self.start_status_query(peer) {
             self.wait_until(STATUS_TIMEOUT, |simulation| simulation.status_query.1.is_some())?;
         }
         Ok(self.status_query.1.take().unwrap_or_else(|| Err(format!("peer {peer} did not answer"))))
@@ -87,7 +93,7 @@ impl Simulation {
     /// Demands that a healthy cluster ends every call, serves new ones, and delivers everything that it owes.
     pub(crate) fn check_service(&mut self) -> Result<(), Violation> {
         let are_calls_closed =
-            |simulation: &Self| !simulation.applications.iter().any(|application| application.client.has_open_calls());
+            |simulation: &Self| !simulation.cluster.machines.iter().any(|machine| machine.client.has_open_calls());
         if !self.wait_until(CONVERGENCE_TIMEOUT, are_calls_closed)? {
             return Promise::CallsEnd.fail(format!("calls are open after {CONVERGENCE_TIMEOUT:?} without faults"));
         }
@@ -132,10 +138,10 @@ impl Simulation {
     /// Fails if a peer that has caught up would still start a subscription with `long_absence`.
     fn check_absences_ended(&self) -> Result<(), Violation> {
         let is_due = |&peer: &PeerNumber| {
-            self.applications[peer].subscriber.confirms_absences()
+            self.cluster.machines[peer].subscriber.confirms_absences()
                 && self.cluster.machines[peer].process.as_ref().is_some_and(|process| process.absence.is_notice_due())
         };
-        match (0..self.applications.len()).find(is_due) {
+        match (0..self.cluster.machines.len()).find(is_due) {
             Some(peer) => Promise::Progress.fail(format!("peer {peer} still repeats long_absence")),
             None => Ok(()),
         }

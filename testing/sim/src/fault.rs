@@ -69,22 +69,18 @@ impl Simulation {
         match fault {
             Fault::Kill(peer) => self.stop_peer(peer, None),
             Fault::CutPower(peer) => self.stop_peer(peer, Some(CrashOutcome::default())),
-            Fault::Drain(peer) => self.drain_peer(peer),
+            Fault::Drain(peer) => self.drive_machine(peer, |driver| driver.drain_process()),
             Fault::Start(peer) => self.start_peer(peer)?,
-            Fault::Retire(peer) => {
-                self.stop_peer(peer, None);
-                self.cluster.machines[peer].is_retired = true;
-                self.applications[peer].client.abandon_session();
-            }
+            Fault::Retire(peer) => self.drive_machine(peer, |driver| driver.retire_machine()),
             Fault::Pause(peer) => {
                 if let Some(process) = self.cluster.get_active_process(peer) {
                     process.is_paused = true;
                 }
             }
-            Fault::Resume(peer) => self.resume_peer(peer),
+            Fault::Resume(peer) => self.drive_machine(peer, |driver| driver.resume_process()),
             Fault::HangApplication(peer) => self.set_application_hung(peer, true),
             Fault::ResumeApplication(peer, interruption) => {
-                self.applications[peer].subscriber.interruption = interruption;
+                self.cluster.machines[peer].subscriber.interruption = interruption;
                 self.set_application_hung(peer, false);
             }
             Fault::BackUpDisk(peer) => {
@@ -107,7 +103,7 @@ impl Simulation {
             Fault::AddPartition(partition) => self.cluster.network.partitions.push(partition),
             Fault::RemovePartition(partition) => self.cluster.network.partitions.retain(|other| *other != partition),
             Fault::SetLinkQuality(quality) => self.cluster.network.quality = quality,
-            Fault::SetDelay(peer, delay) => self.cluster.network.set_extra_delay(peer, delay),
+            Fault::SetDelay(peer, delay) => self.cluster.machines[peer].interface.extra_delay = delay,
             Fault::SetMtu(mtu) => self.cluster.network.mtu = mtu,
         }
         Ok(())
@@ -117,17 +113,18 @@ impl Simulation {
     pub fn heal_faults(&mut self) -> Result<(), Violation> {
         trace::set_context(self.cluster.now, None);
         tracing::info!("healing all faults");
-        self.scheduled_faults = EventQueue::new();
+        self.scheduled_faults = EventQueue::default();
         self.cluster.network.partitions.clear();
         self.cluster.network.quality = self.cluster.configuration.link_quality;
         for peer in self.cluster.list_current_peers() {
             self.set_disk_condition(peer, DiskCondition::Healthy);
-            self.cluster.network.set_extra_delay(peer, Duration::ZERO);
-            self.resume_peer(peer);
+            self.cluster.machines[peer].interface.extra_delay = Duration::ZERO;
+            self.drive_machine(peer, |driver| driver.resume_process());
             self.set_application_hung(peer, false);
             self.start_peer(peer)?;
             // A node resolves its seeds' names again when it needs them.
-            let seeds = self.cluster.list_seeds(peer);
+            self.cluster.machines[peer].configured_seeds = self.cluster.list_seeds(peer);
+            let seeds = self.cluster.machines[peer].list_seeds();
             if let Some(process) = self.cluster.get_active_process(peer) {
                 process.peer.set_seeds(seeds);
             }
@@ -136,7 +133,7 @@ impl Simulation {
     }
 
     fn set_application_hung(&mut self, peer: PeerNumber, is_hung: bool) {
-        if std::mem::replace(&mut self.applications[peer].subscriber.is_hung, is_hung) != is_hung {
+        if std::mem::replace(&mut self.cluster.machines[peer].subscriber.is_hung, is_hung) != is_hung {
             self.set_subscriber_stalled(peer, is_hung);
         }
     }
@@ -146,29 +143,15 @@ impl Simulation {
         if machine.is_retired || machine.process.as_ref().is_some_and(|process| !process.is_draining) {
             return Ok(());
         }
-        if self.history.decommissions.contains_key(&peer) {
+        if machine.is_decommissioned {
             return self.apply_fault(Fault::Retire(peer));
         }
         self.stop_peer(peer, None);
-        self.cluster.start_process(peer)
+        self.start_process(peer)
     }
 
-    fn drain_peer(&mut self, peer: PeerNumber) {
-        let now = self.cluster.now;
-        let Some(process) = self.cluster.get_active_process(peer).filter(|process| !process.is_draining) else {
-            return;
-        };
-        trace::set_context(now, Some(peer));
-        process.is_draining = true;
-        process.peer.begin_drain(process.read_clock(now));
-        self.cluster.request_flush(peer);
-    }
-
-    fn resume_peer(&mut self, peer: PeerNumber) {
-        if self.cluster.machines[peer].process.as_ref().is_some_and(|process| process.is_paused) {
-            self.applications[peer].client.handle_pause_end(self.cluster.now, &mut self.history);
-            self.cluster.resume_process(peer);
-        }
+    fn stop_peer(&mut self, peer: PeerNumber, outcome: Option<CrashOutcome>) {
+        self.drive_machine(peer, |driver| driver.stop_process(outcome));
     }
 
     fn damage_disk(&mut self, peer: PeerNumber, damage: DiskDamage) {

@@ -48,6 +48,10 @@ pub enum Action {
     },
     Describe,
     ListMembers,
+    GetReceipts {
+        sequence: Sequence,
+        wait: Duration,
+    },
     Update {
         retention_ms: Option<Option<u64>>,
         max_bytes: Option<Option<u64>>,
@@ -62,7 +66,7 @@ pub enum Action {
 impl Action {
     /// Returns whether the action changes nothing.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Describe | Self::ListMembers)
+        matches!(self, Self::Describe | Self::ListMembers | Self::GetReceipts { .. })
     }
 }
 
@@ -169,6 +173,8 @@ pub enum Observation {
     LongAbsence,
     /// A new subscription replaced the previous one. It lasts across reconnects and restarts of the node.
     Subscribed { cursors: Vec<(GroupNumber, Sequence)> },
+    /// The application has connected to a process that is ready.
+    Connected,
     /// The application closed its client, which confirmed that these acks are saved.
     Closed { acks: Vec<(GroupNumber, Sequence)> },
     /// The application acknowledged without asking for a confirmation.

@@ -1,7 +1,7 @@
 //! A seeded simulator that runs the production [`listcast_peer::Peer`] on a simulated network, disk and clock.
 //!
 //! Invariants:
-//! - A run is a function of its seed: nothing here reads a clock, OS randomness, a file or a socket.
+//! - Everything but measured CPU time is a function of the seed, whatever the number of threads.
 //! - Checkers read only the [`history::History`], which holds what applications did and saw.
 //! - Safety is checked in every run. Progress is demanded unless the faults may have destroyed a recovery quorum.
 //! - The cost of an event does not depend on the number of peers.
@@ -12,10 +12,14 @@ mod cluster;
 mod configuration;
 mod convergence;
 mod disk;
+mod driver;
 mod fault;
 pub mod features;
+pub mod fleet;
+mod heap;
 pub mod history;
 mod injector;
+mod journal;
 mod machine;
 mod network;
 mod operator;
@@ -25,14 +29,17 @@ mod simulation;
 mod socket;
 mod subscriber;
 pub mod trace;
+mod usage;
+mod worker;
 mod workload;
 
 pub use configuration::{FaultKind, RunConfiguration, Topology};
 pub use disk::{DiskCondition, DiskDamage};
 pub use fault::Fault;
-pub use network::{LinkQuality, Partition};
+pub use network::{LinkModel, LinkQuality, Partition};
 pub use run::{RunReport, run_configuration, run_seed};
 pub use simulation::Simulation;
+pub use subscriber::Interruption;
 
 /// A generator whose output does not depend on the platform.
 type Random = rand::rngs::Xoshiro256PlusPlus;
@@ -44,4 +51,3 @@ fn draw_duration(random: &mut Random, min: std::time::Duration, max: std::time::
     let lower_bound = min << random.random_range(0..=(max / min).ilog2());
     std::time::Duration::from_micros(random.random_range(lower_bound..=max.min(lower_bound * 2)))
 }
-pub use subscriber::Interruption;

@@ -1,4 +1,4 @@
-//! One peer's identity and disks, and the process that currently runs on them.
+//! One peer's identity, disks and application, and the process that currently runs on them.
 
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -6,33 +6,41 @@ use std::time::{Duration, SystemTime};
 
 use listcast_client::Role;
 use listcast_connection::{AbsenceDetector, CaughtUpMark, ConnectionId, Dispatcher, Protocol};
+use listcast_directory::{ClusterSettings, Directory};
 use listcast_frames::Reply;
 use listcast_group::{OperationError, Request, Response};
-use listcast_peer::Peer;
+use listcast_peer::{Peer, create_cluster};
+use listcast_storage::{CrashOutcome, MemoryStorage};
+use listcast_transport::Identity;
 use listcast_wire::{PeerId, Time};
 
 use crate::DiskCondition;
+use crate::client::Client;
 use crate::disk::Volume;
+use crate::history::PeerNumber;
+use crate::network::{Datagram, Interface, create_address};
 use crate::socket::Socket;
+use crate::subscriber::Subscriber;
+use crate::usage::Usage;
 
 type Completion = (u64, Result<Response, OperationError>);
 
+const CLUSTER_ID: [u8; 16] = *b"simulatedcluster";
 /// The position of the shard storage in [`Machine::volumes`].
 pub const SHARD_VOLUME: usize = 0;
 /// The position of the controller storage in [`Machine::volumes`].
-pub const CONTROLLER_VOLUME: usize = 1;
+const CONTROLLER_VOLUME: usize = 1;
 
 /// What a data directory holds besides the identity key and the storages.
 #[derive(Clone, Default)]
 pub struct ClusterFile {
     pub cluster_id: Option<[u8; 16]>,
     pub remembered_addresses: Vec<SocketAddr>,
-    pub directory: Option<listcast_directory::Directory>,
+    pub directory: Option<Directory>,
 }
 
 pub struct Machine {
     pub identity_seed: [u8; 32],
-    /// Known from the first start on.
     pub peer_id: PeerId,
     pub address: SocketAddr,
     pub site: usize,
@@ -40,6 +48,15 @@ pub struct Machine {
     pub is_storage: bool,
     /// Whether the peer has left permanently.
     pub is_retired: bool,
+    /// Whether an operator has begun to decommission it.
+    pub is_decommissioned: bool,
+    /// Whether its processes neither share nor store a directory, so that their memory and CPU time are those of a node.
+    pub is_probe: bool,
+    /// Whether its CPU time is measured.
+    pub is_timed: bool,
+    pub interface: Interface,
+    pub usage: Usage,
+    pub configured_seeds: Vec<SocketAddr>,
     pub cluster_file: ClusterFile,
     /// The stored time at which the application was last caught up.
     pub caught_up_mark: Option<CaughtUpMark>,
@@ -48,6 +65,54 @@ pub struct Machine {
     /// Counts the starts, so that an event of an earlier process is ignored.
     pub run_count: u32,
     pub process: Option<Box<Process>>,
+    /// The two sides of the application, which outlives the processes.
+    pub client: Client,
+    pub subscriber: Subscriber,
+}
+
+impl Machine {
+    pub fn new(now: Time, peer: PeerNumber, identity_seed: [u8; 32]) -> Self {
+        Self {
+            identity_seed,
+            peer_id: Identity::from_seed(identity_seed).peer_id(),
+            address: create_address(peer, 1),
+            site: 0,
+            host: 0,
+            is_storage: true,
+            is_retired: false,
+            is_decommissioned: false,
+            is_probe: false,
+            is_timed: false,
+            interface: Interface::default(),
+            usage: Usage::default(),
+            configured_seeds: Vec::new(),
+            cluster_file: ClusterFile::default(),
+            caught_up_mark: Some(read_wall_clock(now).into()),
+            volumes: Default::default(),
+            disk_condition: DiskCondition::Healthy,
+            run_count: 0,
+            process: None,
+            client: Client::default(),
+            subscriber: Subscriber::default(),
+        }
+    }
+
+    /// Does what `listcast init` does.
+    pub fn create_cluster(&mut self, settings: ClusterSettings) {
+        let mut storage = MemoryStorage::new();
+        create_cluster(&mut storage, self.identity_seed, CLUSTER_ID, settings);
+        self.volumes[CONTROLLER_VOLUME].image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
+        self.cluster_file.cluster_id = Some(CLUSTER_ID);
+    }
+
+    /// Returns the process if it is running and not paused.
+    pub fn get_active_process(&mut self) -> Option<&mut Process> {
+        self.process.as_deref_mut().filter(|process| !process.is_paused)
+    }
+
+    pub fn list_seeds(&self) -> Vec<SocketAddr> {
+        [&self.configured_seeds[..], &self.cluster_file.remembered_addresses].concat()
+    }
 }
 
 pub struct Process {
@@ -64,11 +129,14 @@ pub struct Process {
     pub spin_count: u32,
     pub is_paused: bool,
     /// The datagrams that arrived during a pause.
-    pub socket_buffer: Vec<(SocketAddr, Vec<u8>)>,
+    pub socket_buffer: Vec<Datagram>,
     pub is_draining: bool,
+    /// See [`crate::worker::Command`] for these two.
+    pub is_killed_at_acknowledgment: bool,
+    pub is_forwarding: bool,
 }
 
-pub fn read_wall_clock(now: Time) -> SystemTime {
+fn read_wall_clock(now: Time) -> SystemTime {
     SystemTime::UNIX_EPOCH + (now - Time(0))
 }
 
@@ -86,6 +154,8 @@ impl Process {
             is_paused: false,
             socket_buffer: Vec::new(),
             is_draining: false,
+            is_killed_at_acknowledgment: false,
+            is_forwarding: true,
         }
     }
 
@@ -108,6 +178,15 @@ impl Process {
         let get_response = |reply| if let Reply::Response(response) = reply { response } else { panic!("{reply:?}") };
         let callback = move |result: Result<Reply, _>| drop(sender.send((token, result.map(get_response))));
         self.dispatcher.submit_locally(&mut self.peer, now, request, Box::new(callback));
+    }
+
+    pub fn handle_datagram(&mut self, now: Time, mut datagram: Datagram) {
+        self.peer.handle_datagram(
+            self.read_clock(now),
+            datagram.get_source(),
+            &mut datagram.bytes,
+            &mut self.dispatcher,
+        );
     }
 
     pub fn poll_completion(&mut self) -> Option<Completion> {

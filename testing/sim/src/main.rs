@@ -1,4 +1,4 @@
-//! Runs a range of seeds, or replays one with tracing output.
+//! Runs a range of seeds, replays one with tracing output, or runs a fleet scenario.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Args, Parser};
 use listcast_sim::check::Promise;
+use listcast_sim::fleet::FleetCommand;
 use listcast_sim::{RunConfiguration, RunReport, run_seed, trace};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -18,6 +19,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 enum Command {
     /// Runs a range of seeds and lists those that fail.
     Run(RunArguments),
+    /// Runs a scenario with up to 150,000 peers and prints its figures. RUST_LOG=listcast_sim::fleet=info shows the progress.
+    Fleet(Box<FleetCommand>),
     /// Runs one seed and prints its trace.
     Replay {
         /// The seed.
@@ -128,6 +131,7 @@ fn replay_seed(seed: u64, filter: &str) -> bool {
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
         Command::Run(arguments) => run_range(&arguments),
+        Command::Fleet(command) => command.run_scenario().inspect_err(|error| eprintln!("{error:#}")).is_ok(),
         Command::Replay { seed, filter } => replay_seed(seed, &filter),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -9,12 +9,14 @@ use listcast_wire::Time;
 use rand::RngExt;
 
 use crate::history::PeerNumber;
-use crate::{Random, draw_duration};
+use crate::{Random, RunConfiguration, draw_duration};
 
-/// One-way latencies in microseconds between sites.
-const SITE_LATENCIES: [[u64; 3]; 3] = [[100, 15_000, 30_000], [15_000, 100, 40_000], [30_000, 40_000, 100]];
-/// An uplink drops a datagram that would wait longer.
-const MAX_UPLINK_DELAY: Duration = Duration::from_millis(100);
+/// One-way latencies in microseconds between different sites.
+const SITE_LATENCIES: [[u64; 3]; 3] = [[0, 15_000, 30_000], [15_000, 0, 40_000], [30_000, 40_000, 0]];
+/// A link drops a datagram that would wait longer.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// A socket buffer of 256 kB at 100 Mbit/s.
+const SEND_BUFFER_TIME: Duration = Duration::from_millis(20);
 pub(crate) const DEFAULT_MTU: usize = 1500;
 /// The headers of IPv6 and UDP.
 const PACKET_HEADER_BYTES: usize = 48;
@@ -62,11 +64,48 @@ impl Partition {
     }
 }
 
-struct Interface {
-    site: usize,
+/// What does not change about the links during a run.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkModel {
+    /// The one-way latency inside a site, which is also the length of the workers' time windows.
+    pub local_latency: Duration,
+    /// The bytes that a datagram takes on a link besides its own.
+    pub framing_bytes: usize,
+    /// Whether a sender waits while its socket buffer is full, and a downlink is as slow as an uplink.
+    pub has_socket_buffers: bool,
+}
+
+impl Default for LinkModel {
+    fn default() -> Self {
+        Self { local_latency: Duration::from_micros(100), framing_bytes: 0, has_socket_buffers: false }
+    }
+}
+
+pub(crate) struct Datagram {
+    sender: u32,
+    source_port: u16,
+    pub destination_port: u16,
+    pub has_passed_downlink: bool,
+    pub bytes: Box<[u8]>,
+}
+
+impl Datagram {
+    pub fn new((sender, source_port): (PeerNumber, u16), destination_port: u16, bytes: &[u8]) -> Self {
+        Self { sender: sender as u32, source_port, destination_port, has_passed_downlink: false, bytes: bytes.into() }
+    }
+
+    pub fn get_source(&self) -> SocketAddr {
+        create_address(self.sender as PeerNumber, self.source_port)
+    }
+}
+
+/// The links of one machine.
+#[derive(Default)]
+pub(crate) struct Interface {
     uplink_idle_time: Time,
+    downlink_idle_time: Time,
     /// Added to every datagram that the peer sends.
-    extra_delay: Duration,
+    pub extra_delay: Duration,
 }
 
 pub(crate) struct Network {
@@ -74,59 +113,63 @@ pub(crate) struct Network {
     pub partitions: Vec<Partition>,
     /// Larger IP packets are dropped silently.
     pub mtu: usize,
-    pub datagram_count: u64,
-    uplink_bytes_per_second: u64,
-    interfaces: Vec<Interface>,
+    pub bytes_per_second: u64,
+    /// The site of each peer.
+    pub sites: Vec<u8>,
+    model: LinkModel,
 }
 
 impl Network {
-    pub fn new(quality: LinkQuality, uplink_bytes_per_second: u64) -> Self {
+    pub fn new(configuration: &RunConfiguration) -> Self {
         Self {
-            quality,
+            quality: configuration.link_quality,
             partitions: Vec::new(),
             mtu: DEFAULT_MTU,
-            datagram_count: 0,
-            uplink_bytes_per_second,
-            interfaces: Vec::new(),
+            bytes_per_second: configuration.uplink_bytes_per_second,
+            sites: Vec::new(),
+            model: configuration.link_model,
         }
     }
 
-    /// Connects the peer with the next number.
-    pub fn add_interface(&mut self, site: usize) {
-        self.interfaces.push(Interface { site, uplink_idle_time: Time(0), extra_delay: Duration::ZERO });
+    /// Returns when a datagram starts to pass the link that is busy until `idle_time`, unless its queue is full.
+    fn queue_datagram(&self, now: Time, idle_time: &mut Time, byte_count: usize) -> Option<Time> {
+        let start = Some(now.max(*idle_time)).filter(|&start| start - now <= MAX_QUEUE_DELAY)?;
+        *idle_time = Time(start.0 + (byte_count + self.model.framing_bytes) as u64 * 1_000_000 / self.bytes_per_second);
+        Some(start)
     }
 
-    pub fn set_extra_delay(&mut self, peer: PeerNumber, delay: Duration) {
-        self.interfaces[peer].extra_delay = delay;
+    /// Returns when the socket becomes writable, if it is not.
+    pub fn get_writable_time(&self, now: Time, source: &Interface) -> Option<Time> {
+        let backlog = source.uplink_idle_time - now;
+        (self.model.has_socket_buffers && backlog > SEND_BUFFER_TIME).then(|| now + (backlog - SEND_BUFFER_TIME / 2))
     }
 
-    /// Returns the arrival times of a datagram's copies.
+    /// Returns when the process gets a datagram that reaches its downlink now, unless it is dropped.
+    pub fn queue_arrival(&self, now: Time, destination: &mut Interface, byte_count: usize) -> Option<Time> {
+        match self.model.has_socket_buffers {
+            true => self.queue_datagram(now, &mut destination.downlink_idle_time, byte_count),
+            false => Some(now),
+        }
+    }
+
+    /// Returns the times at which a datagram's copies reach the downlink of `to`.
     pub fn route_datagram(
-        &mut self,
+        &self,
         random: &mut Random,
         now: Time,
-        from: PeerNumber,
-        to: PeerNumber,
+        source: &mut Interface,
+        (from, to): (PeerNumber, PeerNumber),
         byte_count: usize,
     ) -> [Option<Time>; 2] {
-        self.datagram_count += 1;
-        let destination_site = self.interfaces[to].site;
-        let source = &mut self.interfaces[from];
-        if source.uplink_idle_time - now > MAX_UPLINK_DELAY {
-            return [None; 2];
-        }
-        let serialization_time = Duration::from_micros(byte_count as u64 * 1_000_000 / self.uplink_bytes_per_second);
-        source.uplink_idle_time = source.uplink_idle_time.max(now) + serialization_time;
-        let is_blocked = self.partitions.iter().any(|partition| partition.blocks_link(from, to));
-        if is_blocked
+        if self.queue_datagram(now, &mut source.uplink_idle_time, byte_count).is_none()
+            || self.partitions.iter().any(|partition| partition.blocks_link(from, to))
             || byte_count + PACKET_HEADER_BYTES > self.mtu
             || random.random_bool(self.quality.loss_probability)
         {
             return [None; 2];
         }
-        let arrival = source.uplink_idle_time
-            + source.extra_delay
-            + Duration::from_micros(SITE_LATENCIES[source.site][destination_site]);
+        let latency = Duration::from_micros(SITE_LATENCIES[usize::from(self.sites[from])][usize::from(self.sites[to])]);
+        let arrival = source.uplink_idle_time + source.extra_delay + latency.max(self.model.local_latency);
         let is_reordered = random.random_bool(self.quality.reordering_probability);
         let is_duplicated = random.random_bool(self.quality.duplication_probability);
         let mut draw_late_arrival =

@@ -63,6 +63,7 @@ impl Simulation {
                 attempts: vec![attempt.clone()],
             });
         }
+        self.cluster.machines[peer].is_decommissioned = true;
         self.history.decommissions.insert(peer, start);
         while !self.complete_command(OperatorCommand::Decommission { peer_id: self.get_peer_id(peer) })? {
             if self.cluster.now - start.time > CONVERGENCE_TIMEOUT {

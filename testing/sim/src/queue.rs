@@ -37,11 +37,13 @@ pub struct EventQueue<T> {
     pushed_count: u64,
 }
 
-impl<T> EventQueue<T> {
-    pub fn new() -> Self {
+impl<T> Default for EventQueue<T> {
+    fn default() -> Self {
         Self { heap: BinaryHeap::new(), pushed_count: 0 }
     }
+}
 
+impl<T> EventQueue<T> {
     pub fn push(&mut self, time: Time, item: T) {
         self.pushed_count += 1;
         self.heap.push(Entry { time, order: self.pushed_count, item });

@@ -54,7 +54,7 @@ pub fn run_configuration(configuration: RunConfiguration) -> RunReport {
     let result = catch_unwind(AssertUnwindSafe(|| run_phases(simulation.insert(Simulation::start(configuration)?))));
     let result = result.unwrap_or_else(|payload| {
         let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
-        let time = format_time(simulation.as_ref().map_or(Time(0), Simulation::get_time));
+        let time = format_time(crate::trace::get_time());
         Promise::NoCrash.fail(format!("panic at {time}: {}", text.unwrap_or("no message")))
     });
     let report = simulation.as_ref().map(summarize_run).unwrap_or_default();
@@ -107,7 +107,7 @@ fn summarize_run(simulation: &Simulation) -> RunReport {
         absence_count: records.iter().filter(|record| record.observation == Observation::LongAbsence).count(),
         decommission_count: simulation.history.decommissions.len(),
         split_count: shard_count.saturating_sub(initial_shard_count),
-        datagram_count: simulation.cluster.network.datagram_count,
+        datagram_count: simulation.get_datagram_count(),
         fingerprint: hasher.finish(),
     }
 }

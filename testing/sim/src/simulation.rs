@@ -4,34 +4,29 @@ use std::time::Duration;
 
 use listcast_directory::Directory;
 use listcast_group::{DEFAULT_TIMEOUT, GroupUpdate, MAX_PAGE_MEMBERS, Operation, OperationError};
-use listcast_peer::{ClusterStatus, FatalError};
-use listcast_storage::CrashOutcome;
+use listcast_peer::ClusterStatus;
 use listcast_wire::Time;
 use rand::RngExt;
 
 use crate::check::{Promise, Violation};
-use crate::client::{Client, MessageTable, format_group_name};
+use crate::client::{NewCall, format_group_name};
 use crate::cluster::Cluster;
-use crate::features::{FIRST_TOKEN, FeatureWorkload};
-use crate::history::{Action, CallResult, GroupNumber, History, Observation, PeerNumber, RetentionSetting};
+use crate::driver::Driver;
+use crate::features::FeatureWorkload;
+use crate::history::{Action, CallResult, GroupNumber, History, PeerNumber, RetentionSetting};
+use crate::journal::FIRST_SCHEDULED_TOKEN;
 use crate::queue::EventQueue;
-use crate::subscriber::{Interruption, Subscriber};
+use crate::subscriber::Interruption;
+use crate::worker::{Command, IoEvent};
 use crate::workload::Workload;
-use crate::{Fault, RunConfiguration, trace};
-
-/// The application next to one peer. It outlives the peer's processes.
-#[derive(Default)]
-pub(crate) struct Application {
-    pub client: Client,
-    pub subscriber: Subscriber,
-}
+use crate::{Fault, RunConfiguration};
 
 /// A cluster with its applications. Time passes only in the methods that say so, which fail on a [`Violation`].
 pub struct Simulation {
     pub(crate) cluster: Cluster,
-    pub(crate) applications: Vec<Application>,
     pub(crate) history: History,
-    pub(crate) messages: MessageTable,
+    /// The index in the history of each scheduled call, once it has started.
+    pub(crate) scheduled_call_indexes: Vec<usize>,
     pub(crate) workload: Workload,
     pub(crate) feature_workload: FeatureWorkload,
     pub(crate) scheduled_faults: EventQueue<Fault>,
@@ -45,7 +40,16 @@ impl Simulation {
     /// Starts the peers of `configuration`. They are admitted once time passes.
     pub fn start(configuration: RunConfiguration) -> Result<Self, Violation> {
         let topology = configuration.topology.clone();
-        let mut simulation = Self {
+        let mut simulation = Self::new(configuration);
+        for peer in 0..topology.storage_peer_count + topology.relay_peer_count {
+            simulation.add_peer(peer < topology.storage_peer_count)?;
+        }
+        Ok(simulation)
+    }
+
+    /// Returns a simulation without machines.
+    pub(crate) fn new(configuration: RunConfiguration) -> Self {
+        Self {
             history: History {
                 retention_settings: vec![RetentionSetting::new(configuration.settings.retention, Time(0))],
                 ..History::default()
@@ -53,16 +57,11 @@ impl Simulation {
             workload: Workload::new(configuration.group_count),
             feature_workload: FeatureWorkload::new(configuration.seed),
             cluster: Cluster::new(configuration),
-            applications: Vec::new(),
-            messages: MessageTable::default(),
-            scheduled_faults: EventQueue::new(),
+            scheduled_call_indexes: Vec::new(),
+            scheduled_faults: EventQueue::default(),
             status_query: (0, None),
             operator_command: (1 << 32, None),
-        };
-        for peer in 0..topology.storage_peer_count + topology.relay_peer_count {
-            simulation.add_peer(peer < topology.storage_peer_count)?;
         }
-        Ok(simulation)
     }
 
     /// Starts a new peer with an empty disk.
@@ -74,13 +73,15 @@ impl Simulation {
     }
 
     pub(crate) fn add_peer_on_host(&mut self, is_storage: bool, host: usize) -> Result<PeerNumber, Violation> {
+        let peer = self.add_machine(is_storage, host);
+        self.cluster.machines[peer].client.uses_session = self.cluster.random.random();
+        self.start_process(peer).map(|()| peer)
+    }
+
+    pub(crate) fn add_machine(&mut self, is_storage: bool, host: usize) -> PeerNumber {
         let peer = self.cluster.add_machine(is_storage, host);
-        let mut application = Application::default();
-        application.client.uses_session = self.cluster.random.random();
-        self.applications.push(application);
-        self.cluster.start_process(peer)?;
         self.history.peer_ids.push(self.get_peer_id(peer));
-        Ok(peer)
+        peer
     }
 
     /// Returns the simulated time.
@@ -90,7 +91,7 @@ impl Simulation {
 
     /// Returns the number of datagrams sent so far.
     pub fn get_datagram_count(&self) -> u64 {
-        self.cluster.network.datagram_count
+        self.cluster.machines.iter().map(|machine| machine.usage.sent_datagram_count).sum()
     }
 
     /// Returns the status counter `name` of the process of `peer`, or 0 if there is none.
@@ -138,9 +139,9 @@ impl Simulation {
                 .into_iter()
                 .flatten()
                 .fold(end, Time::min);
-            while let Some(peer) = self.cluster.poll_woken_peer(limit) {
-                self.flush_peer(peer)?;
-            }
+            let (result, entries) = (self.cluster.run_until(limit), self.cluster.take_entries());
+            self.merge_entries(entries);
+            result?;
             if let Some((_, fault)) = self.scheduled_faults.pop_due(limit) {
                 self.apply_fault(fault)?;
             } else if self.workload.next_step_time == Some(limit) {
@@ -151,79 +152,41 @@ impl Simulation {
         }
     }
 
-    fn flush_peer(&mut self, peer: PeerNumber) -> Result<(), Violation> {
-        let now = self.cluster.now;
-        let Some(process) = self.cluster.get_active_process(peer) else { return Ok(()) };
-        let Application { client, subscriber } = &mut self.applications[peer];
-        loop {
-            process.flush(now);
-            while let Some((token, result)) = process.poll_completion() {
-                if let Some(index) = token.checked_sub(FIRST_TOKEN) {
-                    tracing::debug!(token, ?result, "feature result");
-                    self.history.features.calls[index as usize].end = Some((self.history.create_stamp(now), result));
-                    continue;
-                }
-                let index = token as usize;
-                client.handle_completion(now, &mut self.history, index, result);
-                let call = &self.history.calls[index];
-                self.workload.observe_result(index, call);
-                if let (Action::Ack { sequence }, None) = (&call.action, call.get_response()) {
-                    subscriber.repeat_ack(call.group, *sequence);
-                }
-            }
-            let has_retried = client.retry_calls(now, process, &mut self.history);
-            if !subscriber.poll_events(now, peer, process, &mut self.history, &self.messages) && !has_retried {
-                break;
-            }
-        }
-        while let Some((token, result)) = process.peer.poll_cluster_status() {
-            if token == self.status_query.0 {
-                self.status_query.1 = Some(result.map_err(|error| error.message));
-            }
-        }
-        while let Some((token, result)) = process.peer.poll_operator_result() {
-            if token == self.operator_command.0 {
-                self.operator_command.1 = Some(result);
-            }
-        }
-        let is_removed =
-            process.peer.needs_restart() || matches!(process.peer.get_fatal_error(), Some(FatalError::Decommissioned));
-        if is_removed && self.history.decommissions.contains_key(&peer) {
-            return self.apply_fault(Fault::Retire(peer));
-        }
-        if let Some(error) = process.peer.get_fatal_error() {
-            return Promise::NoCrash.fail(format!("peer {peer} stopped: {error}"));
-        }
-        let (is_draining, needs_restart) = (process.is_draining, process.peer.needs_restart());
-        let has_exited = needs_restart || (is_draining && process.peer.is_drained());
-        self.cluster.perform_io(peer)?;
-        if has_exited {
-            self.stop_peer(peer, None);
-        }
-        if needs_restart && !is_draining { self.cluster.start_process(peer) } else { Ok(()) }
+    /// Calls `act` with the driver of `peer`, and adds what its application has seen to the history.
+    pub(crate) fn drive_machine<T>(&mut self, peer: PeerNumber, act: impl FnOnce(&mut Driver) -> T) -> T {
+        let mut driver = self.cluster.get_driver(peer);
+        let result = act(&mut driver);
+        let entries = std::mem::take(&mut driver.output.entries);
+        self.merge_entries(entries);
+        result
     }
 
-    /// Ends the process of `peer`, if any, and tells its application.
-    pub(crate) fn stop_peer(&mut self, peer: PeerNumber, outcome: Option<CrashOutcome>) {
-        let Some(process) = &self.cluster.machines[peer].process else { return };
-        let (now, application) = (self.cluster.now, &mut self.applications[peer]);
-        trace::set_context(now, Some(peer));
-        tracing::info!("process ended");
-        if process.is_paused {
-            application.client.handle_pause_end(now, &mut self.history);
-        }
-        application.client.handle_disconnection(now, &mut self.history);
-        application.subscriber.handle_process_end(now);
-        self.history.record_observation(now, peer, Observation::ProcessEnded);
-        self.cluster.stop_process(peer, outcome);
+    pub(crate) fn start_process(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        self.cluster.machines[peer].configured_seeds = self.cluster.list_seeds(peer);
+        self.drive_machine(peer, |driver| driver.start_process())
+    }
+
+    pub(crate) fn schedule_command(&mut self, time: Time, peer: PeerNumber, command: Command) {
+        let time = time.max(self.cluster.now);
+        self.cluster.machines.get_worker(peer).output.events.push(time, (peer, IoEvent::Command(command.into())));
+    }
+
+    /// Makes `peer` start a call with the default timeout at `time`, if its node serves then.
+    pub(crate) fn schedule_call(&mut self, time: Time, peer: PeerNumber, group: GroupNumber, action: Action) {
+        let token = FIRST_SCHEDULED_TOKEN + self.scheduled_call_indexes.len() as u64;
+        self.scheduled_call_indexes.push(usize::MAX);
+        let operation = self.build_operation(peer, &action);
+        self.schedule_command(
+            time,
+            peer,
+            Command::Call(NewCall { token, group, action, operation, timeout: DEFAULT_TIMEOUT }),
+        );
     }
 
     /// Returns a send of a new message of `byte_count` bytes from `peer`.
     pub fn create_send(&mut self, peer: PeerNumber, byte_count: usize, is_keyed: bool) -> Action {
-        Action::Send {
-            message: self.messages.create_message(self.cluster.machines[peer].peer_id, byte_count),
-            is_keyed,
-        }
+        let sender = self.get_peer_id(peer);
+        Action::Send { message: self.cluster.messages.create_message(sender, byte_count), is_keyed }
     }
 
     fn build_operation(&self, caller: PeerNumber, action: &Action) -> Operation {
@@ -237,7 +200,7 @@ impl Simulation {
             Action::Join { peer } => Operation::Join { peer: get_target(peer) },
             Action::Leave { peer } => Operation::Leave { peer: get_target(peer) },
             Action::Send { message, is_keyed } => Operation::Send {
-                payload: self.messages.get_payload(message),
+                payload: self.cluster.messages.get_payload(message),
                 idempotency_key: is_keyed.then(|| format!("key-{message}")),
             },
             Action::Ack { sequence } => Operation::Ack { sequence, event_id: 0 },
@@ -246,6 +209,7 @@ impl Simulation {
             Action::Update { retention_ms, max_bytes } => {
                 Operation::Update(GroupUpdate { retention_ms, max_bytes, history_ms: None })
             }
+            Action::GetReceipts { sequence, wait } => Operation::GetReceipts { sequence, after: None, limit: 1, wait },
             Action::Purge { .. } => Operation::Purge,
             Action::Decommission => panic!("a decommission is no call: use Simulation::decommission_peer"),
         }
@@ -259,13 +223,12 @@ impl Simulation {
         action: Action,
         timeout: Duration,
     ) -> Option<usize> {
-        let (now, operation) = (self.cluster.now, self.build_operation(peer, &action));
-        let process = self.cluster.get_active_process(peer)?;
-        trace::set_context(now, Some(peer));
-        let client = &mut self.applications[peer].client;
-        let index = client.start_call(now, process, &mut self.history, (peer, group, action), (operation, timeout));
+        self.cluster.get_active_process(peer)?;
+        let (index, operation) = (self.history.calls.len(), self.build_operation(peer, &action));
+        let call = NewCall { token: index as u64, group, action, operation, timeout };
+        let has_started = self.drive_machine(peer, |driver| driver.start_call(call));
         self.cluster.request_flush(peer);
-        index
+        has_started.then_some(index)
     }
 
     /// Makes a call with the default timeout, and lets time pass until its first attempt has ended.
@@ -300,25 +263,25 @@ impl Simulation {
 
     /// Makes the later subscriptions of `peer` pass no cursors, so that they resume after its acks.
     pub fn discard_cursors(&mut self, peer: PeerNumber) {
-        self.applications[peer].subscriber.loses_cursors = true;
+        self.cluster.machines[peer].subscriber.loses_cursors = true;
     }
 
     /// Replaces the subscriber of `peer` by one that reads and acknowledges nothing.
     pub fn stop_acknowledging(&mut self, peer: PeerNumber) {
-        let subscriber = &mut self.applications[peer].subscriber;
+        let subscriber = &mut self.cluster.machines[peer].subscriber;
         (subscriber.delays_acks, subscriber.ignores_event_ids) = (true, true);
         self.interrupt_subscriber(peer, Interruption::Crash);
     }
 
     /// Disturbs the subscription of `peer`.
     pub fn interrupt_subscriber(&mut self, peer: PeerNumber, interruption: Interruption) {
-        self.applications[peer].subscriber.interruption = Some(interruption);
+        self.cluster.machines[peer].subscriber.interruption = Some(interruption);
         self.cluster.request_flush(peer);
     }
 
     /// Makes the subscriber of `peer` stop or resume reading.
     pub fn set_subscriber_stalled(&mut self, peer: PeerNumber, is_stalled: bool) {
-        self.applications[peer].subscriber.is_stalled = is_stalled;
+        self.cluster.machines[peer].subscriber.is_stalled = is_stalled;
         self.cluster.request_flush(peer);
     }
 }

@@ -13,7 +13,8 @@ use tokio::time::Instant;
 
 use crate::client::{MessageTable, format_group_name, parse_group_name};
 use crate::features::NAME_PREFIX;
-use crate::history::{GroupNumber, History, Observation, PeerNumber};
+use crate::history::{GroupNumber, Observation};
+use crate::journal::{Entry, Journal};
 use crate::machine::Process;
 
 type Sequences = BTreeMap<GroupNumber, Sequence>;
@@ -118,14 +119,14 @@ impl Subscriber {
         }
     }
 
-    fn start_instance(&mut self, now: Time, peer: PeerNumber, history: &mut History) -> Box<Instance> {
+    fn start_instance(&mut self, journal: &mut Journal) -> Box<Instance> {
         let cursors = if self.loses_cursors { BTreeMap::new() } else { self.cursors.clone() };
         let mut options = ClientOptions::new("simulated", "");
         options.acks_membership_events = !self.ignores_event_ids;
         if self.has_small_window {
             options.subscription_window_bytes = 2;
         }
-        let mut client = State::new(convert_time(now), &options);
+        let mut client = State::new(convert_time(journal.now), &options);
         let named_cursors = cursors.iter().map(|(group, cursor)| (format_group_name(*group), *cursor)).collect();
         let options = SubscribeOptions { cursors: named_cursors, takeover: true };
         let subscription_id = client.start_subscription(options).expect("the client is new");
@@ -133,11 +134,7 @@ impl Subscriber {
         self.declared_sequences.extend(&cursors);
         self.cursors = self.declared_sequences.clone();
         self.pending_acks = cursors.clone();
-        history.record_observation(
-            now,
-            peer,
-            Observation::Subscribed { cursors: cursors.clone().into_iter().collect() },
-        );
+        journal.record_observation(Observation::Subscribed { cursors: cursors.clone().into_iter().collect() });
         let acks = Sequences::new();
         Box::new(Instance {
             client,
@@ -151,15 +148,9 @@ impl Subscriber {
     }
 
     /// Subscribes if needed and reads every event. Returns whether the node has had an input and needs another flush.
-    pub fn poll_events(
-        &mut self,
-        now: Time,
-        peer: PeerNumber,
-        process: &mut Process,
-        history: &mut History,
-        messages: &MessageTable,
-    ) -> bool {
-        let mut instance = self.instance.take().unwrap_or_else(|| self.start_instance(now, peer, history));
+    pub fn poll_events(&mut self, process: &mut Process, journal: &mut Journal, messages: &MessageTable) -> bool {
+        let now = journal.now;
+        let mut instance = self.instance.take().unwrap_or_else(|| self.start_instance(journal));
         let interruption = self.interruption.take();
         match interruption {
             Some(Interruption::Close) => {
@@ -172,14 +163,14 @@ impl Subscriber {
         if interruption == Some(Interruption::Crash) {
             return true;
         }
+        let was_connected = instance.connection.is_some();
         let mut has_input = instance.exchange_frames(now, process) || interruption.is_some();
+        if !was_connected && instance.connection.is_some() {
+            journal.record_observation(Observation::Connected);
+        }
         if let Some(result) = instance.client.close_result.clone() {
             if result.is_ok() {
-                history.record_observation(
-                    now,
-                    peer,
-                    Observation::Closed { acks: instance.acks.clone().into_iter().collect() },
-                );
+                journal.record_observation(Observation::Closed { acks: instance.acks.clone().into_iter().collect() });
             }
             instance.disconnect(now, Some(process));
             return true;
@@ -193,17 +184,16 @@ impl Subscriber {
                 if sequence > 0 {
                     instance.client.record_ack(group, sequence, 0);
                 }
-                let stamp = history.create_stamp(now);
-                history.features.events.push((stamp, peer, event));
+                journal.record_entry(Entry::FeatureEvent(event.into()));
                 continue;
             }
             let observation = self.process_event(event, messages);
             tracing::debug!(?observation, "received");
-            history.record_observation(now, peer, observation);
+            journal.record_observation(observation);
         }
         has_input |= instance.exchange_frames(now, process);
         self.instance = Some(instance);
-        (!self.delays_acks && self.send_acks(now, peer, process, history)) || has_input
+        (!self.delays_acks && self.send_acks(process, journal)) || has_input
     }
 
     fn process_event(&mut self, event: Event, messages: &MessageTable) -> Observation {
@@ -229,6 +219,10 @@ impl Subscriber {
         observation
     }
 
+    pub fn is_connected(&self) -> bool {
+        self.instance.as_ref().is_some_and(|instance| instance.connection.is_some())
+    }
+
     /// Returns whether the current subscription acknowledges `long_absence` itself.
     pub fn confirms_absences(&self) -> bool {
         self.instance.as_ref().is_some_and(|instance| !instance.ignores_event_ids)
@@ -246,13 +240,14 @@ impl Subscriber {
     }
 
     /// Acknowledges everything processed, without confirmation. Returns whether there was anything.
-    pub fn send_acks(&mut self, now: Time, peer: PeerNumber, process: &mut Process, history: &mut History) -> bool {
+    pub fn send_acks(&mut self, process: &mut Process, journal: &mut Journal) -> bool {
+        let now = journal.now;
         let Some(instance) = self.instance.as_mut().filter(|instance| instance.is_reading()) else { return false };
         let acks = std::mem::take(&mut self.pending_acks);
         for (&group, &sequence) in &acks {
             raise_sequence(&mut self.declared_sequences, group, sequence);
             tracing::debug!(group, sequence, "ack");
-            history.record_observation(now, peer, Observation::Acked { group, sequence });
+            journal.record_observation(Observation::Acked { group, sequence });
             if instance.initial_cursors.get(&group).is_some_and(|&cursor| sequence <= cursor) {
                 // The client would turn this ack into a call, which the history would lack.
                 process.peer.record_ack(

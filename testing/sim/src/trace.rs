@@ -18,6 +18,11 @@ pub(crate) fn set_context(now: Time, peer: Option<PeerNumber>) {
     CONTEXT.set((now, peer));
 }
 
+/// Returns the time of the last event of this thread.
+pub(crate) fn get_time() -> Time {
+    CONTEXT.get().0
+}
+
 struct ContextFormat;
 
 impl FormatTime for ContextFormat {

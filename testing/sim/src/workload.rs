@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 
 use crate::history::{Action, Call, CallResult, GroupNumber, PeerNumber};
 use crate::subscriber::Interruption;
-use crate::{RunConfiguration, Simulation, draw_duration, trace};
+use crate::{RunConfiguration, Simulation, draw_duration};
 
 /// After this many calls the steps become rarer, which bounds the cost of a long run.
 const FULL_RATE_CALL_COUNT: usize = 600;
@@ -63,8 +63,8 @@ impl Simulation {
     /// Starts no more calls, and makes every subscriber read and acknowledge at once.
     pub fn stop_workload(&mut self) {
         self.workload.next_step_time = None;
-        for peer in 0..self.applications.len() {
-            self.applications[peer].subscriber.delays_acks = false;
+        for peer in 0..self.cluster.machines.len() {
+            self.cluster.machines[peer].subscriber.delays_acks = false;
             self.set_subscriber_stalled(peer, false);
         }
     }
@@ -198,24 +198,23 @@ impl Simulation {
     }
 
     fn acknowledge_messages(&mut self, peer: PeerNumber) {
-        let (now, needs_confirmation) = (self.cluster.now, self.cluster.random.random_bool(0.5));
-        let Some(process) = self.cluster.get_active_process(peer) else { return };
-        trace::set_context(now, Some(peer));
-        let subscriber = &mut self.applications[peer].subscriber;
-        if !needs_confirmation {
-            subscriber.send_acks(now, peer, process, &mut self.history);
-            return self.cluster.request_flush(peer);
+        let needs_confirmation = self.cluster.random.random_bool(0.5);
+        if self.cluster.get_active_process(peer).is_none() {
+            return;
         }
-        for (group, sequence) in subscriber.get_pending_acks().clone() {
+        if !needs_confirmation {
+            return self.drive_machine(peer, |driver| driver.send_acks());
+        }
+        for (group, sequence) in self.cluster.machines[peer].subscriber.get_pending_acks().clone() {
             if self.start_call(peer, group, Action::Ack { sequence }, DEFAULT_TIMEOUT).is_some() {
-                self.applications[peer].subscriber.record_ack(group, sequence);
+                self.cluster.machines[peer].subscriber.record_ack(group, sequence);
             }
         }
     }
 
     fn change_application(&mut self, peer: PeerNumber) {
-        let (application, random) = (&mut self.applications[peer], &mut self.cluster.random);
-        let subscriber = &mut application.subscriber;
+        let (machine, random) = (&mut self.cluster.machines[peer], &mut self.cluster.random);
+        let subscriber = &mut machine.subscriber;
         if subscriber.is_hung {
             return;
         }
@@ -227,7 +226,7 @@ impl Simulation {
         let interruptions = [Interruption::Disconnect, Interruption::Crash, Interruption::Close];
         subscriber.interruption = interruptions.get(random.random_range(0..5)).copied();
         if random.random_bool(0.1) {
-            application.client.abandon_session();
+            machine.client.abandon_session();
         }
         self.cluster.request_flush(peer);
     }

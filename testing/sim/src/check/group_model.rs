@@ -73,7 +73,7 @@ impl GroupModel {
             Action::Join { peer } => (peer == call.peer && (self.is_open || is_member), ErrorCode::Forbidden),
             Action::Leave { peer } => (peer == call.peer, ErrorCode::Forbidden),
             Action::Send { .. } => (is_member, ErrorCode::NotMember),
-            Action::Ack { .. } | Action::Describe | Action::ListMembers | Action::Decommission => return None,
+            _ => return None,
         };
         (!is_allowed && Some(call.peer) != self.admin).then_some(code)
     }
@@ -114,7 +114,7 @@ impl GroupModel {
                 self.enforced_max_bytes = self.max_bytes.filter(|_| self.inherited_sequence <= self.purged_sequence);
                 Response::Sent { sequence: first_sequence }
             }
-            Action::Ack { sequence } => Response::Acked { sequence: *sequence },
+            Action::Ack { .. } | Action::GetReceipts { .. } => return true,
             Action::Describe => return matches!(response, Some(Response::Group(info)) if self.matches_summary(info)),
             Action::ListMembers => {
                 let expected: BTreeSet<_> = self.members.keys().map(|&peer| peer_ids[peer]).collect();

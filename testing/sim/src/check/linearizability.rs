@@ -3,7 +3,7 @@
 //! Known sequences fix the order of most sends, and reads and denials are taken as soon as they fit, so the search
 //! branches only on membership changes and unknown outcomes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 use fixedbitset::FixedBitSet;
@@ -12,12 +12,13 @@ use listcast_wire::PeerId;
 use rustc_hash::FxHashMap;
 
 use super::group_model::{GroupModel, ObservedBoundaries};
+use super::index::HistoryIndex;
 use super::membership::{get_first_sequence, get_last_sequence};
 use super::messages::GroupLog;
 use super::retention::find_drop_limit;
-use super::subscriptions::Coverage;
+use super::subscriptions::Receiver;
 use super::{Promise, Violation};
-use crate::history::{Action, Call, CallResult, GroupNumber, History};
+use crate::history::{Action, Call, CallResult, GroupNumber, History, PeerNumber};
 
 /// A search that visits more states fails the run, because an undecided history is not a checked one.
 const MAX_STATE_COUNT: usize = 2_000_000;
@@ -71,7 +72,7 @@ impl Visited {
 struct Search<'a> {
     group: GroupNumber,
     log: &'a GroupLog,
-    coverage: &'a Coverage<'a>,
+    receivers: &'a BTreeMap<PeerNumber, Receiver<'a>>,
     peer_ids: &'a [PeerId],
     boundaries: ObservedBoundaries,
     steps: Vec<Step<'a>>,
@@ -89,7 +90,7 @@ fn is_relevant(history: &History, call: &Call) -> bool {
     }
     !matches!(
         (&call.action, call.get_result()),
-        (Action::Ack { .. }, _)
+        (Action::Ack { .. } | Action::GetReceipts { .. }, _)
             | (Action::Describe | Action::ListMembers | Action::Purge { .. }, CallResult::Unknown)
             | (_, CallResult::Refused(Overloaded | SessionExpired | Superseded | Unavailable))
     )
@@ -109,19 +110,19 @@ fn is_call_ordered(earlier: &Call, later: &Call) -> bool {
 }
 
 /// Returns the last sequences that groups may have had when they were deleted, seven retention periods before `call`.
-fn list_floors(history: &History, call: &Call) -> BTreeSet<Sequence> {
+fn list_floors(HistoryIndex { history, deletions, .. }: &HistoryIndex, call: &Call) -> BTreeSet<Sequence> {
     if !matches!(call.action, Action::Create { .. }) || call.is_refused() {
         return BTreeSet::new();
     }
     let drop_limit = find_drop_limit(history, call.get_end().unwrap_or(history.last_stamp).time);
-    let old_calls = history.calls.iter().take_while(|old| Some(old.get_start().time) <= drop_limit);
-    let floors = old_calls.filter(|old| old.action == Action::Delete && !old.is_refused()).flat_map(|deletion| {
+    let old_calls = deletions.iter().take_while(|old| Some(old.get_start().time) <= drop_limit);
+    let floors = old_calls.flat_map(|deletion| {
         get_last_sequence(deletion).map_or(0..=history.calls.len() as Sequence, |sequence| sequence..=sequence)
     });
     floors.filter(|floor| get_first_sequence(call).is_none_or(|first| first == floor + 1)).collect()
 }
 
-fn build_step<'a>(history: &History, calls: &[&'a Call], index: usize, log: &GroupLog) -> Step<'a> {
+fn build_step<'a>(history: &HistoryIndex, calls: &[&'a Call], index: usize, log: &GroupLog) -> Step<'a> {
     let call = calls[index];
     let mut predecessors = FixedBitSet::with_capacity(calls.len());
     let mut superseded = predecessors.clone();
@@ -190,11 +191,11 @@ impl Search<'_> {
         if step.sequence != self.log.messages.contains_key(&sequence).then_some(sequence) {
             return Err("the next sequence is another message's".to_owned());
         }
-        if let Some(peer) = model.members.keys().find(|peer| self.coverage.is_missing(self.group, **peer, sequence)) {
+        if let Some(peer) = model.members.keys().find(|peer| self.receivers[peer].is_missing(sequence)) {
             return Err(format!("member {peer} lacks sequence {sequence}"));
         }
-        let mut receivers = self.coverage.iter_receivers(self.group);
-        match receivers.find(|(peer, received)| received.contains(&sequence) && !model.members.contains_key(peer)) {
+        let mut receivers = self.receivers.iter().filter(|(peer, _)| !model.members.contains_key(peer));
+        match receivers.find(|(_, receiver)| receiver.get_received().contains(&sequence)) {
             Some((peer, _)) => Err(format!("non-member {peer} received sequence {sequence}")),
             None => Ok(()),
         }
@@ -276,18 +277,20 @@ impl Search<'_> {
 }
 
 pub(super) fn check_group(
-    history: &History,
+    history_index: &HistoryIndex,
     group: GroupNumber,
+    calls: &[&Call],
     log: &GroupLog,
-    coverage: &Coverage,
+    receivers: &BTreeMap<PeerNumber, Receiver>,
 ) -> Result<(), Violation> {
-    let calls: Vec<&Call> = history.iter_group_calls(group).filter(|call| is_relevant(history, call)).collect();
-    let steps = (0..calls.len()).map(|index| build_step(history, &calls, index, log)).collect();
+    let history = history_index.history;
+    let calls: Vec<&Call> = calls.iter().copied().filter(|call| is_relevant(history, call)).collect();
+    let steps = (0..calls.len()).map(|index| build_step(history_index, &calls, index, log)).collect();
     let mut required = FixedBitSet::with_capacity(calls.len());
     required.extend((0..calls.len()).filter(|index| calls[*index].get_end().is_some()));
-    let last_received = coverage.iter_receivers(group).filter_map(|(_, received)| received.last());
+    let last_received = receivers.values().filter_map(|receiver| receiver.get_received().last());
     let final_sequence = last_received.chain(log.messages.keys()).copied().max().unwrap_or(0);
     let boundaries = ObservedBoundaries::new(&calls);
-    Search { group, log, coverage, peer_ids: &history.peer_ids, boundaries, steps, required, final_sequence }
+    Search { group, log, receivers, peer_ids: &history.peer_ids, boundaries, steps, required, final_sequence }
         .find_order()
 }

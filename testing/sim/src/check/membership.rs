@@ -2,9 +2,11 @@
 
 use listcast_group::{Response, Sequence};
 
-use super::subscriptions::Coverage;
+use super::index::PeerHistory;
+use super::messages::GroupLog;
+use super::subscriptions::Receiver;
 use super::{Promise, Violation};
-use crate::history::{Action, Call, GroupNumber, History, PeerNumber};
+use crate::history::{Action, Call, PeerNumber};
 
 pub(crate) fn get_added_peers(call: &Call) -> &[PeerNumber] {
     match &call.action {
@@ -12,10 +14,6 @@ pub(crate) fn get_added_peers(call: &Call) -> &[PeerNumber] {
         Action::Join { peer } => std::slice::from_ref(peer),
         _ => &[],
     }
-}
-
-pub(super) fn is_removal(call: &Call, peer: PeerNumber) -> bool {
-    !call.is_refused() && (call.action == Action::Delete || call.action == Action::Leave { peer })
 }
 
 pub(super) fn get_first_sequence(call: &Call) -> Option<Sequence> {
@@ -38,49 +36,48 @@ pub(super) fn is_before(first: &Call, second: &Call) -> bool {
     first.get_end().is_some_and(|end| end < second.get_start())
 }
 
-/// Fails if a peer lacks a saved message that follows its join and that no leave or deletion can precede.
-pub(super) fn check_saved_is_delivered(
-    history: &History,
-    group: GroupNumber,
-    coverage: &Coverage,
-) -> Result<(), Violation> {
-    let calls: Vec<&Call> = history.iter_group_calls(group).collect();
-    for join in &calls {
+/// Fails if a peer lacks a message that some application knows of, that follows its join, and that no leave or deletion
+/// can precede.
+pub(super) fn check_saved_is_delivered(receiver: &Receiver, log: &GroupLog) -> Result<(), Violation> {
+    for join in &receiver.own.additions {
         let Some(first_sequence) = get_first_sequence(join) else { continue };
-        for &peer in get_added_peers(join) {
-            let removals: Vec<_> =
-                calls.iter().filter(|call| is_removal(call, peer) && !is_before(call, join)).collect();
-            for send in &calls {
-                let Some(&Response::Sent { sequence }) = send.get_response() else { continue };
-                let is_owed = sequence >= first_sequence && removals.iter().all(|removal| is_before(send, removal));
-                if is_owed && coverage.is_missing(group, peer, sequence) {
-                    return Promise::SavedIsDelivered.fail(format!("peer {peer} lacks {send}, after {join}"));
-                }
-            }
+        let removals = receiver.own.removals.iter().filter(|call| !is_before(call, join));
+        let decommission = receiver.history.decommissions.get(&receiver.own.peer);
+        let last_sequence = removals
+            .map(|call| log.get_last_known_sequence(call.get_start()).max(get_last_sequence(call).unwrap_or(0)))
+            .chain(decommission.map(|start| log.get_last_known_sequence(*start)))
+            .min();
+        let sequences = log.messages.range(first_sequence..).map(|(sequence, _)| *sequence);
+        let mut owed_sequences = sequences.take_while(|&sequence| last_sequence.is_none_or(|last| sequence <= last));
+        if let Some(sequence) = owed_sequences.find(|&sequence| receiver.is_missing(sequence)) {
+            return Promise::SavedIsDelivered
+                .fail(format!("peer {} lacks sequence {sequence}, after {join}", receiver.own.peer));
         }
     }
     Ok(())
 }
 
 /// Fails if a peer has received a sequence that none of its possible memberships includes.
-pub(super) fn check_boundaries(history: &History, group: GroupNumber, coverage: &Coverage) -> Result<(), Violation> {
-    let calls: Vec<&Call> = history.iter_group_calls(group).collect();
-    for (peer, received) in coverage.iter_receivers(group) {
-        let joins = calls.iter().filter(|call| !call.is_refused() && get_added_peers(call).contains(&peer));
-        let widest_ranges: Vec<_> = joins
-            .map(|join| {
-                let removals = calls.iter().filter(|call| is_removal(call, peer) && is_before(join, call));
-                // A leave answers 0 once it has forgotten the membership, which bounds nothing.
-                let last_sequences = removals.filter_map(|call| get_last_sequence(call)).filter(|last| *last > 0);
-                get_first_sequence(join).unwrap_or(0)..=last_sequences.min().unwrap_or(Sequence::MAX)
-            })
-            .collect();
-        if let Some(sequence) =
-            received.iter().find(|sequence| !widest_ranges.iter().any(|range| range.contains(sequence)))
-        {
-            return Promise::MembershipBoundaries
-                .fail(format!("peer {peer} received sequence {sequence} of group {group}, outside {widest_ranges:?}"));
-        }
+pub(super) fn check_boundaries(receiver: &Receiver) -> Result<(), Violation> {
+    let PeerHistory { peer, group, additions, removals, .. } = &receiver.own;
+    let widest_ranges = Vec::from_iter(additions.iter().map(|join| {
+        let removals = removals.iter().filter(|call| is_before(join, call) || is_pipelined_before(join, call));
+        // A leave answers 0 once it has forgotten the membership, which bounds nothing.
+        let last_sequences = removals.filter_map(|call| get_last_sequence(call)).filter(|last| *last > 0);
+        get_first_sequence(join).unwrap_or(0)..=last_sequences.min().unwrap_or(Sequence::MAX)
+    }));
+    match receiver.get_received().iter().find(|sequence| !widest_ranges.iter().any(|range| range.contains(sequence))) {
+        Some(sequence) => Promise::MembershipBoundaries
+            .fail(format!("peer {peer} received sequence {sequence} of group {group}, outside {widest_ranges:?}")),
+        None => Ok(()),
     }
-    Ok(())
+}
+
+/// Returns whether call order puts `first` before `second`, and both were evaluated once.
+fn is_pipelined_before(first: &Call, second: &Call) -> bool {
+    let is_answered_once = |call: &Call| call.attempts.len() == 1 && call.get_end().is_some();
+    first.peer == second.peer
+        && first.get_start() < second.get_start()
+        && is_answered_once(first)
+        && is_answered_once(second)
 }

@@ -3,19 +3,21 @@
 use std::collections::BTreeMap;
 
 use listcast_group::{Response, Sequence};
+use rustc_hash::FxHashSet;
 
+use super::index::GroupHistory;
 use super::{Promise, Violation};
-use crate::history::{Call, GroupNumber, History, MessageNumber, Observation, Stamp};
+use crate::history::{Call, MessageNumber, Observation, Stamp};
 
 /// The part of a group's log that acknowledgments and deliveries have revealed.
 #[derive(Debug, Default)]
 pub(super) struct GroupLog {
     /// Each known message, and when an application first learned its sequence.
     pub messages: BTreeMap<Sequence, (MessageNumber, Stamp)>,
-    pub sequences: BTreeMap<MessageNumber, Sequence>,
+    sequences: BTreeMap<MessageNumber, Sequence>,
+    /// Each rise of the highest known sequence.
+    known_sequences: Vec<(Stamp, Sequence)>,
 }
-
-pub(super) type GroupLogs = BTreeMap<GroupNumber, GroupLog>;
 
 impl GroupLog {
     fn insert_message(&mut self, sequence: Sequence, message: MessageNumber, stamp: Stamp) -> Result<(), String> {
@@ -37,39 +39,43 @@ impl GroupLog {
 
     /// Returns the highest sequence that an application knew of before `stamp`.
     pub fn get_last_known_sequence(&self, stamp: Stamp) -> Sequence {
-        self.messages.iter().rev().find(|(_, (_, known))| *known < stamp).map_or(0, |(sequence, _)| *sequence)
+        let known_count = self.known_sequences.partition_point(|(known, _)| *known < stamp);
+        known_count.checked_sub(1).map_or(0, |index| self.known_sequences[index].1)
     }
 }
 
 /// Merges all acknowledgments and deliveries, and fails where they disagree.
-pub(super) fn build_group_logs(history: &History) -> Result<GroupLogs, Violation> {
-    let mut logs = GroupLogs::new();
-    let mut message_groups = BTreeMap::new();
+pub(super) fn build_group_log(history: &GroupHistory) -> Result<GroupLog, Violation> {
+    let mut log = GroupLog::default();
+    let sent_messages: FxHashSet<_> = history.calls.iter().filter_map(|call| call.get_message()).collect();
     for call in &history.calls {
-        let log = logs.entry(call.group).or_default();
-        let Some(message) = call.get_message() else { continue };
-        message_groups.insert(message, call.group);
-        if let (Some(Response::Sent { sequence }), Some(end)) = (call.get_response(), call.get_end()) {
+        if let (Some(message), Some(Response::Sent { sequence }), Some(end)) =
+            (call.get_message(), call.get_response(), call.get_end())
+        {
             log.insert_message(*sequence, message, end)
                 .or_else(|conflict| Promise::OneSequence.fail(format!("{conflict}: {call}")))?;
         }
     }
     for record in &history.records {
-        let Observation::Message { group, sequence, message } = record.observation else { continue };
-        let Some(message) = message.filter(|message| message_groups.get(message) == Some(&group)) else {
+        let Observation::Message { sequence, message, .. } = record.observation else { continue };
+        let Some(message) = message.filter(|message| sent_messages.contains(message)) else {
             return Promise::OneSequence.fail(format!("nobody sent this message to this group: {record:?}"));
         };
-        let inserted = logs.entry(group).or_default().insert_message(sequence, message, record.stamp);
+        let inserted = log.insert_message(sequence, message, record.stamp);
         inserted.or_else(|conflict| Promise::OneSequence.fail(format!("{conflict}: {record:?}")))?;
     }
-    Ok(logs)
+    for (&sequence, &(_, stamp)) in &log.messages {
+        while log.known_sequences.pop_if(|(known, _)| stamp <= *known).is_some() {}
+        log.known_sequences.push((stamp, sequence));
+    }
+    Ok(log)
 }
 
 /// Fails if a message has a sequence although every call that sent it was refused.
-pub(super) fn check_refused_sends(history: &History, logs: &GroupLogs) -> Result<(), Violation> {
-    for call in history.calls.iter().filter(|call| call.is_refused()) {
-        let Some(sequence) = logs[&call.group].find_sequence(call) else { continue };
-        if history.calls.iter().filter(|other| other.get_message() == call.get_message()).all(Call::is_refused) {
+pub(super) fn check_refused_sends(calls: &[&Call], log: &GroupLog) -> Result<(), Violation> {
+    for call in calls.iter().filter(|call| call.is_refused()) {
+        let Some(sequence) = log.find_sequence(call) else { continue };
+        if calls.iter().all(|other| other.get_message() != call.get_message() || other.is_refused()) {
             return Promise::RefusedHasNoEffect.fail(format!("{call} was delivered as sequence {sequence}"));
         }
     }
@@ -77,23 +83,21 @@ pub(super) fn check_refused_sends(history: &History, logs: &GroupLogs) -> Result
 }
 
 /// Fails if a send precedes one that was known before it started, or an earlier send of the same peer.
-pub(super) fn check_send_order(history: &History, logs: &GroupLogs) -> Result<(), Violation> {
+pub(super) fn check_send_order(calls: &[&Call], log: &GroupLog) -> Result<(), Violation> {
     let mut call_counts = BTreeMap::<MessageNumber, usize>::new();
-    for message in history.calls.iter().filter_map(Call::get_message) {
+    for message in calls.iter().filter_map(|call| call.get_message()) {
         *call_counts.entry(message).or_default() += 1;
     }
     let mut previous_sends = BTreeMap::new();
     // Any of the calls that share an idempotency key may be the effective one, which `linearizability` resolves.
-    for call in history.calls.iter().filter(|call| call.get_message().is_some_and(|message| call_counts[&message] == 1))
-    {
-        let log = &logs[&call.group];
+    for call in calls.iter().filter(|call| call.get_message().is_some_and(|message| call_counts[&message] == 1)) {
         let Some(sequence) = log.find_sequence(call) else { continue };
         let known_sequence = log.get_last_known_sequence(call.get_start());
         if sequence <= known_sequence {
             return Promise::SendOrder
                 .fail(format!("{call} has sequence {sequence}, but {known_sequence} was known before it started"));
         }
-        if let Some((previous_sequence, previous)) = previous_sends.insert((call.peer, call.group), (sequence, call))
+        if let Some((previous_sequence, previous)) = previous_sends.insert(call.peer, (sequence, call))
             && previous_sequence > sequence
         {
             return Promise::SendOrder

@@ -7,6 +7,7 @@
 mod calls;
 mod features;
 mod group_model;
+mod index;
 mod linearizability;
 mod membership;
 mod membership_events;
@@ -16,11 +17,18 @@ mod subscriptions;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::history::{History, PeerNumber};
+use rayon::prelude::*;
+
+use crate::history::{GroupNumber, History, PeerNumber};
+use index::{GroupHistory, HistoryIndex};
 pub(crate) use membership::get_added_peers;
 pub(crate) use retention::get_group_retention;
+use subscriptions::Receiver;
+
+const MAX_FLEET_SEARCH_SIZE: usize = 1000;
 
 /// A property that a run must have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,23 +102,49 @@ impl std::error::Error for Violation {}
 /// The peers in `complete_peers` must have received all that they are owed. Any other peer may lack a suffix of each
 /// group, so an empty list checks safety only.
 pub fn check_history(history: &History, complete_peers: &[PeerNumber]) -> Result<(), Violation> {
+    let index = HistoryIndex::new(history, complete_peers);
+    check_cluster(history, complete_peers)?;
+    index.groups.iter().try_for_each(|(group, group_history)| check_group(&index, *group, group_history, usize::MAX))
+}
+
+/// Like [`check_history`], but on all threads. The search for an order is quadratic,
+/// so a group with more than [`MAX_FLEET_SEARCH_SIZE`] calls and members gets only the direct checkers.
+pub(crate) fn check_fleet_history(history: &History, complete_peers: &[PeerNumber]) -> Result<(), Violation> {
+    let index = HistoryIndex::new(history, complete_peers);
+    check_cluster(history, complete_peers)?;
+    let violation = (index.groups.par_iter()).find_map_first(|(group, group_history)| {
+        check_group(&index, *group, group_history, MAX_FLEET_SEARCH_SIZE).err()
+    });
+    violation.map_or(Ok(()), Err)
+}
+
+fn check_cluster(history: &History, complete_peers: &[PeerNumber]) -> Result<(), Violation> {
     calls::check_calls_end(history)?;
     features::check_features(history, complete_peers)?;
-    let logs = messages::build_group_logs(history)?;
-    messages::check_refused_sends(history, &logs)?;
-    messages::check_send_order(history, &logs)?;
-    let coverage = subscriptions::check_subscriptions(history, complete_peers)?;
-    retention::check_gaps(history, &logs)?;
-    retention::check_absence_notices(history)?;
-    for (&group, log) in &logs {
-        membership::check_saved_is_delivered(history, group, &coverage)?;
-        membership::check_boundaries(history, group, &coverage)?;
-        linearizability::check_group(history, group, log, &coverage)?;
-        for &peer in complete_peers {
-            membership_events::check_event_arrival(history, group, peer, &coverage)?;
-            membership_events::check_event_count(history, group, peer, &coverage)?;
-        }
+    retention::check_absence_notices(history)
+}
+
+fn check_group(
+    index: &HistoryIndex,
+    group: GroupNumber,
+    history: &GroupHistory,
+    max_search_size: usize,
+) -> Result<(), Violation> {
+    let (calls, log) = (&history.calls[..], &messages::build_group_log(history)?);
+    messages::check_refused_sends(calls, log)?;
+    messages::check_send_order(calls, log)?;
+    let is_searched = calls.iter().map(|call| 1 + get_added_peers(call).len()).sum::<usize>() <= max_search_size;
+    let (mut receivers, mut event_result) = (BTreeMap::new(), Ok(()));
+    for peer_history in index.iter_peers(group, history) {
+        let receiver = Receiver::replay_subscriptions(index.history, calls, peer_history)?;
+        retention::check_gaps(&receiver, log)?;
+        membership::check_saved_is_delivered(&receiver, log)?;
+        membership::check_boundaries(&receiver)?;
+        event_result = event_result.and_then(|()| membership_events::check_events(&receiver));
+        receivers.extend(is_searched.then_some((receiver.own.peer, receiver)));
     }
-    membership_events::check_event_order(history, &coverage)?;
-    membership_events::check_event_causes(history)
+    if is_searched {
+        linearizability::check_group(index, group, calls, log, &receivers)?;
+    }
+    event_result
 }

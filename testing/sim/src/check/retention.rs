@@ -5,13 +5,12 @@ use std::time::Duration;
 use listcast_group::{GapReason, Sequence};
 use listcast_wire::Time;
 
+use super::index::PeerHistory;
 use super::membership::{get_first_sequence, get_last_sequence, is_before};
-use super::messages::{GroupLog, GroupLogs};
-use super::subscriptions::iter_confirmed_acks;
+use super::messages::GroupLog;
+use super::subscriptions::Receiver;
 use super::{Promise, Violation};
-use crate::history::{
-    Action, Call, GroupNumber, History, Observation, PeerNumber, RetentionSetting, Stamp, SubscriberRecord,
-};
+use crate::history::{Action, Call, History, Observation, PeerNumber, RetentionSetting, Stamp, SubscriberRecord};
 
 /// After this many retention periods, an absent member is dormant, and an ended membership or deleted name is dropped.
 const ABSENCE_PERIOD_COUNT: u32 = 7;
@@ -57,8 +56,8 @@ fn list_retention_settings(
         for setting in own_setting.as_ref().map_or(&history.retention_settings[..], |own| own) {
             let start = setting.start.max(call.get_start().time);
             let end = replacement_time.map_or(setting.end, |time| time.min(setting.end));
-            if start.max(send_time) <= end {
-                let end = if end < successor_time { end } else { Time(u64::MAX) };
+            if start <= end {
+                let end = if end < successor_time.max(send_time) { end } else { Time(u64::MAX) };
                 settings.push(RetentionSetting { period: setting.period, start, end });
             }
         }
@@ -66,17 +65,12 @@ fn list_retention_settings(
     settings
 }
 
-/// Returns the longest intervals before `record` in which its peer has made no provable progress in `group`. A confirmed
+/// Returns the longest intervals before `record` in which its peer has made no provable progress. A confirmed
 /// ack above all earlier ones proves progress.
-fn list_idle_intervals(
-    history: &History,
-    group: GroupNumber,
-    record: &SubscriberRecord,
-    mut idle_since: Time,
-) -> Vec<(Time, Time)> {
+fn list_idle_intervals(history: &PeerHistory, record: &SubscriberRecord, mut idle_since: Time) -> Vec<(Time, Time)> {
     let mut intervals = Vec::new();
-    for (start, end, sequence) in iter_confirmed_acks(history, group, record.peer) {
-        if end < record.stamp && sequence > get_declared_sequence(history, group, record.peer, start, end) {
+    for (start, end, sequence) in history.iter_confirmed_acks() {
+        if end < record.stamp && sequence > get_declared_sequence(history, start, end) {
             intervals.push((idle_since, end.time));
             idle_since = idle_since.max(start.time);
         }
@@ -87,14 +81,8 @@ fn list_idle_intervals(
 
 /// Returns whether the message `sequence` can have expired for the peer of `record`: it was a retention period old
 /// after a period without progress, or the peer was dormant.
-fn may_have_expired(
-    history: &History,
-    group: GroupNumber,
-    log: &GroupLog,
-    sequence: Sequence,
-    record: &SubscriberRecord,
-) -> bool {
-    let calls: Vec<&Call> = history.iter_group_calls(group).collect();
+fn may_have_expired(receiver: &Receiver, log: &GroupLog, sequence: Sequence, record: &SubscriberRecord) -> bool {
+    let calls = receiver.group_calls;
     // A message takes effect after the start of every send with a lower or equal sequence.
     let earlier_sends = calls.iter().filter(|call| {
         matches!(call.action, Action::Send { is_keyed: false, .. })
@@ -103,33 +91,31 @@ fn may_have_expired(
     let send_time = earlier_sends.map(|call| call.get_start().time).max().unwrap_or(Time(0));
     let first_send = calls.iter().find(|call| call.get_message().is_some());
     let idle_intervals =
-        list_idle_intervals(history, group, record, first_send.map_or(Time(0), |call| call.get_start().time));
-    list_retention_settings(history, &calls, sequence, send_time).iter().any(|setting| {
-        idle_intervals.iter().any(|&(start, end)| {
+        list_idle_intervals(&receiver.own, record, first_send.map_or(Time(0), |call| call.get_start().time));
+    list_retention_settings(receiver.history, calls, sequence, send_time).iter().any(|setting| {
+        idle_intervals.iter().filter(|&&(_, end)| send_time <= end).any(|&(start, end)| {
             let end = end.min(setting.end);
+            // A member stays dormant if the period grows afterwards.
             let is_dormant = end - start >= setting.period * ABSENCE_PERIOD_COUNT;
-            setting.start.max(send_time) <= end && (end - start.max(send_time) >= setting.period || is_dormant)
+            setting.start <= end && (end - start.max(send_time) >= setting.period || is_dormant)
         })
     })
 }
 
 /// Returns whether `peer` can have created the group of this name that has the message `sequence`.
-fn may_be_creator(history: &History, group: GroupNumber, peer: PeerNumber, sequence: Sequence) -> bool {
-    let iter_creations = || {
-        history
-            .iter_group_calls(group)
-            .filter(|call| matches!(call.action, Action::Create { .. }) && !call.is_refused())
-    };
+fn may_be_creator(calls: &[&Call], peer: PeerNumber, sequence: Sequence) -> bool {
+    let iter_creations =
+        || calls.iter().copied().filter(|call| matches!(call.action, Action::Create { .. }) && !call.is_refused());
     let first_sequence = iter_creations().filter_map(get_first_sequence).filter(|&first| first <= sequence).max();
     iter_creations()
         .any(|call| call.peer == peer && get_first_sequence(call).is_none_or(|first| Some(first) == first_sequence))
 }
 
 /// Fails on a gap notice whose messages can neither have expired nor have been purged by someone with that right.
-pub(super) fn check_gaps(history: &History, logs: &GroupLogs) -> Result<(), Violation> {
-    for record in &history.records {
-        let Observation::Gap { group, last_sequence, reason, .. } = record.observation else { continue };
-        let may_have_expired = || may_have_expired(history, group, &logs[&group], last_sequence, record);
+pub(super) fn check_gaps(receiver: &Receiver, log: &GroupLog) -> Result<(), Violation> {
+    for record in &receiver.own.records {
+        let Observation::Gap { last_sequence, reason, .. } = record.observation else { continue };
+        let may_have_expired = || may_have_expired(receiver, log, last_sequence, record);
         if reason == GapReason::Expired && !may_have_expired() {
             return Promise::GapOnlyIfExpired
                 .fail(format!("no retention period has passed without progress: {record:?}"));
@@ -140,9 +126,9 @@ pub(super) fn check_gaps(history: &History, logs: &GroupLogs) -> Result<(), Viol
             !call.is_refused()
                 && call.get_start() < record.stamp
                 && get_last_sequence(call).is_none_or(|purged| purged >= last_sequence)
-                && (is_operator || may_be_creator(history, group, call.peer, last_sequence) || may_have_expired())
+                && (is_operator || may_be_creator(receiver.group_calls, call.peer, last_sequence) || may_have_expired())
         };
-        if reason == GapReason::Purged && !history.iter_group_calls(group).any(is_cause) {
+        if reason == GapReason::Purged && !receiver.group_calls.iter().copied().any(is_cause) {
             return Promise::GapOnlyIfPurged.fail(format!("no admin of its messages has purged them: {record:?}"));
         }
     }
@@ -167,22 +153,16 @@ pub(super) fn check_absence_notices(history: &History) -> Result<(), Violation> 
     Ok(())
 }
 
-/// Returns the highest sequence that `peer` declared processed before `end`, other than by the call at `call_start`.
-fn get_declared_sequence(
-    history: &History,
-    group: GroupNumber,
-    peer: PeerNumber,
-    call_start: Stamp,
-    end: Stamp,
-) -> u64 {
-    let records = history.records.iter().filter(|record| record.peer == peer && record.stamp < end);
+/// Returns the highest sequence that the peer declared processed before `end`, other than by the call at `call_start`.
+fn get_declared_sequence(history: &PeerHistory, call_start: Stamp, end: Stamp) -> Sequence {
+    let records = history.records.iter().take_while(|record| record.stamp < end);
     let recorded = records.filter_map(|record| match &record.observation {
-        Observation::Acked { group: other, sequence } if *other == group => Some(*sequence),
-        Observation::Subscribed { cursors } => cursors.iter().find(|(other, _)| *other == group).map(|entry| entry.1),
+        Observation::Acked { sequence, .. } => Some(*sequence),
+        Observation::Subscribed { cursors } => history.find_sequence(cursors),
         _ => None,
     });
-    let called = history.iter_group_calls(group).filter_map(|call| match call.action {
-        Action::Ack { sequence } if call.peer == peer && call.get_start() < call_start => Some(sequence),
+    let called = history.acks.iter().filter_map(|call| match call.action {
+        Action::Ack { sequence } if call.get_start() < call_start => Some(sequence),
         _ => None,
     });
     recorded.chain(called).max().unwrap_or(0)

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use listcast_group::{GapReason, Response, Sequence};
 use listcast_wire::Time;
 
-use super::membership::{get_last_sequence, is_removal};
+use super::index::PeerHistory;
+use super::membership::get_last_sequence;
 use super::retention::find_drop_limit;
 use super::{Promise, Violation};
-use crate::history::{Action, Call, GroupNumber, History, Observation, PeerNumber, Stamp, SubscriberRecord};
+use crate::history::{Action, Call, GroupNumber, History, Observation, Stamp, SubscriberRecord};
 
 /// What one peer has seen of one group.
 #[derive(Debug, Default)]
@@ -30,54 +31,111 @@ struct Stream {
     ack_floor: Sequence,
 }
 
-/// The sequences that each peer has received.
-#[derive(Debug)]
-pub(super) struct Coverage<'a> {
-    history: &'a History,
-    /// When each peer last read `long_absence`.
-    notice_times: BTreeMap<PeerNumber, Time>,
-    streams: BTreeMap<(GroupNumber, PeerNumber), Stream>,
-    complete_peers: BTreeSet<PeerNumber>,
+/// One peer of one group, and what it has received.
+pub(super) struct Receiver<'a> {
+    pub history: &'a History,
+    pub group_calls: &'a [&'a Call],
+    pub own: PeerHistory<'a>,
+    stream: Stream,
 }
 
-impl Coverage<'_> {
-    /// Returns each peer that has received something of `group`, with the sequences.
-    pub fn iter_receivers(&self, group: GroupNumber) -> impl Iterator<Item = (PeerNumber, &BTreeSet<Sequence>)> {
-        self.streams.range((group, 0)..(group + 1, 0)).map(|((_, peer), stream)| (*peer, &stream.received))
+impl<'a> Receiver<'a> {
+    /// Fails if a subscription repeats or reorders messages, or ignores an ack.
+    pub fn replay_subscriptions(
+        history: &'a History,
+        group_calls: &'a [&'a Call],
+        own: PeerHistory<'a>,
+    ) -> Result<Self, Violation> {
+        let (mut stream, mut acks) = (Stream::default(), own.acks.iter().peekable());
+        for record in &own.records {
+            while let Some(Call { action: Action::Ack { sequence }, .. }) =
+                acks.next_if(|call| call.get_start() < record.stamp)
+            {
+                stream.declared_sequence = stream.declared_sequence.max(*sequence);
+            }
+            stream.apply_record(history, &own, record)?;
+        }
+        Ok(Self { history, group_calls, own, stream })
     }
 
-    /// Returns the time by which a membership must have ended if `peer` lacks a part of it at `time`: seven retention
+    /// Returns the sequences that ever arrived, as messages or in gap notices.
+    pub fn get_received(&self) -> &BTreeSet<Sequence> {
+        &self.stream.received
+    }
+
+    /// Returns the time by which a membership must have ended if the peer lacks a part of it at `time`: seven retention
     /// periods earlier, and before a `long_absence`. An incomplete peer may have yet to read that notice.
-    pub fn find_drop_limit(&self, peer: PeerNumber, time: Time) -> Option<Time> {
-        let notice_time = if self.complete_peers.contains(&peer) { *self.notice_times.get(&peer)? } else { time };
+    pub fn find_drop_limit(&self, time: Time) -> Option<Time> {
+        let notice_time = if self.own.is_complete { self.own.notice_time? } else { time };
         Some(find_drop_limit(self.history, time)?.min(notice_time))
     }
 
-    /// Returns an upper bound of the sequences in the memberships of `peer` that can have been dropped by `time`.
-    pub fn find_last_dropped(&self, group: GroupNumber, peer: PeerNumber, time: Time) -> Option<Sequence> {
-        let drop_limit = self.find_drop_limit(peer, time)?;
-        let is_old = |call: &&Call| call.get_start().time <= drop_limit;
-        let get_previous_sequence = |call: &Call| match (&call.action, call.get_response()?) {
+    /// Returns an upper bound of the sequences in the memberships that can have been dropped by `time`.
+    pub fn find_last_dropped(&self, time: Time) -> Option<Sequence> {
+        let drop_limit = self.find_drop_limit(time)?;
+        let is_old = |call: &&&Call| call.get_start().time <= drop_limit;
+        let get_previous_sequence = |call: &&Call| match (&call.action, call.get_response()?) {
             (Action::Send { is_keyed: false, .. }, Response::Sent { sequence }) => Some(sequence - 1),
             _ => None,
         };
-        let limit = self.history.iter_group_calls(group).skip_while(is_old).filter_map(get_previous_sequence).min();
-        let removals = self.history.iter_group_calls(group).take_while(is_old).filter(|call| is_removal(call, peer));
-        removals.map(|call| get_last_sequence(call).or(limit).unwrap_or(Sequence::MAX)).max()
+        let limit = self.group_calls.iter().skip_while(is_old).filter_map(get_previous_sequence).min();
+        self.own
+            .removals
+            .iter()
+            .filter(is_old)
+            .map(|call| get_last_sequence(call).or(limit).unwrap_or(Sequence::MAX))
+            .max()
     }
 
-    /// Returns whether `peer` has skipped `sequence` or is complete without it, and no `long_absence` stands for it.
-    pub fn is_missing(&self, group: GroupNumber, peer: PeerNumber, sequence: Sequence) -> bool {
-        let time = match self.streams.get(&(group, peer)).and_then(|stream| stream.retained.range(sequence..).next()) {
+    /// Returns whether the peer has skipped `sequence` or is complete without it, and no `long_absence` stands for it.
+    pub fn is_missing(&self, sequence: Sequence) -> bool {
+        let time = match self.stream.retained.range(sequence..).next() {
             Some((&next, &time)) if next != sequence => time,
-            None if self.complete_peers.contains(&peer) => self.history.last_stamp.time,
+            None if self.own.is_complete => self.history.last_stamp.time,
             _ => return false,
         };
-        self.find_last_dropped(group, peer, time) < Some(sequence)
+        self.find_last_dropped(time) < Some(sequence)
     }
 }
 
 impl Stream {
+    fn apply_record(
+        &mut self,
+        history: &History,
+        own: &PeerHistory,
+        record: &SubscriberRecord,
+    ) -> Result<(), Violation> {
+        match record.observation {
+            Observation::ProcessEnded => (self.local_ack, self.ack_floor) = (0, self.ack_floor.min(self.saved_ack)),
+            Observation::Closed { ref acks } => {
+                self.saved_ack = self.saved_ack.max(own.find_sequence(acks).unwrap_or(0))
+            }
+            Observation::Subscribed { ref cursors } => {
+                let earlier_acks = own.iter_confirmed_acks().filter(|(_, end, _)| *end < record.stamp);
+                let confirmed_ack = earlier_acks.map(|(_, _, sequence)| sequence).max().unwrap_or(0);
+                self.start_subscription(own.find_sequence(cursors), confirmed_ack);
+            }
+            Observation::Acked { sequence, .. } => {
+                self.declared_sequence = self.declared_sequence.max(sequence);
+                self.local_ack = self.local_ack.max(sequence);
+            }
+            Observation::Message { sequence, .. } => self.receive_range(sequence, sequence, record)?,
+            Observation::Gap { first_sequence, last_sequence, reason, .. } => {
+                let limit = match reason {
+                    GapReason::Acknowledged => self.declared_sequence,
+                    GapReason::Expired | GapReason::Purged => history.calls.len() as Sequence,
+                    GapReason::Lost => 0,
+                };
+                if last_sequence > limit {
+                    return Promise::GapOnlyIfExpired.fail(format!("expected no sequence above {limit}: {record:?}"));
+                }
+                self.receive_range(first_sequence, last_sequence, record)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn start_subscription(&mut self, cursor: Option<Sequence>, confirmed_ack: Sequence) {
         self.declared_sequence = self.declared_sequence.max(cursor.unwrap_or(0));
         self.position = cursor.unwrap_or(0);
@@ -103,80 +161,17 @@ impl Stream {
     }
 }
 
-/// Returns the start, end and sequence of each confirmed ack of `peer` in `group`.
-pub(super) fn iter_confirmed_acks(
-    history: &History,
-    group: GroupNumber,
-    peer: PeerNumber,
-) -> impl Iterator<Item = (Stamp, Stamp, Sequence)> {
-    history.iter_group_calls(group).filter(move |call| call.peer == peer).filter_map(|call| {
-        let Action::Ack { sequence } = call.action else { return None };
-        call.get_response().and(call.get_end()).map(|end| (call.get_start(), end, sequence))
-    })
-}
-
-/// Replays every subscription, and returns what each peer has received.
-pub(super) fn check_subscriptions<'a>(
-    history: &'a History,
-    complete_peers: &[PeerNumber],
-) -> Result<Coverage<'a>, Violation> {
-    let groups: BTreeSet<GroupNumber> = history.calls.iter().map(|call| call.group).collect();
-    let mut streams = BTreeMap::<(GroupNumber, PeerNumber), Stream>::new();
-    let mut notice_times = BTreeMap::new();
-    let mut calls = history.calls.iter().peekable();
-    for record in &history.records {
-        while let Some(call) = calls.next_if(|call| call.get_start() < record.stamp) {
-            if let Action::Ack { sequence } = call.action {
-                let stream = streams.entry((call.group, call.peer)).or_default();
-                stream.declared_sequence = stream.declared_sequence.max(sequence);
-            }
-        }
-        let peer = record.peer;
-        match &record.observation {
-            Observation::ProcessEnded => {
-                for &group in &groups {
-                    let stream = streams.entry((group, peer)).or_default();
-                    (stream.local_ack, stream.ack_floor) = (0, stream.ack_floor.min(stream.saved_ack));
-                }
-            }
-            Observation::Closed { acks } => {
-                for &(group, sequence) in acks {
-                    let stream = streams.entry((group, peer)).or_default();
-                    stream.saved_ack = stream.saved_ack.max(sequence);
-                }
-            }
-            Observation::Subscribed { cursors } => {
-                for &group in &groups {
-                    let cursor = cursors.iter().find(|(other, _)| *other == group).map(|(_, cursor)| *cursor);
-                    let earlier_acks =
-                        iter_confirmed_acks(history, group, peer).filter(|(_, end, _)| *end < record.stamp);
-                    let confirmed_ack = earlier_acks.map(|(_, _, sequence)| sequence).max().unwrap_or(0);
-                    streams.entry((group, peer)).or_default().start_subscription(cursor, confirmed_ack);
-                }
-            }
-            &Observation::Acked { group, sequence } => {
-                let stream = streams.entry((group, peer)).or_default();
-                stream.declared_sequence = stream.declared_sequence.max(sequence);
-                stream.local_ack = stream.local_ack.max(sequence);
-            }
-            &Observation::Message { group, sequence, .. } => {
-                streams.entry((group, peer)).or_default().receive_range(sequence, sequence, record)?;
-            }
-            &Observation::Gap { group, first_sequence, last_sequence, reason } => {
-                let stream = streams.entry((group, peer)).or_default();
-                let limit = match reason {
-                    GapReason::Acknowledged => stream.declared_sequence,
-                    GapReason::Expired | GapReason::Purged => history.calls.len() as Sequence,
-                    GapReason::Lost => 0,
-                };
-                if last_sequence > limit {
-                    return Promise::GapOnlyIfExpired.fail(format!("expected no sequence above {limit}: {record:?}"));
-                }
-                stream.receive_range(first_sequence, last_sequence, record)?;
-            }
-            Observation::LongAbsence => notice_times.extend([(peer, record.stamp.time)]),
-            Observation::Joined { .. } | Observation::Left { .. } | Observation::DiskErased => {}
-        }
+impl PeerHistory<'_> {
+    /// Returns the start, end and sequence of each confirmed ack.
+    pub fn iter_confirmed_acks(&self) -> impl Iterator<Item = (Stamp, Stamp, Sequence)> {
+        self.acks.iter().filter_map(|call| {
+            let Action::Ack { sequence } = call.action else { return None };
+            call.get_response().and(call.get_end()).map(|end| (call.get_start(), end, sequence))
+        })
     }
-    Ok(Coverage { history, streams, notice_times, complete_peers: complete_peers.iter().copied().collect() })
+
+    /// Returns the sequence of this group in a list of cursors or acks.
+    pub fn find_sequence(&self, sequences: &[(GroupNumber, Sequence)]) -> Option<Sequence> {
+        sequences.iter().find(|(group, _)| *group == self.group).map(|(_, sequence)| *sequence)
+    }
 }

@@ -181,7 +181,7 @@ fn order_against_real_time_is_rejected() {
 fn partly_delivered_unknown_send_is_rejected() {
     let mut builder = Builder::new();
     builder.record_call(0, create_send(7), CallResult::Unknown).deliver_message(&[0], 7, 1);
-    builder.assert_broken(Promise::Linearizable);
+    builder.assert_broken(Promise::SavedIsDelivered);
     builder.deliver_message(&[1], 7, 1).assert_valid();
 }
 

@@ -1,0 +1,77 @@
+//! The command line of the scenarios.
+
+use super::FleetOptions;
+use super::scenarios::*;
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use std::path::PathBuf;
+
+/// A scenario with its options.
+#[derive(Args)]
+pub struct FleetCommand {
+    #[command(subcommand)]
+    scenario: Scenario,
+    #[command(flatten)]
+    fleet: FleetOptions,
+    /// The number of threads. It does not affect the results.
+    #[arg(long, global = true, default_value_t = 4)]
+    threads: usize,
+    /// Writes the latency curves to this SVG file.
+    #[arg(long, global = true)]
+    plot: Option<PathBuf>,
+    /// Plots only the curves whose labels contain one of these words.
+    #[arg(long, global = true, value_delimiter = ',', default_value = "")]
+    curves: Vec<String>,
+}
+
+#[derive(Subcommand)]
+enum Scenario {
+    /// A relay without storage as the only path, and the memory of a membership.
+    Relay,
+    /// The datagrams, reports and log entries per send, and the repair of a lost last message.
+    Traffic,
+    /// Sends to one very large group.
+    LargeGroup(LargeGroupOptions),
+    /// Sends to one very large group while its senders and members fail.
+    LargeFaults(LargeFaultOptions),
+    /// Bursts of joins and leaves.
+    Joins(JoinOptions),
+    /// The memory and idle CPU time of one peer.
+    Footprint,
+    /// Detection and repair windows, and the loss rate.
+    Durability(DurabilityOptions),
+    /// The large-group, joins, churn and footprint scenarios on one fleet.
+    Series(SeriesOptions),
+    /// Churn at several rates and, with three sites, the loss of one.
+    Churn(ChurnOptions),
+    /// Growth from three peers, and a restart of the whole fleet.
+    Growth(GrowthOptions),
+    /// The splitting and spreading of a shard that has all the traffic.
+    HotShard(HotShardOptions),
+}
+
+impl FleetCommand {
+    /// Runs the scenario, and prints its figures.
+    pub fn run_scenario(self) -> Result<()> {
+        let Self { scenario, fleet, threads, plot, curves } = self;
+        crate::trace::install_subscriber(&std::env::var("RUST_LOG").unwrap_or_default());
+        let report = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(|| match &scenario {
+            Scenario::Relay => run_relay(&fleet),
+            Scenario::Traffic => run_traffic(&fleet),
+            Scenario::LargeGroup(options) => run_large_group(&fleet, options),
+            Scenario::LargeFaults(options) => run_large_faults(&fleet, options),
+            Scenario::Joins(options) => run_joins(&fleet, options),
+            Scenario::Footprint => run_footprint(&fleet),
+            Scenario::Durability(options) => run_durability(&fleet, options),
+            Scenario::Series(options) => run_series(&fleet, options),
+            Scenario::Churn(options) => run_churn(&fleet, options),
+            Scenario::Growth(options) => run_growth(&fleet, options),
+            Scenario::HotShard(options) => run_hot_shard(&fleet, options),
+        })?;
+        print!("{report}");
+        if let Some(path) = plot {
+            report.write_plot(&path, &format!("{} peers, {} site(s)", fleet.peer_count, fleet.site_count), &curves)?;
+        }
+        Ok(())
+    }
+}
