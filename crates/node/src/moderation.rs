@@ -86,6 +86,9 @@ impl Moderator {
         (self.sample_time, self.wake_up_count, self.input_count) = (now, 0, 0);
         self.may_pause = !self.load.get_interval(ShardActivity::Idle).is_zero();
         self.is_busy = !self.load.get_full_interval().is_zero();
+        if peer.get_shard_activity(now) == ShardActivity::Primary {
+            peer.set_min_batch_interval(self.load.get_batch_interval());
+        }
     }
 }
 
@@ -104,6 +107,11 @@ impl LoadEstimate {
 
     fn get_full_interval(&self) -> Duration {
         (self.mean_delay.saturating_sub(IDLE_DELAY) * DELAY_MULTIPLE).min(MAX_INTERVAL)
+    }
+
+    /// A batch costs datagrams and a sync on every replica, so it waits longer than a wake-up.
+    fn get_batch_interval(&self) -> Duration {
+        2 * self.get_interval(ShardActivity::Idle)
     }
 
     fn get_interval(&self, activity: ShardActivity) -> Duration {

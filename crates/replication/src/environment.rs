@@ -5,6 +5,7 @@ use listcast_directory::{Context, PeerState, ShardId, ShardReport};
 use listcast_storage::{ReadId, ReadResult, Scheduler, Storage};
 use listcast_wire::{Endpoint, Lane};
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// A message that the driver must send.
 #[derive(Debug)]
@@ -58,6 +59,8 @@ pub(crate) struct HostState {
     pub is_stopping: bool,
     /// The committed log that one replica may keep in memory.
     pub max_tail_bytes: u64,
+    /// The least time between two batches of a primary.
+    pub min_batch_interval: Duration,
     /// The space that each copy which is still arriving will take.
     pub reserved_bytes: BTreeMap<ShardId, u64>,
 }

@@ -69,6 +69,11 @@ impl<M: StateMachine> ReplicaHost<M> {
         self.filler.is_due = true;
     }
 
+    /// Sets the least time between two batches of each shard that this host leads. A full batch does not wait for it.
+    pub fn set_min_batch_interval(&mut self, interval: std::time::Duration) {
+        self.state.min_batch_interval = interval;
+    }
+
     /// Returns the log and the state of the shard that has `hash`, if this process is its serving primary.
     pub fn open_log(&mut self, hash: u64) -> Option<(LogHandle<'_>, &mut M)> {
         let replica = self.table.find_by_hash(hash).filter(|replica| replica.is_serving())?;

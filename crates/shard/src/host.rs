@@ -116,6 +116,11 @@ impl ShardHost {
         self.environment.overload_time = Some(now);
     }
 
+    /// See [`ReplicaHost::set_min_batch_interval`].
+    pub fn set_min_batch_interval(&mut self, interval: Duration) {
+        self.replicas.set_min_batch_interval(interval);
+    }
+
     /// Selects who multicasts the messages of the shards that this host leads.
     pub fn set_multicast_source(&mut self, source: MulticastSource) {
         self.environment.multicast_source = source;

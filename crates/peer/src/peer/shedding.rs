@@ -26,6 +26,11 @@ impl Peer {
         self.input_backlog.start_time = has_backlog.then(|| self.input_backlog.start_time.unwrap_or(now));
     }
 
+    /// Makes the shards that this peer leads replicate at most once per `interval`, which saves datagrams and syncs.
+    pub fn set_min_batch_interval(&mut self, interval: Duration) {
+        self.shards.set_min_batch_interval(interval);
+    }
+
     /// Returns whether `message` was dropped or answered as busy. Membership changes and pipelined calls never are.
     pub(super) fn shed_message(&mut self, now: Time, from: Endpoint, message: &ToShard) -> bool {
         let is_shedding = self.input_backlog.start_time.is_some_and(|time| now - time >= MAX_BACKLOG_DURATION);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 /// A batch waits this long at most for the commit of the previous one. So an idle shard adds no wait, and a busy one
 /// shares each datagram and sync among the entries of one commit latency.
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_COMMIT_WAIT: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct Batcher {
@@ -18,6 +18,8 @@ pub(super) struct Batcher {
     pub released_index: u64,
     pub release_time: Time,
     pub is_release_committed: bool,
+    /// The least time from the last release to the next.
+    min_interval: Duration,
     /// When the later entries should be released.
     deadline: Option<Time>,
 }
@@ -28,12 +30,12 @@ impl Batcher {
     }
 
     pub fn get_release_time(&self) -> Option<Time> {
-        let deadline = self.deadline?;
-        Some(if self.is_release_committed { deadline } else { deadline.max(self.release_time + MAX_BATCH_INTERVAL) })
+        let commit_wait = if self.is_release_committed { Duration::ZERO } else { MAX_COMMIT_WAIT };
+        Some(self.deadline?.max(self.release_time + commit_wait.max(self.min_interval)))
     }
 
-    pub fn record_release(&mut self, now: Time, released_index: u64) {
-        *self = Self { released_index, release_time: now, is_release_committed: false, deadline: None };
+    pub fn record_release(&mut self, now: Time, released_index: u64, min_interval: Duration) {
+        *self = Self { released_index, release_time: now, is_release_committed: false, min_interval, deadline: None };
     }
 }
 
@@ -105,12 +107,23 @@ mod tests {
     #[test]
     fn batch_waits_for_the_previous_commit_but_no_longer_than_the_interval() {
         let (mut batcher, now) = (Batcher::default(), Time::default() + Duration::from_secs(1));
-        batcher.record_release(now, 1);
+        batcher.record_release(now, 1, Duration::ZERO);
         assert_eq!(batcher.get_release_time(), None);
         batcher.request_release(now + Duration::from_secs(1));
         batcher.request_release(now);
-        assert_eq!(batcher.get_release_time(), Some(now + MAX_BATCH_INTERVAL));
+        assert_eq!(batcher.get_release_time(), Some(now + MAX_COMMIT_WAIT));
         batcher.is_release_committed = true;
         assert_eq!(batcher.get_release_time(), Some(now));
+    }
+
+    #[test]
+    fn min_interval_delays_only_an_entry_that_closely_follows_a_batch() {
+        let (mut batcher, now, interval) = (Batcher::default(), Time::default(), Duration::from_millis(20));
+        for (request_time, expected_time) in [(now, now + interval), (now + 2 * interval, now + 2 * interval)] {
+            batcher.record_release(now, 1, interval);
+            batcher.is_release_committed = true;
+            batcher.request_release(request_time);
+            assert_eq!(batcher.get_release_time(), Some(expected_time));
+        }
     }
 }

@@ -70,7 +70,11 @@ impl Primary {
     pub(super) fn release_entries<M: StateMachine>(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>) {
         copy.seal_batch(environment.storage);
         environment.host.needs_sync |= copy.get_last_index() > self.batcher.released_index;
-        self.batcher.record_release(environment.context.now, copy.get_last_index());
+        self.batcher.record_release(
+            environment.context.now,
+            copy.get_last_index(),
+            environment.host.min_batch_interval,
+        );
         // Another shard's sync may have made the entries durable already.
         self.advance_commit(environment, copy);
     }
