@@ -15,7 +15,7 @@ pub struct ClusterSettings {
     /// The number of shards at creation.
     pub initial_shard_count: u32,
     /// Shards split until there is one for this many storage peers. They also split by size and load. Few shards are
-    /// cheaper, because each one batches its fsyncs and cursor reports.
+    /// cheaper, because each one batches its fsyncs, but load their hosts unevenly. See `journal/slice-tail.md`.
     pub peers_per_shard: u32,
     /// The largest payload that a send may carry.
     pub max_payload_bytes: u32,
@@ -28,7 +28,7 @@ impl Default for ClusterSettings {
             write_quorum: 4,
             retention: Duration::from_secs(24 * 3600),
             initial_shard_count: 8,
-            peers_per_shard: 500,
+            peers_per_shard: 150,
             max_payload_bytes: 4096,
         }
     }

@@ -16,7 +16,7 @@ const MAX_FRAME_BYTES: usize = 850;
 /// Further frames of one period to one primary are catch-up. They get congestion control, and yield to calls.
 const MAX_LIVE_FRAME_COUNT: usize = 16;
 /// The bounds on the length of a block of peer indexes that share a relay.
-const MIN_BLOCK_LENGTH: usize = 1024;
+const MIN_BLOCK_LENGTH: usize = 128;
 const MAX_BLOCK_LENGTH: usize = 4096;
 
 pub(super) struct ReportQueue {
