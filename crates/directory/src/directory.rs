@@ -260,32 +260,33 @@ impl Directory {
     /// Iterates once around the ring of indexes over the live peers after `index`, without `index` itself.
     /// In reverse, it yields the predecessors, nearest first.
     pub fn iter_live_successors(&self, index: PeerIndex) -> impl DoubleEndedIterator<Item = Endpoint> {
-        self.iter_ring_indexes(index).filter_map(|index| self.get_live_endpoint(index))
+        self.iter_ring_locations(index).map(|location| location.endpoint)
     }
 
-    /// Iterates over the live peers on `host` among the 4,096 indexes before `index` in the ring, nearest first.
+    /// Iterates over the peers on `host` among the 4,096 live ones before `index` in the ring, nearest first.
     pub fn iter_host_predecessors(&self, index: PeerIndex, host: HostId) -> impl Iterator<Item = Endpoint> {
         const MAX_SCAN_LENGTH: usize = 4096;
-        let indexes = self.iter_ring_indexes(index).rev().take(MAX_SCAN_LENGTH);
-        let locations = indexes.filter_map(|index| self.get_live_location(index));
+        let locations = self.iter_ring_locations(index).rev().take(MAX_SCAN_LENGTH);
         locations.filter(move |location| location.host == host).map(|location| location.endpoint)
     }
 
-    fn iter_ring_indexes(&self, index: PeerIndex) -> impl DoubleEndedIterator<Item = PeerIndex> {
-        (index.0.saturating_add(1)..self.index_limit()).chain(0..index.0.min(self.index_limit())).map(PeerIndex)
+    fn iter_ring_locations(&self, index: PeerIndex) -> impl DoubleEndedIterator<Item = Location> {
+        let (peers, limit) = (&self.contents.peers, self.index_limit());
+        peers
+            .iter_live_locations(index.0.saturating_add(1)..limit)
+            .chain(peers.iter_live_locations(0..index.0.min(limit)))
     }
 
-    /// Returns a live peer that is determined by `random_value`. The choice is uniform unless most indexes are not live.
+    /// Returns a uniformly chosen live peer that is determined by `random_value`.
     pub fn choose_live_peer(&self, random_value: u64) -> Option<Endpoint> {
         const PROBE_COUNT: u64 = 16;
-        if self.live_peer_count() == 0 {
-            return None;
-        }
-        let get_probe = |attempt| {
-            PeerIndex((xxh3_64_with_seed(&random_value.to_le_bytes(), attempt) % u64::from(self.index_limit())) as u32)
-        };
-        let probed_peer = (0..PROBE_COUNT).find_map(|attempt| self.get_live_endpoint(get_probe(attempt)));
-        probed_peer.or_else(|| self.iter_live_successors(get_probe(0)).next())
+        let draw_below = |limit, attempt| xxh3_64_with_seed(&random_value.to_le_bytes(), attempt).checked_rem(limit);
+        let probe_index =
+            |attempt| self.get_live_endpoint(PeerIndex(draw_below(self.index_limit().into(), attempt)? as u32));
+        (0..PROBE_COUNT).find_map(probe_index).or_else(|| {
+            let rank = draw_below(self.live_peer_count() as u64, PROBE_COUNT)?;
+            Some(self.contents.peers.find_live_location(rank as usize)?.endpoint)
+        })
     }
 
     /// Returns the name of `site`.

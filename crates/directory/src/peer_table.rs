@@ -4,6 +4,7 @@ use crate::chunked_array::ChunkedArray;
 use crate::{HostId, Location, PeerRecord, PeerState, SiteId};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 
 /// The highest version, and so the highest incarnation, that fits a record: 557 years at 1,000 deltas a second.
 pub(crate) const MAX_VERSION: DirectoryVersion = (1 << 44) - 1;
@@ -70,6 +71,9 @@ struct ContactFields {
 /// A slot of the ID table holds `index + 1` below this bit and 8 bits of the ID's hash above it. Zero is empty.
 const TAG_SHIFT: u32 = 24;
 
+/// The number of consecutive indexes that share a count of live peers.
+const BLOCK_LENGTH: u32 = 256;
+
 /// Peer records in parallel arrays (66 bytes a peer, 78 with IPv6), and a linear-probing table from ID to index.
 #[derive(Clone, Default)]
 pub(crate) struct PeerTable {
@@ -77,6 +81,8 @@ pub(crate) struct PeerTable {
     peer_ids: ChunkedArray<PeerId>,
     contact_fields: ChunkedArray<ContactFields>,
     ipv6_prefixes: ChunkedArray<[u8; 12]>,
+    /// By block. After a fleet has stopped, a search for a live peer would otherwise read the whole table.
+    live_counts: ChunkedArray<u16>,
     slots: ChunkedArray<u32>,
     /// Zero or a power of two, at least 4/3 of `peer_count`.
     slot_count: usize,
@@ -127,6 +133,26 @@ impl PeerTable {
     #[inline]
     pub(crate) fn find_index(&self, peer_id: &PeerId) -> Option<PeerIndex> {
         self.find_slot(peer_id).map(|(_, index)| index)
+    }
+
+    pub(crate) fn iter_live_locations(
+        &self,
+        Range { start, end }: Range<u32>,
+    ) -> impl DoubleEndedIterator<Item = Location> + Clone {
+        let blocks = (start / BLOCK_LENGTH..end.div_ceil(BLOCK_LENGTH))
+            .filter(|&block| self.live_counts.get(block as usize) > 0);
+        let indexes =
+            blocks.flat_map(move |block| start.max(block * BLOCK_LENGTH)..end.min((block + 1) * BLOCK_LENGTH));
+        indexes.filter_map(|index| self.get_live_location(PeerIndex(index)))
+    }
+
+    /// Returns the live peer that follows `rank` others in index order.
+    pub(crate) fn find_live_location(&self, mut rank: usize) -> Option<Location> {
+        let start = (0..self.index_limit).step_by(BLOCK_LENGTH as usize).find(|start| {
+            let live_count = self.live_counts.get((start / BLOCK_LENGTH) as usize);
+            rank.checked_sub(live_count.into()).map(|remainder| rank = remainder).is_none()
+        })?;
+        self.iter_live_locations(start..self.index_limit).nth(rank)
     }
 
     /// Stores `record` at `index`, and removes both the previous occupant and any other record of the same peer.
@@ -193,12 +219,15 @@ impl PeerTable {
             + self.peer_ids.get_heap_bytes()
             + self.contact_fields.get_heap_bytes()
             + self.ipv6_prefixes.get_heap_bytes()
+            + self.live_counts.get_heap_bytes()
             + self.slots.get_heap_bytes()
     }
 
     fn set_hot_fields(&mut self, index: PeerIndex, hot_fields: HotFields) {
-        self.live_peer_count -= usize::from(self.hot_fields.get(index.0 as usize).is_live());
-        self.live_peer_count += usize::from(hot_fields.is_live());
+        let (was_live, is_live) = (self.hot_fields.get(index.0 as usize).is_live(), hot_fields.is_live());
+        self.live_peer_count = self.live_peer_count + usize::from(is_live) - usize::from(was_live);
+        let block = (index.0 / BLOCK_LENGTH) as usize;
+        self.live_counts.set(block, self.live_counts.get(block) + u16::from(is_live) - u16::from(was_live));
         self.hot_fields.set(index.0 as usize, hot_fields);
     }
 

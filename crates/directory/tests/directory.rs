@@ -151,7 +151,11 @@ fn ring_neighbors_and_random_choices_are_live() {
     apply_changes(&mut directory, down_indexes.map(|index| Change::SetState { index, state: PeerState::Down }));
     let successors: Vec<_> = directory.iter_live_successors(PeerIndex(500)).map(|endpoint| endpoint.index.0).collect();
     assert_eq!(successors, [900, 5]);
-    assert!((0..100).all(|random_value| directory.is_live(directory.choose_live_peer(random_value).unwrap())));
+    let mut counts = BTreeMap::<_, u32>::new();
+    (0..900).for_each(|random_value| {
+        *counts.entry(directory.choose_live_peer(random_value).unwrap().index.0).or_default() += 1
+    });
+    assert!(counts.keys().eq(&[5, 500, 900]) && counts.values().all(|&count| count > 250), "{counts:?}");
     assert_eq!(create_directory(0, 1).choose_live_peer(1), None);
 }
 
