@@ -109,7 +109,10 @@ impl Follower {
         self.update.get_or_insert_default().record_delta(directory, delta);
         let base_version = directory.version();
         match directory.apply_delta(delta) {
-            Ok(Some(encoding)) => self.history.record_delta(now, base_version, &encoding),
+            Ok(Some(encoding)) => {
+                self.history.record_delta(now, base_version, &encoding);
+                statistics.delta_bytes_applied += encoding.len() as u64;
+            }
             Ok(None) => {}
             Err(error) => return tracing::warn!(%error, "dropped an invalid directory delta"),
         }

@@ -1,7 +1,7 @@
 //! The most recent deltas, kept for neighbors that are behind or have restarted.
 
 use listcast_directory::{Delta, Directory};
-use listcast_wire::{DirectoryVersion, Time, take_decoded};
+use listcast_wire::{DirectoryVersion, Time, encode_into, take_decoded};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -75,8 +75,27 @@ impl History {
         version >= directory.version() || self.iter_deltas_after(directory, version).next().is_some()
     }
 
+    /// Returns the concatenated encodings of the deltas from `version` to `directory`, if all are retained.
+    pub fn encode_deltas_after(&self, directory: &Directory, version: DirectoryVersion) -> Option<Vec<u8>> {
+        let mut encodings = Vec::new();
+        if let Some(cache) = directory.cache() {
+            for base_version in version..directory.version() {
+                encode_into(&cache.get_delta(base_version + 1)?, &mut encodings);
+            }
+        } else if version < directory.version() {
+            let first_index = self.blocks.partition_point(|block| block.base_version <= version).checked_sub(1)?;
+            let mut bytes = &self.blocks[first_index].bytes[..];
+            for _ in self.blocks[first_index].base_version..version {
+                take_decoded::<Delta>(&mut bytes).ok()?;
+            }
+            let later_parts = self.blocks.range(first_index + 1..).map(|block| &block.bytes[..]);
+            encodings = Vec::from_iter([bytes].into_iter().chain(later_parts)).concat();
+        }
+        (version <= directory.version()).then_some(encodings)
+    }
+
     /// Iterates over the retained deltas whose versions follow `version` without a gap.
-    pub fn iter_deltas_after(&self, directory: &Directory, version: DirectoryVersion) -> impl Iterator<Item = Delta> {
+    fn iter_deltas_after(&self, directory: &Directory, version: DirectoryVersion) -> impl Iterator<Item = Delta> {
         let first_index = self.blocks.partition_point(|block| block.base_version <= version).saturating_sub(1);
         let deltas = self.blocks.range(first_index..).flat_map(|block| {
             let mut bytes = &block.bytes[..];

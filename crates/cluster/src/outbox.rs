@@ -41,6 +41,8 @@ pub struct ClusterStatistics {
     pub controller_requests: u64,
     /// Deltas applied to the local directory.
     pub deltas_applied: u64,
+    /// The encoded size of those deltas.
+    pub delta_bytes_applied: u64,
     /// Batches of deltas multicast as the leader.
     pub batches_spread: u64,
     /// Requests for deltas or a snapshot that this peer sent.

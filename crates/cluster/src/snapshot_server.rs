@@ -25,10 +25,17 @@ const TIME_PER_RECORD: Duration = Duration::from_micros(40);
 const MAX_BURST_TIME: Duration = Duration::from_millis(200);
 const MAX_RECENT_CLIENT_COUNT: usize = 16;
 
+struct Pin {
+    directory: Directory,
+    expiry: Time,
+    /// The downloads that have yet to ask for the last chunk.
+    client_count: usize,
+}
+
 /// The directory versions that other peers are downloading, and the limits on serving them.
 #[derive(Default)]
 pub(crate) struct SnapshotServer {
-    pinned: Vec<(Directory, Time)>,
+    pinned: Vec<Pin>,
     /// Each client with the time of its last request.
     downloads: Vec<(SocketAddr, Time)>,
     answer_budget: RateBudget,
@@ -70,17 +77,21 @@ impl SnapshotServer {
         }
         self.download_idle_time = now + TIME_PER_RECORD * directory.peer_count() as u32;
         self.downloads.push((client, now));
-        let newest_pinned_version = self.pinned.last().map(|(pinned, _)| pinned.version());
         let is_shared = self.downloads.len() > 1;
-        let usable_version =
-            newest_pinned_version.filter(|&pinned| is_shared && history.covers_version(directory, pinned));
-        if usable_version.is_none() {
+        if !self
+            .pinned
+            .last()
+            .is_some_and(|pin| is_shared && history.covers_version(directory, pin.directory.version()))
+        {
             if self.pinned.len() == MAX_PINNED_COUNT {
                 self.pinned.remove(0);
             }
-            self.pinned.push((directory.clone(), now));
+            self.pinned.push(Pin { directory: directory.clone(), expiry: now, client_count: 0 });
         }
-        self.get_chunk(now, client, usable_version.unwrap_or(directory.version()), 0)
+        let pin = self.pinned.last_mut()?;
+        pin.client_count += 1;
+        let version = pin.directory.version();
+        self.get_chunk(now, client, version, 0)
     }
 
     /// Returns a chunk of the snapshot at `version`, if that is pinned.
@@ -91,12 +102,16 @@ impl SnapshotServer {
         version: DirectoryVersion,
         chunk_index: u32,
     ) -> Option<ClusterMessage> {
-        let (directory, expiry) = self.pinned.iter_mut().rfind(|(directory, _)| directory.version() == version)?;
+        let Pin { directory, expiry, client_count } =
+            self.pinned.iter_mut().rfind(|pin| pin.directory.version() == version)?;
         *expiry = now + PIN_LIFETIME;
         let chunk = create_chunk(directory, chunk_index)?;
         if chunk_index + 1 == directory.get_snapshot_chunk_count() {
+            *client_count -= 1;
             self.downloads.retain(|&(other, _)| other != client);
             self.record_answer(now, client, 1);
+            // A pinned version of a changing directory soon holds megabytes. Its clients need nothing more.
+            self.pinned.retain(|pin| pin.client_count > 0);
         }
         self.downloads.iter_mut().filter(|(other, _)| *other == client).for_each(|(_, time)| *time = now);
         Some(chunk)
@@ -122,11 +137,11 @@ impl SnapshotServer {
     }
 
     pub fn release_expired(&mut self, now: Time) {
-        self.pinned.retain(|&(_, expiry)| now < expiry);
+        self.pinned.retain(|pin| now < pin.expiry);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.pinned.iter().map(|&(_, expiry)| expiry).min()
+        self.pinned.iter().map(|pin| pin.expiry).min()
     }
 }
 

@@ -1,19 +1,20 @@
 //! The forwarder's interface and the handling of received frames.
 
+mod cluster_wide;
 mod fan_out;
 mod reroute;
 
 use crate::arrivals::Arrivals;
 use crate::frame::{
-    DataFrame, Frame, Header, IndexRange, MAX_HOP_COUNT, Route, TraceReport, TraceTag, decode_frame, encode_report,
+    DataFrame, Frame, Header, MAX_HOP_COUNT, Route, TraceReport, TraceTag, decode_frame, encode_report,
 };
 use crate::held_frames::{HeldFrame, HeldFrames};
 use crate::retry_budget::RetryBudget;
 use crate::suspects::Suspects;
 use crate::trace::TraceCollector;
 use crate::{ForwardOptions, ForwardOutput, ForwardStatistics, TooManyTraces, TraceId};
-use fan_out::{Payload, get_local_placement, resolve_destinations};
-use listcast_directory::{Context, SiteId};
+use fan_out::{Payload, resolve_destinations};
+use listcast_directory::Context;
 use listcast_wire::{DestinationSet, Endpoint, Lane, Time};
 use std::collections::VecDeque;
 
@@ -72,20 +73,6 @@ impl Forwarder {
         is_destination
     }
 
-    /// Sends `body` to every other live peer. The header is an index range instead of a list, and each hop uses the
-    /// directory that it has, so the body can be a directory delta. A peer that only newer versions contain may be missed.
-    pub fn send_to_all(&mut self, context: &Context, lane: Lane, body: bytes::Bytes) {
-        self.statistics.originated_count += 1;
-        let Some(payload) = self.create_payload(self.create_header(lane), &body) else { return };
-        let (local_site, _) = get_local_placement(context);
-        let get_site_range = |site| IndexRange { site, start: 0, end: context.directory.index_limit() };
-        let sites = (0..context.directory.site_count()).map(|site| SiteId(site as u16));
-        for site in sites.filter(|&site| site != local_site) {
-            self.send_range_branch(context, &payload, get_site_range(site));
-        }
-        self.fan_out_range(context, &payload, get_site_range(local_site));
-    }
-
     /// Sends a frame with `body_length` bytes of padding along the paths of a multicast to `destinations`. Nothing is
     /// delivered; each hop reports back. [`ForwardOutput::TraceCompleted`] follows within 3 s.
     pub fn start_trace(
@@ -108,9 +95,11 @@ impl Forwarder {
     pub fn handle_frame<'a>(&mut self, context: &Context, from: Endpoint, frame: &'a [u8]) -> Option<&'a [u8]> {
         self.statistics.received_frame_count += 1;
         let body = match decode_frame(self.channel_tag, frame) {
-            Some(Frame::Data(DataFrame { header: Header { trace: None, .. }, route: Route::Direct, body })) => {
-                Some(body)
-            }
+            Some(Frame::Data(DataFrame {
+                header: Header { trace: None, is_cluster_wide: false, .. },
+                route: Route::Direct,
+                body,
+            })) => Some(body),
             Some(Frame::Data(frame)) => self.relay_frame(context, from, &frame).then_some(frame.body),
             Some(Frame::Report(report)) => {
                 self.traces.record_report(context.now, from, report);
@@ -171,7 +160,13 @@ impl Forwarder {
     }
 
     fn create_header(&self, lane: Lane) -> Header {
-        Header { lane, hop_count: 0, remaining_retries: self.options.max_retry_count, trace: None }
+        Header {
+            lane,
+            hop_count: 0,
+            remaining_retries: self.options.max_retry_count,
+            trace: None,
+            is_cluster_wide: false,
+        }
     }
 
     /// Passes `frame` on, and returns whether its body is also for the caller of [`Self::handle_frame`].
@@ -179,24 +174,21 @@ impl Forwarder {
     fn relay_frame(&mut self, context: &Context, from: Endpoint, frame: &DataFrame) -> bool {
         let &DataFrame { header, ref route, body } = frame;
         let is_destination = match route {
-            Route::Direct | Route::Range(_) => true,
+            Route::Direct => true,
             Route::List(destinations) => is_local_listed(context, destinations),
         };
         self.report_trace_hop(context, from, frame, is_destination);
+        // This comes first, because the body usually brings the directory version for which the list is held.
+        if header.is_cluster_wide {
+            self.statistics.delivered_count += 1;
+            self.statistics.cluster_wide_count += 1;
+            self.outputs.push_back(ForwardOutput::DeliverClusterWide { from, body: body.to_vec().into() });
+        }
         match route {
             Route::Direct => {}
             Route::List(destinations) => self.forward_or_hold(context, Some(from), header, destinations, body),
-            Route::Range(range) => {
-                if let Some(payload) = self.create_payload(header, body) {
-                    self.fan_out_range(context, &payload, *range);
-                }
-                self.statistics.delivered_count += 1;
-                self.statistics.cluster_wide_count += 1;
-                self.outputs.push_back(ForwardOutput::DeliverClusterWide { from, body: body.to_vec().into() });
-                return false;
-            }
         }
-        is_destination && header.trace.is_none()
+        is_destination && header.trace.is_none() && !header.is_cluster_wide
     }
 
     fn forward_or_hold(
@@ -239,7 +231,7 @@ impl Forwarder {
         let Some(TraceTag { origin, trace_id }) = frame.header.trace else { return };
         let destination_count = match &frame.route {
             Route::List(destinations) => destinations.indexes().len() as u32,
-            Route::Direct | Route::Range(_) => 1,
+            Route::Direct => 1,
         };
         let hop_count = frame.header.hop_count;
         let report = TraceReport { trace_id, parent, hop_count, destination_count, is_destination };

@@ -2,10 +2,10 @@
 //!
 //! ```text
 //! channel tag  1 byte
-//! flags        1 byte, from the lowest bit: kind (2), lane (2), is traced, unused (1), format version (2)
+//! flags        1 byte, from the lowest bit: kind (2), lane (2), is traced, is cluster-wide, format version (2)
 //! counts       1 byte: hop count (5), remaining retries (3)
 //! trace        if traced: origin and trace ID
-//! route        nothing, a destination set or an index range, by kind
+//! route        nothing or a destination set, by kind
 //! body         the remaining bytes
 //! ```
 //!
@@ -14,7 +14,6 @@
 
 use crate::TraceId;
 use bytes::Bytes;
-use listcast_directory::SiteId;
 use listcast_wire::{DestinationSet, Endpoint, Lane, encode_into};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,10 +23,10 @@ const FORMAT_SHIFT: u32 = 6;
 const KIND_MASK: u8 = 0b11;
 const KIND_DIRECT: u8 = 0;
 const KIND_LIST: u8 = 1;
-const KIND_RANGE: u8 = 2;
 const KIND_REPORT: u8 = 3;
 const LANE_SHIFT: u32 = 2;
 const TRACED_FLAG: u8 = 1 << 4;
+const CLUSTER_WIDE_FLAG: u8 = 1 << 5;
 const RETRY_SHIFT: u32 = 5;
 const MAX_RETRY_COUNT: u8 = 7;
 pub(crate) const MAX_HOP_COUNT: u8 = 31;
@@ -40,6 +39,7 @@ pub(crate) struct Header {
     pub(crate) hop_count: u8,
     pub(crate) remaining_retries: u8,
     pub(crate) trace: Option<TraceTag>,
+    pub(crate) is_cluster_wide: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,21 +48,12 @@ pub(crate) struct TraceTag {
     pub(crate) trace_id: TraceId,
 }
 
-/// The peers of one site with an index in `start..end`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct IndexRange {
-    pub(crate) site: SiteId,
-    pub(crate) start: u32,
-    pub(crate) end: u32,
-}
-
 /// The destinations of a frame.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Route {
     /// Only the receiver of the frame.
     Direct,
     List(DestinationSet),
-    Range(IndexRange),
 }
 
 /// A frame with a body.
@@ -93,7 +84,6 @@ pub(crate) fn encode_data(channel_tag: u8, header: &Header, route: &Route, body:
     let (kind, route_capacity) = match route {
         Route::Direct => (KIND_DIRECT, 0),
         Route::List(destinations) => (KIND_LIST, 16 + destinations.indexes().len() * 2),
-        Route::Range(_) => (KIND_RANGE, 13),
     };
     let lane_code: u8 = match header.lane {
         Lane::Control => 0,
@@ -101,8 +91,11 @@ pub(crate) fn encode_data(channel_tag: u8, header: &Header, route: &Route, body:
         Lane::Bulk => 2,
         Lane::Unreliable => 3,
     };
-    let flags =
-        FORMAT_VERSION << FORMAT_SHIFT | kind | lane_code << LANE_SHIFT | header.trace.map_or(0, |_| TRACED_FLAG);
+    let flags = FORMAT_VERSION << FORMAT_SHIFT
+        | kind
+        | lane_code << LANE_SHIFT
+        | header.trace.map_or(0, |_| TRACED_FLAG)
+        | if header.is_cluster_wide { CLUSTER_WIDE_FLAG } else { 0 };
     let counts = header.hop_count.min(MAX_HOP_COUNT) | header.remaining_retries.min(MAX_RETRY_COUNT) << RETRY_SHIFT;
     let mut buffer = Vec::with_capacity(3 + route_capacity + body.len());
     buffer.extend_from_slice(&[channel_tag, flags, counts]);
@@ -112,7 +105,6 @@ pub(crate) fn encode_data(channel_tag: u8, header: &Header, route: &Route, body:
     match route {
         Route::Direct => {}
         Route::List(destinations) => encode_into(destinations, &mut buffer),
-        Route::Range(range) => encode_into(range, &mut buffer),
     }
     buffer.extend_from_slice(body);
     buffer.into()
@@ -125,7 +117,7 @@ pub(crate) fn encode_report(channel_tag: u8, report: &TraceReport) -> Bytes {
 /// Returns whether `frame` is only for its receiver, so that handling it causes no output and no timeout.
 #[inline]
 pub fn is_last_hop(frame: &[u8]) -> bool {
-    frame.get(1).is_some_and(|flags| flags & (KIND_MASK | TRACED_FLAG) == KIND_DIRECT)
+    frame.get(1).is_some_and(|flags| flags & (KIND_MASK | TRACED_FLAG | CLUSTER_WIDE_FLAG) == KIND_DIRECT)
 }
 
 /// Returns `None` if `frame` is malformed or has another tag or format version.
@@ -144,11 +136,11 @@ pub(crate) fn decode_frame(channel_tag: u8, frame: &[u8]) -> Option<Frame<'_>> {
         lane: [Lane::Control, Lane::Data, Lane::Bulk, Lane::Unreliable][usize::from(flags >> LANE_SHIFT & 0b11)],
         hop_count: counts & MAX_HOP_COUNT,
         remaining_retries: counts >> RETRY_SHIFT,
+        is_cluster_wide: flags & CLUSTER_WIDE_FLAG != 0,
         trace: if flags & TRACED_FLAG == 0 { None } else { Some(take_field(&mut remainder)?) },
     };
     let route = match flags & KIND_MASK {
         KIND_LIST => Route::List(take_field(&mut remainder)?),
-        KIND_RANGE => Route::Range(take_field(&mut remainder)?),
         _ => Route::Direct,
     };
     Some(Frame::Data(DataFrame { header, route, body: remainder }))

@@ -1,8 +1,6 @@
 //! The division of destinations into branches. These functions have no state.
 
-use crate::frame::IndexRange;
-use listcast_directory::{Directory, HostId, Location, SiteId};
-use listcast_wire::{Endpoint, PeerIndex};
+use listcast_directory::{HostId, Location, SiteId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// Calls `visit_branch` with disjoint, non-empty branches that cover `destinations`: at most `fan_out_limit` for other
@@ -64,52 +62,4 @@ fn merge_runs(
         visit_branch(&remainder[..length]);
         remainder = &remainder[length..];
     }
-}
-
-/// Iterates over the live peers in `range`, from the offset `rotation` modulo its length and wrapping around.
-pub(crate) fn iter_range_peers(
-    directory: &Directory,
-    range: IndexRange,
-    rotation: u64,
-) -> impl Iterator<Item = Endpoint> + Clone {
-    let end = range.end.min(directory.index_limit());
-    let offset = rotation.checked_rem(end.saturating_sub(range.start).into()).unwrap_or(0);
-    let middle = range.start + offset as u32;
-    let indexes = (middle..end).chain(range.start..middle);
-    let locations = indexes.filter_map(|index| directory.get_live_location(PeerIndex(index)));
-    locations.filter(move |location| location.site == range.site).map(|location| location.endpoint)
-}
-
-/// Returns at most `max(slice_limit, 2)` disjoint ranges that cover `range` without `excluded`. If the live peers are
-/// few enough, each gets its own range. The ranges also cover indexes that are not live in `directory`, because a
-/// later hop may have a newer version.
-pub(crate) fn split_range(
-    directory: &Directory,
-    range: IndexRange,
-    excluded: PeerIndex,
-    slice_limit: usize,
-) -> Vec<IndexRange> {
-    if range.start >= range.end {
-        return Vec::new();
-    }
-    let peer_indexes = iter_range_peers(directory, range, 0).map(|endpoint| endpoint.index);
-    let other_indexes = peer_indexes.filter(|&index| index != excluded).map(|index| index.0);
-    let two_hop_limit = slice_limit * slice_limit.saturating_sub(1).max(1);
-    let mut boundaries: Vec<u32> = other_indexes.take(two_hop_limit + 1).collect();
-    if (slice_limit + 1..=two_hop_limit).contains(&boundaries.len()) {
-        // As few relays as possible, since only a frame to a relay is acknowledged.
-        let slice_length = boundaries.len().div_ceil(boundaries.len().div_ceil(slice_limit));
-        boundaries = boundaries.into_iter().step_by(slice_length).collect();
-    } else if boundaries.len() > two_hop_limit {
-        let (start, length) = (u64::from(range.start), u64::from(range.end.min(directory.index_limit()) - range.start));
-        let slice_count = slice_limit.saturating_sub(1).max(1) as u64;
-        boundaries = (0..slice_count).map(|slice| (start + length * slice / slice_count) as u32).collect();
-    }
-    let ends = boundaries.iter().skip(1).copied().chain([range.end]);
-    let starts = [range.start].into_iter().chain(ends.clone());
-    let slices = starts.zip(ends).flat_map(|(start, end)| {
-        let (excluded_start, excluded_end) = (excluded.0.clamp(start, end), (excluded.0 + 1).clamp(start, end));
-        [IndexRange { start, end: excluded_start, ..range }, IndexRange { start: excluded_end, end, ..range }]
-    });
-    slices.filter(|slice| slice.start < slice.end).collect()
 }

@@ -13,19 +13,27 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 const FILE_NAME: &str = "directory.log";
+/// The approximate size of a peer in a snapshot. A directory that only grows is never rewritten.
+const BYTES_PER_PEER: u64 = 70;
+/// A larger directory changes all the time, so the kernel chooses when to write its appended deltas.
+const MAX_SYNCED_PEER_COUNT: usize = 1024;
 
 pub(crate) struct DirectoryFile {
     path: PathBuf,
     /// The version at the end of the file, or `None` if the next write must replace the file.
     version: Option<DirectoryVersion>,
+    /// A history can fork only where a generation starts, so the deltas of another one are always synced.
+    generation_id: Option<u64>,
     snapshot_bytes: u64,
 }
 
 impl DirectoryFile {
     /// Returns the file of `data_directory`, and the newest directory that can be read from it.
     pub(crate) fn open(data_directory: &Path) -> (Self, Option<Directory>) {
-        let (mut file, mut directory) =
-            (Self { path: data_directory.join(FILE_NAME), version: None, snapshot_bytes: 0 }, None);
+        let (mut file, mut directory) = (
+            Self { path: data_directory.join(FILE_NAME), version: None, generation_id: None, snapshot_bytes: 0 },
+            None,
+        );
         match file.read_records(&mut directory) {
             Ok(()) => file.version = directory.as_ref().map(Directory::version),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -46,8 +54,11 @@ impl DirectoryFile {
         while reader.stream_position()? < length {
             let record = read_record(&mut reader)?;
             if let Some(directory) = directory {
-                let deltas: Vec<Delta> = listcast_wire::decode(&record).map_err(io::Error::other)?;
-                deltas.iter().try_for_each(|delta| directory.apply_delta(delta).map(drop)).map_err(io::Error::other)?;
+                let mut bytes = &record[..];
+                while !bytes.is_empty() {
+                    let delta: Delta = listcast_wire::take_decoded(&mut bytes).map_err(io::Error::other)?;
+                    directory.apply_delta(&delta).map_err(io::Error::other)?;
+                }
             } else {
                 *directory = decoder.decode_chunk(&record).map_err(io::Error::other)?;
                 self.snapshot_bytes = reader.stream_position()?;
@@ -56,19 +67,24 @@ impl DirectoryFile {
         Ok(())
     }
 
-    /// Stores `directory`. It appends `deltas`, which follow [`Self::version`], if they lead to `directory` and the file's
-    /// deltas have less than half the size of its snapshot.
-    pub(crate) fn write_directory(&mut self, directory: &Directory, deltas: &[Delta]) -> io::Result<()> {
-        let is_complete = deltas.last().map(|delta| delta.version).or(self.version.take()) == Some(directory.version());
-        let has_room = |length| (self.snapshot_bytes..self.snapshot_bytes / 2 * 3).contains(&length);
-        match File::options().append(true).open(&self.path) {
-            Ok(_) if is_complete && deltas.is_empty() => {}
-            Ok(file) if is_complete && has_room(file.metadata()?.len()) => {
-                write_records(&file, [listcast_wire::encode(deltas)])?;
+    /// Stores `directory`. It appends `deltas`, the encodings of those from [`Self::version`] on, unless the file has
+    /// outgrown a snapshot.
+    pub(crate) fn write_directory(&mut self, directory: &Directory, deltas: Option<Vec<u8>>) -> io::Result<()> {
+        let generation_id = directory.get_position().map(|position| position.generation_id);
+        // The nodes of a machine have equal files, and must not rewrite them at the same time.
+        let limit_percent = 125 + xxh3_64(self.path.as_os_str().as_encoded_bytes()) % 26;
+        let limit = self.snapshot_bytes.max(BYTES_PER_PEER * directory.peer_count() as u64) * limit_percent / 100;
+        match (self.version.take().and(deltas), File::options().append(true).open(&self.path)) {
+            (Some(deltas), Ok(_)) if deltas.is_empty() => {}
+            (Some(deltas), Ok(file)) if (self.snapshot_bytes..limit).contains(&file.metadata()?.len()) => {
+                write_records(&file, [deltas.into()])?;
+                if generation_id != self.generation_id || directory.peer_count() <= MAX_SYNCED_PEER_COUNT {
+                    file.sync_data()?;
+                }
             }
             _ => self.write_snapshot(directory)?,
         }
-        self.version = Some(directory.version());
+        (self.version, self.generation_id) = (Some(directory.version()), generation_id);
         Ok(())
     }
 
@@ -77,6 +93,7 @@ impl DirectoryFile {
         let temporary_path = self.path.with_extension("tmp");
         let file = File::create(&temporary_path)?;
         write_records(&file, (0..).map_while(|chunk_index| directory.encode_snapshot_chunk(chunk_index)))
+            .and_then(|()| file.sync_data())
             .and_then(|()| fs::rename(&temporary_path, &self.path))
             .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
         self.snapshot_bytes = file.metadata()?.len();
@@ -91,8 +108,7 @@ fn write_records(file: &File, records: impl IntoIterator<Item = bytes::Bytes>) -
         writer.write_all(&xxh3_64(&record).to_le_bytes())?;
         writer.write_all(&record)?;
     }
-    writer.flush()?;
-    file.sync_data()
+    writer.flush()
 }
 
 fn read_record(reader: &mut impl Read) -> io::Result<Vec<u8>> {
@@ -100,7 +116,7 @@ fn read_record(reader: &mut impl Read) -> io::Result<Vec<u8>> {
     reader.read_exact(&mut length)?;
     reader.read_exact(&mut hash)?;
     reader.take(u32::from_le_bytes(length).into()).read_to_end(&mut record)?;
-    let is_intact = xxh3_64(&record) == u64::from_le_bytes(hash);
+    let is_intact = record.len() == u32::from_le_bytes(length) as usize && xxh3_64(&record) == u64::from_le_bytes(hash);
     is_intact.then_some(record).ok_or_else(|| io::Error::other("a record does not match its hash"))
 }
 
@@ -110,15 +126,15 @@ mod tests {
     use listcast_directory::{ClusterSettings, testing::create_admission};
 
     /// Stores 40 versions with one admission each, reopening the file for each. Returns them and the number of rewrites.
-    fn store_versions(path: &Path) -> (Vec<Directory>, usize) {
+    fn store_versions(path: &Path, peer_count: u8) -> (Vec<Directory>, usize) {
         let (mut directory, mut versions, mut rewrite_count) =
             (Directory::new([1; 16], ClusterSettings::default()), Vec::new(), 0);
         for number in 0..40 {
             let (mut file, stored) = DirectoryFile::open(path);
             assert_eq!(stored.as_ref(), versions.last());
-            let delta = directory.apply_changes(vec![create_admission(number, "site", 0)]).unwrap();
+            let delta = directory.apply_changes(vec![create_admission(number % peer_count, "site", 0)]).unwrap();
             let snapshot_bytes = file.snapshot_bytes;
-            file.write_directory(&directory, &[delta]).unwrap();
+            file.write_directory(&directory, Some(listcast_wire::encode(&delta).into())).unwrap();
             rewrite_count += usize::from(file.snapshot_bytes != snapshot_bytes);
             versions.push(directory.clone());
         }
@@ -126,15 +142,16 @@ mod tests {
     }
 
     #[test]
-    fn most_versions_are_appended() {
-        let (_, rewrite_count) = store_versions(tempfile::tempdir().unwrap().path());
-        assert!((2..=10).contains(&rewrite_count), "{rewrite_count}");
+    fn replaced_records_cause_rewrites_and_growth_does_not() {
+        let [growth_count, churn_count] =
+            [40, 20].map(|peer_count| store_versions(tempfile::tempdir().unwrap().path(), peer_count).1);
+        assert!(growth_count <= 3 && (growth_count + 1..=7).contains(&churn_count), "{growth_count}, {churn_count}");
     }
 
     #[test]
     fn damaged_file_yields_an_earlier_version_or_none_and_is_replaced() {
         let directory = tempfile::tempdir().unwrap();
-        let ((versions, _), path) = (store_versions(directory.path()), directory.path().join(FILE_NAME));
+        let ((versions, _), path) = (store_versions(directory.path(), 20), directory.path().join(FILE_NAME));
         let original = fs::read(&path).unwrap();
         for offset in (0..original.len()).step_by(97) {
             let mut flipped = original.clone();
@@ -143,7 +160,7 @@ mod tests {
                 fs::write(&path, damaged).unwrap();
                 let (mut file, stored) = DirectoryFile::open(directory.path());
                 assert!(stored.is_none_or(|stored| versions[..39].contains(&stored)), "offset {offset}");
-                file.write_directory(&versions[39], &[]).unwrap();
+                file.write_directory(&versions[39], None).unwrap();
                 assert_eq!(DirectoryFile::open(directory.path()).1.as_ref(), versions.last());
             }
         }

@@ -14,6 +14,8 @@ use tokio::task::JoinHandle;
 /// The interval between saves doubles from the minimum to the maximum, because a cluster changes most when it is new.
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INTERVAL: Duration = Duration::from_secs(60);
+/// A save is also due at this size of unsaved deltas. The peer retains twice as much, and without them the file is rewritten.
+const MAX_UNSAVED_BYTES: u64 = 384 << 10;
 
 pub(crate) struct HintWriter {
     data_directory: Arc<DataDirectory>,
@@ -21,6 +23,7 @@ pub(crate) struct HintWriter {
     directory_file: Arc<Mutex<DirectoryFile>>,
     seen_version: Option<DirectoryVersion>,
     saved_version: Option<DirectoryVersion>,
+    saved_delta_bytes: u64,
     generation_id: Option<u64>,
     earliest_save_time: Time,
     backoff: Backoff,
@@ -35,6 +38,7 @@ impl HintWriter {
             directory_file,
             seen_version,
             saved_version,
+            saved_delta_bytes: 0,
             generation_id,
             earliest_save_time,
             backoff,
@@ -55,10 +59,13 @@ impl HintWriter {
         if self.saved_version == self.seen_version {
             return None;
         }
-        if now >= self.earliest_save_time {
+        let delta_bytes = peer.count_applied_delta_bytes();
+        if now >= self.earliest_save_time || delta_bytes >= self.saved_delta_bytes + MAX_UNSAVED_BYTES {
             if self.write_task.as_ref().is_none_or(JoinHandle::is_finished) {
-                self.earliest_save_time = now + self.backoff.next_delay(MIN_INTERVAL, MAX_INTERVAL);
-                self.saved_version = self.seen_version;
+                // The clock's low bits differ between the nodes of a machine, which then save at different times.
+                self.earliest_save_time =
+                    now + Backoff::add_jitter(self.backoff.next_delay(MIN_INTERVAL, MAX_INTERVAL), now.0);
+                (self.saved_version, self.saved_delta_bytes) = (self.seen_version, delta_bytes);
                 self.write_task = self.start_save(peer);
                 return None;
             }
@@ -81,7 +88,7 @@ impl HintWriter {
         let (directory, addresses) = (peer.get_directory()?.clone(), peer.get_remembered_addresses());
         let (data_directory, directory_file) = (self.data_directory.clone(), self.directory_file.clone());
         let stored_version = directory_file.lock().unwrap_or_else(PoisonError::into_inner).version();
-        let deltas = stored_version.map_or_else(Vec::new, |version| peer.list_deltas_after(version));
+        let deltas = stored_version.and_then(|version| peer.encode_deltas_after(version));
         Some(tokio::task::spawn_blocking(move || {
             if let Err(error) = write_changed_hints(&data_directory, directory.cluster_id(), addresses) {
                 tracing::warn!(%error, "cannot save the cluster ID and peer addresses");
@@ -89,7 +96,7 @@ impl HintWriter {
             // Without a position, the next run could not tell whether the controllers' directory descends from it.
             let mut directory_file = directory_file.lock().unwrap_or_else(PoisonError::into_inner);
             if directory.get_position().is_some()
-                && let Err(error) = directory_file.write_directory(&directory, &deltas)
+                && let Err(error) = directory_file.write_directory(&directory, deltas)
             {
                 tracing::warn!(%error, "cannot save the directory");
             }

@@ -111,7 +111,7 @@ impl Cluster {
     }
 
     fn spread_deltas(&mut self, now: Time) {
-        let peer_count = self.follower.directory().map_or(0, |directory| directory.live_peer_count());
+        let peer_count = self.follower.directory().map_or(0, |directory| directory.peer_count());
         // A leader that is not admitted yet cannot multicast. Its next batch shows the gap, and the peers fetch it.
         if let Some(deltas) = self.spreader.poll_batch(now, peer_count).filter(|_| self.local.is_some()) {
             self.outbox.statistics.batches_spread += 1;

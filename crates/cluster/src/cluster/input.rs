@@ -289,8 +289,7 @@ impl Cluster {
             return;
         };
         // The peers of a host miss a batch together. With jitter, most then get it from one that has fetched it.
-        let interval =
-            get_spread_interval(directory.live_peer_count()).mul_f64(self.outbox.random.random_range(1.0..2.0));
+        let interval = get_spread_interval(directory.peer_count()).mul_f64(self.outbox.random.random_range(1.0..2.0));
         self.catch_up.expect_version(now + interval + MULTICAST_DELAY, version, source);
     }
 

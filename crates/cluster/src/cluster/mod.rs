@@ -19,7 +19,7 @@ use crate::spreader::{Spreader, StandbyDeltas};
 use crate::suspicions::Suspicions;
 use crate::{ClusterOutput, ClusterStatistics, FatalError, QueryError};
 use listcast_directory::control::{AdmissionRequest, ClusterStatus, OperatorCommand, ToController};
-use listcast_directory::{Context, Delta, Directory, DirectoryCache, DirectoryUpdate, NetworkConditions, ShardReport};
+use listcast_directory::{Context, Directory, DirectoryCache, DirectoryUpdate, NetworkConditions, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, RateBudget, Time};
 use std::net::SocketAddr;
 
@@ -187,10 +187,9 @@ impl Cluster {
         controllers.chain(others).filter_map(|index| Some(directory.get_peer(index)?.address)).collect()
     }
 
-    /// Returns the retained deltas that follow `version` without a gap.
-    pub fn list_deltas_after(&self, version: DirectoryVersion) -> Vec<Delta> {
-        let directory = self.follower.directory().into_iter();
-        directory.flat_map(|directory| self.follower.history().iter_deltas_after(directory, version)).collect()
+    /// Returns the concatenated encodings of the deltas from `version` to the directory, if all are retained.
+    pub fn encode_deltas_after(&self, version: DirectoryVersion) -> Option<Vec<u8>> {
+        self.follower.history().encode_deltas_after(self.follower.directory()?, version)
     }
 
     /// Returns whether the process may depend on its seeds to reach the controllers.

@@ -2,25 +2,16 @@
 
 use super::Forwarder;
 use crate::ForwardOutput;
-use crate::frame::{Header, IndexRange, Route, encode_data};
-use crate::split::{iter_range_peers, split_destinations, split_range};
+use crate::frame::{Header, Route, encode_data};
+use crate::split::split_destinations;
 use bytes::Bytes;
 use listcast_directory::{Context, HostId, Location, PeerState, SiteId};
 use listcast_wire::{DestinationSet, Endpoint, Lane, RelaySeed};
 use std::cell::OnceCell;
-use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// From this size on, the acknowledgments of a multicast to all peers cost more than its rare repairs.
-const MIN_UNRELIABLE_RANGE_PEER_COUNT: usize = 1024;
-
-/// The branches of a range of at least this length leave over [`RANGE_PACING_DURATION`]. Otherwise every process of a
-/// machine wakes at the same instant, and sends wait behind all of them. See `journal/fleet-start.md`.
-const MIN_PACED_RANGE_LENGTH: u32 = 10_000;
-const RANGE_PACING_DURATION: Duration = Duration::from_millis(250);
-
-/// The peers of a range that are examined for a better next hop than the first.
-const MAX_RANGE_CANDIDATE_COUNT: usize = 512;
+const MIN_UNACKNOWLEDGED_PEER_COUNT: usize = 1024;
 
 /// Why a peer is avoided as a relay, from the best to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,8 +24,8 @@ enum HopPenalty {
 
 /// What all branches of one frame have in common.
 pub(super) struct Payload<'a> {
-    header: Header,
-    body: &'a [u8],
+    pub(super) header: Header,
+    pub(super) body: &'a [u8],
     /// Whether the frames count against the retry budget.
     is_retry: bool,
     /// All single-destination branches share one buffer.
@@ -58,6 +49,9 @@ impl Forwarder {
         let local_count = usize::from(destinations.indexes().binary_search(&context.local.index).is_ok());
         let skipped_count = destinations.indexes().len() - local_count - locations.len();
         self.statistics.skipped_destination_count += skipped_count as u64;
+        if payload.header.is_cluster_wide {
+            return self.fan_out_cluster_wide(context, payload, locations.iter().copied());
+        }
         let fan_out_limit = match destinations.relay_seed() {
             Some(_) => self.options.get_fan_out_limit(payload.body.len()),
             None => self.options.get_list_fan_out_limit(payload.body.len(), locations.len()),
@@ -65,23 +59,6 @@ impl Forwarder {
         split_destinations(get_local_placement(context), &mut locations, fan_out_limit, |branch| {
             self.send_list_branch(context, payload, branch, destinations.relay_seed());
         });
-    }
-
-    pub(super) fn fan_out_range(&mut self, context: &Context, payload: &Payload, range: IndexRange) {
-        let fan_out_limit = self.options.get_fan_out_limit(payload.body.len());
-        let is_paced = range.end.saturating_sub(range.start) >= MIN_PACED_RANGE_LENGTH && !payload.is_retry;
-        if is_paced {
-            self.outputs.extend(self.paced_outputs.drain(..).map(|(_, output)| output));
-        }
-        let first_position = self.outputs.len();
-        for slice in split_range(context.directory, range, context.local.index, fan_out_limit) {
-            self.send_range_branch(context, payload, slice);
-        }
-        if is_paced {
-            let branches = self.outputs.drain(first_position..);
-            let interval = RANGE_PACING_DURATION / branches.len().max(1) as u32;
-            self.paced_outputs.extend((0..).map(|position| context.now + interval * position).zip(branches));
-        }
     }
 
     pub(super) fn send_list_branch(
@@ -97,21 +74,6 @@ impl Forwarder {
             let destinations: DestinationSet = branch.iter().map(|location| location.endpoint).collect();
             self.send_branch(context, payload, next_hop, &Route::List(destinations.with_relay_seed(relay_seed)));
         }
-    }
-
-    pub(super) fn send_range_branch(&mut self, context: &Context, payload: &Payload, range: IndexRange) {
-        let rotation = xxh3_64_with_seed(&range.start.to_le_bytes(), self.get_rotation_seed(context));
-        let mut peers = iter_range_peers(context.directory, range, rotation).filter(|&peer| peer != context.local);
-        let Some(first_peer) = peers.next() else { return };
-        let mut best = (self.get_hop_penalty(context, first_peer), first_peer);
-        // While a fleet starts, every peer of a long range is new.
-        let mut candidates = peers.take(MAX_RANGE_CANDIDATE_COUNT);
-        while best.0 != HopPenalty::None
-            && let Some(peer) = candidates.next()
-        {
-            best = std::cmp::min_by_key(best, (self.get_hop_penalty(context, peer), peer), |choice| choice.0);
-        }
-        self.send_branch(context, payload, best.1, &Route::Range(range));
     }
 
     /// Chooses by rendezvous hashing, so the choice survives most changes of the list. Without `relay_seed`, it differs
@@ -153,7 +115,7 @@ impl Forwarder {
         let encode_frame = || encode_data(self.channel_tag, &payload.header, route, payload.body);
         let frame = match route {
             Route::Direct => payload.direct_frame.get_or_init(encode_frame).clone(),
-            Route::List(_) | Route::Range(_) => encode_frame(),
+            Route::List(_) => encode_frame(),
         };
         if payload.is_retry {
             self.retry_budget.record_retry_frame(frame.len());
@@ -162,11 +124,10 @@ impl Forwarder {
         }
         // The loss of a frame that goes no further costs one receiver a repair, and nobody else anything.
         let is_leaf = match *route {
-            Route::Direct => payload.header.lane == Lane::Data && payload.header.trace.is_none(),
-            Route::Range(range) => {
-                context.directory.live_peer_count() >= MIN_UNRELIABLE_RANGE_PEER_COUNT
-                    && iter_range_peers(context.directory, range, 0).nth(1).is_none()
+            Route::Direct if payload.header.is_cluster_wide => {
+                context.directory.peer_count() >= MIN_UNACKNOWLEDGED_PEER_COUNT
             }
+            Route::Direct => payload.header.lane == Lane::Data && payload.header.trace.is_none(),
             Route::List(_) => false,
         };
         self.emit_frame(context, next_hop, if is_leaf { Lane::LastHop } else { payload.header.lane }, frame);

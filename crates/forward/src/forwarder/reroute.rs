@@ -1,14 +1,13 @@
 //! Recovery from a next hop that does not acknowledge.
 //!
 //! The forwarder keeps no sent frame. The transport hands the unacknowledged ones back, and their headers say what is
-//! still to be reached. A list is sent on as one frame and a range as two, so a failure never makes a relay contact a
+//! still to be reached. A list is sent on as one frame, so a failure never makes a relay contact a
 //! whole subtree. The failed hop itself is left to the transport, which keeps trying and may find a path through a third
 //! peer.
 
 use super::Forwarder;
 use super::fan_out::{Payload, resolve_destinations};
 use crate::frame::{DataFrame, Frame, Header, Route, decode_frame};
-use crate::split::split_range;
 use bytes::Bytes;
 use listcast_directory::Context;
 use listcast_wire::Endpoint;
@@ -78,11 +77,6 @@ impl Forwarder {
                 let locations = resolve_destinations(context, &destinations);
                 let branch: Vec<_> = locations.filter(|location| location.endpoint != failed_hop).collect();
                 self.send_list_branch(context, &payload, &branch, destinations.relay_seed());
-            }
-            Route::Range(range) => {
-                for slice in split_range(context.directory, range, failed_hop.index, 1) {
-                    self.send_range_branch(context, &payload, slice);
-                }
             }
         }
     }

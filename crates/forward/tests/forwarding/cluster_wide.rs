@@ -12,7 +12,7 @@ fn send_to_all(network: &mut Network, origin: u32) {
 }
 
 #[test]
-fn every_other_live_peer_gets_one_copy_with_a_constant_header() {
+fn every_other_live_peer_gets_one_copy_with_a_header_of_ten_bytes_on_average() {
     for (peer_count, site_count) in [(1, 1), (2, 1), (33, 1), (34, 1), (40, 40), (1000, 7), (150_000, 3)] {
         let mut network = Network::new(peer_count, site_count, peer_count);
         let origin = peer_count / 2;
@@ -24,8 +24,9 @@ fn every_other_live_peer_gets_one_copy_with_a_constant_header() {
         network.assert_delivered_once(&expected_peers);
         assert_eq!(network.transmissions.len(), expected_peers.len());
         assert!(network.count_cross_site_copies() < site_count as usize);
-        assert!(network.get_max_hop_count() <= if peer_count <= 40 { 1 } else { 5 });
-        assert!(network.transmissions.iter().all(|transmission| transmission.frame.len() <= 310));
+        assert!(network.get_max_hop_count() <= if peer_count <= 40 { 1 } else { 6 });
+        let byte_count: usize = network.transmissions.iter().map(|transmission| transmission.frame.len()).sum();
+        assert!(byte_count <= 310 * expected_peers.len());
     }
 }
 
@@ -40,30 +41,50 @@ fn fewer_than_one_peer_in_ten_relays() {
 }
 
 #[test]
-fn a_large_fleet_is_reached_one_branch_at_a_time() {
-    let mut network = Network::new(31_000, 1, 100);
+fn one_copy_enters_each_host_and_churn_changes_few_hops() {
+    for host_count in [50, 15_000] {
+        let mut network = Network::new(15_000, 1, host_count);
+        let list_hops = |network: &mut Network| -> BTreeSet<_> {
+            send_to_all(network, 0);
+            network.transmissions.drain(..).map(|transmission| (transmission.from, transmission.to)).collect()
+        };
+        let hops = list_hops(&mut network);
+        let cross_host_hops = hops.iter().filter(|&&(from, to)| network.get_host(from) != network.get_host(to));
+        assert_eq!(cross_host_hops.count(), host_count as usize - 1);
+        let mark_down = |index| Change::SetState { index: PeerIndex(index), state: PeerState::Down };
+        network.apply_changes((1..15_000).step_by(499).map(mark_down).collect());
+        let new_hop_count = list_hops(&mut network).difference(&hops).count();
+        assert!(new_hop_count < hops.len() / 20, "{new_hop_count} hops are new");
+    }
+}
+
+#[test]
+fn a_host_of_a_large_fleet_is_reached_one_branch_at_a_time() {
+    let mut network = Network::new(30_000, 1, 100);
     let start = network.now;
     network.run_peer(0, |forwarder, context| forwarder.send_to_all(context, Lane::Control, vec![7; 300].into()));
-    let counts = [0, 125, 250].map(|milliseconds| {
+    let counts = [0, 100, 250].map(|milliseconds| {
         network.run_peer(0, |forwarder, _| forwarder.handle_timeout(start + Duration::from_millis(milliseconds)));
-        network.deliveries.len()
+        network.deliveries.keys().filter(|&&index| network.get_host(index) == 0).count()
     });
-    assert_eq!(counts, [999, 15_999, 30_999]);
+    assert!(matches!(counts, [1..=32, 143..=175, 299]), "{counts:?}");
 }
 
 #[test]
-fn relays_that_are_behind_still_reach_every_peer_that_they_know() {
-    let mut network = Network::new(3000, 3, 3000);
-    network.stale_directories = (1..3000).map(|index| (index, network.directory.clone())).collect();
-    network.admit_peers(3000..3010);
+fn relay_that_is_behind_delivers_the_body_and_forwards_once_it_has_the_version() {
+    let mut network = Network::new(2, 2, 2);
+    network.stale_directories.insert(1, network.directory.clone());
+    network.run_peer(0, |forwarder, context| forwarder.handle_directory_update(context));
+    network.admit_peers(2..20);
     send_to_all(&mut network, 0);
-    network.deliveries.retain(|&index, _| index < 3000);
-    network.assert_delivered_once(&(1..3000).collect::<Vec<_>>());
-    assert!(network.directory_requests.is_empty());
+    network.assert_delivered_once(&Vec::from_iter((1..20).filter(|index| *index == 1 || index % 2 == 0)));
+    network.stale_directories.clear();
+    network.run_peer(1, |forwarder, context| forwarder.handle_directory_update(context));
+    network.assert_delivered_once(&Vec::from_iter(1..20));
 }
 
 #[test]
-fn ranges_are_rerouted_around_dead_peers() {
+fn branches_are_rerouted_around_dead_peers() {
     let mut network = Network::new(5000, 3, 5000);
     network.is_link_broken = Box::new(|_, to| to % 10 == 9);
     send_to_all(&mut network, 0);

@@ -219,9 +219,14 @@ impl Peer {
         }
     }
 
-    /// Returns the retained deltas that follow `version` without a gap.
-    pub fn list_deltas_after(&self, version: listcast_wire::DirectoryVersion) -> Vec<listcast_directory::Delta> {
-        self.cluster.list_deltas_after(version)
+    /// Returns the concatenated encodings of the deltas from `version` to the directory, if all are retained.
+    pub fn encode_deltas_after(&self, version: listcast_wire::DirectoryVersion) -> Option<Vec<u8>> {
+        self.cluster.encode_deltas_after(version)
+    }
+
+    /// Returns the encoded size of all deltas that this process has applied.
+    pub fn count_applied_delta_bytes(&self) -> u64 {
+        self.cluster.statistics().delta_bytes_applied
     }
 
     /// Adopts the directory of another peer of this process if it is newer, which saves a snapshot download.
