@@ -68,6 +68,8 @@ Every replaced test was compared with its predecessor. These demand less than be
 - The test of flipped bits damages only the first occurrence of a pattern in a file. A later one can be the parity, and the two flips then cancel.
   That is an uncorrectable block on every replica at once, which the test was not meant to inject.
 
+[What was restored](seeded-lifecycle.md#weakened-tests).
+
 ## Runs at d4ab7a2
 
 The runs on other machines used 7a166ad, which differs in one test file. The later fixes d95045b and a177012 were not checked.
@@ -91,7 +93,7 @@ Not read: the Python and TypeScript clients and their tests, and part of the tra
 |---|---|---|
 | 35401785, 36000678, 36215045, 36218469 | With two replicas, one faulty disk leaves a hole that nobody fills | 4 of 100,000 at aced39b |
 | 38109187, 39003236, 39025117, 39112032, 39118902 | With two replicas, "a part of its backlog is on no live peer", as in the first row | 5 of 181,448 |
-| 33403328, only at fa37467 | `overloaded` from an idle cluster, 6 s after heavy loss. It has not recurred, but no fix is known to address it | 1 of 108,000 |
+| 33403328, only at fa37467 | `overloaded` from an idle cluster, 6 s after heavy loss. 9299736 [fixed it](seeded-lifecycle.md#seed-33403328) | 1 of 108,000 |
 
 In seed 35401785, the new primary and its only backup are both incomplete, and the former member, which was paused during the failover, does not
 supply the missing rows. Five of 28,000 seeds of `reconfiguration_faults` also failed, and are [fixed](process-voters.md#two-outages-after-several-disk-faults).

@@ -31,8 +31,11 @@ fn create_marker(number: u64) -> String {
 }
 
 fn create_send(number: u64) -> Value {
-    let (group, payload) =
-        ((number % GROUP_COUNT).to_string(), STANDARD.encode(format!("{:4000}", create_marker(number))));
+    // With a constant padding, a block's parity would repeat the marker.
+    let padding =
+        (0..500).map(|index| format!("{:08x}", (number * 500 + index).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32));
+    let text = create_marker(number) + &padding.collect::<String>();
+    let (group, payload) = ((number % GROUP_COUNT).to_string(), STANDARD.encode(&text[..4000]));
     json!({"op": "send", "id": number, "group": group, "payload": payload, "timeout_ms": 60_000})
 }
 
@@ -71,7 +74,7 @@ async fn store_backlog(cluster: &LocalCluster, socket: &mut JsonSocket, first_nu
     }
 }
 
-/// Overwrites the start of the first `pattern` in each of the node's shard files, once there is one. A node may
+/// Overwrites the start of each `pattern` in each of the node's shard files, once there is one. A node may
 /// still be copying the row, and a merge may move it during a scan.
 async fn replace_bytes(cluster: &LocalCluster, index: usize, pattern: impl AsRef<[u8]>, replacement: &[u8]) {
     wait_until(async || try_replace_bytes(cluster, index, pattern.as_ref(), replacement)).await;
@@ -83,9 +86,8 @@ fn try_replace_bytes(cluster: &LocalCluster, index: usize, pattern: &[u8], repla
         fs::read_dir(cluster.get_data_directory(index).join("shards")).unwrap().map(|entry| entry.unwrap().path())
     {
         let (Ok(file), Ok(bytes)) = (fs::File::options().write(true).open(&path), fs::read(&path)) else { continue };
-        // A later occurrence can be the parity of the first, because the payloads are mostly spaces.
-        if let Some(offset) =
-            (0..bytes.len()).find(|&offset| bytes[offset] == pattern[0] && bytes[offset..].starts_with(pattern))
+        for offset in
+            (0..bytes.len()).filter(|&offset| bytes[offset] == pattern[0] && bytes[offset..].starts_with(pattern))
         {
             file.write_all_at(replacement, offset as u64).unwrap();
             replaced_count += 1;
