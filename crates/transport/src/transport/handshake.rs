@@ -19,6 +19,8 @@ use std::time::Duration;
 
 /// Unacknowledged frames cause no timeout that would reveal a restart, so they repeat the handshake after this silence.
 const REVALIDATION_INTERVAL: Duration = Duration::from_secs(1);
+/// The first repetition is allowed sooner, because a neighbor that has missed the last hello rejects every packet.
+const FIRST_REVALIDATION_DELAY: Duration = Duration::from_millis(50);
 /// Version 1 ignores the hellos of other versions, so this repetition of a hello is followed by one in its version.
 const VERSION_QUERY_ATTEMPT: u32 = 3;
 /// A new neighbor costs a signature check and a key agreement, so a process accepts one in this time on average.
@@ -234,7 +236,7 @@ impl Transport {
         let (local_key, exchange_key) = (self.exchange_key(), hello.credentials.exchange_key);
         self.statistics.key_agreements += 1;
         let key = self.keys.exchange_secret.derive_pair_key(&exchange_key, &local_key, &exchange_key)?;
-        let (known_addresses, next_hello_at) = (Vec::new(), now + REVALIDATION_INTERVAL);
+        let (known_addresses, next_hello_at) = (Vec::new(), now + FIRST_REVALIDATION_DELAY);
         let introduction = Introduction {
             peer_id,
             exchange_key,
