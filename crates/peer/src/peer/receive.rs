@@ -4,6 +4,7 @@ use super::Peer;
 use crate::message::{FORWARD_CHANNEL_TAG, Message};
 use listcast_cluster::Obstacle;
 use listcast_group::EventSink;
+use listcast_group::protocol::ToMember;
 use listcast_transport::{PROTOCOL_VERSION, Source, TransportEvent};
 use listcast_wire::{DecodeError, Time};
 
@@ -135,7 +136,12 @@ impl Peer {
             }
             (Message::ToMember(message), Source::Admitted { endpoint }, Some(context)) => {
                 let is_remote_reply =
-                    endpoint != context.local && matches!(message, listcast_group::protocol::ToMember::Reply { .. });
+                    endpoint != context.local && matches!(message, ToMember::Reply { .. });
+                if let ToMember::Reply { credit, .. } | ToMember::Busy { credit, .. } = &message
+                    && credit.overload_pause_millis.is_some()
+                {
+                    self.network.transport.record_overload(now);
+                }
                 self.member.handle_shard_message(&context, endpoint, message);
                 if is_remote_reply {
                     self.cluster.record_reply(now);
