@@ -139,8 +139,10 @@ pub struct TransportStatistics {
     pub retransmissions: u64,
     /// Acknowledgments that showed a retransmission to have been needed.
     pub repaired_losses: u64,
-    /// Incoming datagrams that short gaps in packet numbers show to be lost.
+    /// Incoming datagrams that short gaps in packet numbers show to be lost, without queueing.
     pub datagrams_lost: u64,
+    /// Incoming datagrams of recently heard neighbors that have waited in queues for 15 ms or more.
+    pub datagrams_delayed: u64,
     /// Recoverable frames that were sent with an acknowledgment, because of a detour or their rate.
     pub recoverable_frames_acknowledged: u64,
     /// Second copies of datagrams, sent because of random loss.

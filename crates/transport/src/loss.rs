@@ -1,11 +1,10 @@
 //! Measures random loss from gaps in packet numbers. See `journal/loss-redundancy.md`.
 //!
-//! A late packet leaves no gap, so neither queueing nor distance counts as loss. Loss that comes in a burst or with a
-//! standing queue is congestion, and is not reported: its repair must add no traffic.
+//! A late packet leaves no gap, so neither queueing nor distance counts as loss. Loss that comes in a burst, or beside a
+//! packet that has waited in a queue, is congestion. It is not reported, because its repair must add no traffic.
 
 use crate::replay::PacketOrder;
 use listcast_wire::Time;
-use std::ops::Range;
 use std::time::Duration;
 
 /// A longer gap comes from an outage or a full queue. Probes leave one on purpose.
@@ -19,25 +18,21 @@ const WINDOW_PACKET_COUNT: f32 = 2048.0;
 const WINDOW_DURATION: Duration = Duration::from_secs(10);
 /// This many losses in a window prove no rate. One interval adds at most as many beyond twice the expected number.
 const INSIGNIFICANT_LOSS_COUNT: f32 = 2.0;
-/// The headroom falls to zero while the mean of the intervals' longest queueing delays crosses this range.
-const CONGESTED_DELAY_SECONDS: Range<f32> = 0.015..0.03;
-/// Bounds the effect of one paused neighbor.
-const MAX_DELAY_SAMPLE: Duration = Duration::from_millis(100);
-/// There is no headroom for this long after a report of overload.
+/// A packet whose transit has taken this much longer than the fastest of its neighbor has waited in a queue.
+const MIN_QUEUEING_DELAY: Duration = Duration::from_millis(15);
+/// The reported rate is lowered by this times the square of the share of such packets. Slight loss then causes no copies
+/// on busy machines. Heavy loss still does, because its repairs would cost the primaries more.
+const MAX_RATE_DISCOUNT: f32 = 0.1;
+/// It is lowered by at least this for [`OVERLOAD_LIFETIME`] after a report of overload.
+const OVERLOAD_RATE_DISCOUNT: f32 = 0.015;
 const OVERLOAD_LIFETIME: Duration = Duration::from_secs(5);
-
-/// Returns the position of `value` in `range`, from 0 at or below its start to 1 at or above its end.
-pub(crate) fn normalize_value(value: f32, range: Range<f32>) -> f32 {
-    ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
-}
 
 #[derive(Clone, Copy, Default)]
 struct Counts {
+    /// The packets that have not waited in a queue, and the gaps before them.
     packet_count: f32,
     gap_count: f32,
-    /// The intervals that have a round trip, and the sum of the longest queueing delay of each.
-    timed_interval_count: f32,
-    delay_seconds: f32,
+    queued_packet_count: f32,
 }
 
 #[derive(Default)]
@@ -49,15 +44,24 @@ pub(crate) struct LossEstimator {
     totals: Counts,
     overloaded_until: Time,
     pub lost_packet_count: u64,
+    pub queued_packet_count: u64,
 }
 
 impl LossEstimator {
     /// Records a new packet. `is_copy` says that it arrived as the second copy, so that the first is missing.
-    pub fn record_packet(&mut self, now: Time, order: PacketOrder, is_copy: bool) {
+    pub fn record_packet(&mut self, now: Time, order: PacketOrder, is_copy: bool, queueing_delay: Duration) {
         if order == PacketOrder::Late {
             self.fill_gap();
         }
-        let interval = self.get_current_interval(now);
+        if now >= self.interval_end {
+            self.finish_interval(now);
+        }
+        let interval = &mut self.intervals[1];
+        if queueing_delay >= MIN_QUEUEING_DELAY {
+            interval.queued_packet_count += 1.0;
+            self.queued_packet_count += 1;
+            return;
+        }
         interval.packet_count += 1.0;
         interval.gap_count += f32::from(is_copy);
         if let PacketOrder::Newest { gap: gap @ ..=MAX_COUNTED_GAP } = order {
@@ -72,22 +76,8 @@ impl LossEstimator {
         }
     }
 
-    /// Records by how much a round trip has exceeded the minimum of its neighbor.
-    pub fn record_round_trip_excess(&mut self, now: Time, excess: Duration) {
-        let interval = self.get_current_interval(now);
-        interval.timed_interval_count = 1.0;
-        interval.delay_seconds = interval.delay_seconds.max(excess.min(MAX_DELAY_SAMPLE).as_secs_f32());
-    }
-
     pub fn record_overload(&mut self, now: Time) {
         self.overloaded_until = now + OVERLOAD_LIFETIME;
-    }
-
-    fn get_current_interval(&mut self, now: Time) -> &mut Counts {
-        if now >= self.interval_end {
-            self.finish_interval(now);
-        }
-        &mut self.intervals[1]
     }
 
     fn finish_interval(&mut self, now: Time) {
@@ -95,18 +85,18 @@ impl LossEstimator {
         self.lost_packet_count += finished.gap_count as u64;
         let expected_gap_count = finished.packet_count * totals.gap_count / totals.packet_count.max(1.0);
         let age = (now - self.interval_end + REORDERING_INTERVAL).div_duration_f32(WINDOW_DURATION);
-        let weight = (1.0 - age).max(0.0) * WINDOW_PACKET_COUNT / (WINDOW_PACKET_COUNT + finished.packet_count);
+        let packet_count = finished.packet_count + finished.queued_packet_count;
+        let weight = (1.0 - age).max(0.0) * WINDOW_PACKET_COUNT / (WINDOW_PACKET_COUNT + packet_count);
         self.totals = Counts {
             packet_count: weight * totals.packet_count + finished.packet_count,
             gap_count: weight * totals.gap_count
                 + finished.gap_count.min(2.0 * expected_gap_count + INSIGNIFICANT_LOSS_COUNT),
-            timed_interval_count: weight * totals.timed_interval_count + finished.timed_interval_count,
-            delay_seconds: weight * totals.delay_seconds + finished.delay_seconds,
+            queued_packet_count: weight * totals.queued_packet_count + finished.queued_packet_count,
         };
         (self.intervals, self.interval_end) = ([open, Counts::default()], now + REORDERING_INTERVAL);
     }
 
-    /// Returns the recent share of lost packets, whatever their cause.
+    /// Returns the recent share of packets that were lost at random.
     pub fn get_loss_rate(&self, now: Time) -> f32 {
         match self.totals.gap_count > INSIGNIFICANT_LOSS_COUNT && now < self.interval_end + WINDOW_DURATION {
             true => (self.totals.gap_count - INSIGNIFICANT_LOSS_COUNT) / self.totals.packet_count,
@@ -114,9 +104,11 @@ impl LossEstimator {
         }
     }
 
-    /// Returns 1 without a standing queue or overload, and less down to 0 with them.
-    pub fn get_headroom(&self, now: Time) -> f32 {
-        let delay_seconds = self.totals.delay_seconds / (self.totals.timed_interval_count + 1.0);
-        if now < self.overloaded_until { 0.0 } else { 1.0 - normalize_value(delay_seconds, CONGESTED_DELAY_SECONDS) }
+    /// Returns the part of a loss rate that must cause no copies at the present load.
+    pub fn get_rate_discount(&self, now: Time) -> f32 {
+        let Counts { packet_count, queued_packet_count, .. } = self.totals;
+        let queued_share = queued_packet_count / (packet_count + queued_packet_count + 1.0);
+        let min_discount = if now < self.overloaded_until { OVERLOAD_RATE_DISCOUNT } else { 0.0 };
+        min_discount.max(MAX_RATE_DISCOUNT * queued_share * queued_share)
     }
 }

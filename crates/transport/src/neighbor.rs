@@ -15,11 +15,10 @@ use std::time::Duration;
 
 /// An older timestamp is echoed only in an acknowledgment, because clock drift would distort the sample.
 const MAX_ECHO_DELAY: Duration = Duration::from_millis(500);
-const MIN_ROUND_TRIP_UNIT: Duration = Duration::from_micros(64);
-/// The minimum round trip rises by one unit every 2^15 microseconds, or 2 ms a second, so that it follows a longer route.
-const MIN_ROUND_TRIP_DRIFT_SHIFT: u32 = 15;
-/// It rises by at most this many units per packet, so that it survives the silence of a rarely heard neighbor.
-const MAX_DRIFT_PER_PACKET: u64 = 16;
+/// A queueing delay is kept in units of 2^6 microseconds.
+const QUEUEING_UNIT_SHIFT: u32 = 6;
+/// It falls by one unit every 2^18 microseconds, or 0.24 ms a second. That exceeds clock drift, and absorbs a longer route.
+const QUEUEING_DECAY_SHIFT: u32 = 18;
 
 pub(crate) enum Name {
     Admitted { index: PeerIndex, site: SiteId, incarnation: Incarnation, token: Token },
@@ -62,8 +61,8 @@ pub(crate) struct Session {
     last_heard_at: Time,
     /// The neighbor's clock minus ours, as of `last_heard_at`.
     clock_offset: u32,
-    /// In units of [`MIN_ROUND_TRIP_UNIT`].
-    min_round_trip: u16,
+    /// By how much `clock_offset` is below its maximum, which the fastest packet has set.
+    queueing_unit_count: u16,
     is_heard: bool,
     is_echo_pending: bool,
 }
@@ -88,7 +87,7 @@ impl Session {
             round_trip: RoundTripEstimator::INITIAL,
             last_heard_at: Time(0),
             clock_offset: 0,
-            min_round_trip: u16::MAX,
+            queueing_unit_count: 0,
             is_heard: false,
             is_echo_pending: false,
         }
@@ -135,19 +134,29 @@ impl Session {
     /// Records a packet's arrival. Of the packets of one batch the first is echoed, because it has waited longest.
     pub fn record_timestamp(&mut self, received_at: Time, timestamp: u32) {
         if !self.is_echo_pending || received_at > self.last_heard_at {
-            self.clock_offset = timestamp.wrapping_sub(received_at.0 as u32);
+            let previous_offset =
+                std::mem::replace(&mut self.clock_offset, timestamp.wrapping_sub(received_at.0 as u32));
+            if self.is_heard {
+                self.update_queueing_delay(received_at, previous_offset);
+            }
         }
-        let [previous_tick, tick] = [self.last_heard_at, received_at].map(|time| time.0 >> MIN_ROUND_TRIP_DRIFT_SHIFT);
-        let drift = tick.saturating_sub(previous_tick).min(MAX_DRIFT_PER_PACKET) as u16;
-        self.min_round_trip = self.min_round_trip.saturating_add(drift);
         (self.last_heard_at, self.is_heard, self.is_echo_pending) = (received_at.max(self.last_heard_at), true, true);
     }
 
-    /// Lowers the minimum round trip to `sample`, and returns by how much `sample` exceeds it.
-    pub fn update_min_round_trip(&mut self, sample: Duration) -> Duration {
-        let unit_count = sample.as_micros() / MIN_ROUND_TRIP_UNIT.as_micros();
-        self.min_round_trip = unit_count.min(self.min_round_trip.into()) as u16;
-        sample - MIN_ROUND_TRIP_UNIT * self.min_round_trip.into()
+    fn update_queueing_delay(&mut self, received_at: Time, previous_offset: u32) {
+        // Each offset is rounded, not their difference, so that the errors do not add up.
+        let round_offset = |offset: u32| offset >> QUEUEING_UNIT_SHIFT << QUEUEING_UNIT_SHIFT;
+        let increase = round_offset(previous_offset).wrapping_sub(round_offset(self.clock_offset)) as i32;
+        let decay =
+            (received_at.0 >> QUEUEING_DECAY_SHIFT).saturating_sub(self.last_heard_at.0 >> QUEUEING_DECAY_SHIFT);
+        let unit_count =
+            i64::from(self.queueing_unit_count) + i64::from(increase >> QUEUEING_UNIT_SHIFT) - decay as i64;
+        self.queueing_unit_count = unit_count.clamp(0, u16::MAX.into()) as u16;
+    }
+
+    /// Returns how much longer than the fastest of this neighbor the transit of its latest packet has taken.
+    pub fn get_queueing_delay(&self) -> Duration {
+        Duration::from_micros(u64::from(self.queueing_unit_count) << QUEUEING_UNIT_SHIFT)
     }
 
     /// Adds `sample` to this neighbor's estimate and, if `is_direct`, to its site's. Returns by how much it exceeds the

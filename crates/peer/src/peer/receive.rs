@@ -135,8 +135,7 @@ impl Peer {
                 self.unflushed.shards = true;
             }
             (Message::ToMember(message), Source::Admitted { endpoint }, Some(context)) => {
-                let is_remote_reply =
-                    endpoint != context.local && matches!(message, ToMember::Reply { .. });
+                let is_remote_reply = endpoint != context.local && matches!(message, ToMember::Reply { .. });
                 if let ToMember::Reply { credit, .. } | ToMember::Busy { credit, .. } = &message
                     && credit.overload_pause_millis.is_some()
                 {

@@ -213,6 +213,7 @@ impl Transport {
             }
         }
         self.neighbors.assign_address(address, id);
+        self.reached_address = Some(hello.challenge.address);
         Some(())
     }
 

@@ -55,6 +55,7 @@ pub struct Transport {
     /// Follows the excess of round-trip samples over the usual time.
     queueing: DelayEstimator,
     dialer: Dialer,
+    reached_address: Option<SocketAddr>,
     /// When the token bucket for new introduced neighbors will have refilled.
     introduction_budget_full_at: Time,
     held: HeldPackets,
@@ -100,6 +101,7 @@ impl Transport {
             late_acks: DelayEstimator::default(),
             queueing: DelayEstimator::default(),
             dialer: Dialer::default(),
+            reached_address: None,
             introduction_budget_full_at: Time::default(),
             held: HeldPackets::default(),
             should_retry_held: false,
@@ -124,6 +126,11 @@ impl Transport {
     /// The X25519 public key that the directory must record for this process.
     pub fn exchange_key(&self) -> [u8; 32] {
         self.keys.credentials.exchange_key
+    }
+
+    /// Returns the address at which a neighbor has reached this process in their latest handshake.
+    pub fn get_reached_address(&self) -> Option<SocketAddr> {
+        self.reached_address
     }
 
     /// Refuses handshakes with the processes of any other cluster from now on, although they may have the same secret.
@@ -186,7 +193,7 @@ impl Transport {
         std::mem::take(&mut self.has_new_conditions).then_some(&self.conditions)
     }
 
-    /// Records that a neighbor has reported overload. No datagram is sent twice for the next seconds.
+    /// Records that a neighbor has reported overload. Slight loss causes no copies for the next seconds.
     pub fn record_overload(&mut self, now: Time) {
         self.redundancy.estimator.record_overload(now);
     }
@@ -222,6 +229,7 @@ impl Transport {
     pub fn statistics(&self) -> TransportStatistics {
         TransportStatistics {
             frames_dropped: self.reassembly.dropped_frames,
+            datagrams_delayed: self.redundancy.estimator.queued_packet_count,
             datagrams_lost: self.redundancy.estimator.lost_packet_count,
             neighbor_count: self.neighbors.neighbor_count() as u64,
             link_count: self.neighbors.link_count() as u64,

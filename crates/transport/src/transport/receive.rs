@@ -204,7 +204,7 @@ impl Transport {
             return None;
         };
         if is_direct && session.is_heard_within(now, MAX_GAP_AGE) {
-            self.redundancy.estimator.record_packet(now, order, is_copy);
+            self.redundancy.estimator.record_packet(now, order, is_copy, session.get_queueing_delay());
         }
         if let Some(signal) = header.loss_signal {
             self.redundancy.record_signal(now, signal);
@@ -219,9 +219,6 @@ impl Transport {
         let sample = Duration::from_micros(microseconds as u64);
         if let Some(excess) = session.add_round_trip_sample(&mut self.conditions, sample, is_direct) {
             self.queueing.record_delay(now, excess);
-        }
-        if is_direct {
-            self.redundancy.estimator.record_round_trip_excess(now, session.update_min_round_trip(sample));
         }
         (self.conditions.queueing_delay, self.has_new_conditions) = (self.queueing.get_delay(now), true);
         Some(sample)

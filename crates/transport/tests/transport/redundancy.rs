@@ -83,15 +83,32 @@ fn loss_with_a_standing_queue_causes_no_copies_and_distance_prevents_none() {
     exchange_frames(&mut network, 2000);
     assert_eq!(count_extra_datagrams(&mut network, 1000), 1000);
     network.delay_micros += 40_000;
-    exchange_frames(&mut network, 2000);
+    exchange_frames(&mut network, 3000);
     assert_eq!(count_extra_datagrams(&mut network, 20_000), 0);
 }
 
 #[test]
-fn reported_overload_stops_the_copies_for_five_seconds() {
-    let mut network = create_lossy_network(2, 0, 0.05);
-    network.nodes[0].transport.record_overload(network.now);
-    assert_eq!([5000, 1000].map(|millis| count_extra_datagrams(&mut network, millis)), [0, 1000]);
+fn loss_from_a_full_queue_never_causes_a_copy() {
+    let mut network = create_lossy_network(2, 0, 0.0);
+    for (delay_micros, loss_rate, millis) in [(30_000, 0.05, 500), (100, 0.0, 2000)].repeat(5) {
+        network.delay_micros = delay_micros;
+        exchange_frames(&mut network, 10);
+        network.loss_rate = loss_rate;
+        exchange_frames(&mut network, millis);
+        network.loss_rate = 0.0;
+        exchange_frames(&mut network, 10);
+    }
+    assert_eq!(network.get_statistics(0).redundant_datagrams_sent, 0);
+}
+
+#[test]
+fn reported_overload_stops_the_copies_for_slight_loss_only() {
+    for (loss_rate, expected_count) in [(0.01, 0), (0.05, 5000)] {
+        let mut network = create_lossy_network(2, 0, loss_rate);
+        network.nodes[0].transport.record_overload(network.now);
+        assert_eq!(count_extra_datagrams(&mut network, 5000), expected_count);
+        assert!(count_extra_datagrams(&mut network, 1000) > 800);
+    }
 }
 
 #[test]
