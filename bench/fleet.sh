@@ -12,6 +12,7 @@ The options go to `listcast bench fleet run`. These variables must be the same o
   WARM_UP_SECONDS=180, HALF_SECONDS=60, FULL_SECONDS=120, LOSS_SECONDS=40, RAMP_SECONDS=8
   RAMP="125 150 200"    percentages of the full load, for RAMP_SECONDS each
   NODE_EXECUTABLE       runs the nodes [LISTCAST]; testing/scale's padded_node pads the directory
+  NICENESS=10           of the nodes
   PORT=7000             port of a HOST without one; the nodes use the next 2 * NODES
 USAGE
   exit 2
@@ -40,6 +41,7 @@ add_everything() {
 
 add_phase warm-up $((WARM_UP_SECONDS - baseline_seconds)) 50
 add_everything half "$HALF_SECONDS" 50
+add_phase resume 3 100
 add_everything full "$FULL_SECONDS" 100
 # The operator destroys some machines during this phase.
 add_phase loss "$LOSS_SECONDS" 100 ,churn=2%,audit=20s
@@ -50,7 +52,7 @@ mkdir -p "$data_directory" "$output_directory"
 # cluster's first node, which admits all others.
 cat >"$data_directory/node.sh" <<SCRIPT
 #!/bin/sh
-case "$machine_index \$3" in "0 "*/node-0) niceness=0 ;; *) niceness=10 ;; esac
+case "$machine_index \$3" in "0 "*/node-0) niceness=0 ;; *) niceness=${NICENESS:-10} ;; esac
 exec nice -n \$niceness $(printf %q "${NODE_EXECUTABLE:-$listcast}") "\$@"
 SCRIPT
 chmod +x "$data_directory/node.sh"
@@ -60,4 +62,5 @@ exec "$listcast" bench fleet run --machines "$machines" --machine-index "$machin
   --dir "$data_directory/nodes" --output "$output_directory/result.bin" --executable "$data_directory/node.sh" \
   --nodes "$NODES" --groups $((peer_count * 20)) --large-groups "$large_group_size,$large_group_size,$large_group_size" \
   --create-concurrency 64 --latency-limit 250ms --exchange-timeout 10s --settle-timeout 20s --setup-timeout 10m \
-  --drain-timeout 90s "${phases[@]}" "$@"
+  --driver-threads $(((NODES + 149) / 150)) --driver-poll-interval 1ms --sampling-window 3s --drain-timeout 90s \
+  "${phases[@]}" "$@"

@@ -28,3 +28,34 @@ The rejected options were weighed on paper.
 
 Five drivers on loopback ran the whole script. One was paused from before its nodes' start until the load had begun, and the coordinator was
 killed under load. All three audits passed, and the paused machine took part in each.
+
+The following are measured, once each, on 20 machines of 2 cores unless they say otherwise.
+
+| Check | Result |
+|---|---|
+| One machine killed during the cold start | The others created its groups, no send failed, and all audits passed. It cost 30 s, of which 20 were a wait for its peers that is now gone |
+| 500 drivers, 25 on each machine | Barriers took under a second, and an audit 7.4 and 7.8 s. With one driver a machine, 0.6 to 2 s |
+| Finding one machine's memberships among 3 million groups, on one core | 1.8 s. It now runs while the links open |
+| The largest share of the full fleet's audit, synthetic, on one core | 22 MB of records and 0.2 s |
+| One machine's files after 11 phases | At most 45 kB |
+
+With the reference limit of 500 sends/s per group, the full fleet's machines send between 700 and 1,470 a second (calculated from the workload). The floor's
+traffic is uniform.
+
+## The applications' CPU time
+
+On the slice at full load, with cold keys and no link-time optimization, the driver took 29 µs per delivery. A third of its profile was in context switches,
+because it has precedence and so preempts a node for 0.6 of the deliveries. No function in user space had more than 2.2%.
+
+| Applications | µs per delivery: driver | Nodes | Switches per delivery | p50, ms | p99, ms |
+|---|--:|--:|--:|--:|--:|
+| Woken by each event, with a thread that paces the sends | 29; 28 | 141; 139 | 0.57; 0.53 | 143; 176 | 557; 1,180 |
+| **Polling each millisecond, and pacing on the same thread** | 25; 25 | 139; 138 | 0.18; 0.19 | 113; 106 | 737; 377 |
+| Polling each 2 ms | 24 | 140 | 0.14 | 125 | 1,114 |
+| The floor's application, woken by each event, with its start | 27 | | | | |
+
+Two guesses were wrong. Removing two thirds of the switches gained a seventh, not a quarter. And the driver was thought to be far above the floor's application,
+which checks and acknowledges nothing, but spends 85% of its time in the kernel. So the client's receive path was left alone.
+
+Reading 150 nodes' counters and `/proc` files at the end of a phase took about 6% of that second's CPU time, and showed in the slowest deliveries. The
+script spreads it over 3 s.

@@ -104,6 +104,15 @@ pub struct CommonArguments {
     /// Threads that run the applications [default: one per driver CPU if those are listed, else one per 4 CPUs]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub driver_threads: Option<u16>,
+    /// Shortest time between two wake-ups of an application thread. It saves CPU time, and adds to every latency
+    // 1ms saves a seventh of the driver's CPU time in a fleet. It is off because it would hide short latencies, and because the
+    // floor's application has no such pause. Turn it on if CPU time is the limit. See `journal/fleet-driver.md`.
+    #[arg(long, value_parser = parse_duration)]
+    pub driver_poll_interval: Option<Duration>,
+    /// Time before each phase's start and end over which the nodes' usage is read, at about 1 ms of CPU time per node
+    /// [default: 2 ms per node in a fleet, else 0]
+    #[arg(long, value_parser = parse_duration)]
+    pub sampling_window: Option<Duration>,
 }
 
 impl CommonArguments {

@@ -114,11 +114,6 @@ impl Application {
         let _ = self.calls.send(call).await;
     }
 
-    pub fn queue_call_blocking(&self, call: Call) {
-        self.unfinished_call_count.fetch_add(1, Relaxed);
-        let _ = self.calls.blocking_send(call);
-    }
-
     /// Runs until the worker stops.
     pub async fn run(self: Arc<Self>, events: Box<dyn EventSource>) {
         let Some(calls) = self.call_receiver.lock().take() else { return };

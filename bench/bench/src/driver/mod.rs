@@ -29,6 +29,8 @@ use worker::Worker;
 
 /// The time without a delivery after which the load counts as drained, until an audit says otherwise.
 const QUIET_PERIOD: Duration = Duration::from_millis(200);
+/// In a fleet the load goes on while the usage is read, and waking all nodes at once would delay it.
+const FLEET_SAMPLE_SPACING: Duration = Duration::from_millis(2);
 
 /// One machine's position in the fleet. The local benchmark is machine 0 of 1.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +61,8 @@ pub struct Driver {
     pub shared: Arc<Shared>,
     pub machine: Machine,
     workers: Vec<Worker>,
+    /// The pacer's own thread. Workers that pause do not need its precision.
+    pacer_worker: Option<Worker>,
     applications: Applications,
     departed_applications: Mutex<Vec<Arc<Application>>>,
     pub backend: Arc<dyn Backend>,
@@ -66,6 +70,7 @@ pub struct Driver {
     churn_options: ChurnOptions,
     membership: Mutex<MembershipState>,
     usage_meter: Mutex<UsageMeter>,
+    sampling_window: Duration,
     /// What is not measured by an application.
     measurements: Mutex<Measurements>,
     /// The nodes that did not restart.
@@ -75,26 +80,32 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// Connects an application to each node of `backend`.
+    /// Connects an application to each node of `backend`. `senders` are the peers of `machine`.
     pub async fn connect(
         backend: Arc<dyn Backend>,
         machine: Machine,
+        senders: Senders,
         clock: Arc<Clock>,
         arguments: &CommonArguments,
         thread_count: usize,
     ) -> Result<Self> {
         let workload = arguments.create_workload(machine.count)?;
+        let fleet_window = (machine.count > 1).then(|| FLEET_SAMPLE_SPACING * machine.node_count);
+        let poll_interval = arguments.driver_poll_interval;
+        let start_worker = |index| Worker::start(format!("bench-worker-{index}"), poll_interval);
         let mut driver = Self {
-            senders: Arc::new(Senders::new(&workload, machine.get_peers())),
+            pacer_worker: poll_interval.is_none().then(|| Worker::start("bench-pacer".into(), None)).transpose()?,
+            senders: Arc::new(senders),
             membership: Mutex::new(MembershipState::new(workload.seed(), machine)),
             shared: Arc::new(Shared { clock, workload, latency_limit_us: arguments.latency_limit.as_micros() as u64 }),
             machine,
-            workers: (0..thread_count.min(machine.node_count as usize)).map(Worker::start).collect::<Result<_>>()?,
+            workers: (0..thread_count.min(machine.node_count as usize)).map(start_worker).collect::<Result<_>>()?,
             applications: Arc::new([]),
             departed_applications: Mutex::default(),
             backend,
             churn_options: ChurnOptions::from_arguments(arguments),
             usage_meter: Mutex::default(),
+            sampling_window: arguments.sampling_window.or(fleet_window).unwrap_or_default(),
             measurements: Mutex::default(),
             node_failures: Mutex::default(),
             phases: Mutex::default(),

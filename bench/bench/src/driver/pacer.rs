@@ -8,7 +8,6 @@ use crate::{clock::Clock, phase::ScheduledPhase};
 use anyhow::Result;
 use listcast_workload::Traffic;
 use std::{sync::Arc, thread};
-use tokio::sync::oneshot;
 
 /// An offline peer calls nothing, so another send is drawn. After this many draws the send is skipped.
 const MAX_DRAW_COUNT: usize = 64;
@@ -21,15 +20,13 @@ struct Pacer {
     offset: f64,
     /// A machine that is late for its phases skips the sends before this time.
     start_us: u64,
-    completion: oneshot::Sender<()>,
+    /// Whether it may block its thread, which is more precise than tokio's timers with their resolution of 1 ms.
+    has_own_thread: bool,
 }
 
 impl Driver {
-    /// Sends at fixed intervals. It uses a thread, because tokio's timers have a resolution of 1 ms. The thread
-    /// ends when the result is dropped, because its context switches cannot be read after that.
-    pub(super) async fn pace_sends(&self, phases: Vec<(ScheduledPhase, Traffic)>) -> Result<oneshot::Sender<()>> {
-        let (exit_signal, exit) = oneshot::channel();
-        let (completion, completed) = oneshot::channel();
+    /// Sends at fixed intervals.
+    pub(super) async fn pace_sends(&self, phases: Vec<(ScheduledPhase, Traffic)>) -> Result<()> {
         let start_us = self.shared.clock.get_time_us();
         for (scheduled, traffic) in &phases {
             let missed_us = start_us.min(scheduled.get_time_us(1.0)).saturating_sub(scheduled.get_time_us(0.0));
@@ -42,41 +39,34 @@ impl Driver {
             applications: self.applications.clone(),
             first_peer: self.machine.get_peers().start,
             offset: f64::from(self.machine.index) / f64::from(self.machine.count),
-            completion,
+            has_own_thread: self.pacer_worker.is_some(),
         };
-        thread::Builder::new().name("bench-pacer".into()).spawn(move || {
-            phases.into_iter().for_each(|(phase, traffic)| pacer.run_phase(&phase, traffic));
-            let _ = pacer.completion.send(());
-            exit.blocking_recv()
-        })?;
-        completed.await?;
-        Ok(exit_signal)
+        let run_phases = async move {
+            for (phase, traffic) in phases {
+                pacer.run_phase(&phase, traffic).await;
+            }
+        };
+        Ok(self.pacer_worker.as_ref().unwrap_or(self.get_worker(0)).runtime.spawn(run_phases).await?)
     }
 }
 
 impl Pacer {
-    fn run_phase(&self, phase: &ScheduledPhase, mut traffic: Traffic) {
+    async fn run_phase(&self, phase: &ScheduledPhase, mut traffic: Traffic) {
         let send_count = traffic.get_rate() * f64::from(phase.phase.seconds);
         for index in 0..(send_count - self.offset - 1e-6).ceil() as u64 {
-            if self.completion.is_closed() {
-                return;
-            }
             let scheduled_us = phase.get_time_us((index as f64 + self.offset) / send_count);
             if scheduled_us < self.start_us {
                 continue;
             }
-            let delay = self.clock.get_duration_until(scheduled_us);
-            if !delay.is_zero() {
-                thread::sleep(delay);
+            if self.has_own_thread {
+                thread::sleep(self.clock.get_duration_until(scheduled_us));
+            } else {
+                self.clock.sleep_until(scheduled_us).await;
             }
             for send in traffic.by_ref().take(MAX_DRAW_COUNT) {
-                let application = self.applications[(send.sender - self.first_peer) as usize].read();
+                let application = self.applications[(send.sender - self.first_peer) as usize].read().clone();
                 if application.is_online() {
-                    application.queue_call_blocking(Call {
-                        action: Action::Send(send),
-                        phase: phase.index,
-                        scheduled_us,
-                    });
+                    application.queue_call(Call { action: Action::Send(send), phase: phase.index, scheduled_us }).await;
                     break;
                 }
             }

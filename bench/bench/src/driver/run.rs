@@ -10,11 +10,10 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use listcast_workload::{Traffic, Workload};
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// A node that takes longer to report its counters adds them to the next phase.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-const FLEET_SAMPLE_SPACING: Duration = Duration::from_millis(2);
 
 /// Phases with their traffic, which takes time to compute.
 pub struct PreparedPhases(Vec<(u8, Phase, Traffic)>);
@@ -67,26 +66,23 @@ impl Driver {
             self.measure_usage(&phases),
             self.record_seconds(&phases),
         );
-        result.map(drop)
+        result
     }
 
     async fn measure_usage(&self, phases: &[ScheduledPhase]) {
         let Some(first_phase) = phases.first() else { return };
-        self.shared.clock.sleep_until(first_phase.get_time_us(0.0)).await;
-        self.sample_usage().await;
+        self.sample_usage(first_phase.get_time_us(0.0)).await;
         for phase in phases {
-            self.shared.clock.sleep_until(phase.get_time_us(1.0)).await;
-            let usage = self.sample_usage().await;
+            let usage = self.sample_usage(phase.get_time_us(1.0)).await;
             self.measurements.lock().get_phase(phase.index).usage = usage;
         }
     }
 
-    /// Returns the usage since the last call.
-    async fn sample_usage(&self) -> Usage {
-        // In a fleet the load goes on, and waking all nodes at once would delay it.
-        let spacing = if self.machine.count > 1 { FLEET_SAMPLE_SPACING } else { Duration::ZERO };
+    /// Returns the usage from the last call until `end_us`. Each node's interval is early by a constant time.
+    async fn sample_usage(&self, end_us: u64) -> Usage {
+        let spacing_us = self.sampling_window.as_micros() as u64 / self.applications.len() as u64;
         let samples = (0..self.applications.len()).map(|index| async move {
-            sleep(spacing * index as u32).await;
+            self.shared.clock.sleep_until(end_us.saturating_sub(spacing_us * index as u64)).await;
             let application = self.get_application(index);
             if application.is_online() {
                 self.sample_counters(index).await;

@@ -5,7 +5,7 @@ use anyhow::Result;
 use listcast_group::Sequence;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use std::{sync::Arc, thread};
+use std::{sync::Arc, thread, time::Duration};
 use tokio::{runtime, sync::oneshot};
 
 /// What the applications of one thread have measured. Other threads lock it only to read totals.
@@ -35,11 +35,16 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn start(index: usize) -> Result<Self> {
-        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    /// With a `poll_interval`, the thread pauses before it waits, so that one wake-up serves many sockets.
+    pub fn start(name: String, poll_interval: Option<Duration>) -> Result<Self> {
+        let mut builder = runtime::Builder::new_current_thread();
+        if let Some(interval) = poll_interval {
+            builder.on_thread_park(move || thread::sleep(interval));
+        }
+        let runtime = builder.enable_all().build()?;
         let (stop_signal, stopped) = oneshot::channel();
         let worker = Self { runtime: runtime.handle().clone(), recorder: Arc::default(), _stop_signal: stop_signal };
-        thread::Builder::new().name(format!("bench-worker-{index}")).spawn(move || runtime.block_on(stopped))?;
+        thread::Builder::new().name(name).spawn(move || runtime.block_on(stopped))?;
         Ok(worker)
     }
 }

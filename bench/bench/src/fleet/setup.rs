@@ -13,8 +13,10 @@ use crate::{
     measure::LogReader,
 };
 use anyhow::{Result, ensure};
+use futures_util::future::select_ok;
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use listcast_wire::PeerId;
+use listcast_workload::Senders;
 use std::{rc::Rc, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -48,12 +50,15 @@ impl MachineSetup<'_> {
             Arc::new(LocalCluster::prepare(options).await?)
         };
         announce_peer_ids(&*backend, self.machine, &self.barriers.mesh)?;
+        // This takes seconds for millions of groups, in which the announcements open the links.
+        let (workload, peers) = (self.arguments.common.create_workload(self.machine.count)?, self.machine.get_peers());
+        let senders = tokio::task::spawn_blocking(move || Senders::new(&workload, peers)).await?;
         self.result_file.record_step("waiting for the other machines".into());
         let present = self.barriers.wait_for_machines(self.arguments.exchange_timeout * FIRST_BARRIER_FACTOR).await?;
         if let Some(command) = &self.arguments.baseline_command {
             self.run_baseline(command, &present.machines).await?;
         }
-        let (driver, decision) = self.start_cluster(backend).await?;
+        let (driver, decision) = self.start_cluster(backend, senders).await?;
         let ready_us = self.create_groups(&driver, &decision.announced_machines).await?;
         Ok((driver, ready_us))
     }
@@ -76,7 +81,7 @@ impl MachineSetup<'_> {
         Ok(())
     }
 
-    async fn start_cluster(&mut self, backend: Arc<dyn Backend>) -> Result<(Rc<Driver>, Decision)> {
+    async fn start_cluster(&mut self, backend: Arc<dyn Backend>, senders: Senders) -> Result<(Rc<Driver>, Decision)> {
         let (FleetRunArguments { common, exchange_timeout, settle_timeout, .. }, machine) =
             (self.arguments, self.machine);
         self.result_file.record_step("starting the nodes".into());
@@ -90,7 +95,8 @@ impl MachineSetup<'_> {
             }
         }
         let ready_seconds = start.elapsed().as_secs_f64();
-        let driver = Driver::connect(backend, machine, self.clock.clone(), common, apply_driver_cpus(common)?).await?;
+        let driver =
+            Driver::connect(backend, machine, senders, self.clock.clone(), common, apply_driver_cpus(common)?).await?;
         let driver = self.result_file.driver.get_or_init(|| Rc::new(driver)).clone();
         self.result_file.update_result(|result| result.setup.ready_seconds = ready_seconds);
         eprintln!("the nodes are ready after {ready_seconds:.1} s");
@@ -99,9 +105,14 @@ impl MachineSetup<'_> {
         let ready = self.barriers.wait_for_machines(*exchange_timeout).await?;
         // The controllers scan every peer to answer, so only one machine asks.
         if ready.machines.first() == Some(&machine.index) {
-            let peer_count = ready.announced_machines.len() * machine.node_count as usize;
-            let settling = timeout(*settle_timeout, driver.backend.wait_until_settled(peer_count)).await;
-            let outcome = (!matches!(settling, Ok(Ok(()))), start.elapsed().as_secs_f64());
+            // An absent machine may be late or lost.
+            let mut machine_counts = vec![ready.announced_machines.len(), ready.machines.len()];
+            machine_counts.dedup();
+            let waits = machine_counts
+                .iter()
+                .map(|count| driver.backend.wait_until_settled(count * machine.node_count as usize));
+            let settling = timeout(*settle_timeout, select_ok(waits)).await;
+            let outcome = (!matches!(settling, Ok(Ok(_))), start.elapsed().as_secs_f64());
             self.result_file.update_result(|result| (result.setup.is_unsettled, result.setup.start_seconds) = outcome);
             eprintln!("the cluster has {} after {:.1} s", if outcome.0 { "not settled" } else { "settled" }, outcome.1);
         }

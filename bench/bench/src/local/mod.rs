@@ -13,7 +13,7 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
-use listcast_workload::Load;
+use listcast_workload::{Load, Senders};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -129,7 +129,8 @@ impl LocalBench {
         let ready_seconds = start.elapsed().as_secs_f64();
         let thread_count = apply_driver_cpus(common)?;
         let machine = Machine { index: 0, count: 1, node_count: common.nodes };
-        let driver = Driver::connect(backend, machine, Arc::new(Clock::new()), common, thread_count).await?;
+        let senders = Senders::new(&common.create_workload(1)?, machine.get_peers());
+        let driver = Driver::connect(backend, machine, senders, Arc::new(Clock::new()), common, thread_count).await?;
         driver.backend.wait_until_settled(common.nodes as usize).await?;
         let start_seconds = start.elapsed().as_secs_f64();
 
