@@ -153,6 +153,9 @@ impl<S: Stream> Dispatcher<S> {
         let target = request
             .zip(peer.get_directory())
             .map(|(request, directory)| directory.find_shard(request.group.get_hash()));
+        if let Some(&time) = self.requests.success_times.get(&target) {
+            connection.window.record_progress(target, time);
+        }
         match connection.window.decide_request(now, target, self.requests.busy_connection_count) {
             Decision::Submit => {}
             Decision::Wait => {

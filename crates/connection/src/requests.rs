@@ -37,6 +37,8 @@ pub(crate) struct Requests {
     last_token: u64,
     /// The number of connections whose window is not empty.
     pub busy_connection_count: usize,
+    /// When each target last gave a connection a result other than an error.
+    pub success_times: FxHashMap<Target, Time>,
     pub queries: VecDeque<(u64, Command)>,
     observer: Option<RequestObserver>,
     local_ack_error: Option<OperationError>,
@@ -105,6 +107,9 @@ impl<S: Stream> Dispatcher<S> {
 
     /// Without a `result`, the client has to retry on another connection.
     fn finish_call(&mut self, now: Time, call: ConnectionCall, result: Option<CommandResult>) {
+        if let Some(Ok(_)) = result {
+            self.requests.success_times.insert(call.target, now);
+        }
         let Some(connection) = self.modify_connection(call.connection_id) else { return };
         match result {
             Some(result) => connection.writer.push_answer(call.command_id, result),

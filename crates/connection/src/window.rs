@@ -15,7 +15,7 @@ const SHARED_WINDOW_BYTES: usize = 4 << 20;
 const MIN_WINDOW_BYTES: usize = 16 << 10;
 /// The limit of a connection's requests, those of stalled shards included, as a multiple of its window.
 const STALLED_WINDOW_MULTIPLE: usize = 4;
-/// A shard that has answered no request of a connection for this time counts as stalled.
+/// A shard that has answered no request of any connection for this time counts as stalled.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(100);
 /// At the limit, a stalled shard's requests wait for this time, which covers a failover. Then they are refused.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -68,6 +68,11 @@ impl RequestWindow {
             false if stall_duration < REFUSAL_TIMEOUT => Decision::Wait,
             false => Decision::Refuse,
         }
+    }
+
+    /// Notes that `target` has answered at `time`. This connection's requests may just be queued behind another's.
+    pub fn record_progress(&mut self, target: Target, time: Time) {
+        self.targets.entry(target).and_modify(|load| load.progress_time = load.progress_time.max(time));
     }
 
     pub fn add_request(&mut self, now: Time, target: Target, byte_count: usize) {
@@ -130,6 +135,14 @@ mod tests {
             window.remove_request(now, HEALTHY, 4096);
             assert_eq!(fill_window(&mut window, now, HEALTHY, 8), (1, Decision::Wait));
         }
+    }
+
+    #[test]
+    fn shard_that_answers_another_connection_is_not_stalled() {
+        let (mut window, later) = (RequestWindow::default(), Time::default() + 2 * REFUSAL_TIMEOUT);
+        fill_window(&mut window, Time::default(), HEALTHY, 8);
+        window.record_progress(HEALTHY, later);
+        assert_eq!(fill_window(&mut window, later, HEALTHY, 8), (0, Decision::Wait));
     }
 
     #[test]

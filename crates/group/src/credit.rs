@@ -24,6 +24,10 @@ const MAX_PAUSE: Duration = Duration::from_secs(4);
 /// The commit latency of a call behind at most this many others is distance or disk time, not queueing.
 const SHORT_QUEUE_CALL_COUNT: usize = 8;
 
+/// The rate of one sender's calls to a shard that has other callers, and its smallest window there.
+const SHARED_BYTES_PER_SECOND: f32 = 8e6;
+const MIN_SHARED_WINDOW_BYTES: u32 = 4 << 10;
+
 /// What one sender may have in flight to one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Credit {
@@ -32,17 +36,25 @@ pub struct Credit {
     /// If the shard is overloaded, the time in milliseconds for which the sender transmits no new load. A sender refuses
     /// the calls that wait for such credit too long.
     pub overload_pause_millis: Option<u16>,
+    /// Whether the primary has unrelated callers, for which a pipeline must leave its CPUs and disks mostly idle.
+    pub is_shared: bool,
 }
 
 impl Credit {
     /// The credit of a sender that has no recent reply.
-    pub const INITIAL: Self = Self { window_bytes: 32 << 10, overload_pause_millis: None };
+    pub const INITIAL: Self = Self { window_bytes: 32 << 10, overload_pause_millis: None, is_shared: false };
 
     /// Returns the credit of a sender whose call was shed. Its pause spreads the repetitions of `peer_count` senders.
     pub fn for_shed_call(peer_count: usize, random_value: u64) -> Self {
         let pause = (SHED_PAUSE_PER_PEER * peer_count as u32).clamp(OVERLOAD_DELAY, MAX_PAUSE / 4);
         let pause_millis = Backoff::add_jitter(pause, random_value).as_millis() as u16;
-        Self { window_bytes: CALL_OVERHEAD_BYTES as u32, overload_pause_millis: Some(pause_millis) }
+        Self { window_bytes: CALL_OVERHEAD_BYTES as u32, overload_pause_millis: Some(pause_millis), is_shared: true }
+    }
+
+    /// Returns the window of a sender whose calls take `latency`. It is a rate in a shared shard, so distance costs nothing.
+    pub fn get_usable_bytes(self, latency: Duration) -> u32 {
+        let shared_bytes = MIN_SHARED_WINDOW_BYTES.max((SHARED_BYTES_PER_SECOND * latency.as_secs_f32()) as u32);
+        if self.is_shared { self.window_bytes.min(shared_bytes) } else { self.window_bytes }
     }
 }
 
@@ -161,6 +173,6 @@ impl CreditController {
             let pause = self.get_window_pause() + 2 * queueing_delay.saturating_sub(2 * OVERLOAD_DELAY);
             pause.min(self.max_pause).as_millis() as u16
         });
-        Credit { window_bytes: self.window_bytes as u32, overload_pause_millis }
+        Credit { window_bytes: self.window_bytes as u32, overload_pause_millis, is_shared: false }
     }
 }

@@ -17,8 +17,8 @@ use std::collections::BTreeMap;
 const MAX_QUEUED_BYTES: u64 = 2 << 20;
 /// A recovering primary that lacks more than this resigns instead of receiving it.
 const MAX_SUFFIX_BYTES: u64 = 256 << 10;
-/// A move must leave this fraction of the disk free.
-const MOVE_MARGIN_DIVISOR: u64 = 8;
+/// A move must leave this fraction of the disk free. Space is then not scarce, which could make the copy move on.
+const MOVE_MARGIN_DIVISOR: u64 = 3;
 
 /// A replica's relation to the primary of one epoch.
 pub(crate) struct Backup<M> {

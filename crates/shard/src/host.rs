@@ -102,7 +102,8 @@ impl ShardHost {
                 multicast_source: MulticastSource::default(),
                 overload_time: None,
                 check_budget: Default::default(),
-                healthy_free_bytes: 0,
+                sharing: Default::default(),
+                has_refused_share: false,
             },
             touched: Vec::new(),
             timers: Timers::default(),
@@ -296,7 +297,8 @@ impl ShardHost {
     /// Returns whether the storage can take more data of every group.
     pub fn get_storage_health(&self) -> StorageHealth {
         let space = self.environment.storage.get_space();
-        let is_full = space.used_bytes.saturating_add(self.environment.healthy_free_bytes) >= space.capacity_bytes;
+        let is_full =
+            space.used_bytes >= space.capacity_bytes || (self.environment.has_refused_share && space.is_scarce());
         if is_full { StorageHealth::Full } else { StorageHealth::Healthy }
     }
 

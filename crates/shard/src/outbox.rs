@@ -1,7 +1,7 @@
 //! Outgoing messages, and the environment that every handler of this crate receives.
 
 use crate::ShardStatistics;
-use crate::service::CheckBudget;
+use crate::service::{CheckBudget, SharingDetector};
 use listcast_directory::{Context, ShardReport};
 use listcast_group::GroupName;
 use listcast_group::delivery::FanOut;
@@ -84,9 +84,9 @@ pub(crate) struct Environment {
     /// When this process last shed an input or made senders pause.
     pub overload_time: Option<Time>,
     pub check_budget: CheckBudget,
-    /// Twice the free space at the last refusal of a group that had its share of the disk. Below it, the host reports
-    /// its storage as full.
-    pub healthy_free_bytes: u64,
+    pub sharing: SharingDetector,
+    /// Whether a group has been refused at its share of the disk. The storage then counts as full while space is scarce.
+    pub has_refused_share: bool,
 }
 
 impl Environment {

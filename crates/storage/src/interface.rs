@@ -38,6 +38,13 @@ pub struct Space {
     pub capacity_bytes: u64,
 }
 
+impl Space {
+    /// Returns whether three quarters of the capacity are used.
+    pub fn is_scarce(self) -> bool {
+        self.used_bytes >= self.capacity_bytes / 4 * 3
+    }
+}
+
 /// Identifies a read within one run.
 pub type ReadId = u64;
 

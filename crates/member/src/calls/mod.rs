@@ -249,7 +249,8 @@ impl Calls {
             queue.backoff.reset();
             self.retries.set(group.clone(), context.now + self.get_reply_timeout(context));
         }
-        self.windows.entry(shard).or_default().set_credit(context.now, credit);
+        let window_bytes = credit.get_usable_bytes(self.reply_latency.smoothed_time());
+        self.windows.entry(shard).or_default().set_credit(context.now, Credit { window_bytes, ..credit });
         self.fill_window(context, outbox, shard);
         let result = result.map_err(|refusal| refusal.into_error(&group));
         if let (&Ok(Response::Sent { sequence }), Some(send), Some(fan_out)) = (&result, operation.as_send(), fan_out) {

@@ -242,7 +242,7 @@ fn pause_refuses_sends_but_not_membership_changes() {
     let mut sender = Sender::default();
     sender.submit_request(0, create_send(0, 8));
     sender.take_calls(0);
-    sender.acknowledge_send(1, 1, Credit { window_bytes: 32, overload_pause_millis: Some(1500) });
+    sender.acknowledge_send(1, 1, Credit { window_bytes: 32, overload_pause_millis: Some(1500), is_shared: false });
     sender.submit_request(2, create_send(0, 8));
     sender.submit_request(3, Request { operation: Operation::Join { peer: None }, ..create_send(1, 0) });
     let (token, result) = sender.calls.completions.pop_back().unwrap();
@@ -311,4 +311,19 @@ fn pages_in_flight_are_bounded_and_delay_no_send_of_another_group() {
         assert!(in_flight.iter().filter(|&&counter| counter <= 100).count() <= 4);
     }
     assert_eq!(sender.calls.get_pending_count(), 0);
+}
+
+#[test]
+fn pipeline_to_a_shared_shard_has_the_same_rate_at_any_distance() {
+    for round_trip_ms in [4, 80] {
+        let mut sender = Sender::default();
+        (0..3000).for_each(|_| sender.submit_request(0, create_send(0, 4000)));
+        let mut calls = sender.take_calls(0);
+        for time_ms in (1..=800 / round_trip_ms).map(|round| round * round_trip_ms) {
+            let credit = Credit { window_bytes: 1 << 20, overload_pause_millis: None, is_shared: true };
+            calls.iter().for_each(|call| sender.acknowledge_send(time_ms, call.counter, credit));
+            calls = sender.take_calls(time_ms);
+        }
+        assert!((1300..1700).contains(&sender.calls.completions.len()), "{}", sender.calls.completions.len());
+    }
 }

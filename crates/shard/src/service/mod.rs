@@ -9,6 +9,7 @@ mod outputs;
 mod reconciler;
 mod restores;
 mod scans;
+mod sharing;
 
 use crate::outbox::{Environment, ShardOutput};
 use crate::state::ShardState;
@@ -21,6 +22,7 @@ use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{Endpoint, PeerId, Time};
 pub(crate) use reconciler::CheckBudget;
 use scans::Scan;
+pub(crate) use sharing::SharingDetector;
 use std::collections::VecDeque;
 
 /// The soft state of a primary, from its activation until it is deposed. [`Server`] has the logic.

@@ -33,6 +33,7 @@ impl Service {
             self.held_destination_count -= output.count_destinations();
             if let ShardOutput::ToMember { message: ToMember::Reply { credit, .. }, .. } = &mut output {
                 *credit = self.credit.get_credit();
+                credit.is_shared = environment.sharing.is_shared(now);
                 if credit.overload_pause_millis.is_some() {
                     environment.overload_time = Some(now);
                 }

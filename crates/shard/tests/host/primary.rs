@@ -95,3 +95,16 @@ fn early_split_needs_a_longer_load_the_more_groups_the_shard_has() {
         assert!(request_index.is_some_and(|index| expected_seconds.contains(&(index / 4000))), "{request_index:?}");
     }
 }
+
+#[test]
+fn credit_is_shared_only_while_another_group_is_called() {
+    let mut harness = Harness::new(DAY);
+    let flags = [("room", 0), ("other", 0), ("room", 0), ("room", 400), ("room", 200)].map(|(name, delay_millis)| {
+        harness.advance_time(Duration::from_millis(delay_millis));
+        harness.submit_call(name, create_send());
+        harness.outputs.drain(..).any(|output| {
+            matches!(output, ShardOutput::ToMember { message: ToMember::Reply { credit, .. }, .. } if credit.is_shared)
+        })
+    });
+    assert_eq!(flags, [false, true, true, true, false]);
+}

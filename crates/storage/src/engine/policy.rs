@@ -12,11 +12,6 @@ pub(super) fn get_segment_bytes(space: Space) -> u64 {
     (space.capacity_bytes / 64).clamp(256 << 10, 64 << 20)
 }
 
-/// Returns whether space is worth more than the cost of rewriting.
-fn is_space_scarce(space: Space) -> bool {
-    space.used_bytes >= space.capacity_bytes / 4 * 3
-}
-
 /// Returns the estimated size of the unmasked rows that satisfy `is_live`, which is called for every sample.
 pub(super) fn estimate_live_bytes(next: &TableSegment, mut is_live: impl FnMut(&Sample) -> bool) -> u64 {
     let (mut live_bytes, mut total_bytes) = (0, 0);
@@ -58,7 +53,7 @@ pub(super) fn select_state_inputs(segments: &[TableSegment], space: Space, segme
             estimate_live_bytes(next, |sample| !sample.is_empty && !is_replaced(hash_key_prefix(&sample.key)));
         file_bytes += next.segment.get_file_bytes();
     }
-    let max_dead_bytes = if is_space_scarce(space) { live_bytes / 8 } else { live_bytes / 2 + segment_bytes / 8 };
+    let max_dead_bytes = if space.is_scarce() { live_bytes / 8 } else { live_bytes / 2 + segment_bytes / 8 };
     if file_bytes - live_bytes > max_dead_bytes || segments.iter().any(|next| next.is_damaged) {
         return segments.iter().collect();
     }
@@ -67,7 +62,7 @@ pub(super) fn select_state_inputs(segments: &[TableSegment], space: Space, segme
 
 /// Returns the damaged or sparse segment whose rewrite needs the least space, or else small ones.
 pub(super) fn select_row_inputs(segments: &[TableSegment], space: Space, segment_bytes: u64) -> Vec<&TableSegment> {
-    let min_live_percent = if is_space_scarce(space) { 90 } else { 72 };
+    let min_live_percent = if space.is_scarce() { 90 } else { 72 };
     let is_sparse = |next: &TableSegment| next.live_bytes * 100 < next.segment.get_file_bytes() * min_live_percent;
     let candidates = segments.iter().filter(|next| next.is_damaged || is_sparse(next));
     if let Some(input) = candidates.min_by_key(|next| next.live_bytes) {

@@ -254,6 +254,22 @@ fn backlog_is_copied_only_to_where_it_fits_and_then_stays() -> TestResult {
 }
 
 #[test]
+fn group_that_has_its_share_of_equal_disks_causes_no_endless_copies() -> TestResult {
+    let mut simulation = start_with_backlog(0, |_| {})?;
+    let (holders, others) = add_storage_peers(&mut simulation, 3)?;
+    let peers = [holders, others].concat();
+    apply_faults(&mut simulation, peers.iter().map(|peer| Fault::SetQuota(*peer, 8 << 20)))?;
+    offer_sends(&mut simulation, MILLISECOND * 2, SECOND * 5)?;
+    let mut count_copies = || {
+        simulation.advance_time(SECOND * 30)?;
+        assert!(peers.iter().any(|peer| simulation.get_counter(*peer, "storage_full") > 0));
+        Ok(peers.iter().map(|peer| simulation.get_counter(*peer, "shard_installed_copy_count")).sum::<u64>())
+    };
+    assert_eq!(count_copies()?, count_copies()?);
+    Ok(())
+}
+
+#[test]
 fn decommissioning_every_holder_waits_for_copies_of_the_backlog() -> TestResult {
     let mut simulation = start_with_backlog(4000, |configuration| configuration.uplink_bytes_per_second = 2_000_000)?;
     let holders = add_storage_peers(&mut simulation, 5)?.0;

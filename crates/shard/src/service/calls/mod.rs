@@ -41,6 +41,7 @@ struct ReceivedCall {
 
 impl Server<'_> {
     pub(super) fn handle_call(&mut self, from: Endpoint, caller: PeerId, mut call: Call) {
+        self.environment.sharing.record_call(self.context.now, caller, &call);
         // A read or an ack must not supersede the session's other operations.
         call.session.take_if(|_| call.operation.is_repeatable());
         if self.is_backlogged() {

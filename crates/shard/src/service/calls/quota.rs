@@ -32,11 +32,6 @@ impl Server<'_> {
         space.capacity_bytes.saturating_sub(space.used_bytes)
     }
 
-    fn is_space_short(&self) -> bool {
-        let space = self.environment.storage.get_space();
-        space.used_bytes >= space.capacity_bytes / 4 * 3
-    }
-
     /// Returns true only if [`Self::make_room`] would accept `send` and do nothing.
     pub(super) fn has_ample_room(&self, group: &Group, send: SendRef) -> bool {
         let space = self.environment.storage.get_space();
@@ -73,7 +68,7 @@ impl Server<'_> {
             (retained_bytes, _) if retained_bytes <= allowed_bytes => Ok(()),
             (_, Some(value)) => Err(Refusal { reason: MaxBytesReached, value }),
             (value, None) => {
-                self.environment.healthy_free_bytes = 2 * self.get_free_bytes();
+                self.environment.has_refused_share = true;
                 Err(Refusal { reason: DiskShareReached, value })
             }
         }
@@ -95,7 +90,8 @@ impl Server<'_> {
 
     /// While space is short, shrinks the shard's histories to the free space, each in proportion, and folds deleted names.
     pub(in crate::service) fn reclaim_space(&mut self) {
-        if self.context.now < self.service.calls.next_reclaim_time || !self.is_space_short() {
+        if self.context.now < self.service.calls.next_reclaim_time || !self.environment.storage.get_space().is_scarce()
+        {
             return;
         }
         self.service.calls.next_reclaim_time = self.context.now + RECLAIM_INTERVAL;
