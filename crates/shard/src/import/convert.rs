@@ -17,7 +17,7 @@ pub(super) fn convert_summary(shard: ShardId, summary: &old::CopySummary) -> Sha
     // Nothing expires until the first tick brings the cluster's retention period.
     (state.header.clock, state.header.retention_millis) = (summary.clock, MAX_COUNTER - 1);
     for (peer, caller) in &summary.callers {
-        *state.history.callers.get_or_insert_default(&PeerId(*peer)) = convert_caller(caller);
+        *state.history.callers.get_or_insert_default(&PeerId(*peer)) = convert_caller(caller).into();
     }
     state
 }
@@ -40,7 +40,6 @@ fn convert_caller(caller: &old::Caller) -> Caller {
         window: convert_window(&caller.window),
         sessions: caller.sessions.iter().map(convert_session).collect(),
         highest_forgotten_session: highest_forgotten.map(|id| convert_id(id).into()),
-        is_dirty: false,
     }
 }
 

@@ -7,6 +7,7 @@ use listcast_group::{Operation, Refusal, RefusalReason, SessionId, SessionTag};
 use listcast_wire::{Incarnation, PeerId, encode};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::borrow::Cow;
 use std::ops::Range;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -16,6 +17,8 @@ const MAX_SESSION_COUNT: usize = 64;
 /// The results that one window keeps, which is as many calls as a peer can have unresolved. Past it, the floor rises,
 /// and a repetition of the oldest call ends as unknown.
 const MAX_WINDOW_CALL_COUNT: usize = 1 << 17;
+/// Fits a caller with one session and no pipeline.
+const MAX_ENCODED_BYTES: usize = 62;
 
 /// Tells a retry from another operation that reuses its session counter. The default, which is the digest of a call that
 /// release 0.1.0 logged, matches every operation.
@@ -131,8 +134,62 @@ pub(crate) struct Caller {
     /// Least recently used first.
     pub sessions: SmallVec<[Session; 1]>,
     pub highest_forgotten_session: Option<Box<SessionId>>,
-    #[serde(skip)]
-    pub is_dirty: bool,
+}
+
+/// A [`Caller`] in half of its memory, because a shard keeps one for most peers of the cluster.
+#[derive(Clone)]
+pub(crate) enum StoredCaller {
+    Encoded { is_dirty: bool, bytes: [u8; MAX_ENCODED_BYTES] },
+    Decoded { is_dirty: bool, caller: Box<Caller> },
+}
+
+impl Default for StoredCaller {
+    /// Zeros are the encoding of the default caller.
+    fn default() -> Self {
+        Self::Encoded { is_dirty: false, bytes: [0; MAX_ENCODED_BYTES] }
+    }
+}
+
+impl From<Caller> for StoredCaller {
+    fn from(caller: Caller) -> Self {
+        let mut bytes = [0; MAX_ENCODED_BYTES];
+        match postcard::to_slice(&caller, &mut bytes) {
+            Ok(_) => Self::Encoded { is_dirty: false, bytes },
+            Err(_) => Self::Decoded { is_dirty: false, caller: caller.into() },
+        }
+    }
+}
+
+impl StoredCaller {
+    pub fn load_caller(&self) -> Cow<'_, Caller> {
+        match self {
+            Self::Encoded { bytes, .. } => Cow::Owned(postcard::from_bytes(bytes).expect("the bytes encode a caller")),
+            Self::Decoded { caller, .. } => Cow::Borrowed(caller),
+        }
+    }
+
+    /// Returns the previous value.
+    pub fn set_dirty(&mut self, value: bool) -> bool {
+        let (Self::Encoded { is_dirty, .. } | Self::Decoded { is_dirty, .. }) = self;
+        std::mem::replace(is_dirty, value)
+    }
+
+    /// Returns whether the record has become dirty.
+    fn update_caller(&mut self, change: impl FnOnce(&mut Caller)) -> bool {
+        let was_dirty = self.set_dirty(true);
+        if let Self::Decoded { caller, .. } = self {
+            change(caller);
+            if !caller.window.calls.spilled() && !caller.sessions.spilled() {
+                *self = std::mem::take(&mut **caller).into();
+            }
+        } else {
+            let mut caller = self.load_caller().into_owned();
+            change(&mut caller);
+            *self = caller.into();
+        }
+        self.set_dirty(true);
+        !was_dirty
+    }
 }
 
 impl Caller {
@@ -169,7 +226,7 @@ pub(crate) enum CallStatus {
 
 #[derive(Clone, Default)]
 pub(crate) struct CallHistory {
-    pub callers: HashOrderedMap<PeerId, Caller>,
+    pub callers: HashOrderedMap<PeerId, StoredCaller>,
     /// No session of a later incarnation has been forgotten together with its caller.
     pub(super) forgotten_incarnation: Incarnation,
 }
@@ -183,7 +240,8 @@ impl CallHistory {
         call: &Call,
         digest: RequestDigest,
     ) -> CallStatus {
-        let (group_hash, caller) = (call.group.get_hash(), self.callers.get(&peer));
+        let caller = self.callers.get(&peer).map(StoredCaller::load_caller);
+        let (group_hash, caller) = (call.group.get_hash(), caller.as_deref());
         if caller.is_some_and(|caller| caller.incarnation > incarnation) {
             return CallStatus::Abandoned;
         }
@@ -221,28 +279,36 @@ impl CallHistory {
 
     /// Returns whether the caller's record has become dirty.
     pub(super) fn record_call(&mut self, entry: &CallEntry, group_hash: u64, clock: ClockMillis) -> bool {
-        let caller = self.callers.get_or_insert_default(&entry.caller);
-        if caller.incarnation != entry.incarnation {
-            (caller.incarnation, caller.window) = (entry.incarnation, Window::default());
-        }
-        caller.last_call_seconds = u32::try_from(clock / 1000).unwrap_or(u32::MAX);
-        let call = LoggedCall::new(entry.counter, group_hash, entry.verdict);
-        caller.window.insert_call(entry.floor, call);
-        if let Some((tag, digest)) = entry.session {
-            caller.use_session(tag).insert_call(tag.floor, LoggedCall { counter: tag.counter, digest, ..call });
-        }
-        !std::mem::replace(&mut caller.is_dirty, true)
+        self.callers.get_or_insert_default(&entry.caller).update_caller(|caller| {
+            if caller.incarnation != entry.incarnation {
+                (caller.incarnation, caller.window) = (entry.incarnation, Window::default());
+            }
+            caller.last_call_seconds = u32::try_from(clock / 1000).unwrap_or(u32::MAX);
+            let call = LoggedCall::new(entry.counter, group_hash, entry.verdict);
+            caller.window.insert_call(entry.floor, call);
+            if let Some((tag, digest)) = entry.session {
+                caller.use_session(tag).insert_call(tag.floor, LoggedCall { counter: tag.counter, digest, ..call });
+            }
+        })
     }
 
     /// Returns the callers of `range` whose last call was before `clock`.
     pub fn iter_idle_callers(&self, range: Range<HashPrefix>, clock: ClockMillis) -> impl Iterator<Item = PeerId> {
-        let idle_callers =
-            self.callers.iter_range(range).filter(move |(_, next)| u64::from(next.last_call_seconds) < clock / 1000);
+        let idle_callers = self
+            .callers
+            .iter_range(range)
+            .filter(move |(_, next)| u64::from(next.load_caller().last_call_seconds) < clock / 1000);
         idle_callers.map(|(peer, _)| *peer)
     }
 
     pub(super) fn forget_caller(&mut self, peer: PeerId) {
-        if let Some(caller) = self.callers.remove(&peer).filter(|caller| !caller.sessions.is_empty()) {
+        if let Some(caller) = self
+            .callers
+            .remove(&peer)
+            .as_ref()
+            .map(StoredCaller::load_caller)
+            .filter(|caller| !caller.sessions.is_empty())
+        {
             self.forgotten_incarnation = self.forgotten_incarnation.max(caller.incarnation);
         }
     }
@@ -309,7 +375,7 @@ mod tests {
         let oldest_counter = call_count - MAX_WINDOW_CALL_COUNT as u64 + 1;
         assert_eq!(classify_retry(oldest_counter - 1), CallStatus::Retry(Err(SessionExpired.into())));
         assert_eq!(classify_retry(oldest_counter), CallStatus::Retry(Ok(oldest_counter)));
-        assert!(history.callers[&PEER].window.calls.len() <= 2 * MAX_WINDOW_CALL_COUNT + 1);
+        assert!(history.callers[&PEER].load_caller().window.calls.len() <= 2 * MAX_WINDOW_CALL_COUNT + 1);
     }
 
     #[test]
@@ -334,8 +400,9 @@ mod tests {
             record_call(&mut history, 1, Call { floor, ..create_call(counter, None, None) }, Ok(counter));
         }
         record_call(&mut history, 1, Call { floor: 100, ..create_call(100, None, Some((1, 1, false))) }, Ok(100));
-        let caller = &history.callers[&PEER];
+        assert!(matches!(history.callers[&PEER], StoredCaller::Encoded { is_dirty: true, .. }));
+        let caller = &*history.callers[&PEER].load_caller();
         assert!(!caller.window.calls.spilled() && !caller.sessions.spilled());
-        assert!(size_of::<Caller>() <= 136 && encode(caller).len() <= 48);
+        assert!(size_of::<StoredCaller>() <= 64 && encode(caller).len() <= 48);
     }
 }

@@ -1,5 +1,6 @@
 //! The state as a header and records, from which the replicated log makes checkpoints and snapshots.
 
+use super::call_history::Caller;
 use super::entry::{Entry, MAX_COUNTER};
 use super::group::{Group, Sizes};
 use super::hash_ordered_map::{END_PREFIX, HashPrefix, get_hash_prefix};
@@ -109,7 +110,7 @@ impl StateMachine for ShardState {
             self.trimmed_messages.drain(..).partition(|(_, name, _)| high.contains_hash(name.get_hash()));
         // Both halves keep every caller, and those of the upper half have new keys.
         for (&peer, caller) in other.history.callers.iter_mut() {
-            caller.is_dirty = true;
+            caller.set_dirty(true);
             other.dirty_keys.push_back(RecordKey::Caller(peer));
         }
         self.shard = low;
@@ -147,7 +148,7 @@ impl StateMachine for ShardState {
     fn encode_record(&self, key: &[u8]) -> Bytes {
         let value = self.decode_key(key).and_then(|key| match key {
             RecordKey::Group(name) => self.groups.get(&name).map(encode),
-            RecordKey::Caller(peer) => self.history.callers.get(&peer).map(encode),
+            RecordKey::Caller(peer) => self.history.callers.get(&peer).map(|stored| encode(&*stored.load_caller())),
             RecordKey::Locators(bucket) => self.archive.get_record(bucket).as_ref().map(encode),
         });
         value.unwrap_or_default()
@@ -162,7 +163,7 @@ impl StateMachine for ShardState {
                 group => self.replace_group(name, group),
             },
             RecordKey::Caller(peer) => match decode_record(value)? {
-                Some(caller) => *self.history.callers.get_or_insert_default(&peer) = caller,
+                Some(caller) => *self.history.callers.get_or_insert_default(&peer) = Caller::into(caller),
                 None => _ = self.history.callers.remove(&peer),
             },
             RecordKey::Locators(bucket) => (self
@@ -197,7 +198,7 @@ impl StateMachine for ShardState {
         } else if let RecordKey::Caller(peer) = &key
             && let Some(caller) = self.history.callers.get_mut(peer)
         {
-            caller.is_dirty = false;
+            caller.set_dirty(false);
         }
         Some(self.encode_key(&key))
     }
@@ -206,9 +207,11 @@ impl StateMachine for ShardState {
         let groups = self.groups.iter_mut().filter_map(|(name, group)| {
             (!std::mem::replace(&mut group.is_dirty, true)).then(|| RecordKey::Group(name.clone()))
         });
-        let callers = self.history.callers.iter_mut().filter_map(|(&peer, caller)| {
-            (!std::mem::replace(&mut caller.is_dirty, true)).then_some(RecordKey::Caller(peer))
-        });
+        let callers = self
+            .history
+            .callers
+            .iter_mut()
+            .filter_map(|(&peer, caller)| (!caller.set_dirty(true)).then_some(RecordKey::Caller(peer)));
         self.dirty_keys.extend(groups.chain(callers));
         self.archive.mark_all_dirty();
     }

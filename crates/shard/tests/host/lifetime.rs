@@ -262,3 +262,16 @@ fn dormant_member_takes_at_most_32_bytes_of_disk_until_it_is_decommissioned() {
         assert_eq!(result, Ok(Response::Joined { first_sequence: number + 2 }));
     }
 }
+
+#[test]
+fn longer_retention_period_ends_the_dormancy_that_a_shorter_one_has_caused() {
+    let mut harness = create_chat(PERIOD, GroupSettings::default());
+    harness.advance_time(9 * PERIOD);
+    harness.send_text("chat", "is not retained");
+    harness.announce_change(Change::SetRetention { retention: DAY });
+    harness.send_text("chat", "is retained");
+    harness.advance_time(DAY / 2);
+    harness.announce_arrival(OFFLINE);
+    let (status, sequences) = harness.fetch_backlog(OFFLINE, "chat");
+    assert_eq!((status.expired_through, sequences), (2, vec![3]));
+}

@@ -1,7 +1,7 @@
 //! Work that concerns all groups takes several steps in a large shard, and still reaches each group.
 
 use crate::harness::{DAY, Harness, OFFLINE_PEER};
-use crate::operations::{SECOND, create_text_send};
+use crate::operations::{SECOND, create_absent_peer, create_text_send};
 use listcast_directory::Change;
 use listcast_group::protocol::ToShard;
 use listcast_group::{GroupQuery, GroupSettings, Operation, Response, SendOptions};
@@ -83,4 +83,23 @@ fn messages_expire_on_time_after_deleted_groups_have_filled_the_schedule() {
         harness.advance_time(duration);
         assert_eq!(harness.host.statistics().retained_messages, expected_count);
     }
+}
+
+#[test]
+fn arriving_member_is_notified_after_other_peers_have_filled_the_lag_index() {
+    let mut harness = Harness::new(DAY);
+    let peers: Vec<_> = [OFFLINE_PEER].into_iter().chain((0..2000).map(create_absent_peer)).collect();
+    for (name, member_count) in [("large", 2000), ("small", 2)] {
+        harness.create_group(name, &peers[..member_count], GroupSettings::default());
+    }
+    for round in 1..20 {
+        let departing: Vec<_> = (0..1000).map(|number| create_absent_peer(round * 2000 + number)).collect();
+        harness.create_group(&get_name(round), &departing, GroupSettings::default());
+        harness.advance_time(2 * SECOND);
+        departing.into_iter().for_each(|peer_id| harness.announce_change(Change::Decommission { peer_id }));
+        harness.advance_time(2 * SECOND);
+        harness.announce_change(Change::ForgetDecommissions { version: harness.directory.version() });
+    }
+    harness.announce_arrival(OFFLINE);
+    assert_eq!(harness.take_statuses(OFFLINE).concat().len(), 2);
 }

@@ -58,7 +58,7 @@ fn review_recipients(
         if !is_overdue(acknowledged) {
             continue;
         }
-        lag_index.insert_group(peer, name);
+        lag_index.insert_group(peer, name, group);
         let Some(endpoint) = context.directory.find_live_endpoint(&peer) else { continue };
         let received = reported.and_then(|reported| reported.get_received(endpoint)).unwrap_or_default();
         let is_receipt_missing = is_overdue(received.max(acknowledged));
@@ -105,9 +105,7 @@ impl Server<'_> {
     /// Frees what the reconciler holds for recipients that have caught up or left memory, in amortized constant time.
     pub(in crate::service) fn free_obsolete_entries(&mut self) {
         let is_behind = |peer, name: &_| self.state.groups.get(name).is_some_and(|group| is_peer_behind(group, peer));
-        self.service.reconciler.lag_index.sweep_entries(self.state.sizes.recipient_count as usize, |peer, prefix| {
-            self.state.groups.iter_prefix(prefix).any(|(_, group)| is_peer_behind(group, peer))
-        });
+        self.service.reconciler.lag_index.sweep_entries(self.state);
         self.service.reconciler.watches.sweep_watches(is_behind);
     }
 

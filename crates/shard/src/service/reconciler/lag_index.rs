@@ -1,5 +1,8 @@
 //! Finds the groups in which a peer is behind, so that its arrival costs no scan of all groups.
 
+use super::watch::is_behind;
+use crate::state::ShardState;
+use crate::state::group::Group;
 use crate::state::hash_ordered_map::{HashOrdered, HashPrefix};
 use listcast_group::GroupName;
 use listcast_wire::PeerId;
@@ -7,45 +10,50 @@ use std::collections::BTreeSet;
 
 pub(super) const MIN_SWEEP_LENGTH: usize = 4096;
 const SWEEP_STEP_LENGTH: usize = 512;
-
-/// The halves of a peer's ID, which compare faster than its bytes, and the prefix of a group's hash.
-type Key = (u64, u64, HashPrefix);
-
-fn create_key(peer: PeerId, prefix: HashPrefix) -> Key {
-    let number = u128::from_le_bytes(peer.0);
-    (number as u64, (number >> u64::BITS) as u64, prefix)
-}
+/// A group with more recipients has one key, which every arrival looks at, instead of one for each of them.
+const MAX_INDEXED_RECIPIENT_COUNT: u64 = 1024;
+/// Takes the place of the peer in such a key.
+const ANY_PEER: HashPrefix = HashPrefix::MAX;
 
 /// Has every peer that the last check of a group found behind, and some that have caught up or were archived since.
 #[derive(Default)]
 pub(super) struct LagIndex {
-    keys: BTreeSet<Key>,
+    /// The hash prefixes of a peer and of a group.
+    keys: BTreeSet<(HashPrefix, HashPrefix)>,
     /// The keys that the sweep has yet to examine: two for each insertion, so that it outruns them.
     sweep_debt: usize,
-    sweep_cursor: Key,
+    sweep_cursor: (HashPrefix, HashPrefix),
 }
 
 impl LagIndex {
-    pub fn insert_group(&mut self, peer: PeerId, name: &GroupName) {
-        self.sweep_debt += 2 * usize::from(self.keys.insert(create_key(peer, name.get_prefix())));
+    pub fn insert_group(&mut self, peer: PeerId, name: &GroupName, group: &Group) {
+        let is_large = group.get_sizes().recipient_count > MAX_INDEXED_RECIPIENT_COUNT;
+        let key = (if is_large { ANY_PEER } else { peer.get_prefix() }, name.get_prefix());
+        self.sweep_debt += 2 * usize::from(self.keys.insert(key));
     }
 
-    /// Removes and returns the hash prefixes of the groups of `peer`.
+    /// Removes the keys of `peer`, and returns the hash prefixes of the groups in which it may be behind.
     pub fn take_groups(&mut self, peer: PeerId) -> Vec<HashPrefix> {
-        let range = create_key(peer, 0)..=create_key(peer, HashPrefix::MAX);
-        self.keys.extract_if(range, |_| true).map(|(.., prefix)| prefix).collect()
+        let range = (peer.get_prefix(), 0)..=(peer.get_prefix(), HashPrefix::MAX);
+        let own_keys: Vec<_> = self.keys.extract_if(range, |_| true).collect();
+        own_keys.iter().chain(self.keys.range((ANY_PEER, 0)..)).map(|&(_, prefix)| prefix).collect()
     }
 
-    /// Drops some obsolete keys. The shard has `recipient_count` recipients in memory.
-    pub fn sweep_entries(&mut self, recipient_count: usize, is_behind: impl Fn(PeerId, HashPrefix) -> bool) {
+    /// Drops some obsolete keys, if there are more keys than `state` has recipients in memory.
+    pub fn sweep_entries(&mut self, state: &ShardState) {
         let step_length = SWEEP_STEP_LENGTH.max(std::mem::take(&mut self.sweep_debt));
-        if self.keys.len() > MIN_SWEEP_LENGTH.max(recipient_count + recipient_count / 4) {
-            let examined: Vec<_> = self.keys.range(self.sweep_cursor..).take(step_length + 1).copied().collect();
-            self.sweep_cursor = examined.get(step_length).copied().unwrap_or_default();
-            for key @ (low, high, prefix) in examined {
-                if !is_behind(PeerId((u128::from(high) << u64::BITS | u128::from(low)).to_le_bytes()), prefix) {
-                    self.keys.remove(&key);
-                }
+        if self.keys.len() <= MIN_SWEEP_LENGTH.max(state.sizes.recipient_count as usize / 4 * 5) {
+            return;
+        }
+        let examined: Vec<_> = self.keys.range(self.sweep_cursor..).take(step_length + 1).copied().collect();
+        self.sweep_cursor = examined.get(step_length).copied().unwrap_or_default();
+        for key @ (peer_prefix, group_prefix) in examined {
+            let is_needed = state.groups.iter_prefix(group_prefix).any(|(_, group)| {
+                let mut laggards = group.iter_recipients().filter(|next| is_behind(next, group.last_sequence));
+                laggards.any(|next| peer_prefix == ANY_PEER || peer_prefix == next.peer.get_prefix())
+            });
+            if !is_needed {
+                self.keys.remove(&key);
             }
         }
     }

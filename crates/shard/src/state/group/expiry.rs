@@ -85,6 +85,24 @@ impl Group {
         self.get_dormancy_clock(member.progress_clock, header) < header.clock
     }
 
+    /// Must precede each message. If the retention period has grown so that a dormant member no longer is, the hold
+    /// retains the later messages until all archived members are dormant again.
+    pub(super) fn review_dormancy(&mut self, index: u64, header: &Header) {
+        let progress_clock = self.extras.as_ref().and_then(|extras| extras.dormant_progress_clock);
+        if progress_clock.is_some_and(|clock| header.clock <= self.get_dormancy_clock(clock, header)) {
+            let (after, extras) = (self.last_sequence, self.extras.get_or_insert_default());
+            let hold = extras.hold.get_or_insert(Hold {
+                id: index,
+                recipient_count: 0,
+                after,
+                last_sequence: 0,
+                progress_clock,
+            });
+            hold.recipient_count = hold.recipient_count.saturating_add(extras.archived_member_count.into());
+            hold.progress_clock = hold.progress_clock.max(extras.dormant_progress_clock.take());
+        }
+    }
+
     /// Returns the clock after which the oldest message that `recipient` is owed expires.
     pub fn get_expiry_clock(&self, recipient: &Recipient, header: &Header) -> Option<ClockMillis> {
         let message_clock = self.backlog.get_clock_after(recipient.get_first_owed(self.last_sequence)? - 1)?;
@@ -140,7 +158,8 @@ impl Group {
             extras.completed_memberships.shrink_to_fit();
             extras.hold.take_if(|hold| {
                 hold.after = hold.after.max(through);
-                hold.progress_clock.take_if(|clock| *clock < dormant_before);
+                let dormant_clock = hold.progress_clock.take_if(|clock| *clock < dormant_before);
+                extras.dormant_progress_clock = extras.dormant_progress_clock.max(dormant_clock);
                 hold.progress_clock.is_none() && hold.after >= hold.last_sequence
             });
         }
@@ -210,6 +229,8 @@ impl Group {
         if let Some(number) = page_number {
             (extras.page_count, extras.page_clock) = (extras.page_count.max(number + 1), header.clock);
         }
+        extras.dormant_progress_clock =
+            extras.dormant_progress_clock.max(is_dormant.then_some(recipient.progress_clock));
         if recipient.acknowledged.sequence < last_sequence {
             extras.last_archived_sequence = extras.last_archived_sequence.max(last_sequence);
         }
@@ -244,7 +265,7 @@ impl Group {
         extras.purged_through = extras.purged_through.max(purged_through);
         let has_archived_member = extras.archived_member_count > 0;
         if !has_archived_member {
-            (extras.page_count, extras.page_clock) = (0, 0);
+            (extras.page_count, extras.page_clock, extras.dormant_progress_clock) = (0, 0, None);
         }
         extras.hold.take_if(|hold| {
             hold.recipient_count = hold.recipient_count.saturating_sub((hold.id == hold_id).into());

@@ -60,6 +60,8 @@ struct Extras {
     /// No archived former member is owed a later message.
     last_archived_sequence: Sequence,
     hold: Option<expiry::Hold>,
+    /// The latest progress of the archived members that are dormant.
+    dormant_progress_clock: Option<ClockMillis>,
     compaction: Option<Box<Compaction>>,
     predecessor: Option<Box<predecessor::Predecessor>>,
 }
