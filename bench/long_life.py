@@ -18,8 +18,9 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import listcast
-from cluster import Cluster, Node, wait_until
 from soak import get_disk_bytes, get_mean_resident_bytes
+
+from cluster import Cluster, Node, wait_until
 
 MEBIBYTE = 1 << 20
 PAYLOAD = bytes(4000)
@@ -223,7 +224,7 @@ async def run_scenario(name: str, options: argparse.Namespace, exit_stack: ExitS
             subprocess.run(
                 ["mount", "-t", "tmpfs", "-o", "size=200m,mode=700", "tmpfs", node.data_directory], check=True
             )
-            exit_stack.callback(subprocess.run, ["umount", node.data_directory], check=True)
+            exit_stack.callback(subprocess.check_call, ["umount", str(node.data_directory)])
     exit_stack.enter_context(cluster)
     for node in spare_nodes:
         cluster.nodes.append(node)
