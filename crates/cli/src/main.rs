@@ -95,6 +95,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+    disable_name_service_modules();
     let parser = match build_configured_parser() {
         Ok(parser) => parser,
         Err(exit_code) => return exit_code,
@@ -110,6 +112,18 @@ fn main() -> ExitCode {
         Some(queue) => queue.finish_with(report_result).unwrap_or(unreported_exit_code),
         None => report_result(),
     }
+}
+
+/// Resolves host names only by /etc/hosts and DNS, which glibc has built in since 2.34. A static executable would
+/// otherwise load the modules that /etc/nsswitch.conf names, and those of another glibc version can crash it.
+#[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+#[allow(unsafe_code, reason = "no crate wraps this function of glibc")]
+fn disable_name_service_modules() {
+    unsafe extern "C" {
+        fn __nss_configure_lookup(database: *const libc::c_char, services: *const libc::c_char) -> libc::c_int;
+    }
+    // SAFETY: Both arguments are static C strings, and no other thread exists yet.
+    unsafe { __nss_configure_lookup(c"hosts".as_ptr(), c"files dns".as_ptr()) };
 }
 
 /// Finds `--config` in a first pass that tolerates missing options, because the file may supply them.
