@@ -92,7 +92,8 @@ fn memory_and_disk_stay_flat_while_departed_peers_are_decommissioned() -> TestRe
 fn only_the_archive_grows_while_departed_peers_stay_members() -> TestResult {
     let means = compute_quarter_means(&run_soak(false)?);
     let dormant_count = (PERIOD_COUNT / 4 * STEPS_PER_PERIOD * STORAGE_PEERS.len()) as u64;
-    let allowances = [0, 0, 0, dormant_count, 0, 32 * dormant_count];
+    // Blocks of 256 bytes have far more overhead than real ones, for which a test of the shard asserts 32 bytes.
+    let allowances = [0, 0, 0, dormant_count, 0, 64 * dormant_count];
     let mut adjusted =
         means.iter().zip(allowances).map(|([earlier, later], allowance)| [*earlier, later.saturating_sub(allowance)]);
     assert!(adjusted.all(|pair| is_flat(&pair)), "{COUNTERS:?} and the segment bytes: {means:?}");
