@@ -32,6 +32,8 @@ CHURN_STEP_SECONDS = 0.04
 REPLACEMENTS_PER_STEP = 20
 # Ten periods of the default retention, so that the peer's memberships are dormant when it is decommissioned.
 DECOMMISSION_DELAY_STEPS = 1000
+# One in this many departed peers is a process that is killed. The others never connect.
+PROCESS_DEPARTURE_INTERVAL = 100
 DEPARTURE_GROUPS = [f"departures-{index}" for index in range(20)]
 
 Sample = dict[str, float]
@@ -79,13 +81,13 @@ class ClientLoad:
 
 
 class ChurnLoad:
-    """Replaces the oldest members of a roster, and adds peers that never connect to `DEPARTURE_GROUPS`."""
+    """Replaces the oldest members of a roster, and adds peers that are gone for good to `DEPARTURE_GROUPS`."""
 
     def __init__(self, driver: Driver, cluster: Cluster, should_decommission: bool) -> None:
         self.driver, self.cluster, self.should_decommission = driver, cluster, should_decommission
         self.roster = deque(secrets.token_hex(16) for _ in range(ROSTER_SIZE))
         self.departed_peers: deque[str] = deque()
-        self.replacement_count = 0
+        self.replacement_count = self.departure_count = 0
         driver.call("create", group="roster", members=list(self.roster), open=False)
         for group in DEPARTURE_GROUPS:
             driver.call("create", group=group, members=[], open=False)
@@ -101,9 +103,16 @@ class ChurnLoad:
         self.replacement_count += REPLACEMENTS_PER_STEP
 
     def add_departed_peer(self) -> None:
-        peer_id = secrets.token_hex(16)
-        for call in [self.driver.start_call("join", group=group, peer=peer_id) for group in DEPARTURE_GROUPS]:
-            get_result(call)
+        peer_id, node = secrets.token_hex(16), Node(self.cluster, f"departed-{self.departure_count}", "--no-storage")
+        self.departure_count += 1
+        try:
+            if self.departure_count % PROCESS_DEPARTURE_INTERVAL == 0:
+                node.start()
+                peer_id = node.peer_id
+            for call in [self.driver.start_call("join", group=group, peer=peer_id) for group in DEPARTURE_GROUPS]:
+                get_result(call)
+        finally:
+            node.stop()
         self.departed_peers.append(peer_id)
         if self.should_decommission and len(self.departed_peers) > DECOMMISSION_DELAY_STEPS:
             self.cluster.nodes[0].run_command("peer", "decommission", self.departed_peers.popleft())

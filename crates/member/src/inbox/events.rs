@@ -18,6 +18,8 @@ const TURN_EVENT_COUNT: usize = 32;
 /// While messages arrive, the groups that have only membership events from before the subscription take turns at this
 /// interval. Each costs its shard a report, a log entry and a record, and no fetch window limits them.
 const MEMBERSHIP_TURN_INTERVAL: Duration = Duration::from_millis(1);
+/// The interval grows by this fraction of the queueing delay, so that those events use only spare capacity.
+const QUEUEING_DELAY_DIVISOR: u32 = 4;
 const MEMBERSHIP_BURST_DURATION: Duration = Duration::from_millis(200);
 
 /// What a group that waits for the sink has: only membership events from before the subscription, older
@@ -49,15 +51,17 @@ impl BlockedGroups {
         self.queues.iter().all(VecDeque::is_empty)
     }
 
-    fn pop_group(&mut self, now: Time) -> Option<Key> {
+    fn pop_group(&mut self, &Context { now, network, .. }: &Context) -> Option<Key> {
         use BlockedQueue::{Backlog, Live, Membership};
+        let interval =
+            MEMBERSHIP_BURST_DURATION.min(MEMBERSHIP_TURN_INTERVAL + network.queueing_delay / QUEUEING_DELAY_DIVISOR);
         let is_limited = self.multicast_time.is_some_and(|time| now - time < MEMBERSHIP_BURST_DURATION);
         let first = [Backlog, Live, Membership, Live][self.event_count / TURN_EVENT_COUNT % 4];
         [first, Backlog, Live, Membership].into_iter().find_map(|queue| {
             self.queues[queue as usize].pop_front_if(|_| {
                 queue != Membership
                     || !is_limited
-                    || self.membership_budget.try_charge_cost(now, MEMBERSHIP_TURN_INTERVAL, MEMBERSHIP_BURST_DURATION)
+                    || self.membership_budget.try_charge_cost(now, interval, MEMBERSHIP_BURST_DURATION)
             })
         })
     }
@@ -73,9 +77,13 @@ impl Inbox {
             }
         }
         self.changed.shrink_to(TURN_EVENT_COUNT);
-        self.blocked.has_initial_groups = true;
+        if !std::mem::replace(&mut self.blocked.has_initial_groups, true) {
+            // All members take this order, so their acks of a group share a log entry. It alternates between the shards.
+            let get_rank = |&key: &Key| self.table.entries.get(key).map(|next| next.name.get_hash().reverse_bits());
+            self.blocked.queues[BlockedQueue::Membership as usize].make_contiguous().sort_by_cached_key(get_rank);
+        }
         while self.subscriber.is_some_and(|subscriber| !subscriber.is_full)
-            && let Some(key) = self.blocked.pop_group(context.now)
+            && let Some(key) = self.blocked.pop_group(context)
         {
             if self.table.entries.get_mut(key).is_some_and(|membership| membership.blocked_queue.take().is_some()) {
                 self.advance_group(context, outbox, sink, key, TURN_EVENT_COUNT);
