@@ -56,8 +56,8 @@ def split_shard(message_counts: list[float], generator: random.Random, depth: in
         yield from split_shard(half, generator, depth + 1)
 
 
-def evaluate_shard(message_count: float, get_survival: SurvivalFunction) -> tuple[float, float, float]:
-    """Returns the shard's losses, backlog outages and repair bytes, each per second."""
+def evaluate_shard(message_count: float, get_survival: SurvivalFunction, has_log: bool) -> tuple[float, float, float]:
+    """Returns the losses, backlog outages and repair bytes per second of a shard, or of a sealed segment."""
     backlog_bytes = message_count * RECORD_BYTES
     replica_count = 5 + (message_count >= EXTRA_REPLICA_MESSAGE_COUNT)
     delay_seconds = DETECTION_SECONDS + DEFERRAL_SECONDS * (backlog_bytes > DEFERRAL_BYTES)
@@ -68,22 +68,34 @@ def evaluate_shard(message_count: float, get_survival: SurvivalFunction) -> tupl
     outage_rate = departure_rate * copy_probability * incomplete_fraction ** (replica_count - 1)
     write_quorum = replica_count - 1
     quorum_departure_rate = departure_rate * write_quorum * (DETECTION_SECONDS / cycle_seconds) ** (write_quorum - 1)
-    loss_rate = (outage_rate * DISK_LOSS_PROBABILITY + quorum_departure_rate) * DISK_LOSS_PROBABILITY**write_quorum
+    loss_rate = (
+        outage_rate * DISK_LOSS_PROBABILITY + has_log * quorum_departure_rate
+    ) * DISK_LOSS_PROBABILITY**write_quorum
     return loss_rate, outage_rate, departure_rate * copy_seconds * COPY_BYTES_PER_SECOND
 
 
 def main() -> None:
-    print("| Days retained | Shards | Lifetimes | Losses a year | Backlog outages a year | Repair, kbit/s per peer |")
-    print("|--:|--:|---|--:|--:|--:|")
+    print("| Days retained | Layout | Lifetimes | Losses a year | Backlog outages a year | Repair, kbit/s per peer |")
+    print("|--:|---|---|--:|--:|--:|")
     send_rates = [min(MAX_GROUP_RATE, ZIPF_SCALE / rank) for rank in range(1, GROUP_COUNT + 1)]
     for retained_days in (0.01, 0.2, 1):
-        shards = list(split_shard([rate * SECONDS_PER_DAY * retained_days for rate in send_rates], random.Random(1)))
-        for name, get_survival in SURVIVAL_FUNCTIONS.items():
-            rates = (evaluate_shard(message_count, get_survival) for message_count in shards)
-            loss_rate, outage_rate, repair_rate = map(sum, zip(*rates, strict=True))
-            yearly_counts = " | ".join(f"{365 * SECONDS_PER_DAY * rate:.2g}" for rate in (loss_rate, outage_rate))
-            repair_kilobits = 8 * repair_rate / 1000 / PEER_COUNT
-            print(f"| {retained_days} | {len(shards):,} | {name} | {yearly_counts} | {repair_kilobits:,.0f} |")
+        message_counts = [rate * SECONDS_PER_DAY * retained_days for rate in send_rates]
+        shards = [(count, True) for count in split_shard(message_counts, random.Random(1))]
+        # The alternative that is not built: few shards, which leave their backlogs behind in sealed segments.
+        segment_count = round(sum(message_counts) / SPLIT_MESSAGE_COUNT)
+        segments = [(SPLIT_MESSAGE_COUNT / 2, True)] * 2**MIN_SHARD_DEPTH + [
+            (SPLIT_MESSAGE_COUNT, False)
+        ] * segment_count
+        for layout, units in {
+            f"{len(shards):,} shards": shards,
+            f"{segment_count:,} sealed segments": segments,
+        }.items():
+            for name, get_survival in SURVIVAL_FUNCTIONS.items():
+                rates = (evaluate_shard(count, get_survival, has_log) for count, has_log in units)
+                loss_rate, outage_rate, repair_rate = map(sum, zip(*rates, strict=True))
+                yearly_counts = " | ".join(f"{365 * SECONDS_PER_DAY * rate:.2g}" for rate in (loss_rate, outage_rate))
+                repair_kilobits = 8 * repair_rate / 1000 / PEER_COUNT
+                print(f"| {retained_days} | {layout} | {name} | {yearly_counts} | {repair_kilobits:,.0f} |")
 
 
 if __name__ == "__main__":
