@@ -209,7 +209,10 @@ impl CatchUp {
         self.download = None;
         if let Some(source) = self.choose_source(now, follower, leader, attempt, outbox) {
             let version = follower.directory().map(|directory| directory.version());
-            outbox.send_to_peer(source, ClusterMessage::RequestDirectory { cluster_id, version });
+            outbox.send_to_peer(
+                source,
+                ClusterMessage::RequestDirectory { cluster_id, version, is_repeated: attempt > 0 },
+            );
             outbox.statistics.catch_up_requests += 1;
             self.next_request_time = now + MIN_REQUEST_INTERVAL;
         }

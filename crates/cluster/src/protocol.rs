@@ -37,6 +37,9 @@ pub enum ClusterMessage {
         cluster_id: [u8; 16],
         /// The sender's directory version, or `None` if it has no directory.
         version: Option<DirectoryVersion>,
+        /// Whether the sender has asked another peer before. If not, one with a directory is referred instead of
+        /// being sent a large snapshot, because the receiver's history may be unusually short.
+        is_repeated: bool,
     },
     /// The deltas after the requested version, possibly none or only the first ones.
     Deltas {

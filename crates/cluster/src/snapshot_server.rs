@@ -53,7 +53,7 @@ impl SnapshotServer {
         &mut self,
         now: Time,
         follower: &Follower,
-        (client, version): (SocketAddr, Option<DirectoryVersion>),
+        (client, version, is_repeated): (SocketAddr, Option<DirectoryVersion>, bool),
         random: &mut SmallRng,
     ) -> Option<ClusterMessage> {
         let Some(directory) = follower.directory() else {
@@ -70,6 +70,9 @@ impl SnapshotServer {
         if directory.get_snapshot_chunk_count() == 1 {
             self.record_answer(now, client, directory.peer_count());
             return create_chunk(directory, 0);
+        }
+        if version.is_some() && !is_repeated {
+            return Some(ClusterMessage::Referral { sources: Vec::new() });
         }
         self.downloads.retain(|&(other, time)| other != client && now - time < DOWNLOAD_TIMEOUT);
         if self.downloads.len() >= MAX_DOWNLOAD_COUNT || (self.is_leader && now < self.download_idle_time) {

@@ -235,7 +235,7 @@ fn directive_waits_for_its_directory_version() {
     };
     let directive = ShardDirective { assignments: vec![assignment] };
     cluster.handle_controller_message(Time(0), create_sender(0), FromController::Shards(directive.clone()));
-    let message = ClusterMessage::RequestDirectory { cluster_id: CLUSTER_ID, version: Some(1) };
+    let message = ClusterMessage::RequestDirectory { cluster_id: CLUSTER_ID, version: Some(1), is_repeated: false };
     assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::ToPeer { to: create_sender(0).into(), message }]);
     cluster.handle_spread_deltas(Time(0), vec![create_delta(5, 2)]);
     assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::ToShards(directive)]);
@@ -330,4 +330,24 @@ fn stored_directory_is_refreshed_with_deltas_before_admission() {
     while exchange_messages(&mut client, &mut server, Time(0)) {}
     assert_eq!((client.statistics().deltas_applied, server.statistics().snapshot_chunks_served), (2999, 0));
     assert_eq!(list_claims(&mut client, Time(1_000_000)).first(), Some(&true));
+}
+
+#[test]
+fn restarted_peer_downloads_a_snapshot_only_if_a_second_source_lacks_the_deltas_too() {
+    let (stored, mut latest) = (create_directory(1000), create_directory(1000));
+    latest.apply_delta(&create_delta(1000, 2)).unwrap();
+    for (second_directory, expected_chunk_count) in [(&stored, 0), (&latest, 2)] {
+        let [mut first_server, mut second_server] = [&latest, second_directory].map(|start| admit_peer(1, Some(start)));
+        second_server.handle_spread_deltas(Time(0), create_deltas(1000, 2..=2));
+        let mut client = create_peer(2);
+        client.restore_directory(Time(0), &stored);
+        let snapshot_sources = [1, 3].map(|index| create_sender(index).address).to_vec();
+        let answer = FromController::FetchDirectory { cluster_id: CLUSTER_ID, snapshot_sources };
+        client.handle_controller_message(Time(0), create_sender(0), answer);
+        exchange_messages(&mut client, &mut first_server, Time(0));
+        while exchange_messages(&mut client, &mut second_server, Time(0)) {}
+        assert_eq!(client.get_latest_directory(), Some(&latest));
+        let chunk_counts = [first_server, second_server].map(|server| server.statistics().snapshot_chunks_served);
+        assert_eq!(chunk_counts, [0, expected_chunk_count]);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-const CHUNK_LENGTH: usize = 256;
+pub(crate) const CHUNK_LENGTH: usize = 256;
 
 /// An unbounded array whose unwritten elements are `T::default()`. Clones share their chunks until one is written.
 #[derive(Clone, Default)]
@@ -17,11 +17,14 @@ impl<T: Copy + Default + PartialEq> ChunkedArray<T> {
         chunk.and_then(|chunk| chunk.get(index % CHUNK_LENGTH)).copied().unwrap_or_default()
     }
 
-    /// Writes one element. A chunk grows in powers of two, so a short array stays small.
     pub(crate) fn set(&mut self, index: usize, value: T) {
-        if self.get(index) == value {
-            return;
+        if self.get(index) != value {
+            self.get_chunk_mut(index)[index % CHUNK_LENGTH] = value;
         }
+    }
+
+    /// Returns the chunk of `index`, at least up to that index. It grows in powers of two, so a short array stays small.
+    pub(crate) fn get_chunk_mut(&mut self, index: usize) -> &mut [T] {
         let (chunk_index, offset) = (index / CHUNK_LENGTH, index % CHUNK_LENGTH);
         if self.chunks.len() <= chunk_index {
             self.chunks.resize(chunk_index + 1, None);
@@ -31,7 +34,7 @@ impl<T: Copy + Default + PartialEq> ChunkedArray<T> {
             let length = if chunk_index == 0 { (offset + 1).next_power_of_two() } else { CHUNK_LENGTH };
             *chunk = (0..length).map(|offset| chunk.get(offset).copied().unwrap_or_default()).collect();
         }
-        Arc::make_mut(chunk)[offset] = value;
+        Arc::make_mut(chunk)
     }
 
     /// Returns the heap bytes of the array, shared chunks included.

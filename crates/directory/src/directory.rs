@@ -348,12 +348,7 @@ impl Contents {
                 self.peers.insert_record(index, &record);
                 self.storage_hosts.add_peer(&self.peers, &self.settings, index);
             }
-            Change::Restart { index, exchange_key } => {
-                if let Some(previous) = self.peers.get_record(index) {
-                    let (incarnation, state) = (self.version, PeerState::Up);
-                    self.peers.insert_record(index, &PeerRecord { incarnation, exchange_key, state, ..previous });
-                }
-            }
+            Change::Restart { index, exchange_key } => self.peers.restart_peer(index, self.version, exchange_key),
             Change::SetState { index, state } => self.peers.set_state(index, state),
             Change::Remove { index } => self.peers.remove_record(index),
             Change::Revoke { peer_id } => {

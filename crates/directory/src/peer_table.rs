@@ -1,5 +1,9 @@
 //! Compact storage of peer records, by index and by peer ID.
 
+mod rows;
+
+pub(crate) use rows::Row;
+
 use crate::chunked_array::ChunkedArray;
 use crate::{HostId, Location, PeerRecord, PeerState, SiteId};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
@@ -179,6 +183,17 @@ impl PeerTable {
         }
         self.contact_fields.set(position, contact);
         self.set_hot_fields(index, HotFields::from_record(record));
+    }
+
+    /// Replaces the process of the peer at `index`, without the cache misses of the ID table. Does nothing if it is vacant.
+    pub(crate) fn restart_peer(&mut self, index: PeerIndex, incarnation: DirectoryVersion, exchange_key: [u8; 32]) {
+        let (position, hot_fields) = (index.0 as usize, self.hot_fields.get(index.0 as usize));
+        if hot_fields.get_state().is_some() {
+            let kept_bits = hot_fields.bits & ((1 << INCARNATION_SHIFT) - 1) & !STATE_MASK;
+            let bits = kept_bits | encode_state(PeerState::Up) | incarnation << INCARNATION_SHIFT;
+            self.contact_fields.set(position, ContactFields { exchange_key, ..self.contact_fields.get(position) });
+            self.set_hot_fields(index, HotFields { bits, ..hot_fields });
+        }
     }
 
     /// Does nothing if `index` is vacant.

@@ -2,10 +2,10 @@
 
 use crate::directory::Contents;
 use crate::lineage::Lineage;
-use crate::peer_table::{MAX_VERSION, PeerTable};
+use crate::peer_table::{MAX_VERSION, PeerTable, Row};
 use crate::shard_table::ShardTable;
 use crate::storage_hosts::StorageHosts;
-use crate::{ClusterSettings, Directory, PeerRecord, ShardId};
+use crate::{ClusterSettings, Directory, Location, ShardId};
 use bytes::Bytes;
 use listcast_wire::{DecodeError, DirectoryVersion, PeerId, PeerIndex};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const PEER_INDEXES_PER_CHUNK: u32 = 512;
 const SHARD_IDS_PER_CHUNK: u32 = 1024;
 
@@ -24,7 +24,7 @@ struct Chunk {
     chunk_index: u32,
     /// Present in the first chunk only.
     header: Option<Header>,
-    peers: Vec<(PeerIndex, PeerRecord)>,
+    peer_rows: Bytes,
     shards: Vec<(ShardId, Option<PeerIndex>)>,
 }
 
@@ -75,7 +75,7 @@ impl Directory {
         self.index_limit().div_ceil(PEER_INDEXES_PER_CHUNK).max(shard_chunk_count).max(1)
     }
 
-    /// Encodes one chunk (about 40 kB), or returns `None` if `chunk_index` is past the last. All chunks of a snapshot
+    /// Encodes one chunk (about 35 kB), or returns `None` if `chunk_index` is past the last. All chunks of a snapshot
     /// must come from the same version, on any peer.
     pub fn encode_snapshot_chunk(&self, chunk_index: u32) -> Option<Bytes> {
         (chunk_index < self.get_snapshot_chunk_count()).then(|| listcast_wire::encode(&self.build_chunk(chunk_index)))
@@ -96,13 +96,12 @@ impl Directory {
             decommissions: contents.decommissions.clone(),
             lineage: contents.lineage.clone(),
         });
-        let indexes = get_chunk_range(chunk_index, PEER_INDEXES_PER_CHUNK).map(PeerIndex);
         Chunk {
             format_version: FORMAT_VERSION,
             history_hash: contents.history_hash,
             chunk_index,
             header,
-            peers: indexes.filter_map(|index| Some((index, self.get_peer(index)?))).collect(),
+            peer_rows: contents.peers.encode_rows(get_chunk_range(chunk_index, PEER_INDEXES_PER_CHUNK)).into(),
             shards: contents.shards.iter_leaves(get_chunk_range(chunk_index, SHARD_IDS_PER_CHUNK)).collect(),
         }
     }
@@ -147,22 +146,21 @@ impl SnapshotDecoder {
         if chunk.chunk_index != self.next_chunk_index {
             return Err(SnapshotError::UnexpectedChunk { expected: self.next_chunk_index, actual: chunk.chunk_index });
         }
-        let contents = match (chunk.header, &mut self.contents) {
+        let (rows, contents) = match (chunk.header, &mut self.contents) {
             (Some(header), empty @ None) => {
                 let chunk_count = header.chunk_count;
                 let contents = create_contents(header, chunk.history_hash)?;
-                validate_peers(&contents, &chunk.peers)?;
+                let rows = decode_rows(&contents, chunk.chunk_index, &chunk.peer_rows)?;
                 self.chunk_count = chunk_count;
-                empty.insert(contents)
+                (rows, empty.insert(contents))
             }
             (None, Some(contents)) if contents.history_hash == chunk.history_hash => {
-                validate_peers(contents, &chunk.peers)?;
-                contents
+                (decode_rows(contents, chunk.chunk_index, &chunk.peer_rows)?, contents)
             }
             (None, Some(_)) => return Err(SnapshotError::MixedVersions),
             _ => return Err(SnapshotError::InvalidField("header")),
         };
-        chunk.peers.iter().for_each(|(index, record)| contents.peers.insert_record(*index, record));
+        contents.peers.insert_rows(&rows);
         chunk.shards.iter().for_each(|&(shard, primary)| contents.shards.insert_leaf(shard, primary));
         self.next_chunk_index += 1;
         if self.next_chunk_index < self.chunk_count {
@@ -209,12 +207,14 @@ fn create_contents(header: Header, history_hash: u64) -> Result<Contents, Snapsh
     })
 }
 
-fn validate_peers(contents: &Contents, peers: &[(PeerIndex, PeerRecord)]) -> Result<(), SnapshotError> {
-    peers.iter().try_for_each(|(index, record)| {
-        check_field(index.0 < contents.peers.index_limit, "peer index")?;
-        check_field(record.incarnation <= contents.version, "incarnation")?;
-        check_field(usize::from(record.site.0) < contents.site_names.len(), "site")
-    })
+fn decode_rows(contents: &Contents, chunk_index: u32, bytes: &[u8]) -> Result<Vec<Row>, SnapshotError> {
+    let is_valid = |Location { endpoint, site, .. }| {
+        endpoint.index.0 < contents.peers.index_limit
+            && endpoint.incarnation <= contents.version
+            && usize::from(site.0) < contents.site_names.len()
+    };
+    let rows = PeerTable::decode_rows(bytes, get_chunk_range(chunk_index, PEER_INDEXES_PER_CHUNK), is_valid);
+    rows.ok_or(SnapshotError::InvalidField("peer record"))
 }
 
 /// A directory inside a larger value is the sequence of its snapshot chunks.

@@ -41,12 +41,12 @@ impl Cluster {
                 self.handle_pong(now, from, now - Time(timestamp), is_listed);
                 self.expect_spread_version(now, version, Some(source));
             }
-            ClusterMessage::RequestDirectory { cluster_id, version } => {
+            ClusterMessage::RequestDirectory { cluster_id, version, is_repeated } => {
                 if self.follower.cluster_id() == Some(cluster_id) {
                     let answer = self.snapshot_server.answer_request(
                         now,
                         &self.follower,
-                        (from.address, version),
+                        (from.address, version, is_repeated),
                         &mut self.outbox.random,
                     );
                     self.send_directory_answer(source, answer);
