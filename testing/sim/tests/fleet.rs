@@ -170,3 +170,11 @@ fn backlog_survives_its_primary_and_the_loss_rate_is_below_one_shard_in_ten_year
     let report = run_durability(&create_fleet(60, 1), &options).unwrap();
     assert_figure(&report, "shards lost per year: 1 of a day retained, with the extra replica", 0.0..=0.1);
 }
+
+#[test]
+fn peers_that_are_decommissioned_at_25_a_second_leave_no_record() {
+    let options = DecommissionOptions { departure_count: 50, departure_rate: 25 };
+    let report = run_decommissions(&create_fleet(300, 1), &options).unwrap();
+    assert_figure(&report, "most decommissioned peers in the directory", 1.0..=50.0);
+    assert_figure(&report, "directory bytes freed per peer", 67.0..=69.0);
+}

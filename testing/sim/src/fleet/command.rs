@@ -44,6 +44,8 @@ enum Scenario {
     Series(SeriesOptions),
     /// Churn at several rates and, with three sites, the loss of one.
     Churn(ChurnOptions),
+    /// Peers that leave for good, and are decommissioned.
+    Decommissions(DecommissionOptions),
     /// Growth from three peers, and a restart of the whole fleet.
     Growth(GrowthOptions),
     /// The splitting and spreading of a shard that has all the traffic.
@@ -65,6 +67,7 @@ impl FleetCommand {
             Scenario::Durability(options) => run_durability(&fleet, options),
             Scenario::Series(options) => run_series(&fleet, options),
             Scenario::Churn(options) => run_churn(&fleet, options),
+            Scenario::Decommissions(options) => run_decommissions(&fleet, options),
             Scenario::Growth(options) => run_growth(&fleet, options),
             Scenario::HotShard(options) => run_hot_shard(&fleet, options),
         })?;

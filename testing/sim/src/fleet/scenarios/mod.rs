@@ -1,6 +1,7 @@
 //! The scenarios. Each returns an error if a delivery is wrong or missing, or if the fleet does not recover.
 
 mod churn;
+mod decommissions;
 mod durability;
 mod footprint;
 mod growth;
@@ -12,6 +13,7 @@ mod relay;
 mod traffic;
 
 pub use churn::{ChurnOptions, run_churn};
+pub use decommissions::{DecommissionOptions, run_decommissions};
 pub use durability::{DurabilityOptions, run_durability};
 pub use footprint::run_footprint;
 pub use growth::{GrowthOptions, run_growth};
