@@ -28,7 +28,8 @@ pub(crate) struct Network {
 }
 
 impl Network {
-    pub fn new(transport: Transport, local_address: SocketAddr) -> Self {
+    pub fn new(mut transport: Transport, local_address: SocketAddr) -> Self {
+        transport.set_local_ip(local_address.ip());
         Self {
             transport,
             report_frame_count: 0,

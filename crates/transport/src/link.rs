@@ -1,12 +1,12 @@
 //! The state of reliable traffic with one neighbor. It is dropped when idle.
 
 use crate::detour::{Path, PathState};
-use crate::packet::{BASE_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE};
+use crate::packet::{BASE_DATAGRAM_SIZE, LOOPBACK_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE};
 use crate::receiver::Receiver;
 use crate::sender::Sender;
 use listcast_wire::Time;
 
-/// A link probes for [`MAX_DATAGRAM_SIZE`] after this many full segments, and whenever their count has doubled.
+/// A link probes for a larger size after this many full segments, and whenever their count has doubled.
 const FIRST_PROBE_SEGMENT_COUNT: u32 = 16;
 
 pub(crate) struct Link {
@@ -46,24 +46,28 @@ impl Link {
 
     /// Returns the size of the largest datagram that the current path is known to carry.
     pub fn get_datagram_limit(&self) -> usize {
-        let is_confirmed = self.path_mtu.is_max_size_confirmed && self.path.current == Path::Direct;
-        if is_confirmed { MAX_DATAGRAM_SIZE } else { BASE_DATAGRAM_SIZE }
+        let confirmed_size = self.path_mtu.confirmed_size.filter(|_| self.path.current == Path::Direct);
+        confirmed_size.map_or(BASE_DATAGRAM_SIZE, usize::from)
     }
 }
 
-/// Path MTU discovery (RFC 8899) with two sizes. It has no timer: only traffic causes probes.
+/// Path MTU discovery (RFC 8899) with three sizes. It has no timer: only traffic causes probes.
 #[derive(Default)]
 pub(crate) struct PathMtu {
-    /// Whether the neighbor has answered a probe of [`MAX_DATAGRAM_SIZE`] since the link last stalled.
-    pub is_max_size_confirmed: bool,
+    /// The size of a probe that the neighbor has answered since the link last stalled.
+    pub confirmed_size: Option<u16>,
     full_segment_count: u32,
 }
 
 impl PathMtu {
-    /// Counts a full segment, and returns whether a probe is due.
-    pub fn record_full_segment(&mut self) -> bool {
+    /// Counts a full segment, and returns the size of the probe that is due.
+    pub fn record_full_segment(&mut self, has_local_ip: bool) -> Option<usize> {
         self.full_segment_count = self.full_segment_count.wrapping_add(1);
-        let is_due = self.full_segment_count >= FIRST_PROBE_SEGMENT_COUNT && self.full_segment_count.is_power_of_two();
-        is_due && !self.is_max_size_confirmed
+        let count = self.full_segment_count;
+        let is_due = count >= FIRST_PROBE_SEGMENT_COUNT && count.is_power_of_two() && self.confirmed_size.is_none();
+        // A NAT gives other hosts the same address, so the sizes alternate.
+        is_due.then(|| {
+            if has_local_ip && count.ilog2().is_multiple_of(2) { LOOPBACK_DATAGRAM_SIZE } else { MAX_DATAGRAM_SIZE }
+        })
     }
 }

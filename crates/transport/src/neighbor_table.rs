@@ -109,6 +109,12 @@ impl NeighborTable {
                 let key_id = KeyId::from_exchange_key(&introduction.exchange_key);
                 self.by_key_id.remove(&key_id);
                 introduction.known_addresses.iter().for_each(|&address| self.release_address(address, key_id));
+                // A fleet's start leaves the leader's tables at about 10 MB.
+                if self.by_key_id.len() >= MAX_IDLE_LINKS && self.by_key_id.len().is_power_of_two() {
+                    self.by_address.shrink_to(2 * self.by_address.len());
+                    self.by_key_id.shrink_to(2 * self.by_key_id.len());
+                    self.eviction_checks.shrink_to(2 * self.eviction_checks.len());
+                }
             }
         }
     }

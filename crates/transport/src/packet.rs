@@ -11,6 +11,8 @@ pub const PROTOCOL_VERSION: u8 = 2;
 pub const BASE_DATAGRAM_SIZE: usize = 1232;
 /// The largest UDP payload that the transport sends or accepts.
 pub const MAX_DATAGRAM_SIZE: usize = 1400;
+/// The same between two processes with one IP address. It holds a batch of a fleet's directory deltas.
+pub const LOOPBACK_DATAGRAM_SIZE: usize = 8192;
 /// Packet numbers, sequences and incarnations take 48 bits.
 pub(crate) const COUNTER_SIZE: usize = 6;
 const ENDPOINT_SIZE: usize = 4 + COUNTER_SIZE;

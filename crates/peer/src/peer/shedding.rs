@@ -20,10 +20,19 @@ pub(super) struct InputBacklog {
     pub shed_count: u64,
 }
 
+impl InputBacklog {
+    fn is_shed(&self, now: Time) -> bool {
+        self.start_time.is_some_and(|time| now - time >= MAX_BACKLOG_DURATION)
+    }
+}
+
 impl Peer {
     /// Records whether the batch of datagrams that began at `now` has left others in the socket.
     pub fn set_input_backlog(&mut self, now: Time, has_backlog: bool) {
         self.input_backlog.start_time = has_backlog.then(|| self.input_backlog.start_time.unwrap_or(now));
+        if self.input_backlog.is_shed(now) {
+            self.network.transport.defer_handshakes(now);
+        }
     }
 
     /// Makes the shards that this peer leads replicate at most once per `interval`, which saves datagrams and syncs.
@@ -33,7 +42,7 @@ impl Peer {
 
     /// Returns whether `message` was dropped or answered as busy. Membership changes and pipelined calls never are.
     pub(super) fn shed_message(&mut self, now: Time, from: Endpoint, message: &ToShard) -> bool {
-        let is_shedding = self.input_backlog.start_time.is_some_and(|time| now - time >= MAX_BACKLOG_DURATION);
+        let is_shedding = self.input_backlog.is_shed(now);
         let Some(context) = is_shedding.then(|| self.cluster.get_context(now)).flatten() else { return false };
         match message {
             ToShard::Call(Call { previous: None, group, operation, .. }) if operation.as_send().is_some() => {

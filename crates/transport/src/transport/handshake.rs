@@ -153,6 +153,12 @@ impl Transport {
         Ok(())
     }
 
+    /// Drops the next hellos of new neighbors, because the process is too slow for its input. A controller's Raft
+    /// messages would otherwise wait behind the handshakes of a starting fleet.
+    pub fn defer_handshakes(&mut self, now: Time) {
+        self.introduction_budget_full_at = now + INTRODUCTION_INTERVAL * INTRODUCTION_BURST_COUNT * 5 / 4;
+    }
+
     /// Only completed handshakes use up the budget, so replayed hellos cannot.
     fn should_shed_hello(&self, now: Time, hello: &Hello) -> bool {
         self.introduction_budget_full_at > now + INTRODUCTION_INTERVAL * INTRODUCTION_BURST_COUNT
@@ -195,7 +201,7 @@ impl Transport {
         let key_id = KeyId::from_exchange_key(&hello.credentials.exchange_key);
         let id = self.neighbors.find_introduced(key_id).or_else(|| self.insert_introduced(now, address, hello))?;
         let link = self.neighbors.open_link(now, id);
-        link.path_mtu.is_max_size_confirmed &= relay.is_none();
+        link.path_mtu.confirmed_size.take_if(|_| relay.is_some());
         let introduction = self.neighbors[id].session.introduction_mut()?;
         if relay.is_none() {
             introduction.direct_until = now + REVALIDATION_INTERVAL;

@@ -28,7 +28,7 @@ use bytes::Bytes;
 use listcast_directory::{Directory, DirectoryUpdate, NetworkConditions, PeerRecord};
 use listcast_wire::{Endpoint, Lane, PairMac, PeerId, Time};
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 /// Sends and receives the frames of one process.
 ///
@@ -54,6 +54,7 @@ pub struct Transport {
     late_acks: DelayEstimator,
     /// Follows the excess of round-trip samples over the usual time.
     queueing: DelayEstimator,
+    local_ip: Option<IpAddr>,
     dialer: Dialer,
     reached_address: Option<SocketAddr>,
     /// When the token bucket for new introduced neighbors will have refilled.
@@ -100,6 +101,7 @@ impl Transport {
             has_new_conditions: false,
             late_acks: DelayEstimator::default(),
             queueing: DelayEstimator::default(),
+            local_ip: None,
             dialer: Dialer::default(),
             reached_address: None,
             introduction_budget_full_at: Time::default(),
@@ -131,6 +133,11 @@ impl Transport {
     /// Returns the address at which a neighbor has reached this process in their latest handshake.
     pub fn get_reached_address(&self) -> Option<SocketAddr> {
         self.reached_address
+    }
+
+    /// Sets the advertised IP address. Busy links to other processes there probe for [`crate::LOOPBACK_DATAGRAM_SIZE`].
+    pub fn set_local_ip(&mut self, local_ip: IpAddr) {
+        self.local_ip = Some(local_ip);
     }
 
     /// Refuses handshakes with the processes of any other cluster from now on, although they may have the same secret.

@@ -6,7 +6,7 @@ use crate::detour::Path;
 use crate::loss::MAX_COUNTED_GAP;
 use crate::neighbor::Neighbor;
 use crate::neighbor_table::NeighborId;
-use crate::packet::MAX_DATAGRAM_SIZE;
+use crate::packet::{LOOPBACK_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE};
 use crate::payload::{PADDING, PayloadHeader, ProbeReply};
 use listcast_directory::Directory;
 use listcast_wire::Time;
@@ -45,7 +45,9 @@ impl Transport {
             self.relays.working_relays.add_peer(relay);
         }
         match header.probe_reply {
-            Some(reply) if usize::from(reply.size) == MAX_DATAGRAM_SIZE => link.path_mtu.is_max_size_confirmed = true,
+            Some(reply) if [MAX_DATAGRAM_SIZE, LOOPBACK_DATAGRAM_SIZE].contains(&reply.size.into()) => {
+                link.path_mtu.confirmed_size = Some(reply.size)
+            }
             Some(ProbeReply { path, .. }) if path == Path::Direct || link.path.is_searching => {
                 link.path.is_searching = false;
                 link.path.select_path(now, path);

@@ -7,7 +7,7 @@ use crate::loss::MAX_GAP_AGE;
 use crate::neighbor::Name;
 use crate::neighbor_table::NeighborId;
 use crate::packet::{
-    ADDRESS_ENVELOPE_SIZE, ENVELOPE_SIZE, Header, MAX_DATAGRAM_SIZE, Token, kind, verify_address_envelope,
+    ADDRESS_ENVELOPE_SIZE, ENVELOPE_SIZE, Header, LOOPBACK_DATAGRAM_SIZE, Token, kind, verify_address_envelope,
     verify_envelope,
 };
 use crate::payload::{Ack, Chunk, PayloadHeader, ProbeReply, SegmentHeader};
@@ -42,7 +42,7 @@ impl Transport {
         self.neighbors.evict_idle_links(now, &mut self.reassembly);
         let arrival = Arrival { received_at: now, from, path: Path::Direct };
         let result = match datagram.first().copied() {
-            _ if datagram.len() > MAX_DATAGRAM_SIZE => Err(Rejection::Invalid),
+            _ if datagram.len() > LOOPBACK_DATAGRAM_SIZE => Err(Rejection::Invalid),
             Some(kind::ADMITTED | kind::COPY | kind::INTRODUCED) => {
                 self.handle_packet(now, directory, arrival, datagram)
             }

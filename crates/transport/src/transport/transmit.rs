@@ -7,8 +7,8 @@ use crate::detour::{Path, PathState};
 use crate::link::PathMtu;
 use crate::neighbor::Neighbor;
 use crate::neighbor_table::NeighborId;
-use crate::packet::{ADDRESS_ENVELOPE_SIZE, BASE_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE, kind};
-use crate::payload::{Chunk, PayloadHeader, SEGMENT_OVERHEAD};
+use crate::packet::{ADDRESS_ENVELOPE_SIZE, BASE_DATAGRAM_SIZE, LOOPBACK_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE, kind};
+use crate::payload::{CHUNK_HEADER_SIZE, Chunk, PayloadHeader, SEGMENT_OVERHEAD};
 use crate::staging::Cursor;
 use listcast_directory::Directory;
 use listcast_wire::{Lane, Time};
@@ -86,7 +86,12 @@ impl Transport {
         let (path, destination) = self.select_route(now, directory, id)?;
         let Neighbor { session, link, .. } = &mut self.neighbors[id];
         let mut ack = link.as_mut().and_then(|link| link.receiver.take_cumulative_ack());
-        let size = BASE_DATAGRAM_SIZE - session.introduction_mut().map_or(0, |_| ADDRESS_ENVELOPE_SIZE);
+        // No acknowledgment would reveal that the MTU of a network path has fallen.
+        let has_local_ip = self.local_ip == Some(destination.ip()) && path == Path::Direct;
+        let size = match link.as_ref().filter(|_| has_local_ip).map(|link| link.get_datagram_limit()) {
+            Some(LOOPBACK_DATAGRAM_SIZE) => LOOPBACK_DATAGRAM_SIZE,
+            _ => BASE_DATAGRAM_SIZE - session.introduction_mut().map_or(0, |_| ADDRESS_ENVELOPE_SIZE),
+        };
         let loss_signal = self.redundancy.get_signal(now);
         let needs_copy = session.endpoint().is_some() && path == Path::Direct && self.staging.needs_copy(&cursor);
         let start = buffer.len();
@@ -96,6 +101,14 @@ impl Transport {
             session.write_datagram(&mut self.protector, path, &header, buffer, |buffer| {
                 self.staging.write_chunks(&mut cursor, max_length, buffer);
             });
+        }
+        let full_count = (buffer.len() - start) / BASE_DATAGRAM_SIZE;
+        if has_local_ip && full_count > 1 {
+            // This also keeps the link, which holds the confirmed size.
+            let path_mtu = &mut self.neighbors.open_link(now, id).path_mtu;
+            if let Some(probe_size) = (0..full_count).filter_map(|_| path_mtu.record_full_segment(true)).max() {
+                self.send_probe(now, directory, id, Path::Direct, probe_size);
+            }
         }
         self.neighbors.reschedule_link(now, id);
         let first_size = size.min(buffer.len() - start);
@@ -129,19 +142,22 @@ impl Transport {
     ) -> Option<(SocketAddr, usize)> {
         let (path, destination) = self.select_route(now, directory, id)?;
         self.update_link_timeouts(now, id);
-        let (start, mut first_size, mut is_probe_due) = (buffer.len(), None, false);
+        let (start, mut first_size, mut probe_size) = (buffer.len(), None, None);
         // Only the first packet can carry an acknowledgment, so none is larger than a full first one.
         for count in 1..=MAX_BATCH_DATAGRAMS {
             let is_full = self.write_link_packet(now, id, (path, destination), buffer);
             let size = *first_size.get_or_insert(buffer.len() - start);
             let link = self.neighbors[id].link.as_mut()?;
-            is_probe_due |= is_full && path == Path::Direct && link.path_mtu.record_full_segment();
-            if !is_full || buffer.len() - start != count * size || !link.has_packet(now) {
+            if is_full && path == Path::Direct {
+                probe_size = probe_size.or(link.path_mtu.record_full_segment(self.local_ip == Some(destination.ip())));
+            }
+            let is_batch_full = count * size >= MAX_BATCH_DATAGRAMS * MAX_DATAGRAM_SIZE;
+            if !is_full || is_batch_full || buffer.len() - start != count * size || !link.has_packet(now) {
                 break;
             }
         }
-        if is_probe_due {
-            self.send_probe(now, directory, id, Path::Direct, MAX_DATAGRAM_SIZE);
+        if let Some(probe_size) = probe_size {
+            self.send_probe(now, directory, id, Path::Direct, probe_size);
         }
         self.neighbors.reschedule_link(now, id);
         Some((destination, first_size.filter(|&size| size > 0)?))
@@ -178,13 +194,13 @@ impl Transport {
             session.write_datagram(&mut self.protector, path, &header, buffer, |buffer| segment.encode(buffer));
             return segment.size == capacity;
         }
-        // The path's MTU has fallen since the segment was filled, so it travels as the two fragments of one frame.
-        let (mut chunks, mut datagrams) = (Vec::new(), [Vec::new(), Vec::new()]);
+        // The path's MTU has fallen since the segment was filled, so it travels as the fragments of one frame.
+        let mut chunks = Vec::new();
         segment.encode(&mut chunks);
-        for ((bytes, is_first), datagram) in
-            chunks.chunks(chunks.len().div_ceil(2)).zip([true, false]).zip(&mut datagrams)
-        {
-            let chunk = Chunk { lane: Lane::Unreliable, is_first, is_last: !is_first, bytes };
+        let parts = chunks.chunks(BASE_DATAGRAM_SIZE - SEGMENT_OVERHEAD - ADDRESS_ENVELOPE_SIZE - CHUNK_HEADER_SIZE);
+        let (last_index, mut datagrams) = (parts.len() - 1, vec![Vec::new(); parts.len()]);
+        for ((index, bytes), datagram) in parts.enumerate().zip(&mut datagrams) {
+            let chunk = Chunk { lane: Lane::Unreliable, is_first: index == 0, is_last: index == last_index, bytes };
             session.write_datagram(&mut self.protector, path, &header, datagram, |buffer| chunk.encode(buffer));
         }
         datagrams.into_iter().for_each(|datagram| self.queue_datagram(destination, datagram));

@@ -123,3 +123,15 @@ fn frame_to_own_address_is_delivered_locally() {
     assert_eq!(network.list_frames(0), ["alias", "address"]);
     network.assert_quiescent();
 }
+
+#[test]
+fn deferred_handshake_completes_with_a_later_hello() {
+    let mut network = Network::new(2, 0);
+    let now = network.now;
+    network.nodes[1].transport.defer_handshakes(now);
+    network.send_to(0, Destination::Address(get_address(1)), Lane::Control, create_frame(0, 10));
+    network.run_for_millis(50);
+    assert_eq!((network.list_frames(1).len(), network.get_statistics(1).key_agreements), (0, 0));
+    network.run_for_millis(500);
+    assert_eq!(network.list_frames(1).len(), 1);
+}

@@ -59,6 +59,8 @@ pub struct Network {
     pub loss_rate: f64,
     /// Larger datagrams are lost.
     pub max_datagram_size: usize,
+    /// A larger datagram fails the test.
+    pub max_sent_size: usize,
     pub duplication_rate: f64,
     /// Directions, as (from, to), in which every datagram is lost.
     pub blocked: BTreeSet<(usize, usize)>,
@@ -79,6 +81,7 @@ impl Network {
             jitter_micros: 0,
             loss_rate: 0.0,
             max_datagram_size: MAX_DATAGRAM_SIZE,
+            max_sent_size: MAX_DATAGRAM_SIZE,
             duplication_rate: 0.0,
             blocked: BTreeSet::new(),
             capture: Vec::new(),
@@ -193,7 +196,7 @@ impl Network {
                 buffer.len() <= listcast_transport::MAX_BATCH_DATAGRAMS * transmit.segment_size.unwrap_or(buffer.len())
             );
             for bytes in buffer.chunks(transmit.segment_size.unwrap_or(buffer.len())) {
-                assert!(bytes.len() <= MAX_DATAGRAM_SIZE, "a datagram has {} bytes", bytes.len());
+                assert!(bytes.len() <= self.max_sent_size, "a datagram has {} bytes", bytes.len());
                 let to = usize::from(transmit.destination.port() - 1000);
                 self.transmit_datagram(Datagram { from, to, bytes: bytes.to_vec() });
             }
