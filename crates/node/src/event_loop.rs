@@ -12,9 +12,10 @@ use crate::handle::Lifecycle;
 use crate::hints::HintWriter;
 use crate::inbox::{ACK_DEFERRAL, Command, StopMode};
 use crate::moderation::Moderator;
+use crate::prefetch::prefetch_value;
 use crate::receive_batch::{RECEIVE_BATCH, ReceiveBatch};
 use crate::supervisor::{PeerInstance, PollSummary, Supervisor};
-use listcast_peer::FatalError;
+use listcast_peer::{FatalError, Peer};
 use listcast_wire::Time;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -198,6 +199,9 @@ impl<'a> EventLoop<'a> {
     /// Passes the received datagrams to the peer, and marks the ready connections. Returns whether a flush must follow.
     fn read_sockets(&mut self, batch: &mut ReceiveBatch, may_block: bool) -> bool {
         let PollSummary { connection_count, has_signal, has_more } = self.supervisor.poll_sockets(may_block);
+        batch.prefetch_first_slot();
+        prefetch_value::<Supervisor>(self.supervisor);
+        prefetch_value::<Peer>(&self.instance.peer);
         let Supervisor { dispatcher, poller, socket, inbox, .. } = &mut *self.supervisor;
         let now = poller.get_time();
         // A task is woken without an event.

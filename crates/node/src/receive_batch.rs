@@ -5,6 +5,7 @@
 
 #![allow(unsafe_code, reason = "rustix has no recvmmsg")]
 
+use crate::prefetch::prefetch_value;
 use libc::{c_int, mmsghdr, sockaddr_in, sockaddr_in6, socklen_t};
 use std::cell::RefCell;
 use std::io;
@@ -14,6 +15,8 @@ use std::os::fd::AsRawFd;
 pub(crate) const SLOT_COUNT: usize = 8;
 /// The most that receive offload coalesces into one message.
 const SLOT_BYTES: usize = 64 << 10;
+/// Covers a datagram with the median payload.
+const PREFETCH_BYTES: usize = 448;
 
 #[repr(C)]
 #[derive(Clone, Copy)]
@@ -85,6 +88,14 @@ impl ReceiveBatch {
             slot.attach_to(header, bytes);
         }
         Self(buffers)
+    }
+
+    /// Prefetches the memory that the kernel uses for one short datagram.
+    pub(crate) fn prefetch_first_slot(&self) {
+        // The kernel reads the second header before it finds the queue empty.
+        prefetch_value(&self.0.headers[..2]);
+        prefetch_value(&self.0.slots[..2]);
+        prefetch_value(&self.0.contents[0][..PREFETCH_BYTES]);
     }
 
     /// Makes one system call, passes each datagram to `visit`, and returns the number of slots that were filled.
