@@ -1,9 +1,10 @@
 //! Identities, key derivation and packet encryption.
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
-use aws_lc_rs::{agreement, constant_time, digest, hmac};
+use aws_lc_rs::{agreement, constant_time, digest};
 use listcast_wire::{PairMac, PeerId};
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use ring::hmac;
 use siphasher::sip::SipHasher24;
 use std::fmt;
 use std::hash::Hasher;
@@ -147,24 +148,34 @@ impl MacKey {
 }
 
 /// The X25519 key of one process.
-pub(crate) struct ExchangeSecret(agreement::PrivateKey);
+pub(crate) struct ExchangeSecret([u8; 32]);
 
 impl ExchangeSecret {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(agreement::PrivateKey::from_private_key(&agreement::X25519, &seed).expect("any 32 bytes are a key"))
+        Self(seed)
     }
 
     pub fn compute_public_key(&self) -> [u8; 32] {
-        copy_prefix(self.0.compute_public_key().expect("an X25519 key has a public key").as_ref())
+        let key = agreement::PrivateKey::from_private_key(&agreement::X25519, &self.0).expect("any 32 bytes are a key");
+        copy_prefix(key.compute_public_key().expect("an X25519 key has a public key").as_ref())
+    }
+
+    /// Returns `None` if `remote_key` has low order.
+    #[allow(
+        unsafe_code,
+        reason = "agreement::agree first parses the key as DER, and allocates. See journal/cold-node.md"
+    )]
+    fn compute_shared_secret(&self, remote_key: &[u8; 32]) -> Option<MacKey> {
+        let mut shared = [0; 32];
+        // SAFETY: Each argument points to 32 bytes, and the function keeps no pointer.
+        let status = unsafe { aws_lc_sys::X25519(shared.as_mut_ptr(), self.0.as_ptr(), remote_key.as_ptr()) };
+        (status == 1).then_some(MacKey(shared))
     }
 
     /// Derives the key between the distinct names `local` and `remote`. Returns `None` if `remote_key` has low order.
     pub fn derive_pair_key(&self, remote_key: &[u8; 32], local: &[u8], remote: &[u8]) -> Option<PairKey> {
-        let remote_key = agreement::UnparsedPublicKey::new(&agreement::X25519, remote_key);
-        let bytes = agreement::agree(&self.0, remote_key, (), |shared| {
-            Ok(MacKey(copy_prefix(shared)).compute_mac(Purpose::PairKey, &[local.min(remote), local.max(remote)]))
-        });
-        let bytes: [u8; 32] = bytes.ok()?;
+        let shared = self.compute_shared_secret(remote_key)?;
+        let bytes: [u8; 32] = shared.compute_mac(Purpose::PairKey, &[local.min(remote), local.max(remote)]);
         let (cipher_key, mac_key) = (copy_prefix(&bytes), copy_prefix(&bytes[16..]));
         Some(PairKey { cipher_key, mac_key, is_local_lower: local < remote })
     }
@@ -232,6 +243,20 @@ mod tests {
         assert_eq!(Credentials { exchange_key: [4; 32], ..credentials }.verify_signature(), None);
         let identity_key = other.sign_exchange_key([3; 32]).identity_key;
         assert_eq!(Credentials { identity_key, ..credentials }.verify_signature(), None);
+    }
+
+    #[test]
+    fn shared_secret_matches_the_safe_interface_and_rejects_keys_of_low_order() {
+        let local = ExchangeSecret::from_seed([1; 32]);
+        let remote_key = ExchangeSecret::from_seed([2; 32]).compute_public_key();
+        let private_key = agreement::PrivateKey::from_private_key(&agreement::X25519, &local.0).unwrap();
+        let public_key = agreement::UnparsedPublicKey::new(&agreement::X25519, remote_key);
+        let expected = agreement::agree(&private_key, public_key, (), |shared| Ok(copy_prefix::<32>(shared))).unwrap();
+        assert_eq!(local.compute_shared_secret(&remote_key).unwrap().0, expected);
+        for coordinate in [0, 1] {
+            let low_order_key = std::array::from_fn(|index| if index == 0 { coordinate } else { 0 });
+            assert!(local.derive_pair_key(&low_order_key, b"a", b"b").is_none());
+        }
     }
 
     #[test]
