@@ -96,10 +96,12 @@ impl LossEstimator {
         (self.intervals, self.interval_end) = ([open, Counts::default()], now + REORDERING_INTERVAL);
     }
 
-    /// Returns the recent share of packets that were lost at random.
+    /// Returns a lower bound on the recent share of packets that were lost at random: the count of the gaps, less one and
+    /// less its standard deviation.
     pub fn get_loss_rate(&self, now: Time) -> f32 {
-        match self.totals.gap_count > INSIGNIFICANT_LOSS_COUNT && now < self.interval_end + WINDOW_DURATION {
-            true => (self.totals.gap_count - INSIGNIFICANT_LOSS_COUNT) / self.totals.packet_count,
+        let Counts { packet_count, gap_count, .. } = self.totals;
+        match gap_count > INSIGNIFICANT_LOSS_COUNT && now < self.interval_end + WINDOW_DURATION {
+            true => (gap_count - gap_count.sqrt() - 1.0).max(0.0) / packet_count,
             false => 0.0,
         }
     }

@@ -11,9 +11,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 /// The share of copies rises from none to all across these loss rates. The repair of a last hop takes up to 1.5 s.
-const LAST_HOP_LOSS_RATES: Range<f32> = 0.002..0.007;
+const LAST_HOP_LOSS_RATES: Range<f32> = 0.002..0.005;
 /// The repair of any other frame takes about two round trips.
-const RECOVERABLE_LOSS_RATES: Range<f32> = 0.015..0.03;
+const RECOVERABLE_LOSS_RATES: Range<f32> = 0.012..0.022;
 /// The share falls to none again across these, because a link that drops without queueing may be dropping the copies' load.
 const EXCESSIVE_LOSS_RATES: Range<f32> = 0.1..0.15;
 /// Covers a reply and the hops of the largest multicast.
