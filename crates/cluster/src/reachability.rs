@@ -25,11 +25,28 @@ pub(crate) struct Reachability {
     /// The latest peers that the running check has pinged, the newest first.
     targets: Vec<Endpoint>,
     is_isolated: bool,
+    /// The attempts since any peer has last answered a ping.
+    silent_attempt_count: u32,
+    /// Whether nobody is known to have reached this process at its advertised address.
+    is_address_unconfirmed: bool,
 }
 
 impl Reachability {
     pub fn is_isolated(&self) -> bool {
         self.is_isolated
+    }
+
+    /// Returns whether not even an ordinary peer answers.
+    pub fn is_alone(&self) -> bool {
+        self.is_isolated && self.silent_attempt_count > ISOLATION_ATTEMPT_COUNT
+    }
+
+    pub fn is_address_unconfirmed(&self) -> bool {
+        self.is_address_unconfirmed
+    }
+
+    pub fn start_address_check(&mut self, now: Time) {
+        (self.is_address_unconfirmed, self.retry) = (true, Retry::new(now));
     }
 
     /// Returns whether a check has had an unanswered attempt.
@@ -52,6 +69,7 @@ impl Reachability {
 
     /// Records that `from` has answered a ping at the address that the directory lists for this process.
     pub fn handle_pong(&mut self, now: Time, from: Endpoint) {
+        (self.silent_attempt_count, self.is_address_unconfirmed) = (0, false);
         if self.targets.contains(&from) {
             self.finish_check(now);
         }
@@ -83,6 +101,14 @@ impl Reachability {
         let targets = [primary, controller.filter(|_| attempt >= 2 || primary.is_none())];
         if targets == [None, None] {
             return self.finish_check(now);
+        }
+        self.silent_attempt_count = self.silent_attempt_count.saturating_add(1);
+        let other =
+            (self.silent_attempt_count > 2).then(|| directory.choose_live_peer(outbox.random.random())).flatten();
+        if let Some(recipient) =
+            other.filter(|&other| other != local).and_then(|other| find_recipient(directory, other))
+        {
+            outbox.send_ping(now, recipient, directory, false);
         }
         for target in targets.into_iter().flatten() {
             self.targets.truncate(MAX_TARGET_COUNT - 1);

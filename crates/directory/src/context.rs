@@ -35,6 +35,8 @@ impl Context<'_> {
 pub struct NetworkConditions {
     /// Whether no primary or controller answers this process, so that a new call could only time out.
     pub is_isolated: bool,
+    /// Whether no other peer answers either, so that its own shards have no backups.
+    pub is_alone: bool,
     /// How much later than usual live neighbors have recently answered. Distance does not raise it.
     pub queueing_delay: Duration,
     /// Packets have been lost recently, here or at a neighbor, if the current time is before this one.
@@ -46,6 +48,7 @@ impl NetworkConditions {
     /// The conditions before any measurement.
     pub const UNMEASURED: Self = Self {
         is_isolated: false,
+        is_alone: false,
         queueing_delay: Duration::ZERO,
         lossy_until: Time(0),
         site_round_trips: [RoundTripEstimator::INITIAL; SITE_ESTIMATE_COUNT],

@@ -154,7 +154,10 @@ impl Cluster {
     pub fn is_ready(&self) -> bool {
         let is_live =
             self.local.zip(self.follower.directory()).is_some_and(|(local, directory)| directory.is_live(local));
-        is_live && !self.network.is_isolated && self.get_fatal_error().is_none()
+        is_live
+            && !self.network.is_isolated
+            && !self.reachability.is_address_unconfirmed()
+            && self.get_fatal_error().is_none()
     }
 
     /// Says why [`Self::is_ready`] is false.
@@ -164,6 +167,7 @@ impl Cluster {
             (None, None, _) => self.obstacles.extend_reason(self.admission.describe_progress(&self.leader)),
             (None, Some(_), None) => "admitted, and fetching the directory".into(),
             _ if self.network.is_isolated => self.obstacles.extend_reason(ISOLATION_REASON.into()),
+            _ if self.reachability.is_address_unconfirmed() => "no peer has reached its advertised address yet".into(),
             (None, Some(_), Some(_)) => "marked down by the controllers".into(),
         })
     }
@@ -226,9 +230,18 @@ impl Cluster {
 
     /// Takes over the round trips and the queueing delay that the transport has measured.
     pub fn set_measurements(&mut self, measured: &NetworkConditions) {
-        let is_isolated = self.network.is_isolated;
+        let NetworkConditions { is_isolated, is_alone, .. } = self.network;
         self.network = *measured;
-        self.network.is_isolated = is_isolated;
+        (self.network.is_isolated, self.network.is_alone) = (is_isolated, is_alone);
+    }
+
+    /// Delays the readiness of a newly admitted process until a peer has reached its advertised address, unless that is the
+    /// `reached_address` of its handshakes.
+    pub fn verify_address(&mut self, now: Time, reached_address: SocketAddr) {
+        if reached_address != self.admission.request().address {
+            self.reachability.start_address_check(now);
+            self.is_dirty = true;
+        }
     }
 
     /// Records why the process at `address` is of no use to this one, for the log and [`Self::get_not_ready_reason`].

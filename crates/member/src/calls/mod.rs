@@ -136,10 +136,11 @@ impl Calls {
         if is_new_load(request) && window.is_some_and(|window| window.must_refuse(context.now, context.now)) {
             return Err(OperationError::refused(ErrorCode::Overloaded, describe_overload(request)));
         }
-        if context.network.is_isolated
-            && is_new_load(request)
-            && context.directory.get_primary(shard) != Some(context.local)
-        {
+        let may_commit_locally = || {
+            context.directory.get_primary(shard) == Some(context.local)
+                && (!context.network.is_alone || context.directory.settings().write_quorum == 1)
+        };
+        if context.network.is_isolated && is_new_load(request) && !may_commit_locally() {
             return Err(OperationError::refused(
                 ErrorCode::Unavailable,
                 "this peer is cut off: no primary or controller answers it",

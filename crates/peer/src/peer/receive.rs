@@ -30,6 +30,9 @@ impl Peer {
     /// Tells every role about the directory changes since the last call.
     pub(super) fn publish_directory_update(&mut self, now: Time) {
         let Some(update) = self.cluster.take_directory_update() else { return };
+        if let Some(address) = self.cluster.local_endpoint().and(self.network.transport.get_reached_address()) {
+            self.cluster.verify_address(now, address);
+        }
         let Some(context) = self.cluster.get_context(now) else { return };
         self.network.transport.set_local_endpoint(context.local);
         self.network.transport.handle_directory_update(now, context.directory, &update);

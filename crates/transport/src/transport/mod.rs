@@ -130,9 +130,10 @@ impl Transport {
         self.keys.credentials.exchange_key
     }
 
-    /// Returns the address at which a neighbor has reached this process in their latest handshake.
+    /// Returns the address at which a neighbor has reached this process in their latest handshake, or `None` after
+    /// [`Self::set_local_endpoint`].
     pub fn get_reached_address(&self) -> Option<SocketAddr> {
-        self.reached_address
+        self.reached_address.filter(|_| self.protector.local.is_none())
     }
 
     /// Sets the advertised IP address. Busy links to other processes there probe for [`crate::LOOPBACK_DATAGRAM_SIZE`].

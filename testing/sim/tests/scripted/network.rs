@@ -145,6 +145,20 @@ fn restarts_and_joins_under_loss_take_under_half_a_second_on_average() -> TestRe
 }
 
 #[test]
+fn cut_off_primary_refuses_new_sends_to_its_own_shard_at_once() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    let primary = simulation.find_primary(GROUP).unwrap();
+    acknowledge_call(&mut simulation, primary, Action::Join { peer: primary })?;
+    let others = STORAGE_PEERS.chain([SENDER, RECEIVER]).filter(|&peer| peer != primary);
+    simulation.apply_fault(cut_links([primary], others))?;
+    simulation.advance_time(SECOND * 5)?;
+    let (send, start_time) = (simulation.create_send(primary, 100, false), simulation.get_time());
+    assert_eq!(simulation.complete_call(primary, GROUP, send)?, CallResult::Refused(ErrorCode::Unavailable));
+    assert!(simulation.get_time() - start_time < MILLISECOND * 20);
+    Ok(())
+}
+
+#[test]
 fn cut_off_peer_refuses_new_sends_at_once_until_it_is_reconnected() -> TestResult {
     let mut simulation = start_cluster(1, 2, |_| {})?;
     simulation.apply_fault(cut_links([SENDER], STORAGE_PEERS.chain([RECEIVER])))?;
