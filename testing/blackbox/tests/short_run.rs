@@ -18,14 +18,24 @@ fn locate_binary() -> PathBuf {
     messages.flatten().find_map(|message| message["executable"].as_str().map(PathBuf::from)).unwrap()
 }
 
-#[test]
-fn keeps_every_promise_through_process_and_disk_faults() {
+fn run_blackbox(arguments: &[&str]) {
     let directory = tempfile::tempdir().unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_listcast-blackbox"));
-    command.args(["run", "--nodes", "6", "--rate", "25", "--duration", "1s", "--recovery-timeout", "120s"]);
-    command.args(["--faults", "kill,terminate,pause,restart-all,empty-disk,bit-rot"]);
+    command.args(["run", "--nodes", "6", "--rate", "25", "--duration", "1s"]);
+    command.args(arguments);
     let output =
         command.arg("--binary").arg(locate_binary()).arg("--output-directory").arg(directory.path()).output().unwrap();
     let (report, faults) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "{faults}{report}The history and logs are in {}", directory.keep().display());
+}
+
+#[test]
+fn keeps_every_promise_through_process_and_disk_faults() {
+    run_blackbox(&["--faults", "kill,terminate,pause,restart-all,empty-disk,bit-rot", "--recovery-timeout", "120s"]);
+}
+
+#[test]
+#[ignore = "needs root, nft and /dev/net/tun"]
+fn recovers_from_network_faults_within_30_seconds() {
+    run_blackbox(&["--namespaces", "--faults", "delay,loss,small-mtu,partial-partition", "--recovery-timeout", "30s"]);
 }

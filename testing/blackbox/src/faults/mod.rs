@@ -4,6 +4,7 @@
 //! All other faults follow each other without waiting for recovery, and overlap with network faults.
 
 mod backlog;
+mod delay;
 mod disk;
 mod network;
 mod process;
@@ -67,6 +68,8 @@ pub enum Fault {
     PartialPartition,
     /// Random loss of 5% to 40% of all datagrams (needs root)
     Loss,
+    /// A delay of 20 to 400 ms for all datagrams (needs root)
+    Delay,
     /// Silent drops of packets above 1,280 bytes, until the end of the run (needs root)
     SmallMtu,
 }
@@ -78,7 +81,7 @@ impl Fault {
     }
 
     fn is_network_fault(self) -> bool {
-        matches!(self, Self::Partition | Self::OneWayPartition | Self::PartialPartition | Self::Loss)
+        matches!(self, Self::Partition | Self::OneWayPartition | Self::PartialPartition | Self::Loss | Self::Delay)
     }
 
     fn destroys_data(self) -> bool {
@@ -171,7 +174,7 @@ impl<'a> Injector<'a> {
             Fault::LostWrites => self.lose_writes().await,
             Fault::SmallMtu => self.lower_mtu(),
             Fault::FullDisk => self.fill_disk().await,
-            Fault::Partition | Fault::OneWayPartition | Fault::PartialPartition | Fault::Loss => {
+            Fault::Partition | Fault::OneWayPartition | Fault::PartialPartition | Fault::Loss | Fault::Delay => {
                 self.disturb_network(fault).await
             }
         }

@@ -11,6 +11,9 @@ use crate::cluster::{Node, run_command};
 
 impl Injector<'_> {
     pub(super) async fn disturb_network(&mut self, fault: Fault) -> Result<()> {
+        if fault == Fault::Delay {
+            return self.delay_datagrams().await;
+        }
         let conditions = if fault == Fault::Loss {
             let percentage = self.random.random_range(5..40);
             self.cluster.history.report_fault(format!("lose {percentage}% of the datagrams"));

@@ -1,0 +1,155 @@
+"""Faults of the network between peers, with bounds on the time to notice them and to recover."""
+
+import asyncio
+import time
+
+import listcast
+import pytest
+from namespace_cluster import PORT, Cluster, Node, wait_until
+
+GROUPS = [f"group-{index}" for index in range(48)]
+UDP = "meta l4proto udp"
+
+
+async def create_groups(cluster: Cluster) -> None:
+    members = [node.get_field("peer_id") for node in cluster.nodes]
+    async with await cluster.nodes[0].connect_client() as client:
+        await asyncio.gather(*(client.create_group(group, members=members) for group in GROUPS))
+
+
+async def send_to_all_groups(nodes: list[Node], timeout: float) -> None:
+    """Fails unless every node saves a message in every shard within `timeout` seconds."""
+
+    async def send_from_node(node: Node) -> None:
+        async with await node.connect_client() as client:
+            await asyncio.gather(*(client.send(group, bytes(2000), timeout=timeout) for group in GROUPS))
+
+    start_time = time.monotonic()
+    await asyncio.gather(*map(send_from_node, nodes))
+    print(f"{len(nodes)} nodes have sent to every group: {time.monotonic() - start_time:.2f} s")
+
+
+async def add_relay(cluster: Cluster, seed: Node) -> Node:
+    node = cluster.add_node()
+    node.start_process(seed, "--no-storage")
+    await wait_until("the relay is ready", 10, lambda: node.get_field("is_ready"))
+    return node
+
+
+@pytest.mark.parametrize("hooks", ["input", "output", "input,output"])
+@pytest.mark.parametrize("role", ["leader", "relay"])
+async def test_unreachable_node_is_not_ready_and_refuses_at_once(cluster: Cluster, role: str, hooks: str) -> None:
+    node = cluster.find_leader() if role == "leader" else await add_relay(cluster, cluster.nodes[0])
+    await create_groups(cluster)
+    for hook in hooks.split(","):
+        node.drop_packets(hook, UDP)
+    await asyncio.gather(
+        wait_until("the idle node is not ready", 10, lambda: node.get_field("is_ready") is False),
+        send_to_all_groups([other for other in cluster.nodes if other is not node], 5),
+    )
+    await wait_until("it knows why", 3, lambda: "answers this node" in node.get_field("not_ready_reason"))
+    assert not node.get_field("roles")["is_controller_leader"]
+    async with await node.connect_client() as client, asyncio.timeout(1):
+        results = await asyncio.gather(*(client.send(group, "x") for group in GROUPS), return_exceptions=True)
+    assert {type(result) for result in results} == {listcast.RefusedError}
+    cluster.heal_network()
+    await wait_until("it is ready again", 5, lambda: node.get_field("is_ready"))
+    await send_to_all_groups(cluster.nodes, 5)
+
+
+@pytest.mark.parametrize("role", ["leader", "relay"])
+async def test_node_follows_a_change_of_its_address(cluster: Cluster, role: str) -> None:
+    node = cluster.find_leader() if role == "leader" else await add_relay(cluster, cluster.nodes[0])
+    await create_groups(cluster)
+    node.run_shell(f"ip address delete {node.ip}/24 dev eth0; ip address add 192.0.2.100/24 dev eth0")
+    await asyncio.gather(
+        wait_until(
+            "it is ready at the new address",
+            15,
+            lambda: node.get_field("address") == f"192.0.2.100:{PORT}" and node.get_field("is_ready"),
+        ),
+        send_to_all_groups([other for other in cluster.nodes if other is not node], 5),
+    )
+    await send_to_all_groups(cluster.nodes, 5)
+
+
+async def test_advertised_address_and_seed_need_not_be_the_source_address(cluster: Cluster) -> None:
+    node = cluster.add_node()
+    node.run_shell("ip address add 192.0.2.100/24 dev eth0; ip address add 192.0.2.101/24 dev eth0")
+    node.start_process(cluster.nodes[0], "--advertise", f"192.0.2.100:{PORT}")
+    await wait_until("the node is ready", 5, lambda: node.get_field("is_ready"))
+    node.ip = "192.0.2.101"
+    await add_relay(cluster, node)
+    await create_groups(cluster)
+    await send_to_all_groups(cluster.nodes, 2)
+
+
+async def test_node_that_advertises_an_unreachable_address_is_never_ready(cluster: Cluster) -> None:
+    await create_groups(cluster)
+    node = cluster.add_node()
+    node.start_process(cluster.nodes[0], "--advertise", f"192.0.2.100:{PORT}")
+    ready_times = []
+    for index in range(100):
+        await asyncio.sleep(0.1)
+        ready_times += [index / 10] if node.get_field("is_ready") else []
+    assert ready_times == []
+    assert "advertised address" in node.get_field("not_ready_reason")
+    await send_to_all_groups(cluster.nodes[:-1], 2)
+
+
+async def test_node_that_reaches_only_a_relay_joins_and_restarts(cluster: Cluster) -> None:
+    seed = await add_relay(cluster, cluster.nodes[0])
+    node = cluster.add_node()
+    node.drop_packets("input", f"{UDP} ip saddr != {seed.ip}")
+    node.drop_packets("output", f"{UDP} ip daddr != {seed.ip}")
+    for description in ["it has joined", "it has restarted"]:
+        node.start_process(seed, "--no-storage")
+        await wait_until(description, 10, lambda: node.get_field("is_ready"))
+        await asyncio.sleep(3)
+    await create_groups(cluster)
+    await send_to_all_groups(cluster.nodes, 5)
+
+
+async def test_node_that_cannot_reach_the_leader_restarts(cluster: Cluster) -> None:
+    leader = cluster.find_leader()
+    node = next(node for node in cluster.nodes if node is not leader)
+    await create_groups(cluster)
+    await asyncio.sleep(3)
+    node.drop_packets("input", f"ip saddr {leader.ip}")
+    node.drop_packets("output", f"ip daddr {leader.ip}")
+    node.start_process(leader)
+    await wait_until("it is ready", 5, lambda: node.get_field("is_ready"))
+    await send_to_all_groups(cluster.nodes, 5)
+
+
+@pytest.mark.parametrize("shape", ["bridge", "ring"])
+async def test_partial_partition_stalls_no_node_for_long(cluster: Cluster, shape: str) -> None:
+    for _ in range(8):
+        cluster.add_node().start_process(cluster.nodes[0])
+    await wait_until("15 nodes have settled", 30, cluster.is_settled)
+    await create_groups(cluster)
+    await send_to_all_groups(cluster.nodes, 3)
+    for index, node in enumerate(cluster.nodes[: 14 if shape == "bridge" else 15]):
+        indexes = range(1 - index % 2, 14, 2) if shape == "bridge" else range(index + 5, index + 11)
+        node.drop_packets("input", f"ip saddr {{ {', '.join(cluster.nodes[other % 15].ip for other in indexes)} }}")
+    for _ in range(10):
+        await send_to_all_groups(cluster.nodes, 3)
+        await asyncio.sleep(1)
+    assert [node.get_field("live_peer_count") for node in cluster.nodes] == [15] * 15
+
+
+async def test_lost_last_message_of_an_idle_group_arrives_within_two_seconds(cluster: Cluster) -> None:
+    node = await add_relay(cluster, cluster.nodes[0])
+    await create_groups(cluster)
+    async with await cluster.nodes[0].connect_client() as sender, await node.connect_client() as receiver:
+        messages = (event async for event in await receiver.subscribe() if isinstance(event, listcast.Message))
+        for group in GROUPS[:5]:
+            await asyncio.sleep(2)
+            node.drop_packets("input", f"{UDP} meta length > 1000")
+            start_time, arrival = time.monotonic(), asyncio.ensure_future(anext(messages))
+            await sender.send(group, bytes(1000))
+            await asyncio.sleep(0.1)
+            assert not arrival.done()
+            cluster.heal_network()
+            receiver.ack_message(await asyncio.wait_for(arrival, start_time + 2 - time.monotonic()))
+            print(f"the message has arrived: {time.monotonic() - start_time:.2f} s")
