@@ -97,6 +97,7 @@ impl Simulation {
         if !self.wait_until(CONVERGENCE_TIMEOUT, are_calls_closed)? {
             return Promise::CallsEnd.fail(format!("calls are open after {CONVERGENCE_TIMEOUT:?} without faults"));
         }
+        self.check_retention_applied()?;
         let groups: BTreeSet<GroupNumber> = self.history.calls.iter().map(|call| call.group).collect();
         // A new group, because a send to an old one would repair a notification that the cluster has forgotten.
         self.probe_new_group(groups.last().map_or(0, |group| group + 1).max(self.cluster.configuration.group_count))?;

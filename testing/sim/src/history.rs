@@ -223,6 +223,8 @@ impl RetentionSetting {
 pub struct History {
     /// The cluster's retention periods, oldest first.
     pub retention_settings: Vec<RetentionSetting>,
+    /// The index of the last of them that the controllers have confirmed.
+    pub confirmed_retention_index: usize,
     /// The ID of each peer, by number.
     pub peer_ids: Vec<PeerId>,
     /// When the operator first tried to decommission each of these peers.

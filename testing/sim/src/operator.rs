@@ -43,12 +43,25 @@ impl Simulation {
                 .filter_map(|process| process.peer.get_directory())
                 .all(|next| next.settings().retention == retention)
         };
-        if self.complete_command(command)? && self.wait_until(STATUS_TIMEOUT, is_applied)? {
+        if !self.complete_command(command)? {
+            return Ok(());
+        }
+        self.history.confirmed_retention_index = self.history.retention_settings.len() - 1;
+        if self.wait_until(STATUS_TIMEOUT, is_applied)? {
             for setting in self.history.retention_settings.iter_mut().rev().skip(1) {
                 setting.end = setting.end.min(self.cluster.now);
             }
         }
         Ok(())
+    }
+
+    /// Fails unless the cluster has the last confirmed retention period, or that of a later attempt.
+    pub(crate) fn check_retention_applied(&self) -> Result<(), Violation> {
+        let expected = &self.history.retention_settings[self.history.confirmed_retention_index..];
+        match self.find_newest_directory().map(|directory| directory.settings().retention) {
+            Some(period) if expected.iter().any(|setting| setting.period == period) => Ok(()),
+            period => Promise::Progress.fail(format!("expected a retention of {expected:?}, got {period:?}")),
+        }
     }
 
     /// Repeats `listcast peer decommission` until it succeeds. The peer never returns.

@@ -1,5 +1,6 @@
 //! Scripted histories, which `docs/testing.md` maps to the failures that they model.
 
+mod absences;
 mod backlog_copies;
 mod extra_replica;
 mod failover;
