@@ -68,6 +68,8 @@ pub(crate) struct Prober {
     probes: Vec<Probe>,
     /// The latest witness probes that have failed. A late pong still shows that its sender is only slow.
     failed_probes: VecDeque<Probe>,
+    /// The watched peers that answered last, and how much later than their sites.
+    watch_delays: [(Endpoint, Duration); 2],
     next_round_time: Option<Time>,
 }
 
@@ -87,7 +89,15 @@ impl Prober {
         for probe in self.probes.extract_if(.., |probe| probe.target == from).chain(failed_probe) {
             let delay = round_trip.saturating_sub(context.get_round_trip(from).smoothed_time());
             probe.report_result(Some(round_trip), delay, outbox);
+            if probe.purpose == Purpose::Watch {
+                self.watch_delays = [(from, delay), self.watch_delays[usize::from(self.watch_delays[0].0 == from)]];
+            }
         }
+    }
+
+    /// Returns how late the watched `peer` last answered, with a margin of one half.
+    pub fn get_answer_delay(&self, peer: Endpoint) -> Duration {
+        self.watch_delays.iter().find(|(watched, _)| *watched == peer).map_or(Duration::ZERO, |(_, delay)| *delay * 3 / 2)
     }
 
     /// Sends the pings that are due, and returns the watched peers that have answered none.

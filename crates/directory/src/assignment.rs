@@ -221,7 +221,7 @@ pub enum ShardReport {
         /// The primary's epoch.
         epoch: Epoch,
     },
-    /// The primary, or the preferred one, answers much later than the other members, and should lead no shard.
+    /// A replica answers or syncs much later than the other members, and its host should have no role.
     Slow {
         /// The shard.
         shard: ShardId,
@@ -229,6 +229,8 @@ pub enum ShardReport {
         epoch: Epoch,
         /// The slow process.
         replica: Endpoint,
+        /// The time that it takes to answer or to sync.
+        latency: Duration,
     },
     /// The primary lacks a part of the backlog that no live holder supplies. Repeated while that lasts.
     BacklogMissing {

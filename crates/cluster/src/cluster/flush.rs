@@ -87,7 +87,7 @@ impl Cluster {
             self.leader.ping_candidates(now, directory, &mut self.outbox);
         }
         for endpoint in silent_peers {
-            self.suspect_peer(now, endpoint, Duration::ZERO);
+            self.suspect_peer(now, endpoint, self.prober.get_answer_delay(endpoint));
         }
         if let Some((endpoints, answer_delay)) =
             self.follower.directory().and_then(|directory| self.suspicions.poll_batch(now, directory))

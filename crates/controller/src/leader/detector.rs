@@ -54,6 +54,8 @@ struct Investigation {
     evidence_time: Option<Time>,
     /// The longest recent delay of the live peers on the suspect's host.
     host_delay: Duration,
+    /// The suspect's host, from a port check until its answer.
+    unanswering_host: Option<HostId>,
     is_port_open: bool,
     /// The delays that the failed witnesses of this round see in their live neighbors.
     witness_delays: Vec<Duration>,
@@ -80,8 +82,11 @@ pub(super) struct Detector {
     deadlines: BTreeSet<(Time, Endpoint)>,
     /// Verdicts that wait for the next batch.
     failures: BTreeSet<Endpoint>,
-    /// Peers with new evidence of failure, and how many of their successors to investigate.
-    pending_inferences: Vec<(Endpoint, usize)>,
+    /// The hosts on which nobody has answered the port check before such a verdict.
+    pub silent_hosts: Vec<HostId>,
+    /// Peers with new evidence of failure, how many of their successors to investigate, and the delay of their host. A
+    /// suspicion that is inferred from a slow peer gets the same grace period.
+    pending_inferences: Vec<(Endpoint, usize, Duration)>,
     recent_failure_times: VecDeque<Time>,
     /// The witnesses of a busy leader. One that misses a round is replaced.
     regular_witnesses: Vec<Endpoint>,
@@ -101,7 +106,9 @@ impl Detector {
         reported_delay: Duration,
     ) {
         let Some(record) = directory.get_peer(reporter.index) else { return };
-        if directory.is_live(suspect) && self.can_investigate(suspect) {
+        if let Some(investigation) = self.investigations.get_mut(&suspect) {
+            investigation.host_delay = investigation.host_delay.max(reported_delay);
+        } else if directory.is_live(suspect) && self.can_investigate(suspect) {
             self.schedule_investigation(
                 now,
                 suspect,
@@ -141,7 +148,12 @@ impl Detector {
     /// Records that `suspect` has answered a probe of any round, possibly after its verdict, `delay` later than usual.
     pub fn record_answer(&mut self, now: Time, directory: &Directory, suspect: Endpoint, delay: Duration) {
         self.clear_suspicion(suspect);
-        if let Some(record) = directory.get_peer(suspect.index) {
+        self.record_delay(now, directory, suspect, delay);
+    }
+
+    /// Records that `peer` is alive and answers `delay` late, which defers the verdicts on its host.
+    pub fn record_delay(&mut self, now: Time, directory: &Directory, peer: Endpoint, delay: Duration) {
+        if let Some(record) = directory.get_peer(peer.index) {
             self.host_delays.record_answer(now, record.host, delay);
         }
     }
@@ -153,7 +165,7 @@ impl Detector {
         let Some(investigation) = self.investigations.get_mut(&suspect).filter(|_| witness_host == suspect_host) else {
             return;
         };
-        investigation.is_port_open = is_open;
+        (investigation.is_port_open, investigation.unanswering_host) = (is_open, None);
         // One host alone marks nobody down.
         let has_second_host = investigation
             .reporter_host
@@ -182,7 +194,7 @@ impl Detector {
         }
     }
 
-    pub fn detect_mass_failure(&mut self, now: Time) -> bool {
+    fn detect_mass_failure(&mut self, now: Time) -> bool {
         while self.recent_failure_times.pop_front_if(|time| now - *time > MASS_FAILURE_WINDOW).is_some() {}
         self.recent_failure_times.len() >= MIN_MASS_FAILURE_COUNT.max(self.live_peer_count / 20)
     }
@@ -192,8 +204,8 @@ impl Detector {
         investigation.probe_id = None;
         let is_mass_failure = self.detect_mass_failure(now);
         if investigation.has_evidence() && investigation.evidence_time.is_none() {
-            self.pending_inferences
-                .push((suspect, if investigation.reporter_host.is_none() { SUCCESSOR_FAN_OUT } else { 1 }));
+            let successor_count = if investigation.reporter_host.is_none() { SUCCESSOR_FAN_OUT } else { 1 };
+            self.pending_inferences.push((suspect, successor_count, investigation.host_delay));
         }
         if !investigation.has_evidence() {
             if investigation.round_count < MAX_ROUND_COUNT {
@@ -214,6 +226,7 @@ impl Detector {
             self.schedule_investigation(confirmation_time, suspect, investigation);
         } else {
             self.recent_failure_times.push_back(now);
+            self.silent_hosts.extend(investigation.unanswering_host);
             self.failures.insert(suspect);
         }
     }
@@ -273,6 +286,7 @@ impl Detector {
                 let host_peers = loads.replicas.iter_host_peers(&location).filter(|peer| *peer != target);
                 for &witness in Vec::from_iter(host_peers).sample(random, PORT_WITNESS_COUNT) {
                     send_message(witness, FromController::CheckPort { target });
+                    investigation.unanswering_host = Some(location.host);
                 }
             }
             for witness in &investigation.pending_witnesses {
@@ -283,7 +297,7 @@ impl Detector {
     }
 
     fn suspect_successors(&mut self, now: Time, directory: &Directory) {
-        for (failed, count) in std::mem::take(&mut self.pending_inferences) {
+        for (failed, count, host_delay) in std::mem::take(&mut self.pending_inferences) {
             // A busy leader has enough leads, and neither searches far nor follows the ring into another site.
             let get_site = |peer: Endpoint| directory.get_live_location(peer.index).map(|location| location.site);
             let is_near = |&(distance, successor): &(usize, Endpoint)| {
@@ -293,7 +307,7 @@ impl Detector {
             let successors = successors.take_while(is_near).map(|(_, successor)| successor);
             let suspects: Vec<_> = successors.filter(|&suspect| self.can_investigate(suspect)).take(count).collect();
             for suspect in suspects {
-                self.schedule_investigation(now, suspect, Investigation::default());
+                self.schedule_investigation(now, suspect, Investigation { host_delay, ..Investigation::default() });
             }
         }
     }

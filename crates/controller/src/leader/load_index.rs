@@ -8,6 +8,17 @@ use std::collections::BTreeSet;
 /// From this number of candidates on, there are enough other peers to keep the shards off the controllers.
 const MIN_DEDICATED_CONTROLLER_PEER_COUNT: usize = 128;
 
+/// For its host, a primary counts as this many replicas: it also exchanges every call, reply and report.
+const PRIMARY_HOST_WEIGHT: i32 = 3;
+
+#[derive(Clone, Copy)]
+enum Role {
+    Primary,
+    Backup,
+    /// A controller that does not lead. It keeps primaries off its process, but not off its host.
+    Voter,
+}
+
 #[derive(Default)]
 pub(super) struct LoadIndex {
     /// By index, the location of each peer that may receive replicas.
@@ -20,7 +31,7 @@ pub(super) struct LoadIndex {
     pub primaries: LoadTree,
     /// The sites whose peers are left out of `primaries`.
     remote_sites: Vec<SiteId>,
-    /// Each of these counts as one more replica and primary.
+    /// The first of these leads, and counts as a primary.
     dedicated_controllers: Vec<PeerIndex>,
 }
 
@@ -78,20 +89,25 @@ impl LoadIndex {
         let is_large = self.candidate_count() >= MIN_DEDICATED_CONTROLLER_PEER_COUNT;
         let controllers = if is_large { controllers } else { &[] };
         if controllers != self.dedicated_controllers {
-            for index in std::mem::replace(&mut self.dedicated_controllers, controllers.to_vec()) {
-                self.add_load(index, true, -1);
+            let old_controllers = std::mem::replace(&mut self.dedicated_controllers, controllers.to_vec());
+            for (indexes, change) in [(&old_controllers[..], -1), (controllers, 1)] {
+                for (position, &index) in indexes.iter().enumerate() {
+                    self.add_load(index, if position == 0 { Role::Primary } else { Role::Voter }, change);
+                }
             }
-            controllers.iter().for_each(|&index| self.add_load(index, true, 1));
         }
     }
 
-    fn add_load(&mut self, index: PeerIndex, is_primary: bool, change: i32) {
+    fn add_load(&mut self, index: PeerIndex, role: Role, change: i32) {
+        let (replica_host_weight, primary_peer_weight, primary_host_weight) = match role {
+            Role::Primary => (PRIMARY_HOST_WEIGHT, 1, 1),
+            Role::Backup => (1, 0, 0),
+            Role::Voter => (1, 1, 0),
+        };
         let candidate = self.get_candidate(index);
-        self.replicas.add_load(index, candidate.as_ref(), change);
-        if is_primary {
-            let candidate = candidate.filter(|location| !self.is_remote(location.site));
-            self.primaries.add_load(index, candidate.as_ref(), change);
-        }
+        self.replicas.add_load(index, candidate.as_ref(), change, change * replica_host_weight);
+        let candidate = candidate.filter(|location| !self.is_remote(location.site));
+        self.primaries.add_load(index, candidate.as_ref(), change * primary_peer_weight, change * primary_host_weight);
     }
 
     /// Replaces one shard's record. `None` stands for a shard that does not exist.
@@ -106,7 +122,7 @@ impl LoadIndex {
         for (target, other_target, change) in [(old_target, new_target, -1), (new_target, old_target, 1)] {
             for (position, endpoint) in target.iter().enumerate() {
                 if other_target.get(position) != Some(endpoint) {
-                    self.add_load(endpoint.index, position == 0, change);
+                    self.add_load(endpoint.index, if position == 0 { Role::Primary } else { Role::Backup }, change);
                 }
             }
         }

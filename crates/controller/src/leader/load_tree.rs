@@ -63,20 +63,25 @@ impl Site {
 /// The load of every peer, and the candidates among them in order of their marginal costs.
 #[derive(Default)]
 pub(super) struct LoadTree {
-    loads: Vec<u32>,
+    /// By index, what counts for the peer itself, and what it adds to its host and its site.
+    loads: Vec<(u32, u32)>,
     sites: BTreeMap<SiteId, Site>,
 }
 
 impl LoadTree {
     pub fn get_load(&self, index: PeerIndex) -> u32 {
-        self.loads.get(index.0 as usize).copied().unwrap_or(0)
+        self.get_loads(index).0
+    }
+
+    fn get_loads(&self, index: PeerIndex) -> (u32, u32) {
+        self.loads.get(index.0 as usize).copied().unwrap_or_default()
     }
 
     /// Changes the load of `index`. `candidate` is its location if it is a candidate.
-    pub fn add_load(&mut self, index: PeerIndex, candidate: Option<&Location>, change: i32) {
-        let old_load = self.get_load(index);
-        let new_load = old_load.saturating_add_signed(change);
-        self.loads.resize(self.loads.len().max(index.0 as usize + 1), 0);
+    pub fn add_load(&mut self, index: PeerIndex, candidate: Option<&Location>, peer_change: i32, host_change: i32) {
+        let old_load = self.get_loads(index);
+        let new_load = (old_load.0.saturating_add_signed(peer_change), old_load.1.saturating_add_signed(host_change));
+        self.loads.resize(self.loads.len().max(index.0 as usize + 1), (0, 0));
         self.loads[index.0 as usize] = new_load;
         if let Some(location) = candidate {
             self.replace_entry(location, Some(old_load), Some(new_load));
@@ -84,27 +89,29 @@ impl LoadTree {
     }
 
     pub fn insert_candidate(&mut self, location: &Location) {
-        self.replace_entry(location, None, Some(self.get_load(location.endpoint.index)));
+        self.replace_entry(location, None, Some(self.get_loads(location.endpoint.index)));
     }
 
     pub fn remove_candidate(&mut self, location: &Location) {
-        self.replace_entry(location, Some(self.get_load(location.endpoint.index)), None);
+        self.replace_entry(location, Some(self.get_loads(location.endpoint.index)), None);
     }
 
-    fn replace_entry(&mut self, location: &Location, old_load: Option<u32>, new_load: Option<u32>) {
+    fn replace_entry(&mut self, location: &Location, old_load: Option<(u32, u32)>, new_load: Option<(u32, u32)>) {
         let site = self.sites.entry(location.site).or_default();
         let host = site.hosts.entry(location.host).or_default();
         if let Some((addition_cost, removal_cost)) = host.get_sort_keys() {
             site.hosts_by_addition_cost.remove(&(addition_cost, location.host));
             site.hosts_by_removal_cost.remove(&(removal_cost, location.host));
         }
-        if let Some(load) = old_load {
+        if let Some((load, host_load)) = old_load {
             host.peers.remove(&(load, location.endpoint.incarnation, location.endpoint.index));
-            (host.load, site.load, site.peer_count) = (host.load - load, site.load - load, site.peer_count - 1);
+            (host.load, site.load, site.peer_count) =
+                (host.load - host_load, site.load - host_load, site.peer_count - 1);
         }
-        if let Some(load) = new_load {
+        if let Some((load, host_load)) = new_load {
             host.peers.insert((load, location.endpoint.incarnation, location.endpoint.index));
-            (host.load, site.load, site.peer_count) = (host.load + load, site.load + load, site.peer_count + 1);
+            (host.load, site.load, site.peer_count) =
+                (host.load + host_load, site.load + host_load, site.peer_count + 1);
         }
         if let Some((addition_cost, removal_cost)) = host.get_sort_keys() {
             site.hosts_by_addition_cost.insert((addition_cost, location.host));

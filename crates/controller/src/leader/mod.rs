@@ -6,7 +6,6 @@
 mod admission;
 mod blockage;
 mod commands;
-mod cooldowns;
 mod detector;
 mod draft;
 mod grace;
@@ -20,6 +19,7 @@ mod rebalance;
 mod repair;
 mod reports;
 mod shard_table;
+mod slowness;
 mod status;
 mod survey;
 mod sweep;
@@ -141,6 +141,9 @@ impl Leader {
             }
             (ToController::Shards(reports), Some(endpoint)) => {
                 for report in reports {
+                    if let ShardReport::Slow { replica, latency, .. } = report {
+                        self.detector.record_delay(now, &self.draft.directory, replica, latency);
+                    }
                     if let ShardReport::Silent { primary, answer_delay } = report {
                         self.detector.add_suspicion(now, &self.draft.directory, endpoint, primary, answer_delay);
                     } else if !push_bounded(&mut self.shard_reports, (sender, endpoint, report)) {
@@ -296,9 +299,7 @@ impl Leader {
         }
         let failures = self.detector.take_failures();
         self.sweep_sites(&failures);
-        if !failures.is_empty() && self.detector.detect_mass_failure(self.draft.now) {
-            self.shards.cooldowns.start_cooldown(&self.draft, None);
-        }
+        self.detector.silent_hosts.drain(..).for_each(|host| self.shards.avoid_silent_host(self.draft.now, host));
         let Self { draft, roster, shards, random, .. } = self;
         for queue in [&mut self.peer_requests, &mut self.admissions] {
             for (sender, request) in take_batch(queue) {

@@ -26,22 +26,15 @@ pub(super) fn find_backup_removal(placement: &Placement, target: &[Location]) ->
     alternatives.min_by_key(|target| placement.get_cost(target))
 }
 
-/// Returns `target` with a less loaded peer instead of `donor`.
+/// Returns `target` with a less loaded peer instead of the backup `donor`. Moving a primary would stall its senders.
 pub(super) fn find_replica_move(placement: &Placement, donor: PeerIndex, target: &[Location]) -> Option<Vec<Location>> {
-    let (replicas, primaries) = (&placement.loads.replicas, &placement.loads.primaries);
-    let position = target.iter().position(|location| location.endpoint.index == donor)?;
+    let replicas = &placement.loads.replicas;
+    let position = (1..target.len()).find(|&position| target[position].endpoint.index == donor)?;
     let (substitute, mut new_target) = placement.choose_substitute(target, position)?;
     if replicas.get_move_gain(&target[position], &substitute) < replicas.get_min_gain(&target[position]) {
         return None;
     }
     new_target.push(substitute);
-    if position == 0 {
-        let get_gain = |position: usize| primaries.get_move_gain(&target[0], &new_target[position]);
-        let successor = (0..new_target.len())
-            .filter(|&position| get_gain(position) >= 0 && !placement.loads.is_remote(new_target[position].site))
-            .max_by_key(|&position| (new_target[position].site == target[0].site, get_gain(position)))?;
-        new_target[..=successor].rotate_right(1);
-    }
     (placement.get_cost(&new_target) <= placement.get_cost(target)).then_some(new_target)
 }
 
@@ -49,12 +42,12 @@ pub(super) fn find_replica_move(placement: &Placement, donor: PeerIndex, target:
 pub(super) fn find_primary_move(placement: &Placement, donor: PeerIndex, target: &[Location]) -> Option<Vec<Location>> {
     let (replicas, primaries) = (&placement.loads.replicas, &placement.loads.primaries);
     let (primary, backups) = target.split_first().filter(|(primary, _)| primary.endpoint.index == donor)?;
-    let used_hosts: Vec<_> = target.iter().map(|location| location.host).collect();
-    let newcomers = placement.loads.iter_primary_recipients(&used_hosts);
+    let excluded_hosts = placement.list_excluded_hosts(target);
+    let newcomers = placement.loads.iter_primary_recipients(&excluded_hosts);
     // The last of equal successors wins, and a backup needs no copy.
     let successors = newcomers.filter(|location| !placement.is_overloaded(location)).chain(backups.iter().copied());
     let successor = successors
-        .filter(|successor| !placement.loads.is_remote(successor.site))
+        .filter(|successor| placement.can_lead(successor))
         .max_by_key(|successor| primaries.get_move_gain(primary, successor))?;
     if primaries.get_move_gain(primary, &successor) < primaries.get_min_gain(primary) {
         return None;

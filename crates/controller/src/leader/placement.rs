@@ -2,7 +2,7 @@
 
 use super::load_index::LoadIndex;
 use crate::state::SiteDistances;
-use listcast_directory::{ClusterSettings, Location, SiteId};
+use listcast_directory::{ClusterSettings, HostId, Location, SiteId};
 
 /// A shard is spread over this many sites, if there are that many.
 const SPREAD_SITE_COUNT: usize = 3;
@@ -24,6 +24,9 @@ pub(super) struct Placement<'a> {
     pub loads: &'a LoadIndex,
     pub distances: &'a SiteDistances,
     pub settings: &'a ClusterSettings,
+    /// Neither kind receives a replica, and the slow ones also lose theirs.
+    pub slow_hosts: Vec<HostId>,
+    pub silent_hosts: Vec<HostId>,
 }
 
 impl Placement<'_> {
@@ -76,11 +79,38 @@ impl Placement<'_> {
         self.loads.replicas.get_load(candidate.endpoint.index) > 3 * self.loads.replicas.get_mean_load() + 8
     }
 
-    /// Returns the best peer to add to `target`, on a host that it does not use.
+    /// Returns whether `location` is neither full nor stalled, nor on a slow host.
+    pub fn is_healthy(&self, location: &Location) -> bool {
+        self.loads.get_candidate(location.endpoint.index).is_some() && !self.slow_hosts.contains(&location.host)
+    }
+
+    /// Returns whether a voluntary move may make `location` a primary.
+    pub fn can_lead(&self, location: &Location) -> bool {
+        self.is_healthy(location) && !self.loads.is_remote(location.site)
+    }
+
+    /// Returns the hosts that `target` uses, and the slow and silent ones.
+    pub fn list_excluded_hosts(&self, target: &[Location]) -> Vec<HostId> {
+        target
+            .iter()
+            .map(|location| location.host)
+            .chain(self.slow_hosts.iter().chain(&self.silent_hosts).copied())
+            .collect()
+    }
+
+    /// Like [`Self::choose_addition`], but a slow or silent host is better than none.
+    pub fn choose_required_addition(&self, target: &[Location]) -> Option<Location> {
+        let choose_on_any_host = || {
+            Placement { slow_hosts: Vec::new(), silent_hosts: Vec::new(), ..*self }.choose_addition(target, |_| true)
+        };
+        self.choose_addition(target, |_| true).or_else(choose_on_any_host)
+    }
+
+    /// Returns the best peer to add to `target`, on a host that is not excluded.
     pub fn choose_addition(&self, target: &[Location], is_acceptable: impl Fn(&Location) -> bool) -> Option<Location> {
-        let used_hosts: Vec<_> = target.iter().map(|location| location.host).collect();
+        let excluded_hosts = self.list_excluded_hosts(target);
         let sites = self.loads.iter_sites();
-        let candidates = sites.filter_map(|site| self.loads.find_least_loaded(site, &used_hosts, &is_acceptable));
+        let candidates = sites.filter_map(|site| self.loads.find_least_loaded(site, &excluded_hosts, &is_acceptable));
         candidates.min_by_key(|candidate| {
             let cost = self.get_cost(target.iter().chain([candidate]));
             (self.is_overloaded(candidate), cost, self.loads.replicas.get_addition_cost(candidate))
@@ -89,7 +119,8 @@ impl Placement<'_> {
 
     /// Returns the best target of `replica_count` peers for a shard that has none, if there are that many hosts.
     pub fn choose_new_target(&self, replica_count: usize) -> Option<Vec<Location>> {
-        let primaries = self.loads.iter_primary_recipients(&[]);
+        let excluded_hosts = self.list_excluded_hosts(&[]);
+        let primaries = self.loads.iter_primary_recipients(&excluded_hosts);
         let mut target = vec![primaries.min_by_key(|location| self.loads.primaries.get_addition_cost(location))?];
         while target.len() < replica_count {
             target.push(self.choose_addition(&target, |_| true)?);

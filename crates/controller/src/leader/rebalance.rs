@@ -154,8 +154,7 @@ impl ShardTable {
             return;
         }
         // The shards that the donor leads come first, since only they can move a primary.
-        let can_move = |shard: &ShardId| !self.watches.contains_key(shard) && !self.cooldowns.contains(*shard);
-        let settled_shards = self.loads.iter_shards(donor).filter(can_move);
+        let settled_shards = self.loads.iter_shards(donor).filter(|shard| !self.watches.contains_key(shard));
         let mut shards: Vec<_> = settled_shards.take(MAX_BATCH_ITEM_COUNT).collect();
         shards
             .sort_by_cached_key(|shard| self.assignments.get(shard).is_none_or(|record| record.primary.index != donor));
@@ -165,8 +164,7 @@ impl ShardTable {
                 return;
             }
             let Some((assignment, target)) = self.get_movable_shard(shard) else { continue };
-            let new_target = find_move(&self.get_placement(&draft.directory), donor, &target);
-            match new_target.filter(|new_target| !self.is_host_slow(&draft.directory, new_target[0].host)) {
+            match find_move(&self.get_placement(&draft.directory), donor, &target) {
                 Some(new_target) => self.start_move(draft, assignment, &new_target),
                 None => failure_count += 1,
             }

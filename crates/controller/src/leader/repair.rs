@@ -2,6 +2,7 @@
 
 use super::MAX_BATCH_ITEM_COUNT;
 use super::draft::Draft;
+use super::placement::Placement;
 use super::shard_table::ShardTable;
 use listcast_directory::{Assignment, Change, Configuration, Directory, Location, PeerState, ShardId};
 use listcast_wire::{Endpoint, PeerIndex};
@@ -39,10 +40,11 @@ impl ShardTable {
             self.imperfect_shards.extend(directory.has_shard(shard).then_some(shard));
             return;
         };
-        let target = self.choose_target(directory, &assignment);
+        let placement = self.get_placement(directory);
+        let target = self.choose_target(directory, &placement, &assignment);
         let is_imperfect = target.len() < directory.settings().replica_count.into()
-            || target.iter().any(|location| self.loads.get_candidate(location.endpoint.index).is_none())
-            || self.get_placement(directory).has_defect(&target);
+            || !target.iter().all(|location| placement.is_healthy(location))
+            || placement.has_defect(&target);
         _ = if is_imperfect { self.imperfect_shards.insert(shard) } else { self.imperfect_shards.remove(&shard) };
         assignment.target = target.iter().map(|location| location.endpoint).collect();
         if !directory.is_live(assignment.primary)
@@ -54,9 +56,6 @@ impl ShardTable {
             let live_members = assignment.get_members().iter().filter(|&&member| directory.is_live(member));
             if live_members.count() >= directory.get_replica_floor().max(1) {
                 draft.changes.push(Change::SetPrimary { shard, primary: Some(primary.index) });
-            }
-            if assignment.active.is_some() {
-                self.cooldowns.start_cooldown(draft, Some(shard));
             }
         }
         self.store_assignment(draft.now, assignment, true);
@@ -74,8 +73,7 @@ impl ShardTable {
     }
 
     /// Keeps as much of the current target as possible.
-    fn choose_target(&self, directory: &Directory, assignment: &Assignment) -> Vec<Location> {
-        let placement = self.get_placement(directory);
+    fn choose_target(&self, directory: &Directory, placement: &Placement, assignment: &Assignment) -> Vec<Location> {
         let replica_count = assignment.get_replica_count(directory.settings());
         let mut target: Vec<Location> = Vec::new();
         for &Endpoint { index, .. } in &assignment.target {
@@ -83,14 +81,14 @@ impl ShardTable {
             target.extend(location.filter(|location| target.iter().all(|other| other.host != location.host)));
         }
         self.restore_members(assignment, replica_count, &mut target);
-        self.order_target(directory, assignment, &mut target);
+        self.order_target(directory, placement, assignment, &mut target);
         while target.len() < replica_count
-            && let Some(addition) = placement.choose_addition(&target, |_| true)
+            && let Some(addition) = placement.choose_required_addition(&target)
         {
             target.push(addition);
         }
         for position in (0..target.len()).rev() {
-            if self.loads.get_candidate(target[position].endpoint.index).is_none()
+            if !placement.is_healthy(&target[position])
                 && let Some((substitute, remaining)) = placement.choose_substitute(&target, position)
             {
                 target = remaining;
@@ -98,7 +96,7 @@ impl ShardTable {
             }
         }
         self.cancel_stalled_moves(directory, assignment, &mut target);
-        self.order_target(directory, assignment, &mut target);
+        self.order_target(directory, placement, assignment, &mut target);
         target
     }
 
@@ -143,17 +141,23 @@ impl ShardTable {
 
     /// Puts the preferred primary first: the previous one, else the current primary, else a member in the same site.
     /// A peer that is remote, slow, full or stalled comes last.
-    fn order_target(&self, directory: &Directory, assignment: &Assignment, target: &mut [Location]) {
+    fn order_target(
+        &self,
+        directory: &Directory,
+        placement: &Placement,
+        assignment: &Assignment,
+        target: &mut [Location],
+    ) {
         let preferred = assignment.target.first().copied();
         let home_site = preferred.and_then(|endpoint| directory.get_peer(endpoint.index)).map(|peer| peer.site);
         let best_position = (0..target.len()).min_by_key(|&position| {
-            let Location { endpoint, site, host } = target[position];
+            let Location { endpoint, site, .. } = target[position];
             let is_member =
                 assignment.get_members().contains(&endpoint) && has_complete_copy(assignment, endpoint.index);
             let primary_cost = self.loads.primaries.get_addition_cost(&target[position]);
             (
                 self.stalled_peers.contains(endpoint.index),
-                self.is_host_slow(directory, host) || self.loads.get_candidate(endpoint.index).is_none(),
+                !placement.is_healthy(&target[position]),
                 self.loads.is_remote(site),
                 Some(endpoint) != preferred,
                 endpoint != assignment.primary,

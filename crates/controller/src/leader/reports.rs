@@ -63,10 +63,14 @@ impl ShardTable {
                 self.mark_stalled(draft, replica.index);
                 self.dirty_shards.insert(shard);
             }
-            ShardReport::Slow { replica, .. } if replica == from && self.cooldowns.contains(shard) => {}
-            ShardReport::Slow { replica, .. } if assignment.target.contains(&replica) => {
-                self.cooldowns.start_cooldown(draft, Some(shard));
-                self.mark_slow(draft, replica.index)
+            ShardReport::Slow { replica, latency, .. } if assignment.target.contains(&replica) => {
+                let host_count =
+                    self.loads.iter_sites().map(|site| self.loads.replicas.count_peers_and_hosts(site).1).sum();
+                if let Some(record) = draft.directory.get_peer(replica.index)
+                    && self.slowness_reports.record_report(draft.now, record.host, latency, host_count)
+                {
+                    self.mark_slow(draft, replica.index);
+                }
             }
             ShardReport::Oversized { .. } if assignment.is_activated() => self.split_oversized_shard(draft, shard),
             // Another primary would start the snapshot over.

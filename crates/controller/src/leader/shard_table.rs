@@ -1,13 +1,13 @@
 //! The leader's draft of the assignments, with the indexes and timers that keep its work proportional to events.
 
 use super::blockage::Blockage;
-use super::cooldowns::Cooldowns;
 use super::draft::{Draft, find_recipient};
 use super::load_index::{LoadIndex, iter_named_endpoints};
 use super::penalties::Penalties;
 use super::placement::Placement;
 use super::rebalance::RebalanceSchedule;
 use super::repair::find_eligible_peer;
+use super::slowness::SlownessReports;
 use crate::state::{SiteDistances, State};
 use listcast_directory::control::FromController;
 use listcast_directory::{Assignment, Directory, HostId, ShardDirective, ShardId};
@@ -19,6 +19,8 @@ use std::time::Duration;
 /// The time for which an unsettled shard may show no progress before the leader acts. It doubles with each attempt.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_WATCH_BACKOFF_EXPONENT: u32 = 4;
+/// Within this time, ring pings find the other peers of a host that has failed.
+const SILENT_HOST_DURATION: Duration = Duration::from_secs(10);
 /// The limit on the assignments in one message.
 const MAX_DIRECTIVE_LENGTH: usize = 1024;
 
@@ -38,9 +40,11 @@ pub(super) struct ShardTable {
     full_peers: BTreeSet<PeerIndex>,
     /// These receive no replica.
     pub stalled_peers: Penalties,
-    /// The hosts of these have no preferred primaries.
+    /// The hosts of these keep only the roles that no other host can take, because their peers share a link, a CPU and a disk.
     slow_peers: Penalties,
-    pub cooldowns: Cooldowns,
+    pub slowness_reports: SlownessReports,
+    /// These may have failed as a whole. Having lost their replicas, they would be the first to receive the substitutes.
+    silent_hosts: BTreeMap<HostId, Time>,
     /// Shards that name a peer whose state has changed.
     pub dirty_shards: BTreeSet<ShardId>,
     /// Shards whose target an additional storage peer could improve.
@@ -86,7 +90,16 @@ impl ShardTable {
     }
 
     pub fn get_placement<'a>(&'a self, directory: &'a Directory) -> Placement<'a> {
-        Placement { loads: &self.loads, distances: &self.distances, settings: directory.settings() }
+        let slow_hosts =
+            self.slow_peers.iter_peers().filter_map(|index| Some(directory.get_peer(index)?.host)).collect();
+        let silent_hosts = self.silent_hosts.keys().copied().collect();
+        Placement {
+            loads: &self.loads,
+            distances: &self.distances,
+            settings: directory.settings(),
+            slow_hosts,
+            silent_hosts,
+        }
     }
 
     fn update_candidate(&mut self, directory: &Directory, index: PeerIndex) {
@@ -123,17 +136,22 @@ impl ShardTable {
     }
 
     pub fn mark_slow(&mut self, draft: &Draft, index: PeerIndex) {
-        self.slow_peers.start_penalty(draft.now, index);
-        self.dirty_shards.extend(self.loads.iter_shards(index));
+        let Some(location) = draft.directory.get_live_location(index) else { return };
+        if self.slow_peers.start_penalty(draft.now, index) {
+            let peer_id = draft.directory.get_peer(index).map(|record| record.peer_id);
+            tracing::warn!(?peer_id, "moving the roles of a slow host");
+            let indexes = self.loads.replicas.iter_host_peers(&location).map(|peer| peer.index).chain([index]);
+            self.dirty_shards.extend(indexes.flat_map(|index| self.loads.iter_shards(index)));
+        }
     }
 
-    /// The peers of a host share its link, its CPU and usually its disk.
-    pub fn is_host_slow(&self, directory: &Directory, host: HostId) -> bool {
-        self.slow_peers.iter_peers().any(|index| directory.get_peer(index).is_some_and(|record| record.host == host))
+    pub fn avoid_silent_host(&mut self, now: Time, host: HostId) {
+        self.silent_hosts.insert(host, now + SILENT_HOST_DURATION);
     }
 
     pub fn expire_penalties(&mut self, draft: &Draft) {
-        self.schedule.is_due |= self.cooldowns.remove_expired(draft.now);
+        self.schedule.has_new_candidate |=
+            self.silent_hosts.extract_if(.., |_, deadline| *deadline <= draft.now).count() > 0;
         while let Some(index) =
             self.stalled_peers.pop_expired(draft.now).or_else(|| self.slow_peers.pop_expired(draft.now))
         {
@@ -271,8 +289,12 @@ impl ShardTable {
 
     pub fn poll_timeout(&self, now: Time) -> Option<Time> {
         let repair_time = (!self.dirty_shards.is_empty()).then_some(now);
-        let deadlines =
-            [repair_time, self.get_watch_deadline(), self.schedule.poll_timeout(), self.cooldowns.poll_timeout()];
+        let deadlines = [
+            repair_time,
+            self.get_watch_deadline(),
+            self.schedule.poll_timeout(),
+            self.silent_hosts.values().copied().min(),
+        ];
         deadlines.into_iter().flatten().min()
     }
 }

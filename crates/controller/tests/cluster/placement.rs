@@ -280,22 +280,56 @@ fn a_stalled_or_full_replica_is_replaced_only_if_there_is_a_substitute() {
     }
 }
 
+/// Returns the number of primaries and of backups on each host.
+fn count_host_roles(cluster: &Cluster) -> BTreeMap<usize, (usize, usize)> {
+    let hosts: BTreeMap<_, _> = (0..cluster.nodes.len())
+        .filter_map(|node| Some((cluster.get_endpoint(node)?.index, cluster.nodes[node].host)))
+        .collect();
+    let mut counts: BTreeMap<_, _> = hosts.values().map(|&host| (host, (0, 0))).collect();
+    for assignment in cluster.iter_assignments() {
+        for member in assignment.get_members() {
+            let (primary_count, backup_count) = counts.get_mut(&hosts[&member.index]).unwrap();
+            *if *member == assignment.primary { primary_count } else { backup_count } += 1;
+        }
+    }
+    counts
+}
+
 #[test]
-fn a_slow_primary_keeps_its_role_during_the_cooldown_of_a_failover() {
+fn a_slow_host_loses_its_roles_unless_another_was_about_as_slow() {
     let mut cluster = Cluster::new(3, 1, ClusterSettings::default());
     (0..400).for_each(|node| cluster.add_node(node % 20));
     cluster.wait_until_settled();
-    let (Assignment { shard, epoch: old_epoch, .. }, old_primary) = get_first_shard(&cluster);
-    cluster.kill_node(old_primary);
-    cluster.wait_until_settled();
-    let (Assignment { epoch, primary: replica, .. }, primary) = get_first_shard(&cluster);
-    assert_eq!(epoch, old_epoch + 1);
-    for is_move_expected in [false, true] {
-        cluster.send_request(primary, ToController::Shards(vec![ShardReport::Slow { shard, epoch, replica }]));
-        cluster.run_for(Duration::from_millis(500));
-        assert_eq!(cluster.assignments[&shard].target[0] != replica, is_move_expected);
-        cluster.run_for(Duration::from_secs(4));
+    for (latency_millis, is_move_expected) in [(200, true), (150, false), (300, false), (500, true)] {
+        let (Assignment { shard, epoch, primary: replica, .. }, primary) = get_first_shard(&cluster);
+        let report = ShardReport::Slow { shard, epoch, replica, latency: Duration::from_millis(latency_millis) };
+        cluster.send_request(primary, ToController::Shards(vec![report]));
+        cluster.run_for(Duration::from_secs(2));
+        let counts = count_host_roles(&cluster)[&cluster.nodes[primary].host];
+        assert_eq!(counts == (0, 0), is_move_expected, "{latency_millis} ms");
     }
+}
+
+#[test]
+fn hosts_that_grow_together_get_one_primary_at_most_and_few_failovers_cause_a_move() {
+    const HOST_COUNT: usize = 50;
+    let mut cluster = Cluster::new(3, 1, ClusterSettings { peers_per_shard: 50, ..Default::default() });
+    for _ in 0..30 {
+        (0..HOST_COUNT).for_each(|host| cluster.add_node(host));
+        cluster.run_for(Duration::from_millis(400));
+    }
+    cluster.wait_until_settled();
+    assert_eq!(cluster.directory.shard_count(), 30);
+    let counts = count_host_roles(&cluster);
+    assert!(counts.values().all(|counts| matches!(counts, (1, 0..=2) | (0, 0..=5))), "{counts:?}");
+    let sum_epochs = |cluster: &Cluster| cluster.iter_assignments().map(|assignment| assignment.epoch).sum::<u64>();
+    let initial_sum = sum_epochs(&cluster);
+    for ordinal in 0..10 {
+        let primary = cluster.iter_assignments().nth(ordinal).unwrap().primary;
+        cluster.kill_node(cluster.find_nodes(|process| process.endpoint == Some(primary))[0]);
+        cluster.wait_until_settled();
+    }
+    assert!((10..=12).contains(&(sum_epochs(&cluster) - initial_sum)));
 }
 
 #[test]

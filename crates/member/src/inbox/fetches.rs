@@ -378,6 +378,7 @@ impl Inbox {
         if update.shards.is_empty() && !update.is_reset {
             return;
         }
+        self.repeat_recent_reports(context, update);
         let mut keys = Vec::new();
         for (&key, fetch) in &mut self.fetches.pending {
             if matches!(fetch.phase, Phase::InFlight | Phase::BackingOff)

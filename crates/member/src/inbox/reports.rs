@@ -4,7 +4,7 @@ use super::membership::Membership;
 use super::table::Key;
 use super::{Inbox, get_reliable_stride};
 use crate::outbox::{MemberOutput, Outbox};
-use listcast_directory::Context;
+use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, Report, ReportMode, get_report_period};
 use listcast_group::protocol::ToShard;
 use listcast_wire::{Endpoint, Lane, PeerIndex, Time, encode_into, get_encoded_length};
@@ -18,6 +18,8 @@ const MAX_LIVE_FRAME_COUNT: usize = 16;
 /// The bounds on the length of a block of peer indexes that share a relay.
 const MIN_BLOCK_LENGTH: usize = 128;
 const MAX_BLOCK_LENGTH: usize = 4096;
+/// A primary may have failed before it logged the acks of this many periods, the failover included.
+const UNLOGGED_PERIOD_COUNT: u32 = 6;
 
 pub(super) struct ReportQueue {
     keys: Vec<Key>,
@@ -122,6 +124,18 @@ impl Inbox {
             }
         }
         reports
+    }
+
+    /// Reports the recent progress again to each new primary, which would otherwise have to ask all members at once.
+    pub(super) fn repeat_recent_reports(&mut self, context: &Context, update: &DirectoryUpdate) {
+        let max_age = Duration::from_micros(get_period_micros(context)) * UNLOGGED_PERIOD_COUNT;
+        for (key, membership) in self.table.entries.iter_mut() {
+            if context.now - membership.progress_time < max_age * membership.size_class.get_report_stride()
+                && update.shards.contains(&context.directory.find_shard(membership.name.get_hash()))
+            {
+                self.reports.queue_report(context, key, membership);
+            }
+        }
     }
 
     /// Asks once per retention period whether the shards still have the memberships whose `Left` nobody acknowledges.

@@ -1,4 +1,4 @@
-//! Finds out whether a primary's commits are slow because of its own link or CPU.
+//! Finds the one replica, possibly the primary, whose disk, link or CPU is much slower than those of the others.
 //!
 //! Latency alone may be distance. So while even the fastest backup is slow, that backup measures its own round trips to
 //! the other members, and the primary compares them with its round trip to that backup.
@@ -8,11 +8,12 @@ use super::follower::Follower;
 use crate::environment::Environment;
 use crate::message::ToBackup;
 use listcast_directory::ShardReport;
-use listcast_wire::{Lane, Time};
+use listcast_wire::{Endpoint, Lane, Time};
 use std::time::Duration;
 
 /// A peer is slow if it takes twice as long as the others, and this much more.
 const SLOW_MARGIN: Duration = Duration::from_millis(100);
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(100);
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// A report needs back-to-back measurements that are all slow for this long.
 const SLOW_DURATION: Duration = Duration::from_millis(1500);
@@ -22,6 +23,11 @@ pub(super) struct LatencyCheck {
     /// The start of the newest measurement, which is its token.
     start_time: Time,
     slow_since: Option<Time>,
+    /// The duration of the latest local sync.
+    pub sync_latency: Duration,
+    comparison_time: Time,
+    /// The replica that every comparison has found slow since this time.
+    outlier: Option<(Endpoint, Time)>,
 }
 
 fn is_much_slower(latency: Duration, other_latency: Duration) -> bool {
@@ -31,6 +37,10 @@ fn is_much_slower(latency: Duration, other_latency: Duration) -> bool {
 impl Primary {
     /// Starts a measurement if one is due. It sets no timer, so an idle shard measures nothing.
     pub(super) fn check_latency(&mut self, environment: &mut Environment) {
+        if self.batcher.release_time < self.latency_check.comparison_time + COMPARISON_INTERVAL {
+            return;
+        }
+        self.compare_replicas(environment);
         let Some(latency) = self.followers.iter().map(|follower| follower.last_latency).min() else { return };
         if latency > SLOW_MARGIN
             && self.batcher.release_time >= self.latency_check.start_time + MEASUREMENT_INTERVAL + latency
@@ -38,6 +48,35 @@ impl Primary {
             self.latency_check.slow_since = None;
             self.start_measurement(environment);
         }
+    }
+
+    fn compare_replicas(&mut self, environment: &mut Environment) {
+        let (context, check) = (environment.context, &mut self.latency_check);
+        let followers = self.followers.iter().filter(|follower| !follower.is_stalled && follower.durable_index > 0);
+        let mut latencies: Vec<_> = followers.map(|follower| (follower.last_latency, follower.endpoint)).collect();
+        latencies.push((check.sync_latency, context.local));
+        latencies.sort_unstable();
+        // After an idle time, the latest samples may be those of the previous comparison.
+        let is_consecutive =
+            context.now - std::mem::replace(&mut check.comparison_time, context.now) < MEASUREMENT_INTERVAL;
+        let previous_outlier = check.outlier.take().filter(|_| is_consecutive);
+        let [.., (other_latency, _), (latency, replica)] = latencies[..] else { return };
+        let distance =
+            if replica == context.local { Duration::ZERO } else { context.get_round_trip(replica).smoothed_time() };
+        if is_much_slower(latency.saturating_sub(distance), other_latency) {
+            match previous_outlier.filter(|(previous, _)| *previous == replica) {
+                Some((_, since)) if context.now - since >= SLOW_DURATION => {
+                    self.report_slow(environment, replica, latency)
+                }
+                outlier => check.outlier = outlier.or(Some((replica, context.now))),
+            }
+        }
+    }
+
+    fn report_slow(&self, environment: &mut Environment, replica: Endpoint, latency: Duration) {
+        let (shard, epoch) = (self.assignment.shard, self.assignment.epoch);
+        tracing::debug!(%shard, ?replica, ?latency, "a replica is much slower than the others");
+        environment.send_report(ShardReport::Slow { shard, epoch, replica, latency });
     }
 
     fn start_measurement(&mut self, environment: &mut Environment) {
@@ -53,16 +92,13 @@ impl Primary {
     pub(super) fn handle_round_trip(&mut self, environment: &mut Environment, token: u64, microseconds: u32) {
         let (now, check) = (environment.context.now, &mut self.latency_check);
         let backup_time = Duration::from_micros(microseconds.into());
-        if Time(token) != check.start_time
-            || !is_much_slower((now - check.start_time).saturating_sub(backup_time), backup_time)
-        {
+        let latency = (now - check.start_time).saturating_sub(backup_time);
+        if Time(token) != check.start_time || !is_much_slower(latency, backup_time) {
             return;
         } else if now - *check.slow_since.get_or_insert(check.start_time) < SLOW_DURATION {
             return self.start_measurement(environment);
         }
-        let (shard, epoch) = (self.assignment.shard, self.assignment.epoch);
-        tracing::warn!(%shard, ?backup_time, "this primary answers much later than its backups, and asks to be replaced");
-        environment.send_report(ShardReport::Slow { shard, epoch, replica: environment.context.local });
+        self.report_slow(environment, environment.context.local, latency);
     }
 
     /// Returns whether `follower` is much slower than all other followers, and so should not become the primary.

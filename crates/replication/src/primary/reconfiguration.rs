@@ -233,7 +233,12 @@ impl Primary {
         if let Some(preferred) =
             target.first().and_then(|&first| self.find_follower(first)).filter(|next| self.is_slow(next))
         {
-            return Some(ShardReport::Slow { shard, epoch, replica: preferred.endpoint });
+            return Some(ShardReport::Slow {
+                shard,
+                epoch,
+                replica: preferred.endpoint,
+                latency: preferred.latency.smoothed_time(),
+            });
         }
         let is_stale = target.len() < environment.context.directory.get_replica_floor()
             || target.iter().any(|&endpoint| !environment.is_up(endpoint));

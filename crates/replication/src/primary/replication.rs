@@ -6,7 +6,7 @@ use crate::copy::ShardCopy;
 use crate::environment::Environment;
 use crate::message::RequiredSpace;
 use crate::{Event, StateMachine};
-use listcast_directory::{Configuration, Context};
+use listcast_directory::{Configuration, Context, PeerState};
 use listcast_wire::Endpoint;
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -112,12 +112,17 @@ impl Primary {
         // Below the floor nothing commits, so nothing could free space either. Filling holes stops at a full disk.
         let copy_count = 1 + self.followers.iter().filter(|next| !next.is_empty() && !next.is_stalled).count();
         let bytes = if copy_count < directory.get_replica_floor() { 0 } else { stored_bytes };
-        Some(RequiredSpace { bytes, is_move: copy_count >= directory.get_replica_target() })
+        let is_drain =
+            active.members.iter().any(|member| directory.get_state(member.index) == Some(PeerState::Draining));
+        Some(RequiredSpace { bytes, is_move: !is_drain && copy_count >= directory.get_replica_target() })
     }
 
     fn advance_commit<M: StateMachine>(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>) {
         let context = environment.context;
         let durable_index = copy.poll_durable_index(environment).min(self.batcher.released_index);
+        if let Some(since) = self.local_waiting_since.filter(|_| durable_index > self.local_durable_index) {
+            self.latency_check.sync_latency = context.now - since;
+        }
         if durable_index == self.batcher.released_index {
             self.local_waiting_since = None;
         } else if durable_index > self.local_durable_index || self.local_waiting_since.is_none() {

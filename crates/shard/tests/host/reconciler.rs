@@ -70,7 +70,7 @@ fn new_primary_notifies_only_of_the_events_that_are_not_acknowledged() {
     harness.submit_call("room-7", Operation::Delete);
     harness.outputs.clear();
     harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
-    harness.advance_time(SECOND / 2);
+    harness.advance_time(SECOND * 3 / 4);
     let statuses = harness.take_statuses(MEMBER).concat();
     assert_eq!(statuses.iter().map(|status| status.group.as_str()).collect::<Vec<_>>(), ["room-7"]);
 }

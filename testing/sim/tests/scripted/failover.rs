@@ -7,6 +7,7 @@ use listcast_sim::check::Violation;
 use listcast_sim::history::CallResult;
 use listcast_sim::{DiskCondition, Fault, Simulation};
 
+use crate::load::LoadedCluster;
 use crate::support::*;
 
 fn time_send(simulation: &mut Simulation) -> Result<Duration, Violation> {
@@ -105,6 +106,46 @@ fn killed_primary_stalls_sends_for_at_most_half_a_second_and_eight_round_trips()
 fn election_of_a_controller_leader_adds_at_most_eight_round_trips_to_a_failover() -> TestResult {
     for (seed, round_trip) in (1..=3).flat_map(|seed| [0, 30, 80, 160].map(|millis| (seed, MILLISECOND * millis))) {
         assert!(measure_failover_stall(seed, round_trip, true)? <= SECOND / 2 + 16 * round_trip);
+    }
+    Ok(())
+}
+
+#[test]
+fn new_primary_reminds_few_members() -> TestResult {
+    let mut cluster = LoadedCluster::start(1, 60, 1, MILLISECOND)?;
+    cluster.offer_sends(SECOND, 300)?;
+    let primary = cluster.simulation.find_primary(GROUP).unwrap();
+    cluster.simulation.apply_fault(Fault::Kill(primary))?;
+    cluster.excluded_peers.insert(primary);
+    cluster.simulation.advance_time(SECOND * 5)?;
+    let successor = cluster.simulation.find_primary(GROUP).filter(|successor| *successor != primary).unwrap();
+    let notification_count = cluster.simulation.get_counter(successor, "shard_notification_count");
+    // The last second had 3,000 deliveries.
+    assert!(notification_count <= 150, "{notification_count} notifications");
+    Ok(())
+}
+
+#[test]
+fn replica_with_a_slow_disk_or_link_is_replaced_within_five_seconds() -> TestResult {
+    for (is_primary, is_disk_slow) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut simulation = start_cluster(1, 2, |_| {})?;
+        let substitute = simulation.add_peer(true)?;
+        simulation.advance_time(SECOND * 5)?;
+        assert_eq!(simulation.get_counter(substitute, "shard_groups"), 0);
+        let (base_latency, peer) =
+            (offer_sends(&mut simulation, SECOND)?, list_replicas(&simulation)[usize::from(!is_primary)]);
+        simulation.apply_fault(match is_disk_slow {
+            true => Fault::SetDiskCondition(peer, DiskCondition::Slow),
+            false => Fault::SetDelay(peer, MILLISECOND * 300),
+        })?;
+        offer_sends(&mut simulation, SECOND * 5)?;
+        assert_eq!(
+            simulation.get_counter(substitute, "shard_groups"),
+            1,
+            "is_primary {is_primary}, is_disk_slow {is_disk_slow}"
+        );
+        assert_ne!(simulation.find_primary(GROUP), Some(peer));
+        assert!(offer_sends(&mut simulation, SECOND)? <= base_latency * 5 / 4);
     }
     Ok(())
 }

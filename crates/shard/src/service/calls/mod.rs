@@ -126,7 +126,9 @@ impl Server<'_> {
         self.environment.check_budget.record_call(self.context.now);
         let mut fan_out = None;
         match (call.operation.as_send(), verdict) {
-            (Some(send), Ok(sequence)) if is_effective => fan_out = self.finish_send(name, sequence, caller, send),
+            (Some(send), Ok(sequence)) if is_effective => {
+                fan_out = self.finish_send(name, sequence, (from, caller), send)
+            }
             _ if is_effective => self.review_changed_group(name, &call.operation),
             _ => {}
         }
@@ -135,11 +137,17 @@ impl Server<'_> {
     }
 
     /// Returns what the sender needs for the multicast of a new message.
-    fn finish_send(&mut self, name: &GroupName, sequence: Sequence, sender: PeerId, send: SendRef) -> Option<FanOut> {
+    fn finish_send(
+        &mut self,
+        name: &GroupName,
+        sequence: Sequence,
+        (from, sender): (Endpoint, PeerId),
+        send: SendRef,
+    ) -> Option<FanOut> {
         self.environment.statistics.send_count += 1;
         self.schedule_expiry(name);
         let fan_out = self.begin_fan_out(name, sequence)?;
-        if self.environment.multicast_source == MulticastSource::Sender {
+        if self.choose_multicast_source(from, &fan_out) == MulticastSource::Sender {
             return Some(fan_out);
         }
         let body = fan_out.encode_message(name, sequence, sender, send);

@@ -20,6 +20,9 @@ const ROTATION_INTERVAL: Duration = Duration::from_secs(300);
 const SHARED_SEND_INTERVAL: Duration = Duration::from_millis(20);
 const SHARED_BURST_DURATION: Duration = Duration::from_secs(1);
 
+/// A sender is distant if the round trip to its site exceeds that within the primary's by this much.
+const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(45);
+
 /// The live peers that are owed a range of messages.
 pub(super) struct Destinations {
     pub listed: DestinationSet,
@@ -112,6 +115,18 @@ impl Server<'_> {
             self.await_fan_out(name, sequence);
         }
         (!fan_out.destinations.indexes().is_empty()).then_some(fan_out)
+    }
+
+    /// The primary multicasts a distant sender's message to a small group itself, which saves the way there and back. See
+    /// `journal/multicast-source.md`.
+    pub(in crate::service) fn choose_multicast_source(&self, sender: Endpoint, fan_out: &FanOut) -> MulticastSource {
+        let get_round_trip = |endpoint| self.context.get_round_trip(endpoint).smoothed_time();
+        let is_distant = get_round_trip(sender) >= get_round_trip(self.context.local) + MIN_DISTANT_ROUND_TRIP;
+        if is_distant && !fan_out.needs_confirmation {
+            MulticastSource::Primary
+        } else {
+            self.environment.multicast_source
+        }
     }
 
     /// Returns what the multicast of the saved message `sequence` needs, for a sender that has repeated its call.

@@ -66,11 +66,11 @@ impl Server<'_> {
     }
 
     /// Checks every group of `range` in which somebody is behind, because an earlier primary's notifications or the directory's
-    /// events may have been missed.
+    /// events may have been missed. Members repeat their recent reports to a new primary, so few need a reminder by then.
     pub(super) fn watch_groups(&mut self, range: Range<HashPrefix>) {
         for (name, group) in self.state.groups.iter_range(range) {
             if group.iter_recipients().any(|recipient| watch::is_behind(recipient, group.last_sequence)) {
-                self.service.reconciler.watches.expedite_check(self.context, name, group, self.log.get_last_index());
+                self.service.reconciler.watches.record_change(self.context, name, group, self.log.get_last_index());
             }
         }
     }

@@ -153,14 +153,6 @@ impl Watches {
             }
         }
     }
-
-    /// Reminds the members of `group` without waiting for their reports.
-    pub fn expedite_check(&mut self, context: &Context, name: &GroupName, group: &Group, log_index: u64) {
-        let watch = self.groups.get_or_insert_default(name);
-        watch.expect_reports(context, group, log_index, context.now);
-        watch.reminder_time = context.now;
-        self.schedule_check(name, context.now);
-    }
 }
 
 impl Server<'_> {
