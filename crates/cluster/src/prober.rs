@@ -97,7 +97,10 @@ impl Prober {
 
     /// Returns how late the watched `peer` last answered, with a margin of one half.
     pub fn get_answer_delay(&self, peer: Endpoint) -> Duration {
-        self.watch_delays.iter().find(|(watched, _)| *watched == peer).map_or(Duration::ZERO, |(_, delay)| *delay * 3 / 2)
+        self.watch_delays
+            .iter()
+            .find(|(watched, _)| *watched == peer)
+            .map_or(Duration::ZERO, |(_, delay)| *delay * 3 / 2)
     }
 
     /// Sends the pings that are due, and returns the watched peers that have answered none.

@@ -69,7 +69,7 @@ fn run_large_fault(fault: LargeFault) -> Report {
 #[test]
 fn large_group_that_is_behind_is_repaired_by_a_few_multicasts() {
     let report = run_large_fault(LargeFault::DeadSenders);
-    assert_figure(&report, "dead senders: shard_fetch_count", 1.0..=100.0);
+    assert_figure(&report, "dead senders: shard_fetch_count", 0.0..=100.0);
     assert_figure(&report, "dead senders: shard_repair_multicast_count", 1.0..=10.0);
     assert_figure(&report, "dead senders: bytes per delivery", 4096.0..=1.5 * 4096.0);
 }

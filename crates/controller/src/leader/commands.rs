@@ -107,7 +107,7 @@ impl Leader {
         Ok(())
     }
 
-    /// A peer that is down is not checked: the operator states that its disk is gone.
+    /// For a peer that is down, the operator states that its disk is gone. That is doubted only for a shard's last copy.
     fn decommission_peer(&mut self, peer_id: PeerId, voters: &[PeerId]) -> Result<(), CommandError> {
         let directory = &self.draft.directory;
         if directory.is_decommissioned(&peer_id) {
@@ -116,10 +116,28 @@ impl Leader {
         if directory.iter_decommissioned_after(0).len() >= MAX_PENDING_DECOMMISSION_COUNT {
             return Err(CommandError::TooManyDecommissions);
         }
-        let live_peer = find_peer(directory, &peer_id).filter(|(_, record)| record.is_live());
-        live_peer.map_or(Ok(()), |(index, _)| self.check_quorums_without(index, voters))?;
+        match find_peer(directory, &peer_id) {
+            Some((index, record)) if record.is_live() => self.check_quorums_without(index, voters)?,
+            Some((index, _)) => self.check_other_copies(index)?,
+            None => {}
+        }
         self.roster.remove_peer(&mut self.draft, peer_id, Change::Decommission { peer_id });
         Ok(())
+    }
+
+    /// Fails if the peer at `index` is the only complete member of a shard that the directory still lists.
+    fn check_other_copies(&self, index: PeerIndex) -> Result<(), CommandError> {
+        let is_last_copy = |shard: &ShardId| {
+            let active = self.shards.assignments.get(shard).and_then(|assignment| assignment.active.as_ref());
+            let indexes =
+                active.into_iter().flat_map(|active| active.iter_complete_members()).map(|member| member.index);
+            indexes.filter(|&member| self.draft.directory.get_peer(member).is_some()).eq([index])
+        };
+        self.shards
+            .loads
+            .iter_shards(index)
+            .find(is_last_copy)
+            .map_or(Ok(()), |shard| Err(CommandError::ShardQuorum(shard)))
     }
 
     /// Fails if the controllers or a shard could not continue without the peer at `index`.

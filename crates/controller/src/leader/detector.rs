@@ -3,7 +3,7 @@
 use super::MAX_BATCH_ITEM_COUNT;
 use super::draft::find_recipient;
 use super::grace::{HostDelays, get_grace_period};
-use super::load_index::LoadIndex;
+use super::shard_table::ShardTable;
 use crate::ControllerOutput;
 use crate::output::OutputQueue;
 use listcast_directory::control::FromController;
@@ -12,11 +12,11 @@ use listcast_wire::{Endpoint, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const WITNESS_COUNT: usize = 3;
-/// The peers on the host of a suspected replica or controller that check its port.
+/// The peers on the host of a suspected replica or controller that check its port. One checks that of any other peer.
 const PORT_WITNESS_COUNT: usize = 3;
 /// A process that still has its socket is probably busy, as a new primary is when all senders reach it at once.
 const OPEN_PORT_GRACE_PERIOD: Duration = Duration::from_secs(3);
@@ -29,13 +29,9 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_ROUND_COUNT: u32 = 4;
 /// The limit on open investigations. Further suspicions are dropped, and their reporters repeat them.
 const MAX_INVESTIGATION_COUNT: usize = 1 << 14;
-/// Failures count as a mass failure when this window has more than [`MIN_MASS_FAILURE_COUNT`] and 5% of the peers.
-const MASS_FAILURE_WINDOW: Duration = Duration::from_secs(10);
-const MIN_MASS_FAILURE_COUNT: usize = 8;
-/// During a mass failure, a verdict must be confirmed by new witnesses after a delay. It grows with the cluster, as the
-/// cost of wrong verdicts does.
-const CONFIRMATION_DELAY_PER_PEER: Duration = Duration::from_micros(250);
-const MAX_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
+/// Only a primary's verdict is urgent. Any other needs a closed port, or new witnesses after this time, so that a stall of
+/// a busy host marks none of its many peers down.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(500);
 /// Peers that start together have adjacent indexes and often fail together, which leaves no live ring neighbor to report
 /// them. So each failure casts suspicion on its ring successor and, if that has failed too, on this many more.
 const SUCCESSOR_FAN_OUT: usize = 4;
@@ -57,6 +53,7 @@ struct Investigation {
     /// The suspect's host, from a port check until its answer.
     unanswering_host: Option<HostId>,
     is_port_open: bool,
+    is_urgent: bool,
     /// The delays that the failed witnesses of this round see in their live neighbors.
     witness_delays: Vec<Duration>,
     /// Absent if it was opened because a ring predecessor had failed.
@@ -87,11 +84,9 @@ pub(super) struct Detector {
     /// Peers with new evidence of failure, how many of their successors to investigate, and the delay of their host. A
     /// suspicion that is inferred from a slow peer gets the same grace period.
     pending_inferences: Vec<(Endpoint, usize, Duration)>,
-    recent_failure_times: VecDeque<Time>,
     /// The witnesses of a busy leader. One that misses a round is replaced.
     regular_witnesses: Vec<Endpoint>,
     host_delays: HostDelays,
-    live_peer_count: usize,
     last_probe_id: u64,
 }
 
@@ -194,15 +189,9 @@ impl Detector {
         }
     }
 
-    fn detect_mass_failure(&mut self, now: Time) -> bool {
-        while self.recent_failure_times.pop_front_if(|time| now - *time > MASS_FAILURE_WINDOW).is_some() {}
-        self.recent_failure_times.len() >= MIN_MASS_FAILURE_COUNT.max(self.live_peer_count / 20)
-    }
-
     fn finish_round(&mut self, now: Time, suspect: Endpoint) {
         let Some(mut investigation) = self.take_investigation(suspect) else { return };
         investigation.probe_id = None;
-        let is_mass_failure = self.detect_mass_failure(now);
         if investigation.has_evidence() && investigation.evidence_time.is_none() {
             let successor_count = if investigation.reporter_host.is_none() { SUCCESSOR_FAN_OUT } else { 1 };
             self.pending_inferences.push((suspect, successor_count, investigation.host_delay));
@@ -213,9 +202,7 @@ impl Detector {
             }
             return;
         }
-        let confirmation_delay =
-            (CONFIRMATION_DELAY_PER_PEER * self.live_peer_count as u32).min(MAX_CONFIRMATION_DELAY);
-        let min_delay = if is_mass_failure { confirmation_delay } else { Duration::ZERO };
+        let min_delay = if investigation.is_urgent { Duration::ZERO } else { CONFIRMATION_DELAY };
         // Only a delay that all witnesses see is that of the cluster. One may be slow itself.
         let cluster_delay = investigation.witness_delays.iter().copied().min().unwrap_or_default();
         let delay = get_grace_period(cluster_delay.max(investigation.host_delay)).max(min_delay);
@@ -225,7 +212,6 @@ impl Detector {
             tracing::debug!(?suspect, ?delay, ?cluster_delay, ?investigation.host_delay, "deferring a verdict");
             self.schedule_investigation(confirmation_time, suspect, investigation);
         } else {
-            self.recent_failure_times.push_back(now);
             self.silent_hosts.extend(investigation.unanswering_host);
             self.failures.insert(suspect);
         }
@@ -252,12 +238,11 @@ impl Detector {
         &mut self,
         now: Time,
         directory: &Directory,
-        loads: &LoadIndex,
+        shards: &ShardTable,
         local: Option<Endpoint>,
         random: &mut SmallRng,
         outputs: &mut OutputQueue,
     ) {
-        self.live_peer_count = directory.live_peer_count();
         self.suspect_successors(now, directory);
         if self.is_busy() {
             let samples = (self.regular_witnesses.len()..REGULAR_WITNESS_COUNT).map(|_| random.random());
@@ -282,12 +267,14 @@ impl Detector {
             if !self.is_busy() {
                 send_message(target, FromController::Ping);
             }
-            if loads.is_named(target.index) || directory.controllers().contains(&target.index) {
-                let host_peers = loads.replicas.iter_host_peers(&location).filter(|peer| *peer != target);
-                for &witness in Vec::from_iter(host_peers).sample(random, PORT_WITNESS_COUNT) {
-                    send_message(witness, FromController::CheckPort { target });
-                    investigation.unanswering_host = Some(location.host);
-                }
+            investigation.is_urgent = shards.is_primary(target);
+            let has_role = shards.loads.is_named(target.index) || directory.controllers().contains(&target.index);
+            let host_peers = shards.loads.replicas.iter_host_peers(&location);
+            let host_peers = host_peers.filter(|peer| *peer != target && !self.investigations.contains_key(peer));
+            // The first ones are idle and old, and the leader has keys for them from earlier checks.
+            for witness in host_peers.take(if has_role { PORT_WITNESS_COUNT } else { 1 }) {
+                send_message(witness, FromController::CheckPort { target });
+                investigation.unanswering_host = has_role.then_some(location.host);
             }
             for witness in &investigation.pending_witnesses {
                 send_message(witness.endpoint, FromController::Probe { probe_id: self.last_probe_id, target });

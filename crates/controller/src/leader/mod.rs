@@ -191,7 +191,7 @@ impl Leader {
 
     fn send_probes(&mut self, now: Time, outputs: &mut OutputQueue) {
         let local = self.get_local_endpoint();
-        self.detector.send_probes(now, &self.draft.directory, &self.shards.loads, local, &mut self.random, outputs);
+        self.detector.send_probes(now, &self.draft.directory, &self.shards, local, &mut self.random, outputs);
     }
 
     fn detect_pause(&mut self, now: Time) {

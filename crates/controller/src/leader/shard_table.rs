@@ -102,6 +102,11 @@ impl ShardTable {
         }
     }
 
+    pub fn is_primary(&self, endpoint: Endpoint) -> bool {
+        let mut assignments = self.loads.iter_shards(endpoint.index).filter_map(|shard| self.assignments.get(&shard));
+        assignments.any(|assignment| assignment.primary == endpoint)
+    }
+
     fn update_candidate(&mut self, directory: &Directory, index: PeerIndex) {
         let is_healthy = !self.full_peers.contains(&index) && !self.stalled_peers.contains(index);
         let location = find_eligible_peer(directory, index).filter(|_| is_healthy);

@@ -43,6 +43,20 @@ fn simultaneous_revocations_leave_every_quorum() {
 }
 
 #[test]
+fn down_peer_with_the_last_copy_of_a_shard_is_not_decommissioned() {
+    let mut cluster = Cluster::start_settled(1, 130, 1);
+    let members = cluster.iter_assignments().next().unwrap().get_members().to_vec();
+    let holders = cluster.find_nodes(|process| process.endpoint.is_some_and(|endpoint| members.contains(&endpoint)));
+    holders.iter().for_each(|&node| cluster.kill_node(node));
+    cluster.wait_until(|cluster| cluster.directory.live_peer_count() == 125);
+    holders
+        .iter()
+        .for_each(|&node| send_command(&mut cluster, OperatorCommand::Decommission { peer_id: get_peer_id(node) }));
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.directory.peer_count(), 126);
+}
+
+#[test]
 fn delayed_change_of_the_retention_does_not_undo_a_later_one() {
     let mut cluster = Cluster::start_settled(1, 3, 1);
     for (expected_hours, hours) in [(24, 1), (1, 2), (24, 1)] {
