@@ -37,6 +37,15 @@ impl<T: Copy + Default + PartialEq> ChunkedArray<T> {
         Arc::make_mut(chunk)
     }
 
+    /// Reads the cache lines that a write to each of `indexes` needs. The loop is short, so the misses overlap.
+    pub(crate) fn prefetch_elements(&self, indexes: impl Iterator<Item = usize>) {
+        for index in indexes {
+            if let Some(Some(chunk)) = self.chunks.get(index / CHUNK_LENGTH) {
+                std::hint::black_box((Arc::strong_count(chunk), chunk.get(index % CHUNK_LENGTH).copied()));
+            }
+        }
+    }
+
     /// Returns the heap bytes of the array, shared chunks included.
     pub(crate) fn get_heap_bytes(&self) -> usize {
         let chunk_bytes = self.chunks.iter().flatten().map(|chunk| size_of_val(&**chunk) + 2 * size_of::<usize>());

@@ -92,6 +92,14 @@ impl Directory {
         self.apply_delta(&delta).map(|_| delta)
     }
 
+    /// Loads the records that `deltas` will change into the processor's cache. In a large directory each is cold, and
+    /// [`Self::apply_delta`] would wait for one at a time. See `journal/cold-node.md`.
+    pub fn prefetch_deltas(&self, deltas: &[Delta]) {
+        if self.cache.is_none() {
+            self.contents.peers.prefetch_changes(deltas.iter().flat_map(|delta| &delta.changes));
+        }
+    }
+
     /// Advances to `delta.version`. After an error the directory is unchanged. Returns the encoding of `delta`, unless
     /// an attached cache retains the delta.
     pub fn apply_delta(&mut self, delta: &Delta) -> Result<Option<Bytes>, DeltaError> {

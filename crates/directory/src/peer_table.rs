@@ -5,7 +5,7 @@ mod rows;
 pub(crate) use rows::Row;
 
 use crate::chunked_array::ChunkedArray;
-use crate::{HostId, Location, PeerRecord, PeerState, SiteId};
+use crate::{Change, HostId, Location, PeerRecord, PeerState, SiteId};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
@@ -157,6 +157,33 @@ impl PeerTable {
             rank.checked_sub(live_count.into()).map(|remainder| rank = remainder).is_none()
         })?;
         self.iter_live_locations(start..self.index_limit).nth(rank)
+    }
+
+    /// Loads the cache lines that `changes` will modify.
+    pub(crate) fn prefetch_changes<'a>(&self, changes: impl Iterator<Item = &'a Change>) {
+        let (mut states, mut contacts, mut identities) = (Vec::new(), Vec::new(), Vec::new());
+        for change in changes {
+            let (index, has_new_contact) = match *change {
+                Change::Admit { index, peer_id, .. } => {
+                    identities.push((index.0 as usize, Some(peer_id)));
+                    (index, true)
+                }
+                Change::Remove { index } => {
+                    identities.push((index.0 as usize, None));
+                    (index, false)
+                }
+                Change::Restart { index, .. } => (index, true),
+                Change::SetState { index, .. } => (index, false),
+                _ => continue,
+            };
+            states.push(index.0 as usize);
+            contacts.extend(has_new_contact.then_some(index.0 as usize));
+        }
+        self.hot_fields.prefetch_elements(states.into_iter());
+        self.contact_fields.prefetch_elements(contacts.into_iter());
+        self.peer_ids.prefetch_elements(identities.iter().map(|&(position, _)| position));
+        let peer_ids = identities.into_iter().map(|(position, id)| id.unwrap_or_else(|| self.peer_ids.get(position)));
+        self.slots.prefetch_elements(peer_ids.map(|peer_id| self.hash_peer_id(&peer_id).0));
     }
 
     /// Stores `record` at `index`, and removes both the previous occupant and any other record of the same peer.

@@ -154,6 +154,9 @@ impl Cluster {
     pub fn handle_spread_deltas(&mut self, now: Time, deltas: Vec<Delta>) {
         self.standby_deltas.handle_batch(&deltas);
         let last_version = deltas.last().map_or(0, |delta| delta.version);
+        if let Some(directory) = self.follower.directory() {
+            directory.prefetch_deltas(&deltas);
+        }
         deltas.into_iter().for_each(|delta| self.follower.handle_delta(now, delta, &mut self.outbox.statistics));
         if last_version > self.follower.version() {
             self.expect_spread_version(now, last_version, None);
