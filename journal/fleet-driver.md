@@ -59,3 +59,24 @@ which checks and acknowledges nothing, but spends 85% of its time in the kernel.
 
 Reading 150 nodes' counters and `/proc` files at the end of a phase took about 6% of that second's CPU time, and showed in the slowest deliveries. The
 script spreads it over 3 s.
+
+## One machine's load over loopback
+
+The target for a real network is a p99 of 20 ms. Each run below used 20 machines of 2 cores separately, each right after the floor. The figures are the median
+machine's, with the range. Each had at least 99.99% of its sends acknowledged, and every check passed.
+
+```sh
+load=rate=500,max-group-rate=10
+listcast bench --nodes 150 --groups 3000 --shards 1 --sampling-window 3s --phase duration=15s,$load --phase duration=20s,$load,churn=2%
+```
+
+| Build and shards | p50, ms | p99, ms | The floor's p99, with 2 shards | µs per delivery: nodes; driver; floor |
+|---|--:|---|--:|---|
+| 28b51d5 with link-time optimization, 1 shard | 2.4 | 20.5 (12 to 60) | 10.0 | 141; 27; 97 |
+| | 2.3 | 19.5 (9 to 56) | 8.9 | 140; 28; 100 |
+| | 2.9 | 24.3 (10 to 74) | 9.7 | 137; 28; 102 |
+| The same, 2 shards | 5.0 | 29.2 (12 to 66) | 10.6 | 149; 29; 105 |
+| An earlier commit without that optimization or the sampling window, 8 shards | 4.1 | 54.8 (15 to 131) | 11.8 | 192; 30; 101 |
+
+The default of 8 shards puts a whole slice's replicas on one machine, where no batch forms: 4 fsyncs per send, against 0.4 on the slice. A machine's share of the
+slice is under one shard.
