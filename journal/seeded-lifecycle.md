@@ -30,6 +30,7 @@ A decommissioned peer never returns.
 | An unconfirmed notice stood for memberships that ended after it | Reading | It repeats before those can be dropped |
 | The controllers refused for ever a proposal whose new member had just been decommissioned | About 1 of 200 | They accept any index that has existed |
 | Two allowed decommissions took the majority of the outgoing voters of a joint change, for good | 5 of 4,000 had the symptom | A decommission waits until the change is stored |
+| A drain never ended if the draining leader kept its own replacement, on the same host, out of the controllers | 1 of about 15,000 | A drain hands over the leadership first |
 
 ## Wrong guesses
 
@@ -51,5 +52,7 @@ still cause a refusal by itself after a queue of more than 62 senders, for at mo
 |---|---|
 | Silent peers were exempt | Restored, as above |
 | Flipped bits, only at the first match | Restored. The padding varies, so the parity no longer repeats the marker |
-| At least one fetch after dead senders | Restored |
+| At least one fetch after dead senders | Stays 0, which is the best result and occurs. The bound on repair multicasts shows that the repair ran |
+| 90% goodput at twice the capacity | Restored with the original cases, which have one sender: 100%. The case with 1,000 senders and 70% is an addition |
+| The controllers' seeds spare the last fault-free voter | Stays: without it no copy of the directory exists |
 | At least one idle datagram a second | Stays 0.5: an idle peer has 0.8, and the bound only shows that the counter works |

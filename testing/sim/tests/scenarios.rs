@@ -250,3 +250,14 @@ fn growth_under_load_splits_shards() -> TestResult {
     assert!(simulation.find_newest_directory().unwrap().shard_count() > shard_count);
     Ok(())
 }
+
+#[test]
+fn drain_of_the_controller_leader_ends_although_its_replacement_shares_its_host() -> Result<(), Violation> {
+    let mut configuration = RunConfiguration::new(1, 7, 0);
+    configuration.topology.peers_per_host = 2;
+    let mut simulation = Simulation::start(configuration)?;
+    simulation.wait_until_healthy()?;
+    let peers = [simulation.find_controller_leader().unwrap(), 6];
+    assert_eq!(simulation.evacuate_peers(&peers, Duration::from_secs(30))?.len(), peers.len());
+    Ok(())
+}

@@ -143,6 +143,22 @@ fn twice_the_capacity_is_refused_without_a_collapse_and_recovers() {
 }
 
 #[test]
+fn one_sender_at_twice_the_capacity_keeps_the_goodput_and_is_refused_only_meanwhile() {
+    for (calls_per_second, period_ms, count, round_trip_ms) in [(50, 10, 1, 2), (50, 10, 1, 200), (5000, 1, 10, 2)] {
+        let get_period = |time_ms| if time_ms < 15_000 { period_ms } else { 4 * period_ms };
+        let results = Model { calls_per_second, round_trip_ms, ..MODEL }
+            .run_load(|time_ms, _| count * usize::from(time_ms % get_period(time_ms) == 0));
+        let is_reply =
+            |result: &&(u64, u64, Option<_>)| result.2.is_none() && (5000..15_000).contains(&(result.0 + result.1));
+        let reply_count = results.0.iter().filter(is_reply).count() as u64;
+        let [refused_count, late_count] =
+            [14_000..15_500, 15_500..30_000].map(|range| results.count_calls(range, Some(Outcome::Refused)));
+        assert!(reply_count >= 9 * calls_per_second, "{reply_count} replies in 10 s at {calls_per_second}/s");
+        assert!(refused_count > 0 && late_count == 0, "{refused_count} refusals, and {late_count} after the overload");
+    }
+}
+
+#[test]
 fn failover_and_distance_are_not_overload() {
     for sender_count in [1, 100] {
         for (round_trip_ms, stall_ms) in [(2, 3000..3950), (250, 0..0), (250, 3000..3950), (800, 0..0)] {

@@ -26,7 +26,9 @@ impl Peer {
             self.is_evacuating = true;
             self.cluster.begin_drain();
             self.shards.begin_evacuation(now);
-            self.unflushed.shards = true;
+            // A leader never replaces itself, and keeps the other peers of its host out of the group.
+            self.controller.begin_drain(now);
+            (self.unflushed.shards, self.unflushed.controller) = (true, true);
         }
         progress
     }
