@@ -54,6 +54,11 @@ use sweep::SiteSweep;
 const MAX_QUEUE_LENGTH: usize = 1 << 16;
 /// The limit on the items that one batch takes from each queue, which keeps an entry below 1 MiB.
 const MAX_BATCH_ITEM_COUNT: usize = 1024;
+/// A delta costs every peer more than a change does. So requests that change peers wait this long after the last ones,
+/// unless [`FULL_DELTA_REQUEST_COUNT`] are queued. Failures and shard reports do not wait.
+const ROSTER_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_ROSTER_INTERVAL_PEER_COUNT: usize = 10_000;
+const FULL_DELTA_REQUEST_COUNT: usize = 64;
 /// A longer gap between two flushes means that the process was paused, and that its timeouts prove nothing.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(350);
 /// A leader whose disk takes longer than this for a write hands over.
@@ -80,6 +85,7 @@ pub(crate) struct Leader {
     /// The directory's restored version when `shards` was built. A restore changes every assignment.
     restored_version: DirectoryVersion,
     decommissions: DecommissionProgress,
+    next_roster_time: Time,
     last_flush_time: Time,
     random: SmallRng,
 }
@@ -115,6 +121,7 @@ impl Leader {
             is_restore_pending: false,
             restored_version: state.directory.restored_version(),
             decommissions: DecommissionProgress::default(),
+            next_roster_time: now,
             last_flush_time: now,
             random: SmallRng::seed_from_u64(options.random_seed ^ leadership.1),
         }
@@ -300,13 +307,17 @@ impl Leader {
         let failures = self.detector.take_failures();
         self.sweep_sites(&failures);
         self.detector.silent_hosts.drain(..).for_each(|host| self.shards.avoid_silent_host(self.draft.now, host));
+        let is_roster_due = self.get_roster_deadline().is_some_and(|deadline| deadline <= self.draft.now);
         let Self { draft, roster, shards, random, .. } = self;
-        for queue in [&mut self.peer_requests, &mut self.admissions] {
+        for queue in [&mut self.peer_requests, &mut self.admissions].into_iter().filter(|_| is_roster_due) {
             for (sender, request) in take_batch(queue) {
                 if let Some(deferred_request) = roster.handle_request(draft, shards, random, sender, request) {
                     queue.push_back((sender, deferred_request));
                 }
             }
+        }
+        if !draft.changes.is_empty() && draft.directory.peer_count() >= MIN_ROSTER_INTERVAL_PEER_COUNT {
+            self.next_roster_time = draft.now + ROSTER_INTERVAL;
         }
         failures.into_iter().for_each(|endpoint| roster.mark_down(draft, endpoint));
         roster.remove_expired_peers(draft, shards);
@@ -336,16 +347,22 @@ impl Leader {
         Ok(std::mem::take(&mut draft.batch))
     }
 
+    fn get_roster_deadline(&self) -> Option<Time> {
+        match self.admissions.len() + self.peer_requests.len() {
+            0 => None,
+            FULL_DELTA_REQUEST_COUNT.. => Some(self.last_flush_time),
+            _ => Some(self.next_roster_time.max(self.last_flush_time)),
+        }
+    }
+
     pub fn poll_timeout(&self, can_propose: bool) -> Option<Time> {
-        let has_requests = !(self.admissions.is_empty()
-            && self.peer_requests.is_empty()
-            && self.shard_reports.is_empty()
-            && self.commands.is_empty()
-            && self.status_queries.is_empty());
+        let has_requests =
+            !(self.shard_reports.is_empty() && self.commands.is_empty() && self.status_queries.is_empty());
         let planning_deadlines = [
             has_requests.then_some(self.last_flush_time),
             self.shards.poll_timeout(self.last_flush_time),
             self.survey.poll_timeout(),
+            self.get_roster_deadline(),
         ];
         let planning_deadline = planning_deadlines.into_iter().flatten().min().filter(|_| can_propose);
         planning_deadline.into_iter().chain(self.detector.poll_timeout()).min()

@@ -1,8 +1,8 @@
 //! Admission, failure detection and removal.
 
-use crate::harness::{Cluster, get_peer_id};
+use crate::harness::{Cluster, get_address, get_peer_id};
 use listcast_directory::PeerState;
-use listcast_directory::control::{OperatorCommand, Refusal, ToController};
+use listcast_directory::control::{AdmissionRequest, OperatorCommand, Refusal, Sender, ToController};
 use std::time::Duration;
 
 #[test]
@@ -128,4 +128,28 @@ fn a_down_peer_stays_while_the_replica_target_depends_on_it() {
     (4..6).for_each(|node| cluster.kill_node(node));
     cluster.run_for(Duration::from_secs(1300));
     assert_eq!((cluster.directory.peer_count(), cluster.directory.get_replica_target()), (5, 5));
+}
+
+#[test]
+fn admissions_of_a_large_directory_share_ten_deltas_a_second() {
+    let mut cluster = Cluster::new(1, 1, Default::default());
+    cluster.add_nodes(3);
+    cluster.wait_until_settled();
+    let admit_peer = |cluster: &mut Cluster, number| {
+        let process = cluster.get_process(1);
+        let sender = Sender { peer_id: get_peer_id(number), address: get_address(number), ..process.sender };
+        let request = AdmissionRequest { is_storage: false, address: sender.address, ..process.admission.clone() };
+        cluster.send_request_as(1, sender, ToController::Admit(request));
+    };
+    (3..10_000).for_each(|number| admit_peer(&mut cluster, number));
+    cluster.run_for(Duration::from_millis(500));
+    for number in 10_000..10_050 {
+        admit_peer(&mut cluster, number);
+        cluster.run_for(Duration::from_millis(20));
+    }
+    cluster.run_for(Duration::from_millis(110));
+    let directory = &cluster.directory;
+    let get_incarnation =
+        |number| directory.get_peer(directory.find_index(&get_peer_id(number)).unwrap()).unwrap().incarnation;
+    assert_eq!(std::collections::BTreeSet::from_iter((10_000..10_050).map(get_incarnation)).len(), 11);
 }
