@@ -16,6 +16,7 @@ use listcast_group::{
 use listcast_storage::{ReadId, ReadResult};
 use listcast_wire::{Endpoint, Lane};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::ops::RangeInclusive;
 
 /// Further pages wait for the disk, with at most 80 kB of sequences each.
 const MAX_PAGE_READ_COUNT: usize = 8;
@@ -40,7 +41,8 @@ pub(super) struct PageRead {
     messages: FxHashMap<Sequence, Message>,
     /// The messages that a forced recovery has given up, which the page omits.
     lost_sequences: FxHashSet<Sequence>,
-    read_ids: FxHashSet<ReadId>,
+    /// The sequences of each running read.
+    reads: FxHashMap<ReadId, RangeInclusive<Sequence>>,
 }
 
 impl PageRead {
@@ -104,7 +106,7 @@ impl Server<'_> {
             }
             _ => unreachable!("answer_call passes only reads of messages"),
         };
-        let (messages, read_ids) = Default::default();
+        let (messages, reads) = Default::default();
         Ok(PageRead {
             from,
             counter: call.counter,
@@ -114,7 +116,7 @@ impl Server<'_> {
             has_more,
             messages,
             lost_sequences: FxHashSet::default(),
-            read_ids,
+            reads,
         })
     }
 
@@ -132,11 +134,11 @@ impl Server<'_> {
 
     /// The pages that are being read precede those that wait.
     fn read_waiting_pages(&mut self) {
-        let is_waiting = |page: &PageRead| page.read_ids.is_empty();
+        let is_waiting = |page: &PageRead| page.reads.is_empty();
         while let Some(index) = self.service.calls.pages.iter().take(MAX_PAGE_READ_COUNT).position(is_waiting) {
             let mut page = self.service.calls.pages.remove(index);
             self.read_messages(&mut page);
-            if page.read_ids.is_empty() { self.answer_page(page) } else { self.service.calls.pages.insert(index, page) }
+            if page.reads.is_empty() { self.answer_page(page) } else { self.service.calls.pages.insert(index, page) }
         }
     }
 
@@ -150,20 +152,23 @@ impl Server<'_> {
             let can_merge = later.0 == earlier.1 + 1 && later.0 <= rows::get_last_readable(earlier.0);
             if can_merge { Ok((earlier.0, later.1)) } else { Err((earlier, later)) }
         });
-        let reads = ranges.map(|(first, last)| rows::get_message_read(&page.name, first, last));
-        page.read_ids = reads.map(|read| self.start_read(read, 2 * MAX_PAGE_BYTES)).collect();
+        for (first, last) in ranges {
+            let id = self.start_read(rows::get_message_read(&page.name, first, last), 2 * MAX_PAGE_BYTES);
+            page.reads.insert(id, first..=last);
+        }
     }
 
     /// Returns `result` unless it belongs to a page.
     pub(super) fn handle_page_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
         let pages = &mut self.service.calls.pages;
-        let Some(index) = pages.iter_mut().position(|page| page.read_ids.remove(&id)) else { return Some(result) };
+        let found = pages.iter_mut().enumerate().find_map(|(index, page)| Some((index, page.reads.remove(&id)?)));
+        let Some((index, sequences)) = found else { return Some(result) };
         let messages = result.rows.iter().filter_map(rows::decode_message);
         let page = &mut pages[index];
         page.messages.extend(messages.map(|message| (message.sequence, message)));
-        let missing = page.sequences.iter().copied().filter(|sequence| !page.messages.contains_key(sequence));
+        let missing = sequences.filter(|sequence| !page.messages.contains_key(sequence));
         page.lost_sequences.extend(missing.filter(|&sequence| self.state.is_row_lost(&page.name, sequence, &result)));
-        if page.read_ids.is_empty() {
+        if page.reads.is_empty() {
             let page = pages.remove(index);
             self.answer_page(page);
             self.read_waiting_pages();
