@@ -34,7 +34,9 @@ const DEFAULT_LOG_FILTER: &str = "info";
 /// Durable, ordered group messaging over a peer-to-peer overlay.
 #[derive(Parser)]
 #[command(name = "listcast", version)]
-#[command(after_help = "Exit codes: 0 success, 1 failure, 2 usage error, 3 refused, 4 outcome unknown.")]
+#[command(
+    after_help = "Exit codes: 0 success, 1 failure, 2 usage error, 3 refused, 4 outcome unknown, 78 do not restart the node."
+)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -54,7 +56,7 @@ struct Arguments {
 enum Command {
     /// Create a cluster: write its first node's data directory, and the secret file if it is absent
     Init(init::InitArguments),
-    /// Run a node in the foreground
+    /// Run a node in the foreground; after SIGTERM or SIGINT, it hands over its roles and exits within 10 s
     Node(node::NodeArguments),
     /// Run a cluster on this machine, change its settings, or recover it
     #[command(subcommand)]

@@ -2,25 +2,32 @@
 
 use anyhow::{Context, bail, ensure};
 use listcast_client::PeerId;
-use std::{fs, io, path::Path};
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::Path,
+};
 
 const MAX_WORD_HEX_DIGITS: usize = 8;
 
 /// Reads one peer ID or `self` per line from `path`, or from standard input for `-`. `None` stands for `self`.
 /// Header lines, other columns, quotes and `#` comments are ignored.
 pub fn read_member_list(path: &Path) -> anyhow::Result<Vec<Option<PeerId>>> {
-    let text = if path == Path::new("-") { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
-    let text = text.with_context(|| format!("cannot read the member list {path:?}"))?;
-    parse_member_list(&text).with_context(|| format!("invalid member list {path:?}"))
+    let mut bytes = Vec::new();
+    let result = match path == Path::new("-") {
+        true => io::stdin().read_to_end(&mut bytes),
+        false => File::open(path).and_then(|mut file| file.read_to_end(&mut bytes)),
+    };
+    result.with_context(|| format!("cannot read the member list {path:?}"))?;
+    // A byte order mark selects UTF-16. Peer IDs are ASCII, so other columns may have any legacy encoding.
+    parse_member_list(&encoding_rs::UTF_8.decode(&bytes).0).with_context(|| format!("invalid member list {path:?}"))
 }
 
 fn parse_member_list(text: &str) -> anyhow::Result<Vec<Option<PeerId>>> {
     let mut members = Vec::new();
-    for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
-        let content = if line.trim_start().starts_with('#') { "" } else { line.split(" #").next().unwrap_or(line) };
-        // Any delimiter and any quoting separate the fields, because a peer ID contains neither.
-        let fields: Vec<_> =
-            content.split(|character: char| !character.is_alphanumeric()).filter(|field| !field.is_empty()).collect();
+    for (line_number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
+        let content = remove_comment(line);
+        let fields: Vec<_> = split_fields(content).collect();
         let peers: Vec<PeerId> = fields.iter().filter_map(|field| field.parse().ok()).collect();
         match peers[..] {
             [peer] => members.push(Some(peer)),
@@ -35,9 +42,29 @@ fn parse_member_list(text: &str) -> anyhow::Result<Vec<Option<PeerId>>> {
     Ok(members)
 }
 
+fn count_hex_digits(field: &str) -> usize {
+    field.bytes().filter(u8::is_ascii_hexdigit).count()
+}
+
+/// Any delimiter and any quoting separate the fields, because a peer ID contains neither.
+fn split_fields(line: &str) -> impl Iterator<Item = &str> {
+    line.split(|character: char| !character.is_alphanumeric()).filter(|field| !field.is_empty())
+}
+
+/// A `#` before the line's peer ID, as in `Player #1,ID`, belongs to another column. A damaged ID counts as one.
+fn remove_comment(line: &str) -> &str {
+    if line.trim_start().starts_with('#') {
+        return "";
+    }
+    let has_peer = |part: &str| {
+        part.trim().eq_ignore_ascii_case("self")
+            || split_fields(part).any(|field| count_hex_digits(field) > 3 * MAX_WORD_HEX_DIGITS)
+    };
+    line.split(" #").find(|part| has_peer(part)).unwrap_or(line)
+}
+
 /// Returns whether `fields` are words, and not a damaged peer ID or one that a spreadsheet has converted to a number.
 fn is_header(fields: &[&str]) -> bool {
-    let count_hex_digits = |field: &str| field.bytes().filter(u8::is_ascii_hexdigit).count();
     fields.iter().any(|field| count_hex_digits(field) < field.len())
         && fields.iter().all(|field| count_hex_digits(field) <= MAX_WORD_HEX_DIGITS)
 }
@@ -47,8 +74,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn byte_order_mark_crlf_blank_lines_and_upper_case_are_accepted() {
-        let text = format!("\u{feff}{}\r\n\r\n# comment\r\n self \r\n", "AB".repeat(16));
+    fn crlf_blank_lines_and_upper_case_are_accepted() {
+        let text = format!("{}\r\n\r\n# comment\r\n self \r\n", "AB".repeat(16));
         assert_eq!(parse_member_list(&text).unwrap(), [Some(PeerId([0xab; 16])), None]);
     }
 
@@ -59,6 +86,8 @@ mod tests {
             format!("peer_id,name\n\"{peer}\",\"Smith, Ada\"\n,\n"),
             format!("Members\n\nname;peer\nself;{peer}"),
             format!("{peer} # replaces {}", "cd".repeat(16)),
+            format!("Player #1,{peer}"),
+            format!("peer_id\r{peer}\r"),
             format!("{peer}  first sequence 1  cursor 0"),
             format!(r#"{{"peer_id":"{peer}","first_sequence":1,"cursor":0}}"#),
         ] {
@@ -69,7 +98,13 @@ mod tests {
     #[test]
     fn damaged_or_ambiguous_first_line_is_not_taken_for_a_header() {
         let peer = "ab".repeat(16);
-        for line in [&peer[1..], &peer.replacen('a', "x", 1), "1.23457E+31", &format!("{peer},{peer}")] {
+        for line in [
+            &peer[1..],
+            &peer.replacen('a', "x", 1),
+            "1.23457E+31",
+            &format!("{peer},{peer}"),
+            &format!("{} # replaces {peer}", &peer[1..]),
+        ] {
             assert!(
                 parse_member_list(&format!("{line}\n{peer}")).unwrap_err().to_string().starts_with("line 1"),
                 "{line}"

@@ -3,7 +3,10 @@
 use crate::calls::Calls;
 use crate::outbox::Outbox;
 use listcast_directory::{Context, Directory, ShardId};
-use listcast_group::{ErrorCode, GroupName, GroupOrder, GroupPage, Operation, OperationError, Request, Response};
+use listcast_group::{
+    ErrorCode, GroupName, GroupOrder, GroupPage, GroupQuery, GroupSummary, MAX_PAGE_LENGTH, Operation, OperationError,
+    Request, Response,
+};
 use listcast_wire::{Backoff, Time, Timers};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -59,6 +62,28 @@ fn find_routing_names(directory: &Directory) -> BTreeMap<ShardId, GroupName> {
     names
 }
 
+/// Returns how many groups to ask a shard for: twice its share of the page, because names hash uniformly. If it has more
+/// of them, the merged page is only shorter.
+fn get_shard_limit(limit: u32, shard: ShardId) -> u32 {
+    limit.min(2 * limit.unbounded_shr(shard.depth()) + 32)
+}
+
+/// The result ends with the first page that has a successor, because the groups beyond its end are incomplete.
+fn merge_pages(query: &GroupQuery, pages: [GroupPage; 2]) -> GroupPage {
+    let compare = |first: &GroupSummary, second: &GroupSummary| {
+        first.get_sort_key(query.order).cmp(&second.get_sort_key(query.order))
+    };
+    let ends = pages.iter().filter(|page| page.next_after.is_some()).filter_map(|page| page.groups.last());
+    let end = ends.cloned().min_by(compare);
+    let mut groups: Vec<_> = pages.into_iter().flat_map(|page| page.groups).collect();
+    groups.retain(|group| end.as_ref().is_none_or(|end| compare(group, end).is_le()));
+    groups.sort_by(compare);
+    let has_more = end.is_some() || groups.len() > query.limit as usize;
+    groups.truncate(query.limit as usize);
+    let next_after = groups.last().filter(|_| has_more).map(|last| query.format_after(last.get_sort_key(query.order)));
+    GroupPage { groups, next_after, shard_id: 0 }
+}
+
 impl Query {
     fn start_round(&mut self, directory: &Directory) {
         self.round = Round { names: vec![self.request.group.clone()], ..Round::default() };
@@ -87,14 +112,7 @@ impl Query {
             }
             (earlier, Ok(Response::Groups(page)), Operation::ListGroups(query)) => {
                 let earlier = if let Some(Ok(Response::Groups(page))) = earlier { *page } else { GroupPage::default() };
-                let (mut groups, limit) = (earlier.groups, query.limit as usize);
-                groups.extend(page.groups);
-                groups.sort_by(|first, second| first.get_sort_key(query.order).cmp(&second.get_sort_key(query.order)));
-                let has_more = groups.len() > limit || earlier.next_after.is_some() || page.next_after.is_some();
-                groups.truncate(limit);
-                let last_key = groups.last().filter(|_| has_more).map(|last| last.get_sort_key(query.order));
-                let next_after = last_key.map(|key| query.format_after(key));
-                Ok(Response::Groups(Box::new(GroupPage { groups, next_after, shard_id: 0 })))
+                Ok(Response::Groups(Box::new(merge_pages(query, [earlier, *page]))))
             }
             (_, result, _) => result,
         });
@@ -165,7 +183,12 @@ impl Queries {
             && let Some(group) = query.round.names.pop()
         {
             query.round.call_count += 1;
-            let request = Request { group, timeout: query.get_deadline() - context.now, ..query.request.clone() };
+            let mut request = Request { group, timeout: query.get_deadline() - context.now, ..query.request.clone() };
+            if let Operation::ListGroups(list) = &mut request.operation
+                && list.limit <= MAX_PAGE_LENGTH
+            {
+                list.limit = get_shard_limit(list.limit, context.directory.find_shard(request.group.get_hash()));
+            }
             calls.submit_request(context, outbox, token, request);
         }
         if query.round.call_count > 0 {
@@ -188,5 +211,39 @@ impl Queries {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         self.round_timers.get_earliest()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_page(names: &str, next_after: Option<&str>) -> GroupPage {
+        let create_summary = |name: char| GroupSummary {
+            name: name.to_string().parse().unwrap(),
+            member_count: 0,
+            last_sequence: 0,
+            retained_message_count: 0,
+            retained_bytes: 0,
+            is_deleted: false,
+            send_rate: None,
+        };
+        GroupPage {
+            groups: names.chars().map(create_summary).collect(),
+            next_after: next_after.map(Into::into),
+            shard_id: 0,
+        }
+    }
+
+    #[test]
+    fn merged_page_skips_no_group_of_a_shard_that_has_more_than_its_share() {
+        let query = GroupQuery { limit: 4, ..GroupQuery::default() };
+        for (pages, expected) in [
+            ([create_page("ac", Some("c")), create_page("bx", None)], create_page("abc", Some("c"))),
+            ([create_page("ac", None), create_page("bx", None)], create_page("abcx", None)),
+            ([create_page("acd", None), create_page("bx", None)], create_page("abcd", Some("d"))),
+        ] {
+            assert_eq!(merge_pages(&query, pages), expected);
+        }
     }
 }

@@ -32,14 +32,40 @@ pub(super) async fn get_metrics(state: SharedState) -> Result<impl IntoResponse,
     Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], state.metrics.encode_text(&status, cluster.as_ref())))
 }
 
-/// Reads this peer's `peer_id`, `version`, `has_subscriber`, `live_peer_count`, readiness, roles and counters.
+/// Reads the state of this node.
+///
+/// | Field | Meaning |
+/// |---|---|
+/// | `peer_id`, `cluster_id`, `version` | Its identity, its cluster and its release |
+/// | `address`, `site`, `host`, `endpoint` | Where other peers reach it, and its index and incarnation |
+/// | `is_ready`, `not_ready_reason` | Whether it is admitted and can serve |
+/// | `has_subscriber` | Whether an application is subscribed |
+/// | `live_peer_count`, `directory_version` | Its view of the cluster |
+/// | `roles`, `primary_shards` | What it serves |
+/// | `drain` | The progress of a drain, or null |
+/// | `counters` | The values that `/metrics` describes |
 #[utoipa::path(get, path = "/v1/status",
     responses((status = OK, body = Object), (status = "default", body = ErrorBody)))]
 pub(super) async fn get_status(state: SharedState) -> Result<impl IntoResponse, ApiError> {
     Ok(Json(crate::status::read_status(&state.node).await?))
 }
 
-/// Asks the controllers for `live_peer_count`, `unavailable_shard_count` and `under_replicated_shard_count`.
+/// Asks the controllers for the state of the cluster.
+///
+/// | Field | Meaning |
+/// |---|---|
+/// | `outage` | Null unless the controllers have no leader |
+/// | `awaited_peers` | The peers whose return the controllers or a shard need |
+/// | `controllers` | Each one's `peer_id`, `is_leader`, `is_voter` and `is_live` |
+/// | `live_peer_count`, `live_peers_by_site`, `directory_version` | The directory |
+/// | `shard_count`, `unavailable_shard_count`, `under_replicated_shard_count`, `moving_shard_count` | Shard health |
+/// | `unavailable_shards` | Each one's `reason` and `awaited_peers` |
+/// | `replica_target` | The replicas that each shard should have |
+/// | `live_storage_host_count`, `missing_host_count` | The storage hosts, and how many more a failover needs |
+/// | `tolerated_host_loss_count`, `critical_sites` | How many more hosts it can lose, and which sites it cannot |
+/// | `storage_full_peers` | The storage peers that are at their quota or out of space |
+/// | `diverged_peers` | Peers from whose directory the controllers' does not descend, as after a restore |
+/// | `settings` | Those of `init` |
 #[utoipa::path(get, path = "/v1/cluster",
     responses((status = OK, body = Object), (status = "default", body = ErrorBody)))]
 pub(super) async fn get_cluster(state: SharedState) -> Result<impl IntoResponse, ApiError> {

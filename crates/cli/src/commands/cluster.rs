@@ -20,7 +20,7 @@ pub enum ClusterCommand {
     Up(UpArguments),
     /// Show or change the cluster's settings
     Settings(settings::SettingsArguments),
-    /// Make the controllers and all shards go on from the running nodes' disks
+    /// Make the controllers and all shards continue from the running nodes' disks
     Recover(recover::RecoverArguments),
 }
 

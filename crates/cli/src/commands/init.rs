@@ -21,10 +21,10 @@ pub struct InitArguments {
     /// The time without progress after which a member's messages expire
     #[arg(long, env = "LISTCAST_RETENTION", default_value = "24h", value_parser = parse_duration)]
     retention: Duration,
-    /// The initial number of shards
+    /// The initial number of shards; they split by themselves
     #[arg(long, env = "LISTCAST_SHARDS", default_value_t = ClusterSettings::default().initial_shard_count)]
     shards: u32,
-    /// The largest payload of a message
+    /// The largest payload of a message, at most 1048576
     #[arg(long, env = "LISTCAST_MAX_PAYLOAD_BYTES", default_value_t = ClusterSettings::default().max_payload_bytes)]
     max_payload_bytes: u32,
 }

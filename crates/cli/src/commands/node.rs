@@ -25,7 +25,7 @@ pub struct NodeArguments {
     /// The file of the cluster secret
     #[arg(long, env = "LISTCAST_SECRET_FILE", value_name = "FILE")]
     secret_file: PathBuf,
-    /// The UDP address for other peers
+    /// The UDP address for other peers; port 0 selects a free one
     #[arg(long, env = "LISTCAST_LISTEN", value_name = "IP:PORT")]
     listen: SocketAddr,
     /// The TCP address of the local API [default: 127.0.0.1 with the port of --listen]
@@ -37,7 +37,7 @@ pub struct NodeArguments {
     /// The address under which other peers reach this node, if not --listen
     #[arg(long, env = "LISTCAST_ADVERTISE", value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// The name of the zone or region
+    /// The name of the zone or region [default: default]
     #[arg(long, env = "LISTCAST_SITE", value_name = "NAME")]
     site: Option<String>,
     /// The name of the machine; a shard's replicas are on different hosts [default: its host name]

@@ -13,7 +13,7 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct RecoverArguments {
-    /// Go on even if acknowledged operations may be lost, and their sequences assigned again
+    /// Continue even if acknowledged operations may be lost, and their sequences assigned again
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]

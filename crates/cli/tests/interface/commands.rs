@@ -37,6 +37,11 @@ async fn commands_create_send_and_listen() {
     run_json(&cluster, &["group", "create", "room", "--members-file", file]).await;
     assert_eq!(run_json(&cluster, &["group", "show", "room"]).await[0]["member_count"], 2);
     assert_eq!(run_json(&cluster, &["group", "members", "room"]).await.len(), 2);
+    let utf16: Vec<u8> = "\u{feff}self\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for contents in [&utf16[..], b"self,Zo\xeb\r\n"] {
+        fs::write(file, contents).unwrap();
+        assert_eq!(run_json(&cluster, &["group", "sync", "room", file]).await[0]["member_count"], 1);
+    }
 
     assert_eq!(run_json(&cluster, &["send", "room", "\u{1b}[2J"]).await, [json!({"sequence": 1})]);
     fs::write(file, "a\r\nb").unwrap();

@@ -26,6 +26,14 @@ impl NativeInterface {
         Ok(Self::Binary(Client::connect(ClientOptions::from_data_directory(data_directory)).await?, None))
     }
 
+    /// Saves the acks.
+    pub async fn close(&self) -> Result<()> {
+        match self {
+            Self::Library(node, _) => Ok(node.flush_acks().await?),
+            Self::Binary(client, _) => Ok(client.close().await?),
+        }
+    }
+
     pub fn peer_id(&self) -> PeerId {
         match self {
             Self::Library(node, _) => node.peer_id(),

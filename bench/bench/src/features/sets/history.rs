@@ -13,13 +13,14 @@ use listcast_group::{CreateOptions, GroupName, GroupSettings, MAX_PAGE_LENGTH, O
 use listcast_wire::PeerId;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use std::time::{Duration, Instant};
+use tokio::runtime::Builder;
 
 const PAGE_LENGTH: usize = 100;
 const PAGE_SAMPLE_COUNT: usize = 500;
 const LARGE_HISTORY_LENGTH: usize = 1_000_000;
 const TAIL_SAMPLE_COUNT: usize = 20;
 /// The number of sends in each phase of [`measure_history_load`], one per millisecond.
-const LOAD_SEND_COUNT: usize = 5000;
+const LOAD_SEND_COUNT: usize = 10_000;
 const LOAD_GROUP_COUNT: usize = 64;
 const READ_BYTES_PER_SECOND: f64 = 100e6;
 
@@ -124,9 +125,10 @@ async fn run_open_loop<T, R, F: Future<Output = Result<R>>>(
 /// Records the latency of sends to groups of all shards, alone and while another peer reads.
 pub async fn measure_history_load(fixture: &mut Fixture<'_>) -> Result<()> {
     let application = fixture.application.as_ref().context("the application's node is embedded")?;
-    let reader = &NativeInterface::connect(&application.get_data_directory(application.add_node().await?)).await?;
+    let reader_directory = &application.get_data_directory(application.add_node().await?);
+    let reader_id = NativeInterface::connect(reader_directory).await?.peer_id();
     let (own_id, message_count) = (fixture.setup.peer_id(), fixture.scale_count(50_000).max(PAGE_LENGTH));
-    let history = &create_history(fixture, reader.peer_id(), message_count, LARGE_PAYLOAD_BYTES).await?;
+    let history = &create_history(fixture, reader_id, message_count, LARGE_PAYLOAD_BYTES).await?;
     let groups = create_names("load", LOAD_GROUP_COUNT)?;
     create_backlogs(fixture, &groups, 0, 0).await?;
     let round_count = fixture.scale_count(LOAD_SEND_COUNT).div_ceil(LOAD_GROUP_COUNT);
@@ -140,12 +142,20 @@ pub async fn measure_history_load(fixture: &mut Fixture<'_>) -> Result<()> {
             let start = Instant::now();
             setup.run_calls(vec![call]).await.map(|_| start.elapsed())
         });
-        let reading = run_open_loop(choose_pages(message_count, page_count), page_interval, |after| async move {
-            let start = Instant::now();
-            let pages = reader.run_calls(vec![(history.clone(), build_page_read(after))]).await?;
-            check_page(&pages[0], own_id, after, PAGE_LENGTH, LARGE_PAYLOAD_BYTES).map(|()| start.elapsed())
-        });
-        let (times, page_times) = tokio::try_join!(sending, reading)?;
+        let (directory, history) = (reader_directory.clone(), history.clone());
+        let reading = async move {
+            let (reader, history) = (&NativeInterface::connect(&directory).await?, &history);
+            let read_page = |after| async move {
+                let start = Instant::now();
+                let pages = reader.run_calls(vec![(history.clone(), build_page_read(after))]).await?;
+                check_page(&pages[0], own_id, after, PAGE_LENGTH, LARGE_PAYLOAD_BYTES).map(|()| start.elapsed())
+            };
+            run_open_loop(choose_pages(message_count, page_count), page_interval, read_page).await
+        };
+        // The reader is another application, so it shares no thread with the sender.
+        let reading =
+            tokio::task::spawn_blocking(|| Builder::new_current_thread().enable_all().build()?.block_on(reading));
+        let (times, page_times) = (sending.await?, reading.await??);
         if page_count > 0 {
             record_p99(fixture, "history page at 100 MB/s", page_times)?;
         }

@@ -56,5 +56,6 @@ async fn measure_wait(fixture: &mut Fixture<'_>) -> Result<()> {
         ensure!(answers[0].member_count == 1 && answers[0].peers.is_empty(), "the wait ended with {answers:?}");
         times.extend(time);
     }
+    fixture.setup.close().await?;
     fixture.record_median("receipts, wait for an ack", times)
 }
