@@ -185,6 +185,7 @@ test("sends show in the rates, in the members' lag and in the tree", async () =>
   assert.deepEqual(titles.sort(), nodes.map((node, index) => `${node.peer_id} ${SITES[index % SITES.length]}`).sort());
   assert.equal(await boxes.filter({ hasText: "sub-list 3" }).count(), 2, "each remote site receives one copy");
   assert.equal(await page.locator(".tree path").count(), PEER_COUNT - 1);
+  await page.getByText(`No subscriber at 1 of the members, including ${nodes.at(-1).peer_id.slice(0, 8)}.`).waitFor();
   await saveScreenshot("dashboard");
 });
 

@@ -25,7 +25,7 @@ export function drawTrace(trace, originSite) {
   const width = Math.max(...vertices.map(getLeft)) + BOX_WIDTH + 1;
   const attributes = { width, height: rowCount * ROW_HEIGHT, role: "img", "aria-label": "Forwarding tree" };
   const picture = createElement("div", { class: "tree" }, createElement("svg", attributes, edges, boxes));
-  return [picture, ...createNotes(hops.length, trace.missing)];
+  return [picture, ...createNotes(hops.length, trace.missing, trace.unsubscribed)];
 }
 
 /** `hops` is sorted by hop count. A peer can receive more than one copy, so a vertex is a peer at a depth. */
@@ -86,16 +86,16 @@ function drawVertex(vertex, sites) {
   );
 }
 
-function createNotes(hopCount, missing) {
+function createNotes(hopCount, missing, unsubscribed) {
   const notes = [
     "Times run until the hop's report returned to the sender. A dashed peer only relayed, or did not report.",
   ];
   if (hopCount > MAX_DRAWN_HOPS) {
     notes.push(`${MAX_DRAWN_HOPS} of ${formatInteger(hopCount)} hops are drawn; listcast trace prints all.`);
   }
-  if (missing.length > 0) {
-    const names = missing.slice(0, 20).map(shortenPeerId).join(", ");
-    notes.push(`No report from ${formatInteger(missing.length)} of the members, including ${names}.`);
+  for (const [prefix, peers] of Object.entries({ "No report from": missing, "No subscriber at": unsubscribed })) {
+    const names = peers.slice(0, 20).map(shortenPeerId).join(", ");
+    if (peers.length > 0) notes.push(`${prefix} ${formatInteger(peers.length)} of the members, including ${names}.`);
   }
   return notes.map((note) => createNote(note));
 }

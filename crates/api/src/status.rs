@@ -11,7 +11,7 @@ pub(crate) struct StatusBody {
     #[serde(flatten)]
     peer: PeerStatus,
     version: &'static str,
-    has_subscriber: bool,
+    pub has_subscriber: bool,
 }
 
 pub(crate) async fn read_status(node: &Node) -> Result<StatusBody, OperationError> {

@@ -1,5 +1,6 @@
 //! Traces, with peer IDs and site names instead of directory indexes.
 
+use crate::status::read_status;
 use listcast_frames::json::{TraceBody, TraceHopBody};
 use listcast_group::{GroupName, MAX_PAGE_LENGTH, OperationError};
 use listcast_node::{Directory, Node, TraceHop};
@@ -19,10 +20,15 @@ pub(crate) async fn run_trace(node: &Node, group: GroupName) -> Result<TraceBody
     let trace = node.trace_group(group).await?;
     let directory = node.get_directory().await?;
     let hops: Vec<_> = trace.hops.iter().filter_map(|hop| describe_hop(&directory, hop)).collect();
+    let peers =
+        trace.hops.iter().filter(|hop| !hop.has_subscriber).filter_map(|hop| directory.get_peer(hop.peer.index));
+    let origin = (!read_status(node).await?.has_subscriber).then(|| node.peer_id());
+    let unsubscribed = &missing & &peers.map(|peer| peer.peer_id).chain(origin).collect();
     missing = &missing - &hops.iter().map(|hop| hop.peer_id).chain([node.peer_id()]).collect();
     let silent_peers = trace.missing_destinations.iter().filter_map(|endpoint| directory.get_peer(endpoint.index));
     let offline = &missing - &silent_peers.map(|peer| peer.peer_id).collect();
-    Ok(TraceBody { origin: node.peer_id(), hops, missing: Vec::from_iter(missing), offline: Vec::from_iter(offline) })
+    let [missing, offline, unsubscribed] = [missing, offline, unsubscribed].map(Vec::from_iter);
+    Ok(TraceBody { origin: node.peer_id(), hops, missing, offline, unsubscribed })
 }
 
 fn describe_hop(directory: &Directory, hop: &TraceHop) -> Option<TraceHopBody> {

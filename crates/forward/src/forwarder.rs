@@ -21,6 +21,8 @@ use std::collections::VecDeque;
 /// One peer's multicast forwarding. A new or restarted forwarder needs no set-up beyond a directory.
 #[derive(Debug)]
 pub struct Forwarder {
+    /// What the local peer reports as [`crate::TraceHop::has_subscriber`].
+    pub has_subscriber: bool,
     channel_tag: u8,
     options: ForwardOptions,
     random_seed: u64,
@@ -53,6 +55,7 @@ impl Forwarder {
             suspects: Suspects::default(),
             arrivals: Arrivals::default(),
             retry_budget: RetryBudget::default(),
+            has_subscriber: false,
             traces: TraceCollector::default(),
             statistics: ForwardStatistics::default(),
         }
@@ -233,8 +236,8 @@ impl Forwarder {
             Route::List(destinations) => destinations.indexes().len() as u32,
             Route::Direct => 1,
         };
-        let hop_count = frame.header.hop_count;
-        let report = TraceReport { trace_id, parent, hop_count, destination_count, is_destination };
+        let (hop_count, has_subscriber) = (frame.header.hop_count, self.has_subscriber);
+        let report = TraceReport { trace_id, parent, hop_count, destination_count, is_destination, has_subscriber };
         self.emit_frame(context, origin, Lane::Data, encode_report(self.channel_tag, &report));
     }
 

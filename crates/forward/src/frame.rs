@@ -72,6 +72,7 @@ pub(crate) struct TraceReport {
     pub(crate) hop_count: u8,
     pub(crate) destination_count: u32,
     pub(crate) is_destination: bool,
+    pub(crate) has_subscriber: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -28,6 +28,8 @@ pub struct TraceHop {
     pub destination_count: u32,
     /// False for a peer that only relayed.
     pub is_destination: bool,
+    /// Whether an application is subscribed to the receiver.
+    pub has_subscriber: bool,
     /// The time from the start of the trace until the report arrived, so it includes the return path.
     pub report_delay: Duration,
 }
@@ -83,7 +85,7 @@ impl TraceCollector {
     }
 
     pub(crate) fn record_report(&mut self, now: Time, peer: Endpoint, report: TraceReport) {
-        let TraceReport { trace_id, parent, hop_count, destination_count, is_destination } = report;
+        let TraceReport { trace_id, parent, hop_count, destination_count, is_destination, has_subscriber } = report;
         let Some(active) = self.active_traces.iter_mut().find(|active| active.trace.trace_id == trace_id) else {
             return;
         };
@@ -96,6 +98,7 @@ impl TraceCollector {
                 hop_count,
                 destination_count,
                 is_destination,
+                has_subscriber,
                 report_delay,
             });
         }

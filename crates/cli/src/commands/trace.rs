@@ -35,6 +35,7 @@ fn format_tree(trace: &TraceBody) -> String {
         let cause = if trace.offline.binary_search(peer_id).is_ok() { ", which is down or unknown" } else { "" };
         format!("no report from member {peer_id}{cause}")
     }));
+    lines.extend(trace.unsubscribed.iter().map(|peer_id| format!("member {peer_id} has no subscriber")));
     lines.join("\n")
 }
 

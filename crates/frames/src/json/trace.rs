@@ -18,6 +18,9 @@ pub struct TraceBody {
     /// Those of them that were not probed, because they are down or have never joined the cluster.
     #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
     pub offline: Vec<PeerId>,
+    /// The members that are up and have no subscriber.
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub unsubscribed: Vec<PeerId>,
 }
 
 /// One reception of a probe.

@@ -26,6 +26,7 @@ impl Peer {
         self.network.transport.handle_timeout(now, self.cluster.get_directory());
         self.publish_conditions();
         self.forwarder.handle_timeout(now);
+        self.forwarder.has_subscriber = self.member.has_subscriber();
         let is_draining = self.drain_phase != DrainPhase::Serving;
         self.unflushed.member = true;
         self.unflushed.shards |= is_draining || now >= self.shards_idle_until;

@@ -47,7 +47,7 @@ pub async fn print_members(target: GroupArguments, output: Output) -> anyhow::Re
 
 pub fn format_holder(BacklogHolder { peer_id, owed_message_count, is_member, is_live }: &BacklogHolder) -> String {
     let membership = if *is_member { "member" } else { "former member" };
-    let state = if *is_live { "up, so its application is slow, is not subscribed or does not ack" } else { "down" };
+    let state = if *is_live { "up" } else { "down" };
     format!("{membership} {peer_id} is owed {owed_message_count} messages; its node is {state}")
 }
 

@@ -191,5 +191,21 @@ fn format_summary(group: &GroupName, info: &GroupInfo) -> String {
         ("admins", info.admins.iter().map(PeerId::to_string).collect::<Vec<_>>().join(", ")),
     ];
     let holders = info.backlog_holders.iter().map(|holder| ("backlog holder", members::format_holder(holder)));
-    rows.into_iter().chain(holders).map(|(label, value)| format!("{label:<19}{value}")).collect::<Vec<_>>().join("\n")
+    let hints = [
+        (
+            info.backlog_holders.iter().any(|holder| holder.is_live),
+            "`listcast trace` lists the members without a subscriber",
+        ),
+        (
+            info.absent_member_count > 0,
+            "absent members are down and may hold a backlog too; see `listcast group members`",
+        ),
+    ];
+    let hints = hints.into_iter().filter_map(|(is_relevant, text)| is_relevant.then(|| ("hint", text.into())));
+    rows.into_iter()
+        .chain(holders)
+        .chain(hints)
+        .map(|(label, value)| format!("{label:<19}{value}"))
+        .collect::<Vec<_>>()
+        .join("\n")
 }
