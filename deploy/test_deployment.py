@@ -29,6 +29,12 @@ def test_openapi_description_is_valid(node):
     openapi_spec_validator.validate(node.get_json("/v1/openapi.json"))
 
 
+@pytest.mark.parametrize("path", ["/v1/status", "/v1/cluster"])
+def test_openapi_description_names_each_field_of_the_status(node, path):
+    description = node.get_json("/v1/openapi.json")["paths"][path]["get"]["description"]
+    assert [name for name in node.get_json(path) if f"`{name}`" not in description] == []
+
+
 def test_metrics_pass_promtool_and_have_types(node):
     text = node.call_route("GET", "/metrics")
     subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
@@ -54,8 +60,8 @@ def test_manifest_matches_the_kubernetes_schema(kind):
 class Pod:
     """The manifest's command and variables, with a loopback address in place of the pod's address and DNS name."""
 
-    def __init__(self, directory, subnet, index):
-        self.ip = f"{subnet}.{index + 1}"
+    def __init__(self, directory, ips, index):
+        self.ip = ips[index]
         self.volume = directory / f"data-{index}"
         fields = {"spec.nodeName": f"machine-{index}", "status.podIP": self.ip, "metadata.name": f"listcast-{index}"}
         self.variables = {
@@ -67,7 +73,7 @@ class Pod:
             field_path = variable.get("valueFrom", {}).get("fieldRef", {}).get("fieldPath")
             value = variable.get("value") or fields.get(field_path, "")
             self.variables[variable["name"]] = re.sub(
-                r"listcast-(\d)\.listcast", lambda match: f"{subnet}.{int(match[1]) + 1}", value
+                r"listcast-(\d)\.listcast", lambda match: ips[int(match[1])], value
             )
 
     def start(self, exit_stack, **variables):
@@ -89,7 +95,8 @@ def test_pods_start_from_nothing_and_again_after_all_have_stopped(tmp_path):
     (tmp_path / "secret").write_text(secrets.token_hex(32))
     # The port is fixed, so concurrent runs need different addresses.
     subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
-    pods = [Pod(tmp_path, subnet, index) for index in range(RESOURCES["StatefulSet"]["spec"]["replicas"])]
+    ips = [f"{subnet}.{index + 1}" for index in range(RESOURCES["StatefulSet"]["spec"]["replicas"])]
+    pods = [Pod(tmp_path, ips, index) for index in range(len(ips))]
 
     def wait_until_ready():
         wait_until(lambda: all(pod.check_probe("readinessProbe") for pod in pods), "all pods to be ready")
@@ -104,6 +111,8 @@ def test_pods_start_from_nothing_and_again_after_all_have_stopped(tmp_path):
         pods[1].run_command("send", "room", "saved")
 
     shutil.rmtree(pods[0].volume)
+    # Each new pod gets the former address of another.
+    pods = [Pod(tmp_path, ips[1:] + ips[:1], index) for index in range(len(ips))]
     with ExitStack() as exit_stack:
         pods[0].start(exit_stack)
         wait_until(lambda: pods[0].check_probe("livenessProbe"), "the first pod to be live")

@@ -1,21 +1,13 @@
-# The checks that `run` starts in its virtual machine. Each continues from the state that the previous one left.
-set -euo pipefail
-grep -q systemd.unit=test.service /proc/cmdline || { echo "this script changes the system; use deploy/test/run" >&2 && exit 2; }
-trap '[[ $? == 0 ]] || { echo "FAILED: $BASH_COMMAND"; journalctl --no-pager -u listcast -n 20; }' EXIT
+# Installs the systemd unit by the manual, and operates it.
+TIMEOUT_SECONDS=90
+. deploy/test/common.sh
 
 # Two more nodes run in a network namespace, so that the unit's node must advertise an address that they can reach.
 OTHER_PORTS=(7402 7403)
 
+print_diagnostics() { journalctl --no-pager -u listcast -n 20; }
 get_property() { systemctl show listcast --value -p "$1"; }
 has_property() { [[ $(get_property "$1") == "$2" ]]; }
-
-wait_until() {
-  local deadline=$((SECONDS + 90))
-  until "$@" >/dev/null 2>&1; do
-    ((SECONDS < deadline)) || { echo "timeout: $*" && return 1; }
-    sleep 0.5
-  done
-}
 
 is_cluster_available() {
   listcast status --json | jq -en 'input | .address == "10.0.0.1:7400" and
@@ -48,9 +40,7 @@ check_installation() {
   ip link set veth0 up
 
   sed -i 's/^seed = .*/seed = ["10.0.0.1:7400", "10.0.0.2:7402"]/' deploy/listcast.toml
-  # The first code block of the page, as on the first machine.
-  eval "$(awk '/^```/ { if (is_inside++) exit; next } is_inside && !/on the others/' docs/deployment.md |
-    sed 's/^listcast status/wait_until &/')"
+  eval "$(get_code_block 'Installing a node' | sed '/on the others/d; s/^listcast status/wait_until &/')"
   systemd-analyze verify listcast.service
 
   for port in "${OTHER_PORTS[@]}"; do
@@ -126,8 +116,15 @@ check_journal() {
   [[ $(grep -c '^reloaded the cluster secret$' messages.txt) == 3 ]]
 }
 
-for name in installation secret_rotation restart_after_signals stop late_network drain invalid_configuration journal; do
-  echo "==> $name, at $SECONDS s"
-  "check_$name"
-done
-echo "all checks passed"
+check_other_data_directory() {
+  send_messages
+  assert_stop_within_limit
+  mv /var/lib/listcast /srv/
+  sed -i 's|^data-dir = .*|data-dir = "/srv/listcast"|; s|^seed = .*|seed = ["absent.invalid:7400"]|' "$LISTCAST_CONFIG"
+  systemctl start listcast
+  wait_until is_cluster_available
+  assert_messages_delivered
+}
+
+run_checks installation secret_rotation restart_after_signals stop late_network drain invalid_configuration journal \
+  other_data_directory
