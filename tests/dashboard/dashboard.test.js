@@ -278,6 +278,14 @@ test("a peer that is down is shown among more than 200", async () => {
     .locator("#peers tr", { hasText: /^last0/ })
     .locator(".peer.down")
     .waitFor();
+  await page.locator("#health", { hasText: /peers down: [1-9]/ }).waitFor();
+  // The directory drops a peer only after ten minutes, so the answer is altered.
+  await page.route("**/v1/peers?*", async (route) =>
+    route.fulfill({ json: { ...(await (await route.fetch()).json()), peers: [] } }),
+  );
+  await page.reload();
+  await page.locator("#peers tr", { hasText: /^last0$/ }).waitFor();
+  await page.unrouteAll({ behavior: "wait" });
   await saveScreenshot("large");
   await Promise.all(relays.map((relay) => relay.kill() && once(relay, "exit")));
 });

@@ -13,16 +13,14 @@ import {
 
 const MAX_LISTED_PEERS = 200;
 
-/** Every site since the page was opened. The directory drops a peer some time after it has gone down. */
-const knownSites = new Set();
-
 /** Returns the first peers, and before them the first of those that are down. */
 export async function fetchPeers() {
   const pages = await Promise.all(
     ["&state=down", ""].map((filter) => fetchJson(`v1/peers?limit=${MAX_LISTED_PEERS}${filter}`)),
   );
   const peers = new Map(pages.flatMap((page) => page.peers).map((peer) => [peer.peer_id, peer]));
-  return { peers: [...peers.values()], isComplete: pages[1].next_after === null };
+  const downCount = formatInteger(pages[0].peers.length) + (pages[0].next_after === null ? "" : "+");
+  return { peers: [...peers.values()], sites: pages[1].sites, downCount, isComplete: pages[1].next_after === null };
 }
 
 /** Returns the class and the text that summarize `cluster`. */
@@ -42,18 +40,17 @@ export function summarizeCluster(cluster) {
 }
 
 /** Without a `cluster` that has a leader, nothing marks a peer down, so "up" is only its last known state. */
-export function describePeers({ peers, isComplete }, cluster) {
+export function describePeers({ peers, sites, isComplete }, cluster) {
   const isKnown = cluster !== undefined && !cluster.outage;
   const liveCounts = new Map(Object.entries(cluster?.live_peers_by_site ?? {}));
   const peersBySite = Map.groupBy(peers, (peer) => peer.site);
-  for (const site of [...liveCounts.keys(), ...peersBySite.keys()]) knownSites.add(site);
   const createBadge = ({ peer_id, address, state: lastState }) => {
     const liveState = !isKnown ? "unknown" : cluster.storage_full_peers.includes(peer_id) ? "full" : lastState;
     const state = lastState === "down" ? lastState : liveState;
     const attributes = { class: `peer ${state}`, title: `${peer_id} ${address} ${state}` };
     return createElement("code", attributes, `${shortenPeerId(peer_id)} ${address}`);
   };
-  const rows = [...knownSites]
+  const rows = [...new Set([...sites, ...liveCounts.keys(), ...peersBySite.keys()])]
     .sort()
     .map((site) => [
       site,

@@ -14,15 +14,13 @@ const MAX_SNAPSHOT_AGE_MS = 10_000;
 
 const status = new Poller(() => fetchJson("v1/status"));
 const cluster = new Poller(() => fetchJson("v1/cluster"));
+const peerList = new Poller(fetchPeers);
 /** The poller and the rendering function of each panel, by its selector. */
 const panels = new Map([
   ["#shards > div", [cluster, describeShards]],
   [
     "#peers > div",
-    [
-      new Poller(fetchPeers),
-      (peers) => describePeers(peers, status.currentValue?.is_ready ? cluster.currentValue : undefined),
-    ],
+    [peerList, (peers) => describePeers(peers, status.currentValue?.is_ready ? cluster.currentValue : undefined)],
   ],
   ["#rates > div", [new Poller(async () => recordMetrics(await (await fetchRoute("metrics")).text())), describeRates]],
 ]);
@@ -45,7 +43,9 @@ function renderPage() {
     ? summarizeCluster(cluster.value)
     : ["unknown", `Unknown: ${cluster.error?.message ?? "no answer yet"}`];
   const age = cluster.value ? ` · last report ${cluster.ageSeconds} s ago` : [];
-  replaceContent("#health", createElement("strong", { class: className }, summary), age);
+  const downCount = peerList.currentValue?.downCount ?? "0";
+  const down = downCount === "0" ? [] : [" · ", createElement("span", { class: "bad" }, `peers down: ${downCount}`)];
+  replaceContent("#health", createElement("strong", { class: className }, summary), down, age);
   for (const [selector, [poller, describeValue]] of panels) {
     replaceContent(
       selector,

@@ -6,6 +6,7 @@ use axum::{
     extract::{Path, rejection::PathRejection},
     http::Uri,
 };
+use listcast_directory::SiteId;
 use listcast_frames::{
     json::{EmptyBody, ErrorBody, PeerBody, PeerPageBody, parse_peer},
     refuse_invalid,
@@ -51,6 +52,7 @@ pub(super) async fn list_peers(state: SharedState, uri: Uri) -> Result<Json<Peer
     let page: Vec<_> = records.by_ref().take(limit).collect();
     Ok(Json(PeerPageBody {
         peers: page.iter().map(|(_, record)| describe_peer(&directory, record)).collect(),
+        sites: (0..=u16::MAX).map_while(|site| directory.get_site_name(SiteId(site))).map(Into::into).collect(),
         next_after: records.next().and(page.last()).map(|&(index, _)| index),
     }))
 }

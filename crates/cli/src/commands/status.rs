@@ -2,7 +2,7 @@
 
 use crate::{
     connection::ConnectionArguments,
-    output::{Output, escape_text},
+    output::{Output, escape_text, ignore_broken_pipe},
 };
 use anyhow::{Context, anyhow, ensure};
 use listcast_node::{ClusterStatus, PeerStatus};
@@ -36,7 +36,7 @@ pub async fn run_status(arguments: StatusArguments, output: Output) -> anyhow::R
     }
     document["cluster"] = json!(cluster.as_ref().ok());
     let lines: Vec<_> = rows.iter().map(|(label, value)| format!("{label:<18}{}", escape_text(value))).collect();
-    output.print_result(&document, lines.join("\n"))?;
+    ignore_broken_pipe(output.print_result(&document, lines.join("\n")).map_err(Into::into))?;
     ensure!(peer.is_ready, "the node is not ready: {}", peer.not_ready_reason.as_deref().unwrap_or("it is starting"));
     outage.map_or(cluster.map(drop), |outage| Err(anyhow!("the controllers have no leader: {}", outage.reason)))
 }

@@ -10,6 +10,8 @@ use std::net::SocketAddr;
 pub struct PeerPageBody {
     /// The peers, in the order of their directory indexes.
     pub peers: Vec<PeerBody>,
+    /// The directory's sites, also those whose peers it has dropped, ten minutes after they went down.
+    pub sites: Vec<String>,
     /// The `after` of the next page, or null on the last page.
     pub next_after: Option<u32>,
 }

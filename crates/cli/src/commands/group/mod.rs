@@ -201,7 +201,7 @@ fn format_summary(group: &GroupName, info: &GroupInfo) -> String {
             "absent members are down and may hold a backlog too; see `listcast group members`",
         ),
     ];
-    let hints = hints.into_iter().filter_map(|(is_relevant, text)| is_relevant.then(|| ("hint", text.into())));
+    let hints = hints.into_iter().filter(|(is_relevant, _)| *is_relevant).map(|(_, text)| ("hint", text.into()));
     rows.into_iter()
         .chain(holders)
         .chain(hints)
