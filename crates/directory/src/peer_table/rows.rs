@@ -85,6 +85,8 @@ impl PeerTable {
                 contact_fields[row.position % CHUNK_LENGTH] = row.contact;
             }
         }
+        let slot_positions = Vec::from_iter(rows.iter().map(|row| self.hash_peer_id(&row.peer_id).0));
+        self.slots.prefetch_elements(slot_positions.into_iter());
         for row in rows {
             if self.find_slot(&row.peer_id).is_none() {
                 let index = PeerIndex(row.position as u32);
