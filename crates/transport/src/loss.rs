@@ -5,6 +5,7 @@
 
 use crate::replay::PacketOrder;
 use listcast_wire::Time;
+use std::ops::Range;
 use std::time::Duration;
 
 /// A longer gap comes from an outage or a full queue. Probes leave one on purpose.
@@ -20,12 +21,18 @@ const WINDOW_DURATION: Duration = Duration::from_secs(10);
 const INSIGNIFICANT_LOSS_COUNT: f32 = 2.0;
 /// A packet whose transit has taken this much longer than the fastest of its neighbor has waited in a queue.
 const MIN_QUEUEING_DELAY: Duration = Duration::from_millis(15);
-/// The reported rate is lowered by this times the square of the share of such packets. Slight loss then causes no copies
-/// on busy machines. Heavy loss still does, because its repairs would cost the primaries more.
+/// The reported rate is lowered by up to this, quadratically while the share of such packets crosses [`BUSY_SHARES`]. Slight
+/// loss then causes no copies on busy machines. Heavy loss still does, because its repairs would cost the primaries more.
 const MAX_RATE_DISCOUNT: f32 = 0.1;
+const BUSY_SHARES: Range<f32> = 0.2..0.9;
 /// It is lowered by at least this for [`OVERLOAD_LIFETIME`] after a report of overload.
 const OVERLOAD_RATE_DISCOUNT: f32 = 0.015;
 const OVERLOAD_LIFETIME: Duration = Duration::from_secs(5);
+
+/// Returns the position of `value` in `range`, from 0 at or below its start to 1 at or above its end.
+pub(crate) fn normalize_value(value: f32, range: Range<f32>) -> f32 {
+    ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
+}
 
 #[derive(Clone, Copy, Default)]
 struct Counts {
@@ -111,6 +118,6 @@ impl LossEstimator {
         let Counts { packet_count, queued_packet_count, .. } = self.totals;
         let queued_share = queued_packet_count / (packet_count + queued_packet_count + 1.0);
         let min_discount = if now < self.overloaded_until { OVERLOAD_RATE_DISCOUNT } else { 0.0 };
-        min_discount.max(MAX_RATE_DISCOUNT * queued_share * queued_share)
+        min_discount.max(MAX_RATE_DISCOUNT * normalize_value(queued_share, BUSY_SHARES).powi(2))
     }
 }

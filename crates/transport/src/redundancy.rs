@@ -5,7 +5,7 @@
 //! its own, and their receivers apply it to what they send in response. So the signal follows a message to its members,
 //! but can neither sustain itself nor spread to other shards' traffic.
 
-use crate::loss::LossEstimator;
+use crate::loss::{LossEstimator, normalize_value};
 use listcast_wire::{Lane, Time};
 use std::ops::Range;
 use std::time::Duration;
@@ -22,11 +22,6 @@ const MAX_HOP_COUNT: u8 = 7;
 const SIGNAL_LIFETIME: Duration = Duration::from_millis(20);
 /// The roles use their shorter timeouts for this long after a signal. A member may get only one signal a second.
 pub(crate) const LOSSY_CONDITION_LIFETIME: Duration = Duration::from_secs(5);
-
-/// Returns the position of `value` in `range`, from 0 at or below its start to 1 at or above its end.
-fn normalize_value(value: f32, range: Range<f32>) -> f32 {
-    ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
-}
 
 /// A measured rate of random loss.
 #[derive(Clone, Copy, Default)]
