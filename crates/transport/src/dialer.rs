@@ -85,6 +85,11 @@ impl Dialer {
         dial.queue.take_frames(total_bytes).chain(unreliable_frames).collect()
     }
 
+    /// Returns each address that has not answered, and the number of its repeated hellos.
+    pub fn list_dials(&self) -> Vec<(SocketAddr, u32)> {
+        self.dials.iter().map(|(&address, dial)| (address, dial.repetition_count)).collect()
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         // An emptied set keeps its root node, which would be a cache miss.
         if self.timers.is_empty() { None } else { self.timers.first().map(|&(deadline, _)| deadline) }

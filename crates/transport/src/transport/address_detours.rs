@@ -39,6 +39,13 @@ impl Transport {
         }
     }
 
+    /// Repeats the searches that have run before this process knew of any relay.
+    pub(super) fn repeat_detour_searches(&mut self, now: Time) {
+        for (address, attempt_count) in self.dialer.list_dials() {
+            self.search_address_detour(now, None, address, attempt_count.min(*SEARCH_ATTEMPTS.end()));
+        }
+    }
+
     pub(super) fn queue_through_relay(
         &mut self,
         relay: Option<SocketAddr>,

@@ -207,6 +207,7 @@ impl Transport {
             introduction.direct_until = now + REVALIDATION_INTERVAL;
         }
         (introduction.is_confirmed, introduction.relay) = (true, relay.filter(|_| now >= introduction.direct_until));
+        let is_first_relay = self.relays.hello_relay.is_none();
         self.relays.hello_relay =
             relay.or(self.relays.hello_relay.filter(|_| self.protector.local.is_some())).or(Some(address));
         if self.neighbors.find_occupant(address) != Some(key_id) {
@@ -220,6 +221,9 @@ impl Transport {
         }
         self.neighbors.assign_address(address, id);
         self.reached_address = Some(hello.challenge.address);
+        if is_first_relay {
+            self.repeat_detour_searches(now);
+        }
         Some(())
     }
 

@@ -103,3 +103,14 @@ fn unadmitted_peer_reaches_a_blocked_address_through_its_seed_until_the_direct_p
         assert_eq!(exchange_frames(&mut network, &[(0, 1)]), exchange_frames(&mut network, &[(0, 1), (1, 0)]));
     }
 }
+
+#[test]
+fn first_handshake_gives_the_unanswered_dials_a_relay() {
+    let mut network = Network::new_unadmitted(3, 0);
+    network.block_pair(0, 1);
+    network.send_to(0, Destination::Address(get_address(1)), Lane::Control, "request".into());
+    network.run_for_millis(3000);
+    network.send_to(0, Destination::Address(get_address(2)), Lane::Control, "request".into());
+    network.run_for_millis(10);
+    assert_eq!(network.list_frames(1), ["request"]);
+}
