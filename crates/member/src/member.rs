@@ -239,7 +239,7 @@ impl Member {
             .min()
     }
 
-    /// Prepares for exit: from the next flush on, acks are saved without delay.
+    /// Prepares for exit: from the next flush on, acks are saved without delay, and no event is delivered.
     pub fn begin_drain(&mut self) {
         self.inbox.begin_drain();
     }

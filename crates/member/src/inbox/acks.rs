@@ -35,7 +35,7 @@ pub(super) struct UnsavedAcks {
     /// For each waiting token, whether its round has started.
     flushes: FxHashMap<u64, bool>,
     deadlines: Timers<u64>,
-    is_draining: bool,
+    pub is_draining: bool,
 }
 
 impl UnsavedAcks {
@@ -180,6 +180,8 @@ impl Inbox {
 
     pub fn begin_drain(&mut self) {
         self.acks.is_draining = true;
+        // Further events would cause further acks, so that some would always be unsaved.
+        self.subscriber.iter_mut().for_each(|subscriber| subscriber.is_full = true);
     }
 
     pub fn has_unsaved_acks(&self) -> bool {

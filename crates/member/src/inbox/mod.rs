@@ -58,7 +58,7 @@ pub enum Notice {
 #[derive(Clone, Copy)]
 struct Subscriber {
     id: SubscriberId,
-    /// Whether the sink has refused an event, and the driver has not resumed the subscriber since.
+    /// Whether the sink has refused an event, and the driver has not resumed the subscriber since. It stays set in a drain.
     is_full: bool,
 }
 
@@ -106,7 +106,7 @@ impl Inbox {
     }
 
     pub fn subscribe(&mut self, id: SubscriberId, cursors: Vec<(GroupName, Sequence)>) {
-        self.replace_subscriber(Some(Subscriber { id, is_full: false }));
+        self.replace_subscriber(Some(Subscriber { id, is_full: self.acks.is_draining }));
         for (group, cursor) in cursors {
             let key = self.table.find_or_insert_key(&group);
             self.table.entries[key].rewind(Some(cursor));
@@ -136,7 +136,7 @@ impl Inbox {
 
     pub fn resume_subscriber(&mut self, id: SubscriberId) {
         if let Some(subscriber) = self.subscriber.as_mut().filter(|subscriber| subscriber.id == id) {
-            subscriber.is_full = false;
+            subscriber.is_full = self.acks.is_draining;
         }
     }
 

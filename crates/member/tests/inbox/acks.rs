@@ -77,6 +77,16 @@ fn drain_saves_the_acks_before_and_after_its_start() {
 }
 
 #[test]
+fn drain_ends_the_deliveries() {
+    let mut harness = create_member(true);
+    harness.call_member(|member, _, _| member.begin_drain());
+    harness.deliver_multicast(0, 4, 2, BehindMask::default());
+    assert_eq!(harness.read_events(), [""; 0]);
+    harness.subscribe(None);
+    assert_eq!(harness.read_events(), [""; 0]);
+}
+
+#[test]
 fn application_is_stalled_only_in_a_group_whose_messages_it_has_ignored_for_the_retention_period() {
     let mut harness = create_member(true);
     harness.deliver_multicast(1, 1, 2, BehindMask::default());
