@@ -27,11 +27,11 @@ from driver import DRIVER_COMMANDS, Driver, get_result
 MAX_GROWTH = 1.1
 MAX_BYTES_PER_DORMANT_MEMBERSHIP = 32
 ROSTER_SIZE = 40_000
-CLIENT_STEP_SECONDS = 0.025
-CHURN_STEP_SECONDS = 0.04
+CLIENT_STEPS_PER_PERIOD = 160
+CHURN_STEPS_PER_PERIOD = 100
 REPLACEMENTS_PER_STEP = 20
-# Ten periods of the default retention, so that the peer's memberships are dormant when it is decommissioned.
-DECOMMISSION_DELAY_STEPS = 1000
+# Ten periods, so that the peer's memberships are dormant when it is decommissioned.
+DECOMMISSION_DELAY_STEPS = 10 * CHURN_STEPS_PER_PERIOD
 # One in this many departed peers is a process that is killed. The others never connect.
 PROCESS_DEPARTURE_INTERVAL = 100
 DEPARTURE_GROUPS = [f"departures-{index}" for index in range(20)]
@@ -182,11 +182,11 @@ def run_soak(options: argparse.Namespace, exit_stack: ExitStack) -> list[Sample]
         node = cluster.add_member()
         clients.append(ClientLoad(name, connect_driver(exit_stack, command, node), node.peer_id))
 
-    steps = [(client.run_step, CLIENT_STEP_SECONDS) for client in clients]
-    steps += [(churn.replace_members, CHURN_STEP_SECONDS), (churn.add_departed_peer, CHURN_STEP_SECONDS)]
+    steps = [(client.run_step, CLIENT_STEPS_PER_PERIOD) for client in clients]
+    steps += [(churn.replace_members, CHURN_STEPS_PER_PERIOD), (churn.add_departed_peer, CHURN_STEPS_PER_PERIOD)]
     executor, stop_event = exit_stack.enter_context(ThreadPoolExecutor(len(steps))), threading.Event()
     exit_stack.callback(stop_event.set)
-    tasks = [executor.submit(repeat_step, step, interval, stop_event) for step, interval in steps]
+    tasks = [executor.submit(repeat_step, step, options.retention_seconds / count, stop_event) for step, count in steps]
     samples = []
     for _ in range(options.periods):
         time.sleep(options.retention_seconds)
@@ -208,7 +208,7 @@ def main() -> None:
     parser.add_argument("executable_directory", type=Path, help="contains listcast and client-driver")
     parser.add_argument("parent_directory", type=Path, help="receives a temporary directory for the nodes' data")
     parser.add_argument("--decommission", action="store_true", help="decommission each departed peer")
-    parser.add_argument("--retention-seconds", type=int, default=4)
+    parser.add_argument("--retention-seconds", type=int, default=8, help="a longer one lowers the rates")
     parser.add_argument("--periods", type=int, default=50)
     options = parser.parse_args()
     if options.periods < 4:
