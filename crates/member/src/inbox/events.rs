@@ -18,8 +18,11 @@ const TURN_EVENT_COUNT: usize = 32;
 /// While messages arrive, the groups that have only membership events from before the subscription take turns at this
 /// interval. Each costs its shard a report, a log entry and a record, and no fetch window limits them.
 const MEMBERSHIP_TURN_INTERVAL: Duration = Duration::from_millis(1);
-/// The interval grows by this fraction of the queueing delay, so that those events use only spare capacity.
-const QUEUEING_DELAY_DIVISOR: u32 = 4;
+/// Otherwise, all members together take one turn per shard at this interval, so that a later send finds no queue of acks.
+const SHARD_TURN_INTERVAL: Duration = Duration::from_micros(25);
+/// The interval is added again for each such queueing delay, up to a limit, so that those events use only spare capacity.
+const QUEUEING_DELAY_UNIT: Duration = Duration::from_millis(4);
+const MAX_SLOWDOWN: f32 = 16.0;
 const MEMBERSHIP_BURST_DURATION: Duration = Duration::from_millis(200);
 
 /// What a group that waits for the sink has: only membership events from before the subscription, older
@@ -51,17 +54,17 @@ impl BlockedGroups {
         self.queues.iter().all(VecDeque::is_empty)
     }
 
-    fn pop_group(&mut self, &Context { now, network, .. }: &Context) -> Option<Key> {
+    fn pop_group(&mut self, &Context { now, network, directory, .. }: &Context) -> Option<Key> {
         use BlockedQueue::{Backlog, Live, Membership};
-        let interval =
-            MEMBERSHIP_BURST_DURATION.min(MEMBERSHIP_TURN_INTERVAL + network.queueing_delay / QUEUEING_DELAY_DIVISOR);
         let is_limited = self.multicast_time.is_some_and(|time| now - time < MEMBERSHIP_BURST_DURATION);
+        let idle_interval = SHARD_TURN_INTERVAL * directory.live_peer_count() as u32 / directory.shard_count() as u32;
+        let slowdown = MAX_SLOWDOWN.min(1.0 + network.queueing_delay.div_duration_f32(QUEUEING_DELAY_UNIT));
+        let interval =
+            MEMBERSHIP_TURN_INTERVAL.min(if is_limited { Duration::MAX } else { idle_interval }).mul_f32(slowdown);
         let first = [Backlog, Live, Membership, Live][self.event_count / TURN_EVENT_COUNT % 4];
         [first, Backlog, Live, Membership].into_iter().find_map(|queue| {
             self.queues[queue as usize].pop_front_if(|_| {
-                queue != Membership
-                    || !is_limited
-                    || self.membership_budget.try_charge_cost(now, interval, MEMBERSHIP_BURST_DURATION)
+                queue != Membership || self.membership_budget.try_charge_cost(now, interval, MEMBERSHIP_BURST_DURATION)
             })
         })
     }

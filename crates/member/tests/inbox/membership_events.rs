@@ -126,3 +126,19 @@ fn events_from_before_the_subscription_yield_to_live_traffic() {
     harness.advance_time(SECOND / 4);
     assert_eq!(event_count + harness.read_events().len(), 5011);
 }
+
+#[test]
+fn events_from_before_the_subscription_are_paced_without_traffic_and_alternate_between_shards() {
+    let mut harness = Harness::new();
+    (0..40_000).for_each(|number| _ = harness.set_status(number, 0, &[Interval::open(1, 1)]));
+    harness.sink.capacity = 0;
+    harness.push_statuses();
+    harness.subscribe(None);
+    harness.sink.capacity = usize::MAX;
+    let events = harness.take_events();
+    assert!((1000..20_000).contains(&events.len()), "{}", events.len());
+    let get_eighth = |(name, _): &(String, _)| name.parse::<listcast_group::GroupName>().unwrap().get_hash() >> 61;
+    assert_eq!(std::collections::BTreeSet::from_iter(events[..100].iter().map(get_eighth)).len(), 8);
+    harness.advance_time(std::time::Duration::from_secs(10));
+    assert_eq!(events.len() + harness.take_events().len(), 40_000);
+}
