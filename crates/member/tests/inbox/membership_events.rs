@@ -135,7 +135,7 @@ fn events_from_before_the_subscription_are_paced_without_traffic_and_alternate_b
     harness.push_statuses();
     harness.subscribe(None);
     harness.sink.capacity = usize::MAX;
-    let events = harness.take_events();
+    let events = [harness.take_events(), harness.take_events()].concat();
     assert!((1000..20_000).contains(&events.len()), "{}", events.len());
     let get_eighth = |(name, _): &(String, _)| name.parse::<listcast_group::GroupName>().unwrap().get_hash() >> 61;
     assert_eq!(std::collections::BTreeSet::from_iter(events[..100].iter().map(get_eighth)).len(), 8);
