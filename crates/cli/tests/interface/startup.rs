@@ -123,6 +123,12 @@ async fn commands_reach_an_embedded_node_that_serves_the_api() {
     wait_until(async || read_status(&directory).await["is_ready"] == true).await;
     node.create_group(&"room".parse().unwrap(), vec![node.peer_id()], false).await.unwrap();
     let mut subscription = node.subscribe(Default::default()).await.unwrap();
+    assert_eq!(read_status(&directory).await["has_subscriber"], true);
+    let credentials = listcast_client::ClientOptions::from_data_directory(&directory).load_credentials().unwrap();
+    let request =
+        reqwest::Client::builder().no_proxy().build().unwrap().get(format!("http://{}/metrics", credentials.address));
+    let metrics = request.bearer_auth(credentials.token).send().await.unwrap().text().await.unwrap();
+    assert!(metrics.contains("\nlistcast_ready 1\n"), "{metrics}");
     for arguments in [&["secret", "reload"][..], &["send", "room", "hi"]] {
         let output = run_command(create_command(arguments).arg("--data-dir").arg(&directory)).await;
         assert!(output.status.success(), "{output:?}");

@@ -62,6 +62,9 @@ async fn peer_list_is_paged() {
     let all = http.call_ok("GET /v1/peers?limit=3", "").await;
     let first = http.call_ok("GET /v1/peers?limit=2", "").await;
     let second = http.call_ok(&format!("GET /v1/peers?after={}", first["next_after"]), "").await;
-    assert_eq!(all, json!({"peers": [first["peers"][0], first["peers"][1], second["peers"][0]], "next_after": null}));
+    assert_eq!(
+        all,
+        json!({"peers": [first["peers"][0], first["peers"][1], second["peers"][0]], "sites": ["default"], "next_after": null})
+    );
     assert_refused(&http.call("GET /v1/peers?limit=0", "").await.1, "invalid_request");
 }
