@@ -105,7 +105,7 @@ fn fleet_audits_every_remaining_delivery_after_a_machine_is_lost() {
         let arguments = format!(
             "bench fleet run --machines {addresses} --machine-index {index} --secret-file secret --output {index}.bin
              --dir {index} --nodes 2 --groups 50 --replicas 3 --write-quorum 2 --exchange-timeout 10s
-             --phase duration=12s,rate=100"
+             --phase duration=1s,rate=100,audit=60s --phase duration=12s,rate=100"
         );
         let mut command = process_group.create_command(EXECUTABLE, None);
         command.current_dir(directory).args(arguments.split_whitespace());
@@ -125,8 +125,10 @@ fn fleet_audits_every_remaining_delivery_after_a_machine_is_lost() {
     // The lost driver got SIGKILL. Its nodes must have ended with it.
     let node_port = first_port + 3 * PORTS_PER_MACHINE + 1;
     assert!(UdpSocket::bind((Ipv4Addr::LOCALHOST, node_port)).is_ok());
-    assert_eq!(
-        get_report(directory, "fleet report 0.bin 1.bin 2.bin 3.bin")["missing_machines"],
-        serde_json::json!([3])
-    );
+    let report = get_report(directory, "fleet report 0.bin 1.bin 2.bin 3.bin");
+    assert_eq!(report["missing_machines"], serde_json::json!([3]));
+    // The lost machine's file alone has the whole fleet's first audit.
+    let partial: Value = serde_json::from_slice(&run_bench(directory, "fleet report 3.bin --json").stdout).unwrap();
+    assert_eq!([&partial["audits"][0]["outcome"], &partial["outcome"]], ["passed", "unfinished"]);
+    assert_eq!(partial["audits"][0], report["audits"][0]);
 }

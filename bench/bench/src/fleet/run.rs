@@ -62,7 +62,9 @@ pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
 
     let schedule = (&arguments.phase, arguments.start_time, arguments.end_time, arguments.baseline_command.is_some());
     let run_id = xxh3_64(&listcast_wire::encode(&(PROTOCOL_VERSION, &description, schedule, common.drain_timeout)));
-    let result_file = ResultFile::create(arguments.output.clone(), MachineResult::new(description, machine.index))?;
+    let planned_phase_count = Some(arguments.phase.len());
+    let result = MachineResult { planned_phase_count, ..MachineResult::new(description, machine.index) };
+    let result_file = ResultFile::create(arguments.output.clone(), result)?;
     let listen_address = SocketAddr::new(options.listen_ip, addresses[machine.index as usize].port());
     let describe_bind_error = || format!("cannot listen on {listen_address}");
     let (clock, socket) = (Arc::new(Clock::new()), UdpSocket::bind(listen_address).with_context(describe_bind_error)?);

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::io::{Read, Write};
 
 /// The start of a result file, with the version of its format. Postcard in gzip follows.
-const FILE_MAGIC: &[u8] = b"listcast bench result 4\n";
+const FILE_MAGIC: &[u8] = b"listcast bench result 5\n";
 const MAX_DECOMPRESSED_BYTES: u64 = 64 << 20;
 
 /// What all machines of a run agree on.
@@ -60,6 +60,8 @@ pub struct MachineResult {
     pub description: RunDescription,
     pub machine_index: u32,
     pub setup: Setup,
+    /// The number of phases of the whole run, if that is known in advance.
+    pub planned_phase_count: Option<usize>,
     pub phases: Vec<ScheduledPhase>,
     pub measurements: Measurements,
     /// The findings of this machine's applications that need no audit.
@@ -89,6 +91,7 @@ impl MachineResult {
             audit_measurements,
             logs,
             step,
+            planned_phase_count: None,
             clock_error_us: 0,
         }
     }

@@ -298,7 +298,8 @@ impl Report {
             |result: &&MachineResult| result.audits.last().map(|audit| (audit.phase_count, audit.seconds.to_bits()));
         let audited = results.iter().max_by_key(get_last_attempt).unwrap_or(first);
         measurements.merge(&audited.audit_measurements);
-        let (outcome, verdict) = judge_run(verdict, audited.audits.last(), first.phases.len());
+        let (outcome, verdict) =
+            judge_run(verdict, audited.audits.last(), first.planned_phase_count.unwrap_or(first.phases.len()));
         let is_missing = |index: &u32| {
             !machine_indexes.contains(index)
                 || audited.audits.last().is_some_and(|audit| audit.absent_machines.contains(index))
@@ -344,7 +345,7 @@ impl Report {
     }
 }
 
-/// Combines the last audit of a run that has started `phase_count` phases with the `immediate` findings of all of them.
+/// Combines the last audit of a run of `phase_count` phases with the `immediate` findings of all of them.
 fn judge_run(immediate: Verdict, audit: Option<&AuditSummary>, phase_count: usize) -> (CheckOutcome, Verdict) {
     let (mut outcome, mut verdict) =
         audit.map_or((CheckOutcome::Unfinished, Verdict::default()), |audit| (audit.outcome, audit.verdict.clone()));
@@ -393,6 +394,8 @@ mod tests {
     #[test]
     fn results_of_different_ages_keep_an_earlier_audit_and_leave_the_run_unfinished() {
         let (earlier, mut later) = (create_result(0, 1, 4), create_result(1, 3, 4));
+        let paused = MachineResult { planned_phase_count: Some(3), ..earlier.clone() };
+        assert_eq!(Report::merge_results(&[paused]).unwrap().outcome, CheckOutcome::Unfinished);
         later.audits = earlier.audits.clone();
         later.measurements.phases[2].usage.machine_count = 0;
         let report = Report::merge_results(&[earlier.clone(), later.clone()]).unwrap();
@@ -400,6 +403,26 @@ mod tests {
         assert_eq!(report.phases.iter().map(|phase| phase.machines.len()).collect::<Vec<_>>(), [2, 1]);
         later.verdict.record_violation(crate::check::Violation::WrongPayload, format_args!(""));
         assert_eq!(Report::merge_results(&[earlier, later]).unwrap().outcome, CheckOutcome::Failed);
+    }
+
+    #[test]
+    fn overview_merges_phases_by_name_and_compares_churn_with_its_baseline() {
+        let mut result = create_result(0, 4, 4);
+        result.measurements.timeline.values_mut().for_each(|second| second.delivery_count = 1000);
+        for (index, datagram_count) in [100, 140, 900, 160].into_iter().enumerate() {
+            result.measurements.phases[index].usage.counters.insert(DATAGRAM_COUNTER.into(), datagram_count);
+        }
+        for ScheduledPhase { phase, .. } in &mut result.phases[1..] {
+            (phase.name, phase.churn) = ("churn".into(), 0.02);
+        }
+        result.phases[2].phase.join_count = 1;
+        let [baseline, churn] = &Report::merge_results(&[result]).unwrap().overviews[..] else {
+            panic!("expected 2 names")
+        };
+        assert_eq!(baseline.churn_datagram_ratio, None);
+        assert!((churn.churn_datagram_ratio.unwrap() - 1.5).abs() < 1e-9);
+        let latencies = [churn.delivery, churn.delivery_in_join_burst, churn.delivery_outside_join_burst];
+        assert_eq!(latencies.map(|latency| latency.unwrap().count), [60_000, 20_000, 40_000]);
     }
 
     #[test]
