@@ -71,6 +71,7 @@ pub struct Driver {
     membership: Mutex<MembershipState>,
     usage_meter: Mutex<UsageMeter>,
     sampling_window: Duration,
+    setup_timeout: Duration,
     /// What is not measured by an application.
     measurements: Mutex<Measurements>,
     /// The nodes that did not restart.
@@ -105,6 +106,7 @@ impl Driver {
             backend,
             churn_options: ChurnOptions::from_arguments(arguments),
             usage_meter: Mutex::default(),
+            setup_timeout: arguments.setup_timeout,
             sampling_window: arguments.sampling_window.or(fleet_window).unwrap_or_default(),
             measurements: Mutex::default(),
             node_failures: Mutex::default(),

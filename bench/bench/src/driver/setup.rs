@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-const CREATE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const JOINED_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Driver {
@@ -101,9 +101,16 @@ impl Driver {
     }
 
     pub(super) async fn start_application(&self, index: usize) -> Result<()> {
-        let application = self.get_application(index);
+        let (application, deadline) = (self.get_application(index), Instant::now() + self.setup_timeout);
         let task = self.get_worker(index).runtime.spawn(async move {
-            let events = application.connection.start_subscription().await?;
+            // A node that was marked down during a busy start has to be admitted again first.
+            let events = loop {
+                match application.connection.start_subscription().await {
+                    Err(error) if Instant::now() < deadline => eprintln!("peer {}: {error:#}", application.peer),
+                    result => break result?,
+                }
+                sleep(RETRY_INTERVAL).await;
+            };
             tokio::spawn(application.run(events));
             anyhow::Ok(())
         });
@@ -121,7 +128,7 @@ async fn create_group(creator: Arc<Application>, group: u32, members: Vec<PeerId
             // An earlier attempt with an unknown outcome took effect.
             ErrorCode::GroupExists => return Ok(()),
             ErrorCode::Overloaded | ErrorCode::Unavailable | ErrorCode::Superseded if Instant::now() < deadline => {
-                sleep(CREATE_RETRY_INTERVAL).await;
+                sleep(RETRY_INTERVAL).await;
             }
             _ => return Err(error).with_context(|| format!("peer {} cannot create group {group}", creator.peer)),
         }
