@@ -5,6 +5,7 @@ mod drain;
 pub(crate) mod evacuation;
 mod inspection;
 mod receive;
+mod report_queue;
 mod reports;
 mod route;
 mod shedding;
@@ -51,6 +52,7 @@ pub struct Peer {
     cluster: Cluster,
     forwarder: Forwarder,
     report_merger: EnvelopeMerger,
+    report_queue: report_queue::ReportQueue,
     member: Member,
     shards: ShardHost,
     controller: Controller,
@@ -124,6 +126,7 @@ impl Peer {
             cluster: Cluster::new(now, ClusterOptions { peer_id, admission, seeds, random_seed: cluster_seed }),
             forwarder: Forwarder::new(FORWARD_CHANNEL_TAG, forwarder_seed),
             report_merger: EnvelopeMerger::default(),
+            report_queue: report_queue::ReportQueue::default(),
             member: Member::new(member_seed),
             shards: ShardHost::open(shard_storage)?,
             controller: Controller::open(now, controller_options, controller_storage)?,

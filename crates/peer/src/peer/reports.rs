@@ -12,6 +12,9 @@ use listcast_group::protocol::ToShard;
 use listcast_wire::{Endpoint, Lane, Time};
 use std::time::Duration;
 
+/// While reports wait this long, the reconciler must not take them for lost.
+const OVERLOAD_WAIT: Duration = Duration::from_millis(20);
+
 impl Network {
     /// Sends the encoded reports for each primary to `relay`.
     pub(super) fn send_reports(
@@ -56,15 +59,26 @@ impl Peer {
     }
 
     pub(super) fn receive_merged_reports(&mut self, now: Time, envelopes: Vec<Envelope>) {
-        let Some(context) = self.cluster.get_context(now) else { return };
-        for Envelope { peer: member, payload, mac } in envelopes {
+        envelopes.into_iter().for_each(|envelope| self.report_queue.push_envelope(now, envelope));
+        self.unflushed.shards = true;
+    }
+
+    /// Passes some of the queued reports to the shards, and returns whether others remain.
+    #[inline(never)]
+    pub(super) fn apply_queued_reports(&mut self, now: Time) -> bool {
+        let Some(context) = self.cluster.get_context(now) else { return false };
+        for Envelope { peer: member, payload, mac } in self.report_queue.take_turn() {
             if self.network.transport.verify_pair_mac(context.directory, member, &payload, &mac)
                 && let Some(record) = context.directory.get_peer(member.index)
                 && let Ok(reports) = listcast_wire::decode(&payload)
             {
                 self.shards.handle_member_message(&context, member, record.peer_id, ToShard::Reports(reports));
-                self.unflushed.shards = true;
             }
         }
+        let Some(arrival_time) = self.report_queue.get_oldest_arrival() else { return false };
+        if now - arrival_time >= OVERLOAD_WAIT {
+            self.shards.record_overload(now);
+        }
+        true
     }
 }

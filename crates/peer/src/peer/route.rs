@@ -33,7 +33,10 @@ impl Peer {
         // The role has a timeout whenever this peer is one of the controllers.
         self.unflushed.controller |= is_draining
             || self.controller_timeout.is_some_and(|timeout| timeout <= now || self.controller.has_disk_progress());
-        self.resume_time = (0..MAX_FLUSH_ROUNDS).all(|_| self.run_round(now, sink)).then_some(now);
+        let has_more_reports = self.unflushed.shards && self.apply_queued_reports(now);
+        let has_more_rounds = (0..MAX_FLUSH_ROUNDS).all(|_| self.run_round(now, sink));
+        self.unflushed.shards |= has_more_reports;
+        self.resume_time = (has_more_rounds || has_more_reports).then_some(now);
     }
 
     /// Gives the roles the transport's measurements, if it has new ones.
