@@ -43,7 +43,6 @@ mod error;
 mod event_loop;
 mod handle;
 mod hints;
-mod idle_time;
 mod inbox;
 mod init;
 mod moderation;

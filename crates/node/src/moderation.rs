@@ -4,8 +4,7 @@
 //! run queues, and every step of every send then waits behind them. The interval follows the time that this thread waits
 //! in the run queue, so it is zero on a machine with an idle core. See `journal/wake-up-moderation.md`.
 
-use crate::idle_time::IdleMeter;
-use listcast_peer::{CpuLoad, Peer, ShardActivity};
+use listcast_peer::{Peer, ShardActivity};
 use listcast_wire::Time;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -36,7 +35,6 @@ pub const MIN_MODERATED_PEER_COUNT: usize = 32;
 pub(crate) struct Moderator {
     scheduler: Option<SchedulerStatistics>,
     load: LoadEstimate,
-    idle_meter: IdleMeter,
     /// Whether the latest sample allows a pause, and whether it shows a shortage of CPU.
     may_pause: bool,
     is_busy: bool,
@@ -88,9 +86,8 @@ impl Moderator {
         (self.sample_time, self.wake_up_count, self.input_count) = (now, 0, 0);
         self.may_pause = !self.load.get_interval(ShardActivity::Idle).is_zero();
         self.is_busy = !self.load.get_full_interval().is_zero();
-        if peer.get_shard_activity(now) != ShardActivity::Idle {
-            let idle_percent = self.idle_meter.measure_idle_percent(now);
-            peer.set_cpu_load(CpuLoad { min_batch_interval: self.load.get_batch_interval(), idle_percent });
+        if peer.get_shard_activity(now) == ShardActivity::Primary {
+            peer.set_min_batch_interval(self.load.get_batch_interval());
         }
     }
 }

@@ -217,8 +217,7 @@ impl<M: StateMachine> Backup<M> {
         let queued_index = self.queued_batches.keys().next().copied().unwrap_or(u64::MAX);
         let missing_index = std::mem::take(&mut self.overtaken_index).min(queued_index);
         let missing_index = if missing_index > received_index { missing_index } else { 0 };
-        let (is_complete, idle_percent) = (copy.is_complete(environment), environment.host.cpu_load.idle_percent);
-        let ack = Ack { durable_index, received_index, missing_index, is_complete, idle_percent };
+        let ack = Ack { durable_index, received_index, missing_index, is_complete: copy.is_complete(environment) };
         // The primary solicits a lost ack only while it waits for one.
         let is_reliable = std::mem::take(&mut self.is_ack_requested)
             || self.last_ack.is_some_and(|last| last.is_complete != ack.is_complete);

@@ -45,15 +45,6 @@ pub struct ReplicationStatistics {
     pub checkpoint_count: u64,
 }
 
-/// What the driver knows of its machine's CPU.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct CpuLoad {
-    /// The least time between two batches of a primary. A full batch does not wait for it.
-    pub min_batch_interval: Duration,
-    /// The share of the machine's CPU time that was recently idle, if it is known.
-    pub idle_percent: Option<u8>,
-}
-
 /// What the replicas of one host share.
 #[derive(Default)]
 pub(crate) struct HostState {
@@ -68,7 +59,8 @@ pub(crate) struct HostState {
     pub is_stopping: bool,
     /// The committed log that one replica may keep in memory.
     pub max_tail_bytes: u64,
-    pub cpu_load: CpuLoad,
+    /// The least time between two batches of a primary.
+    pub min_batch_interval: Duration,
     /// The space that each copy which is still arriving will take.
     pub reserved_bytes: BTreeMap<ShardId, u64>,
 }

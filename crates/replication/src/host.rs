@@ -69,9 +69,9 @@ impl<M: StateMachine> ReplicaHost<M> {
         self.filler.is_due = true;
     }
 
-    /// Records the machine's load. A primary that is short of CPU makes longer batches, or hands its shard over.
-    pub fn set_cpu_load(&mut self, load: crate::CpuLoad) {
-        self.state.cpu_load = load;
+    /// Sets the least time between two batches of each shard that this host leads. A full batch does not wait for it.
+    pub fn set_min_batch_interval(&mut self, interval: std::time::Duration) {
+        self.state.min_batch_interval = interval;
     }
 
     /// Returns the log and the state of the shard that has `hash`, if this process is its serving primary.

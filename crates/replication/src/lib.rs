@@ -26,7 +26,7 @@ mod replica_table;
 mod snapshot;
 mod state_machine;
 
-pub use environment::{CpuLoad, Event, Output, ReplicationStatistics};
+pub use environment::{Event, Output, ReplicationStatistics};
 pub use evacuation::EvacuationProgress;
 pub use host::ReplicaHost;
 pub use message::ReplicaMessage;

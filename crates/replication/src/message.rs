@@ -111,8 +111,6 @@ pub(crate) struct Ack {
     pub missing_index: u64,
     /// Whether the copy durably has no hole.
     pub is_complete: bool,
-    /// See [`crate::CpuLoad::idle_percent`].
-    pub idle_percent: Option<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -117,9 +117,9 @@ impl ShardHost {
         self.environment.overload_time = Some(now);
     }
 
-    /// See [`ReplicaHost::set_cpu_load`].
-    pub fn set_cpu_load(&mut self, load: crate::CpuLoad) {
-        self.replicas.set_cpu_load(load);
+    /// See [`ReplicaHost::set_min_batch_interval`].
+    pub fn set_min_batch_interval(&mut self, interval: Duration) {
+        self.replicas.set_min_batch_interval(interval);
     }
 
     /// Selects who multicasts the messages of the shards that this host leads.

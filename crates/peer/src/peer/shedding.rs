@@ -35,9 +35,9 @@ impl Peer {
         }
     }
 
-    /// Passes the machine's load to this peer's replicas.
-    pub fn set_cpu_load(&mut self, load: crate::CpuLoad) {
-        self.shards.set_cpu_load(load);
+    /// Makes the shards that this peer leads replicate at most once per `interval`, which saves datagrams and syncs.
+    pub fn set_min_batch_interval(&mut self, interval: Duration) {
+        self.shards.set_min_batch_interval(interval);
     }
 
     /// Returns whether `message` was dropped or answered as busy. Membership changes and pipelined calls never are.

@@ -62,8 +62,6 @@ pub(super) struct Follower {
     pub latency: RoundTripEstimator,
     pub last_latency: Duration,
     pub is_stalled: bool,
-    /// The idle share of its machine's CPU time.
-    pub idle_percent: Option<u8>,
     /// The end of its log, if that has lost entries.
     pub truncated_position: Option<LogPosition>,
 }
@@ -108,7 +106,6 @@ impl Follower {
             latency: RoundTripEstimator::new(context.get_round_trip(endpoint).smoothed_time()),
             last_latency: Duration::ZERO,
             is_stalled: false,
-            idle_percent: None,
             truncated_position: None,
         }
     }
@@ -198,7 +195,7 @@ impl Follower {
         }
         (self.received_index, self.durable_index) = (received_index, durable_index);
         self.missing_index = self.missing_index.max(ack.missing_index.min(self.sent_index));
-        (self.is_complete, self.idle_percent) = (ack.is_complete, ack.idle_percent);
+        self.is_complete = ack.is_complete;
         self.holders_deadline = (!ack.is_complete).then(|| self.holders_deadline.unwrap_or(now));
     }
 

@@ -102,10 +102,9 @@ impl Primary {
     }
 
     /// Returns whether `follower` is much slower than all other followers, and so should not become the primary.
-    pub(super) fn is_slow(&self, environment: &Environment, follower: &Follower) -> bool {
+    pub(super) fn is_slow(&self, follower: &Follower) -> bool {
         let others = self.followers.iter().filter(|other| other.endpoint != follower.endpoint);
         let other_latency = others.map(|other| other.latency.smoothed_time()).max();
         other_latency.is_some_and(|latency| is_much_slower(follower.latency.smoothed_time(), latency))
-            || super::cpu_shortage::lacks_cpu(environment, follower)
     }
 }

@@ -1,7 +1,6 @@
 //! The primary of one shard in one epoch.
 
 mod batching;
-mod cpu_shortage;
 mod follower;
 mod latency;
 mod reconfiguration;
@@ -48,8 +47,6 @@ pub(crate) struct Primary {
     heartbeats: HeartbeatSender,
     /// The follower that expects another heartbeat.
     watcher: Option<Endpoint>,
-    /// When the shard is handed over if the machine's CPU shortage lasts.
-    shortage_deadline: Option<Time>,
     local_durable_index: u64,
     /// Since when the local disk has made no progress with released entries.
     local_waiting_since: Option<Time>,
@@ -83,7 +80,6 @@ impl Primary {
             latency_check: latency::LatencyCheck::default(),
             heartbeats: HeartbeatSender::default(),
             watcher: None,
-            shortage_deadline: None,
             local_durable_index: 0,
             local_waiting_since: None,
             is_local_complete: false,
@@ -198,7 +194,6 @@ impl Primary {
             self.replicate_entries(environment, copy);
             self.advance_reconfiguration(environment, copy);
             self.check_latency(environment);
-            self.check_cpu_shortage(environment, copy);
             self.send_heartbeat(environment);
             is_waiting =
                 self.local_waiting_since.is_some() || copy.staged_keys.is_some() || copy.is_completing(environment);

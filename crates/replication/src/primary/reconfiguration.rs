@@ -72,20 +72,6 @@ impl Primary {
             && self.followers.iter().any(|next| environment.is_up(next.endpoint) && !next.is_stalled)
     }
 
-    pub(super) fn begin_resignation<M: StateMachine>(
-        &mut self,
-        environment: &mut Environment,
-        copy: &mut ShardCopy<M>,
-        successor: Endpoint,
-    ) {
-        let now = environment.context.now;
-        let deadline = now + self.get_answer_timeout(MIN_CATCH_UP_TIMEOUT);
-        self.resignation = Some(Resignation { successor: Some(successor), deadline });
-        self.next_report_time = now;
-        self.release_entries(environment, copy);
-        self.schedule_review(now);
-    }
-
     pub(super) fn continue_resignation(&mut self, environment: &mut Environment) {
         let Some(Resignation { successor, deadline }) = self.resignation else { return };
         let successor_index = successor.and_then(|next| self.find_follower(next)).map(|next| next.durable_index);
@@ -124,7 +110,11 @@ impl Primary {
             let report = ShardReport::Activate { shard, epoch, activation_count, configuration };
             self.repeat_report(environment, REPORT_INTERVAL, report);
         } else if let Some(successor) = self.choose_successor(environment, &ready, must_leave) {
-            self.begin_resignation(environment, copy, successor);
+            let deadline = context.now + self.get_answer_timeout(MIN_CATCH_UP_TIMEOUT);
+            self.resignation = Some(Resignation { successor: Some(successor), deadline });
+            self.next_report_time = context.now;
+            self.release_entries(environment, copy);
+            self.schedule_review(context.now);
         } else if !self.is_activated() && self.followers.iter().any(|next| next.is_installing() && !next.is_stalled) {
             if context.now - self.phase_start >= REPORT_INTERVAL {
                 self.repeat_report(environment, REPORT_INTERVAL, ShardReport::Copying { shard, epoch });
@@ -219,7 +209,7 @@ impl Primary {
         // The preferred primary may share a host with this one, and then cannot join until this one has left.
         let blocks_target = !target.contains(local) && target.first().and_then(get_host) == get_host(local);
         let is_acceptable = |follower: &&Follower| {
-            let is_preferred = target.first() == Some(&follower.endpoint) && !self.is_slow(environment, follower);
+            let is_preferred = target.first() == Some(&follower.endpoint) && !self.is_slow(follower);
             let is_chosen = is_preferred || (blocks_target && target.contains(&follower.endpoint));
             (must_leave || (is_chosen && (follower.is_complete || !self.is_local_complete)))
                 && self.assignment.get_members().contains(&follower.endpoint)
@@ -241,7 +231,7 @@ impl Primary {
             return Some(ShardReport::Stalled { shard, epoch, replica: follower.endpoint });
         }
         if let Some(preferred) =
-            target.first().and_then(|&first| self.find_follower(first)).filter(|next| self.is_slow(environment, next))
+            target.first().and_then(|&first| self.find_follower(first)).filter(|next| self.is_slow(next))
         {
             return Some(ShardReport::Slow {
                 shard,

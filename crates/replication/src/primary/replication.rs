@@ -73,7 +73,7 @@ impl Primary {
         self.batcher.record_release(
             environment.context.now,
             copy.get_last_index(),
-            environment.host.cpu_load.min_batch_interval,
+            environment.host.min_batch_interval,
         );
         // Another shard's sync may have made the entries durable already.
         self.advance_commit(environment, copy);
