@@ -50,6 +50,14 @@ reliably. Measured, one run each; the two changes went in together.
 | At 16,000 sends/s | not run | 81.9%, or 12,300 a second |
 | At 5,000 sends/s afterwards | 86.1%, with no recovery | 90.7% for 5 s, then 99.999% |
 
+### Reports between the calls
+
+On a tenth of the fleet at full load, single shards refused 200 to 400 sends a second for up to 8 s under churn. One suspect was a new primary's key agreement with each
+member that reports: at fleet size, 7,000 at once, or 250 ms of CPU (calculated). Relayed reports now wait in a queue, and each flush takes 64.
+
+The slice cannot show that gain, because a shard has at most 3,000 members there. With six failovers each at 9,000 sends/s, neither version refused a send, and the longest
+stalls were 0.57 to 0.98 s without the queue and 0.56 to 0.99 s with it. Letting a send wait 2 s for credit, instead of 500 ms, changed nothing either, and was not kept.
+
 ## Options without credit
 
 Measured with 256 nodes on 16 cores, one run each. About 65,000 sends/s are the most that the cluster acknowledges.
