@@ -95,8 +95,7 @@ Not read: the Python and TypeScript clients and their tests, and part of the tra
 | 38109187, 39003236, 39025117, 39112032, 39118902 | With two replicas, "a part of its backlog is on no live peer", as in the first row | 5 of 181,448 |
 | 33403328, only at fa37467 | `overloaded` from an idle cluster, 6 s after heavy loss. 9299736 [fixed it](seeded-lifecycle.md#seed-33403328) | 1 of 108,000 |
 
-In seed 35401785, the new primary and its only backup are both incomplete, and the former member, which was paused during the failover, does not
-supply the missing rows. Five of 28,000 seeds of `reconfiguration_faults` also failed, and are [fixed](process-voters.md#two-outages-after-several-disk-faults).
+The first two rows are [fixed](replication.md#entries-that-committed-without-their-rows). Five of 28,000 seeds of `reconfiguration_faults` also failed, and are [fixed](process-voters.md#two-outages-after-several-disk-faults).
 
 Two more were fixed after the check, each with a test. In seed 35300982, the halves of a split inherited a short target but not the
 parent's entry among the shards to review, so they never got the replicas that their activation needed. In seed 239, a reachability

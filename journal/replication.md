@@ -54,7 +54,7 @@ From the controllers' verdict to a saved send takes 7.5 round trips (simulated):
 fence, one for the first entry, two for the activation, and two for the call. A better log used to cost a resignation and three
 more; its last 256 KiB now come with the answer to the fence. Detection comes on top, so the target of 0.5 s plus 8 round trips is
 missed at 160 ms. Appointing on the first suspicion would be safe and would save the witnesses' round trips, but overload would then
-move primaries. It was not tried.
+move primaries. It was not tried. [A later design](failover.md) meets the target.
 
 ## Failover under load
 
@@ -91,7 +91,7 @@ after a mass failure. Measured as above, in this order:
 
 **This shows no gain.** The guess that needless moves caused the 24 s was mostly wrong: in that run one shard could not activate for
 13 s, and here none was blocked. The run without cooldowns had no move after the kill or the return either. Nine in ten failures are
-`overloaded` refusals while 900 processes start. The cooldowns stay, because they exclude the observed cascade. Their limits:
+`overloaded` refusals while 900 processes start. The cooldowns were kept at first, and [later deleted](failover.md#slow-hosts). Their limits were:
 
 - A move can start before 5% of the peers are marked down. One did.
 - A postponed move still stalls its shard: 0.9 s, without a failed send.
@@ -105,8 +105,8 @@ resignation now counts as slowness (simulated only). The benchmark does not sepa
 ## Losses that nothing handled
 
 - **A backlog was given up.** Fetches of a missing row got empty answers for ever. Raising the member's `expired_through` would also
-  drop earlier messages that exist and are unacknowledged. So the answer names the lost range, and no state changes. Reads of a history
-  or of a compact group's values still time out at such a row.
+  drop earlier messages that exist and are unacknowledged. So the answer names the lost range, and no state changes. Pages of a history
+  or of a compact group's values omit such a row.
 - **Every log was truncated.** No recovery existed. A copy that has lost only entries is a consistent prefix, so an operator can now
   continue from the longest. Copies that have lost records still cannot be used.
 - **The best log had lost uncommitted rows,** in 3 of 85,000 seeds. Its snapshot made them a hole on every replica. Treating such a
@@ -114,3 +114,25 @@ resignation now counts as slowness (simulated only). The benchmark does not sepa
 
 The five-minute wait for large copies was simulated once with its threshold lowered to 1 MiB: the copy starts after 300 s, at once on a
 second failure, and never if the holder returns. It has no permanent test, which would need 1 GiB per replica.
+
+## Entries that committed without their rows
+
+With two replicas, 9 of 280,000 seeds ended with "a part of its backlog is on no live peer". The first guess was that the former member
+withheld rows of entries that it had not applied. In fact it supplied all that it had. The remaining hole was always one or two indexes
+that only the primary's log had. The primary had lost a block, so its snapshot declared all uncommitted rows a hole. The learner
+acknowledged those entries nevertheless, and they committed. Mostly that was an epoch's empty first entry, but it could be a send.
+
+| Option | Outcome |
+|---|---|
+| Keep every uncommitted row in memory | Not built. It costs a copy for each keyed send, and does not cover a restarted primary |
+| The learner acknowledges nothing while its hole reaches past the commit index | Not built. Nobody could fill that hole, so the shard would never commit again |
+| **A primary resigns if a hole covers entries that no other member is known to have** | Chosen. That rule existed, but only before activation, and only if recovery was safe without the local log |
+
+A hole over empty entries is simply dropped. The price: a successor with lost blocks, whose last entries are not known to be committed,
+waits for the other member instead of serving. All eight seeds that still reproduced pass, and so did 3,000 fresh ones. The scripts are in `lost_blocks.rs`.
+
+With 3/2, a damaged log and a restart of all nodes still needs `listcast cluster recover`, and must: a send may be only on the damaged log and on one that was
+rolled back, which is rule 8 of the recovery model. The command excludes that rollback, and loses nothing.
+
+The scripts of `backlog_copies.rs` had failed once in CI, and nondeterminism was suspected. Four runs under load gave equal datagram counts. But 4 of 26 other seeds failed:
+decommissioning the controllers' leader during a joint change left the outgoing voters without a majority. Any change of timing could select such a schedule for the fixed seed.

@@ -88,6 +88,12 @@ impl<M: StateMachine> ReplicaHost<M> {
         self.table.find_by_hash(hash)?.appointee
     }
 
+    /// Returns whether this process is appointed for the shard that has `hash`, and is still reading the replicas' logs.
+    pub fn is_recovering(&mut self, hash: u64) -> bool {
+        let role = self.table.find_by_hash(hash).map(|replica| &replica.role);
+        matches!(role, Some(Role::Primary(primary)) if primary.is_recovering())
+    }
+
     /// Handles a message from another replica.
     pub fn handle_message(
         &mut self,

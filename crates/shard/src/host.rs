@@ -6,8 +6,9 @@ use crate::state::ShardState;
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate, ShardDirective, ShardId};
 use listcast_group::GroupName;
+use listcast_group::credit::CALL_OVERHEAD_BYTES;
 use listcast_group::delivery::Report;
-use listcast_group::protocol::ToShard;
+use listcast_group::protocol::{Call, ToShard};
 use listcast_replication::{EvacuationProgress, Event, Output, ReplicaHost, ReplicaMessage};
 use listcast_storage::{Storage, StorageError, StorageHealth};
 use listcast_wire::{Endpoint, PeerId, Time, Timers};
@@ -16,6 +17,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 const ACTIVITY_DURATION: Duration = Duration::from_millis(50);
+/// Past this size of calls that wait for recoveries, further ones are redirected.
+const MAX_EARLY_CALL_BYTES: usize = 2 << 20;
 
 /// The role in which a [`ShardHost`] has recently received messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +79,9 @@ pub struct ShardHost {
     /// By the first hash of the shard.
     services: BTreeMap<u64, Box<Service>>,
     environment: Environment,
+    /// The calls to shards whose log this process is about to adopt, and their size. Redirects would only repeat them.
+    early_calls: Vec<(Endpoint, PeerId, Call)>,
+    early_call_bytes: usize,
     /// The services that have had an input since the last flush.
     touched: Vec<u64>,
     /// By the bytes of the hash. As integers, they differ only in their high bits, and all collide in the hash table.
@@ -105,6 +111,8 @@ impl ShardHost {
                 sharing: Default::default(),
                 has_refused_share: false,
             },
+            early_calls: Vec::new(),
+            early_call_bytes: 0,
             touched: Vec::new(),
             timers: Timers::default(),
             primary_active_until: Time::default(),
@@ -146,6 +154,12 @@ impl ShardHost {
                 split_off_other_shards(&mut message, shard.unwrap_or_else(|| context.directory.find_shard(hash)));
             if let Some(mut server) = server {
                 server.handle_member_message((from, from_id), message);
+            } else if self.early_call_bytes < MAX_EARLY_CALL_BYTES
+                && self.replicas.is_recovering(hash)
+                && let ToShard::Call(call) = message
+            {
+                self.early_call_bytes += CALL_OVERHEAD_BYTES + call.operation.get_heap_bytes();
+                self.early_calls.push((from, from_id, call));
             } else if let Some(group) = get_routing_group(&message)
                 .filter(|_| !matches!(message, ToShard::Reports(_) | ToShard::ConfirmFanOut(..)))
             {
@@ -181,12 +195,20 @@ impl ShardHost {
         }
     }
 
+    fn replay_early_calls(&mut self, context: &Context) {
+        self.early_call_bytes = 0;
+        for (from, from_id, call) in std::mem::take(&mut self.early_calls) {
+            self.handle_member_message(context, from, from_id, ToShard::Call(call));
+        }
+    }
+
     fn handle_events(&mut self, context: &Context) {
         while let Some(event) = self.replicas.poll_event() {
             match event {
                 Event::Activated(shard) => {
                     self.services.insert(get_first_hash(shard), Box::default());
                     self.open_server(context, get_first_hash(shard)).iter_mut().for_each(Server::handle_activation);
+                    self.replay_early_calls(context);
                 }
                 Event::Committed(shard, index) => {
                     if let Some(service) = self.services.get_mut(&get_first_hash(shard)) {
@@ -197,6 +219,7 @@ impl ShardHost {
                     if let Some(service) = self.services.remove(&get_first_hash(shard)) {
                         service.handle_deposition(context, &mut self.environment, successor);
                     }
+                    self.replay_early_calls(context);
                 }
                 Event::ReadFinished(id, result) => {
                     let hash = result.covered.keys.start.first_chunk().map_or(0, |&bytes| u64::from_be_bytes(bytes));

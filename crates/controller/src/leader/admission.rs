@@ -301,7 +301,7 @@ impl Roster {
     /// Reports the changed peers to `shards`, once the draft shows their changes.
     pub fn finish_batch(&mut self, draft: &Draft, shards: &mut ShardTable) {
         for index in std::mem::take(&mut self.changed_indexes) {
-            shards.handle_peer_change(&draft.directory, index);
+            shards.handle_peer_change(draft, index);
             self.track_index(draft.now, &draft.directory, shards, index);
         }
         self.changed_peers.clear();

@@ -128,6 +128,10 @@ impl LoadIndex {
         }
     }
 
+    pub fn is_new_index(&self, index: PeerIndex) -> bool {
+        index.0 as usize >= self.candidates.len()
+    }
+
     pub fn is_named(&self, index: PeerIndex) -> bool {
         self.iter_shards(index).next().is_some()
     }
@@ -143,6 +147,10 @@ impl LoadIndex {
 
     pub fn candidate_count(&self) -> usize {
         self.replicas.candidate_count()
+    }
+
+    pub fn count_hosts(&self) -> usize {
+        self.iter_sites().map(|site| self.replicas.count_peers_and_hosts(site).1).sum()
     }
 
     pub fn site_count(&self) -> usize {

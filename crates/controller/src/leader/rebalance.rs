@@ -23,12 +23,22 @@ const MAX_DONOR_SHARD_COUNT: usize = 16;
 const REVIEW_TIME_PER_SHARD: Duration = Duration::from_micros(500);
 /// A split for the fleet's size waits while one of the shard's peers has this many replicas more than the mean.
 const MAX_SPLIT_REPLICA_SURPLUS: u32 = 64;
+/// A host counts for at most this many peers of the fleet's size, so by default it has one primary.
+/// A second would spread no load, and only add batches.
+const MAX_COUNTED_HOST_PEER_COUNT: usize = 150;
 /// The limits on the number of shards for splits by fleet size, and for splits on request.
 const MAX_FLEET_SHARD_COUNT: usize = 1 << 16;
 const MAX_SHARD_COUNT: usize = 1 << 18;
 /// At most [`MAX_REQUESTED_SPLIT_COUNT`] requested splits happen in this time, and none of a half of another.
 const REQUESTED_SPLIT_WINDOW: Duration = Duration::from_secs(10);
 const MAX_REQUESTED_SPLIT_COUNT: usize = 64;
+
+/// Voluntary moves wait while over 2% of the peers leave or return within `TURNOVER_WINDOW`, and for at most twice that time
+/// afterwards. Their copies would delay the repairs and the catch-up, and would follow loads that are about to change.
+const TURNOVER_WINDOW: Duration = Duration::from_secs(5);
+const PEERS_PER_TURNOVER: u32 = 50;
+/// A small cluster catches up sooner.
+const MAX_TURNOVER_PER_PEER: Duration = Duration::from_millis(10);
 
 /// Returns a new target that relieves the given donor, if there is one.
 type MoveFinder = fn(&Placement, PeerIndex, &[Location]) -> Option<Vec<Location>>;
@@ -47,11 +57,26 @@ pub(super) struct RebalanceSchedule {
     next_round_time: Time,
     next_review_time: Time,
     requested_splits: VecDeque<(Time, ShardId)>,
+    /// Each departure or return moves this time further ahead of the present.
+    turnover_time: Time,
+    /// Set while balancing waits.
+    resume_time: Option<Time>,
 }
 
 impl RebalanceSchedule {
     pub fn add_review(&mut self, shard: ShardId) {
         self.review_queue.insert(shard);
+    }
+
+    /// Records that one of `peer_count` peers has left or returned.
+    pub fn record_turnover(&mut self, now: Time, peer_count: u32) {
+        let max_time = now + (MAX_TURNOVER_PER_PEER * peer_count).min(3 * TURNOVER_WINDOW);
+        self.turnover_time =
+            max_time.min(self.turnover_time.max(now) + TURNOVER_WINDOW * PEERS_PER_TURNOVER / peer_count.max(1));
+    }
+
+    pub fn is_waiting_for_turnover(&self) -> bool {
+        self.resume_time.is_some()
     }
 
     pub fn release_stuck_move(&mut self, shard: ShardId, attempt_count: usize) {
@@ -61,7 +86,7 @@ impl RebalanceSchedule {
     pub fn poll_timeout(&self) -> Option<Time> {
         let round_time = (self.is_due || self.is_review_due).then_some(self.next_round_time);
         let review_time = self.has_new_candidate.then_some(self.next_review_time.max(self.next_round_time));
-        round_time.into_iter().chain(review_time).min()
+        round_time.into_iter().chain(review_time).chain(self.resume_time).min()
     }
 }
 
@@ -83,6 +108,11 @@ impl ShardTable {
         self.loads.set_controllers(draft.directory.controllers());
         self.review_shards(draft);
         self.split_for_fleet_size(draft);
+        let waiting_time = (self.schedule.turnover_time - draft.now).saturating_sub(TURNOVER_WINDOW);
+        self.schedule.resume_time = (!waiting_time.is_zero()).then(|| draft.now + waiting_time);
+        if self.schedule.is_waiting_for_turnover() {
+            return;
+        }
         let (donor_limit, moving_count) =
             (BASE_DONOR_COUNT + self.schedule.last_move_count, self.schedule.moving_shards.len());
         for donor in self.loads.primaries.find_donors(donor_limit) {
@@ -173,7 +203,8 @@ impl ShardTable {
 
     fn split_for_fleet_size(&mut self, draft: &mut Draft) {
         let peers_per_shard = draft.directory.settings().peers_per_shard.max(1) as usize;
-        let shard_count = MAX_FLEET_SHARD_COUNT.min(self.loads.candidate_count() / peers_per_shard);
+        let peer_count = self.loads.candidate_count().min(MAX_COUNTED_HOST_PEER_COUNT * self.loads.count_hosts());
+        let shard_count = MAX_FLEET_SHARD_COUNT.min(peer_count / peers_per_shard);
         let split_count = shard_count.saturating_sub(self.assignments.len()).min(self.get_move_budget().div_ceil(4));
         // An even division into `shard_count` shards has the IDs from `shard_count` on.
         let large_shards =

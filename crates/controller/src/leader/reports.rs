@@ -63,11 +63,10 @@ impl ShardTable {
                 self.mark_stalled(draft, replica.index);
                 self.dirty_shards.insert(shard);
             }
+            ShardReport::Slow { .. } if self.schedule.is_waiting_for_turnover() => {}
             ShardReport::Slow { replica, latency, .. } if assignment.target.contains(&replica) => {
-                let host_count =
-                    self.loads.iter_sites().map(|site| self.loads.replicas.count_peers_and_hosts(site).1).sum();
                 if let Some(record) = draft.directory.get_peer(replica.index)
-                    && self.slowness_reports.record_report(draft.now, record.host, latency, host_count)
+                    && self.slowness_reports.record_report(draft.now, record.host, latency, self.loads.count_hosts())
                 {
                     self.mark_slow(draft, replica.index);
                 }

@@ -119,7 +119,10 @@ impl ShardTable {
         self.schedule.is_due = true;
     }
 
-    pub fn handle_peer_change(&mut self, directory: &Directory, index: PeerIndex) {
+    pub fn handle_peer_change(&mut self, Draft { now, directory, .. }: &Draft, index: PeerIndex) {
+        if !self.loads.is_new_index(index) {
+            self.schedule.record_turnover(*now, directory.index_limit());
+        }
         self.stalled_peers.forget_peer(index);
         self.slow_peers.forget_peer(index);
         self.update_candidate(directory, index);
@@ -130,7 +133,7 @@ impl ShardTable {
         let is_changed = if is_full { self.full_peers.insert(index) } else { self.full_peers.remove(&index) };
         if is_changed {
             draft.batch.storage_changes.push((index, is_full));
-            self.handle_peer_change(&draft.directory, index);
+            self.handle_peer_change(draft, index);
         }
     }
 

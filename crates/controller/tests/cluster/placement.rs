@@ -333,6 +333,28 @@ fn hosts_that_grow_together_get_one_primary_at_most_and_few_failovers_cause_a_mo
 }
 
 #[test]
+fn large_hosts_get_one_shard_each() {
+    let mut cluster = Cluster::new(3, 1, ClusterSettings { initial_shard_count: 1, ..Default::default() });
+    (0..1500).for_each(|node| cluster.add_node(node % 6));
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!((cluster.directory.live_peer_count(), cluster.directory.shard_count()), (1500, 6));
+}
+
+#[test]
+fn balancing_waits_until_a_mass_failure_is_over() {
+    let mut cluster = Cluster::new(3, 1, ClusterSettings::default());
+    (0..1000).for_each(|node| cluster.add_node(node % 10));
+    cluster.wait_until_settled();
+    (900..1000).for_each(|node| cluster.kill_node(node));
+    cluster.wait_until(|cluster| cluster.directory.live_peer_count() == 900);
+    (0..90).for_each(|_| cluster.add_node(10));
+    for is_move_expected in [false, true] {
+        cluster.run_for(Duration::from_secs(4));
+        assert_eq!(count_host_roles(&cluster)[&10] != (0, 0), is_move_expected);
+    }
+}
+
+#[test]
 fn an_oversized_shard_is_replaced_by_its_halves() {
     let mut cluster = Cluster::start_settled(7, 5, 1);
     let (parent, primary) = get_first_shard(&cluster);

@@ -69,11 +69,14 @@ struct PendingFetch {
 struct Pause {
     backoff: Backoff,
     end_time: Time,
+    /// The groups whose fetches wait for `end_time`, or for an earlier answer.
+    waiting_keys: Vec<Key>,
 }
 
 impl Pause {
     fn restart(&mut self, context: &Context) {
         let peer_count = MAX_PAUSE_PEER_COUNT.min(context.directory.live_peer_count() as u32);
+        self.waiting_keys.clear();
         self.end_time =
             context.now + self.backoff.next_delay(MIN_PAUSE_PER_PEER * peer_count, MAX_PAUSE_PER_PEER * peer_count);
     }
@@ -112,6 +115,14 @@ impl FetchQueue {
         self.timers.cancel(&key);
         if self.pending.is_empty() {
             self.cancel_all();
+        }
+    }
+
+    fn end_pause(&mut self, now: Time, primary: Endpoint) {
+        for key in self.pauses.remove(&primary).into_iter().flat_map(|pause| pause.waiting_keys) {
+            if self.pending.get(&key).is_some_and(|fetch| fetch.phase == Phase::BackingOff) {
+                self.timers.set(key, now);
+            }
         }
     }
 
@@ -286,9 +297,9 @@ impl Inbox {
                 self.back_off(context, key);
                 continue;
             };
-            if let Some(&Pause { end_time, .. }) =
-                self.fetches.pauses.get(&primary).filter(|pause| pause.end_time > context.now)
-            {
+            if let Some(pause) = self.fetches.pauses.get_mut(&primary).filter(|pause| pause.end_time > context.now) {
+                let end_time = pause.end_time;
+                pause.waiting_keys.push(key);
                 self.fetches.set_phase(key, Phase::BackingOff, Some(end_time));
                 continue;
             }
@@ -339,10 +350,10 @@ impl Inbox {
         let Some(key) = self.table.find_key(status.group.as_str()) else { return };
         let Some(fetch) = self.fetches.pending.get(&key).filter(|fetch| fetch.id == id) else { return };
         let Some((requested, primary)) = fetch.request else { return };
-        self.fetches.pauses.remove(&primary);
         // One sample can only double the timeout, so that an outage does not leave a long one behind.
         let sample = (context.now - fetch.start_time).min(2 * self.fetches.round_trip.get_timeout());
         self.fetches.round_trip.add_sample(sample.min(MAX_RETRY_DELAY));
+        self.fetches.end_pause(context.now, primary);
         let membership = &mut self.table.entries[key];
         let previous_state = (membership.has_status(), membership.saved, membership.get_rare_fields().lost_range);
         membership.update_rare_fields(|fields| (fields.is_outdated, fields.lost_range) = (false, lost_range));
@@ -368,7 +379,9 @@ impl Inbox {
         let is_in_flight =
             |key: &Key| self.fetches.pending.get(key).is_some_and(|fetch| fetch.phase == Phase::InFlight);
         if let Some(key) = self.table.find_key(group.as_str()).filter(is_in_flight) {
-            self.fetches.pending[&key].request.inspect(|(_, primary)| _ = self.fetches.pauses.remove(primary));
+            if let Some((_, primary)) = self.fetches.pending[&key].request {
+                self.fetches.end_pause(context.now, primary);
+            }
             self.back_off(context, key);
         }
     }

@@ -110,6 +110,21 @@ fn fetches_of_all_groups_share_the_backoff_from_a_silent_primary() {
 }
 
 #[test]
+fn first_answer_of_a_silent_primary_releases_the_fetches_that_wait_for_its_backoff() {
+    let mut harness = Harness::new();
+    harness.admit_peers();
+    (0..2).for_each(|number| _ = harness.set_status(number, 2, &[Interval::open(1, 1)]));
+    harness.deliver_multicast(0, 2, 6, BehindMask::ALL);
+    while harness.fetches.len() < 8 {
+        harness.advance_time(SECOND / 1000);
+    }
+    harness.deliver_multicast(1, 2, 6, BehindMask::ALL);
+    assert_eq!(harness.fetches.len(), 8);
+    harness.answer_fetches();
+    assert!(harness.fetches.iter().any(|fetch| fetch.report.group == get_group(1)));
+}
+
+#[test]
 fn member_of_a_large_group_names_its_hole_and_backs_off_until_a_repair_arrives() {
     let mut harness = create_backlogs(1, 0, usize::MAX);
     [3, 5].into_iter().for_each(|sequence| harness.deliver_multicast(0, sequence, 40_000, BehindMask::ALL));

@@ -104,6 +104,10 @@ impl Primary {
         self.start_index.is_some() && self.resignation.is_none()
     }
 
+    pub fn is_recovering(&self) -> bool {
+        self.start_index.is_none() && self.resignation.is_none()
+    }
+
     /// Returns whether no replica is joining, leaving or taking over.
     fn is_steady(&self) -> bool {
         self.is_settled && self.resignation.is_none()

@@ -126,7 +126,7 @@ impl Primary {
         }
         tracing::error!(shard = %copy.shard, shared_index, "uncommitted rows are lost: the copy needs a snapshot");
         (copy.is_damaged, copy.is_truncated, copy.is_header_dirty) = (true, true, true);
-        (self.start_index, self.proposal, self.batcher, self.spares) = Default::default();
+        (self.start_index, self.proposal, self.batcher, self.spares, self.heartbeats) = Default::default();
         self.resignation = Some(Resignation { successor: Some(successor), deadline: context.now });
     }
 

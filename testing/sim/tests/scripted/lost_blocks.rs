@@ -29,6 +29,11 @@ fn send_whose_only_row_is_lost_does_not_commit_through_a_snapshot() -> TestResul
     for seed in 1..=4 {
         let mut simulation = start_cluster(seed, 2, configure_replication::<2, 2>)?;
         let holders = list_holders(&simulation);
+        // With an even seed, the primary is busy and sends heartbeats when it finds the damage.
+        if seed % 2 == 0 {
+            (0..50).try_for_each(|_| save_message(&mut simulation))?;
+            simulation.schedule_fault(MILLISECOND * 60, Fault::Scrub(holders[0]));
+        }
         apply_faults(&mut simulation, [Fault::Kill(RECEIVER), Fault::Pause(holders[1])])?;
         simulation.apply_fault(Fault::AddPartition(block_links(holders[0], [holders[1]])))?;
         start_sends(&mut simulation, 3);

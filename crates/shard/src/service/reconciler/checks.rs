@@ -122,6 +122,7 @@ impl Server<'_> {
         }
         let (recipients, laggards) = review_recipients(self.context, (&name, group), watch, &mut reconciler.lag_index);
         let timeout = get_report_timeout(self.context, get_size_class(group));
+        let mut arrivals = Vec::new();
         if watch.reminder_time <= now {
             let is_overloaded = self.environment.overload_time.is_some_and(|time| now < time + timeout);
             let cost = OVERLOAD_REMINDER_INTERVAL * (laggards.listed.len() + laggards.unlisted.len()) as u32;
@@ -131,6 +132,9 @@ impl Server<'_> {
                 && (cost > timeout || !reconciler.overload_reminder_budget.try_charge_cost(now, cost, timeout))
             {
                 (watch.reminder_time, watch.deferral_count) = (now + timeout, watch.deferral_count + 1);
+                while reconciler.arrivals.pop_due(now).is_some() {}
+                let processes = laggards.listed.iter().chain(&laggards.unlisted);
+                arrivals.extend(processes.filter(|(endpoint, _)| reconciler.arrivals.contains(&endpoint.index)));
             } else {
                 watch.deferral_count = 0;
             }
@@ -157,6 +161,7 @@ impl Server<'_> {
                 reconciler.watches.schedule_check(&name, time);
             }
         }
+        arrivals.into_iter().for_each(|process| reconciler.queue_status(process, &name, false));
         let recipient_count = group.get_sizes().recipient_count as usize;
         if is_reminder_due {
             self.remind_laggards(&name, laggards, is_repeat);

@@ -22,7 +22,7 @@ pub(crate) use check_budget::CheckBudget;
 use lag_index::LagIndex;
 use listcast_directory::DirectoryUpdate;
 use listcast_group::GroupName;
-use listcast_wire::{RateBudget, Time, Timers};
+use listcast_wire::{PeerIndex, RateBudget, Time, Timers};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -43,6 +43,8 @@ pub(super) struct Reconciler {
     /// The groups whose check is due.
     due_groups: VecDeque<GroupName>,
     lag_index: LagIndex,
+    /// The peers that have just arrived. They have really missed what they do not report, so overload defers no reminder.
+    arrivals: Timers<PeerIndex>,
     statuses: TurnQueue<statuses::QueuedStatuses>,
     fetches: fetches::QueuedFetches,
     reads: reads::BatchReads,
@@ -80,6 +82,10 @@ impl Server<'_> {
         if update.is_reset {
             self.restart_scan(Scan::WatchGroups);
         }
+        let (now, arrivals) = (self.context.now, &mut self.service.reconciler.arrivals);
+        while arrivals.pop_due(now).is_some() {}
+        let end_time = now + 2 * watch::get_report_timeout(self.context, Default::default());
+        update.arrived.iter().for_each(|&index| arrivals.set(index, end_time));
         for record in update.arrived.iter().filter_map(|&index| self.context.directory.get_peer(index)) {
             let prefixes = self.service.reconciler.lag_index.take_groups(record.peer_id);
             let groups = prefixes.into_iter().flat_map(|prefix| self.state.groups.iter_prefix(prefix));
