@@ -41,6 +41,8 @@ identity over, so it needs the removal in the directory and also the leader's wo
 
 ## Known limits
 
+[directory-at-scale.md](directory-at-scale.md) has since changed the tree and the intervals.
+
 - At full size a sender that is not redirected learns of a new primary up to 1 s late.
 - A cold start of 10,000 peers broke the way snapshots were served. [fleet-start.md](fleet-start.md) has its replacement.
 

@@ -100,7 +100,7 @@ CPU time or scheduling delay per hop, and each hop is one more peer that can hav
 - **Next hop.** Rendezvous hashing with a seed per forwarder that changes every 5 s. A fresh random hop per frame would
   spread load better, but would reorder a sender's messages and need a new key agreement on most edges. This is
   reasoning; the two were not compared under load.
-- **Directory deltas** go to index ranges of one site, so the header is at most 10 bytes at 150,000 peers and no relay
-  needs the newest directory.
+- **Directory deltas** went to index ranges of one site, with a header of at most 10 bytes. Ranges ignore hosts, so they
+  [now travel as a list](directory-at-scale.md).
 - **CPU**, measured by `cargo run --release -p listcast-forward --example measure_costs`, three runs on a loaded AMD
   EPYC: `send_multicast` takes 0.13 to 0.17 µs for 1 member, 0.34 to 0.54 µs for 6 and 1.3 to 2.0 ms for 40,000.

@@ -70,6 +70,10 @@ fn measure_forwarder(directory: &Directory) {
         network: &listcast_directory::NetworkConditions::UNMEASURED,
     };
     let mut forwarder = Forwarder::new(0, 1);
+    print_cost("send_to_all", 20, |_| {
+        forwarder.send_to_all(&context, Lane::Control, vec![0; 5000].into());
+        std::iter::from_fn(|| forwarder.poll_output()).count()
+    });
     let mut random = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(1);
     for (member_count, body_length, iteration_count) in [(1, 200, 500_000), (6, 200, 500_000), (40_000, 4096, 200)] {
         let indexes = rand::seq::index::sample(&mut random, PEER_COUNT as usize, member_count);
