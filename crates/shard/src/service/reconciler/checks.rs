@@ -19,7 +19,7 @@ const FIRST_POLL_ATTEMPT: u32 = 2;
 /// An overloaded primary has probably delayed the multicasts or the reports itself. So it reminds one member per
 /// interval, and defers the other groups up to `MAX_DEFERRAL_COUNT` times.
 const OVERLOAD_REMINDER_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_DEFERRAL_COUNT: u8 = 8;
+pub(super) const MAX_DEFERRAL_COUNT: u8 = 8;
 /// The recipients that one turn looks at, unless one group has more.
 const TURN_RECIPIENT_COUNT: usize = 4096;
 

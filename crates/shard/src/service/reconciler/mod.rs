@@ -84,7 +84,8 @@ impl Server<'_> {
         }
         let (now, arrivals) = (self.context.now, &mut self.service.reconciler.arrivals);
         while arrivals.pop_due(now).is_some() {}
-        let end_time = now + 2 * watch::get_report_timeout(self.context, Default::default());
+        let end_time =
+            now + watch::get_report_timeout(self.context, Default::default()) * checks::MAX_DEFERRAL_COUNT.into();
         update.arrived.iter().for_each(|&index| arrivals.set(index, end_time));
         for record in update.arrived.iter().filter_map(|&index| self.context.directory.get_peer(index)) {
             let prefixes = self.service.reconciler.lag_index.take_groups(record.peer_id);
