@@ -192,6 +192,13 @@ impl Session {
         timeouts.max().unwrap_or(RoundTripEstimator::INITIAL.get_timeout())
     }
 
+    /// Returns the round-trip time to this neighbor's site, or zero if that is not measured.
+    pub fn get_site_round_trip(&self, conditions: &NetworkConditions) -> Duration {
+        let Name::Admitted { site, .. } = self.name else { return Duration::ZERO };
+        let estimate = conditions.get_round_trip(site);
+        if estimate.has_sample() { estimate.smoothed_time() } else { Duration::ZERO }
+    }
+
     /// Returns by how much this neighbor has been slower than its site, with a margin of one half.
     pub fn get_excess_delay(&self, conditions: &NetworkConditions) -> Duration {
         match self.name {

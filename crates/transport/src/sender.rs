@@ -202,6 +202,7 @@ impl Sender {
         if acked_bytes == 0 && acked_count == 0 {
             return false;
         }
+        self.window.record_delivery(acked_bytes, round_trip_time);
         if was_window_limited && newest_transmission_number > self.recovery_transmission_number {
             self.window.handle_ack(acked_bytes);
         }
@@ -244,14 +245,14 @@ impl Sender {
         let is_tail = newest_transmission_number == self.last_transmission_number || self.timeout_count() > 0;
         let threshold = if is_tail { 1 } else { REORDERING_THRESHOLD };
         for index in 0..self.segments.len() {
-            let Segment { state, transmission_number, transmission_count, .. } = self.segments[index];
+            let Segment { state, transmission_number, transmission_count, size, .. } = self.segments[index];
             if transmission_number + threshold > newest_transmission_number {
                 if transmission_count == 1 {
                     break; // All later segments were transmitted later.
                 }
             } else if state == SegmentState::InFlight {
                 self.set_state(index, SegmentState::Pending);
-                if transmission_number > self.recovery_transmission_number {
+                if transmission_number > self.recovery_transmission_number && !self.window.try_tolerate_loss(size) {
                     self.recovery_transmission_number = self.last_transmission_number;
                     self.window.handle_loss();
                 }

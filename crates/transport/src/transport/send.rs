@@ -61,7 +61,8 @@ impl Transport {
         };
         let result = match neighbor {
             Some(id) if self.try_reserve_staging(now, id, lane, content.len()) => {
-                let needs_copy = self.redundancy.take_copy(now, lane);
+                let get_round_trip = || self.neighbors[id].session.get_site_round_trip(&self.conditions);
+                let needs_copy = self.redundancy.take_copy(now, lane, get_round_trip);
                 self.staging.push_frame(id, &mut self.neighbors[id].staging, content, needs_copy);
                 Ok(())
             }

@@ -93,6 +93,18 @@ fn failover_takes_a_bounded_number_of_round_trips() -> TestResult {
 }
 
 #[test]
+fn loss_over_a_long_distance_does_not_overload_a_busy_shard() -> TestResult {
+    let mut cluster = LoadedCluster::start(2, 100, 1, MILLISECOND * 80)?;
+    // The delay is added to a running cluster, so it looks like a queue for four minutes.
+    cluster.simulation.advance_time(SECOND * 340)?;
+    for (loss_probability, max_p99_millis) in [(0.0, 420), (0.01, 750), (0.05, 1700)] {
+        let (_, latencies) = measure_under_loss(&mut cluster, loss_probability)?;
+        assert!(latencies.p99 < MILLISECOND * max_p99_millis, "loss {loss_probability}: {latencies:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn bridge_or_ring_partition_marks_nobody_down_and_stalls_nobody() -> TestResult {
     let bridge = vec![cut_links((0..23).step_by(2), (1..23).step_by(2))];
     let ring = (0..24).map(|peer| cut_links([peer], (7..=12).map(|distance| (peer + distance) % 24))).collect();
