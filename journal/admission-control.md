@@ -50,6 +50,9 @@ reliably. Measured, one run each; the two changes went in together.
 | At 16,000 sends/s | not run | 81.9%, or 12,300 a second |
 | At 5,000 sends/s afterwards | 86.1%, with no recovery | 90.7% for 5 s, then 99.999% |
 
+The pause after `Busy` was first 1 s in any large cluster. That is longer than a send may wait, so one short backlog made a busy group's senders refuse for
+half a second. It now equals the backlog's duration, from 250 ms to 1 s. That change was not measured by itself.
+
 ### Reports between the calls
 
 On a tenth of the fleet at full load, single shards refused 200 to 400 sends a second for up to 8 s under churn. One suspect was a new primary's key agreement with each

@@ -45,8 +45,10 @@ impl Credit {
     pub const INITIAL: Self = Self { window_bytes: 32 << 10, overload_pause_millis: None, is_shared: false };
 
     /// Returns the credit of a sender whose call was shed. Its pause spreads the repetitions of `peer_count` senders.
-    pub fn for_shed_call(peer_count: usize, random_value: u64) -> Self {
-        let pause = (SHED_PAUSE_PER_PEER * peer_count as u32).clamp(OVERLOAD_DELAY, MAX_PAUSE / 4);
+    /// It grows with `backlog_duration`, so that a short backlog delays sends and only a lasting one gets them refused.
+    pub fn for_shed_call(peer_count: usize, backlog_duration: Duration, random_value: u64) -> Self {
+        let pause =
+            (SHED_PAUSE_PER_PEER * peer_count as u32).min(backlog_duration).clamp(OVERLOAD_DELAY, MAX_PAUSE / 4);
         let pause_millis = Backoff::add_jitter(pause, random_value).as_millis() as u16;
         Self { window_bytes: CALL_OVERHEAD_BYTES as u32, overload_pause_millis: Some(pause_millis), is_shared: true }
     }

@@ -271,12 +271,26 @@ fn shed_call_is_repeated_after_the_pause_and_is_never_refused() {
     let mut sender = Sender::default();
     sender.submit_request(0, create_send(0, 8));
     sender.take_calls(0);
-    let (group, credit) = (create_send(0, 0).group, Credit::for_shed_call(3000, 256));
+    let (group, credit) = (create_send(0, 0).group, Credit::for_shed_call(3000, Duration::MAX, 256));
     sender.calls.handle_busy(&create_context(0), &mut sender.outbox, &group, credit);
     let pause_ms = u64::from(credit.overload_pause_millis.unwrap());
     assert_eq!((sender.take_calls(pause_ms - 1).len(), sender.take_calls(pause_ms).len()), (0, 1));
     sender.take_calls(10_000);
     assert_eq!(sender.calls.completions.pop_front().unwrap().1.unwrap_err().outcome, Outcome::Unknown);
+}
+
+#[test]
+fn shed_call_causes_refusals_only_if_the_backlog_has_lasted() {
+    let refusal_counts = [200, 1000].map(|backlog_ms| {
+        let mut sender = Sender::default();
+        sender.submit_request(0, create_send(0, 8));
+        sender.take_calls(0);
+        let credit = Credit::for_shed_call(3000, Duration::from_millis(backlog_ms), 256);
+        sender.calls.handle_busy(&create_context(0), &mut sender.outbox, &create_send(0, 0).group, credit);
+        sender.submit_request(1, create_send(0, 8));
+        sender.calls.completions.len()
+    });
+    assert_eq!(refusal_counts, [0, 1]);
 }
 
 #[test]

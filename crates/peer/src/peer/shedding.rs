@@ -21,8 +21,12 @@ pub(super) struct InputBacklog {
 }
 
 impl InputBacklog {
+    fn get_duration(&self, now: Time) -> Duration {
+        now - self.start_time.unwrap_or(now)
+    }
+
     fn is_shed(&self, now: Time) -> bool {
-        self.start_time.is_some_and(|time| now - time >= MAX_BACKLOG_DURATION)
+        self.get_duration(now) >= MAX_BACKLOG_DURATION
     }
 }
 
@@ -46,7 +50,9 @@ impl Peer {
         let Some(context) = is_shedding.then(|| self.cluster.get_context(now)).flatten() else { return false };
         match message {
             ToShard::Call(Call { previous: None, group, operation, .. }) if operation.as_send().is_some() => {
-                let credit = Credit::for_shed_call(context.directory.live_peer_count(), group.get_hash() ^ now.0);
+                let (peer_count, duration) =
+                    (context.directory.live_peer_count(), self.input_backlog.get_duration(now));
+                let credit = Credit::for_shed_call(peer_count, duration, group.get_hash() ^ now.0);
                 let answer = Message::ToMember(ToMember::Busy { group: group.clone(), credit });
                 self.network.send_to_endpoint(&context, from, Lane::Unreliable, answer);
             }
