@@ -31,13 +31,18 @@ A decommissioned peer never returns.
 | The controllers refused for ever a proposal whose new member had just been decommissioned | About 1 of 200 | They accept any index that has existed |
 | Two allowed decommissions took the majority of the outgoing voters of a joint change, for good | 5 of 4,000 had the symptom | A decommission waits until the change is stored |
 | A drain never ended if the draining leader kept its own replacement, on the same host, out of the controllers | 1 of about 15,000 | A drain hands over the leadership first |
+| A restarted node counted as caught up while the shard that owed it a notice had no primary | 1 of about 30,000 | Every shard must have had a primary at two successive checks |
+
+The last fix is not exact: a primary may be dead and still listed, if the controllers are down too. At the default retention that must last for ten minutes after a node's start.
+Asking every shard would be exact, and cost each node a call per shard every few days.
 
 ## Wrong guesses
 
 - The first fix confirmed the notice once the member's acknowledged position had passed a later event. The shard raises that position itself when it drops
   a membership, so the drop confirmed its own notice (1 of 900 seeds). The connection now watches the acks.
 - The checker first required seven periods under a setting that still applied at the send. A dormant member stays dormant when `retention_ms` grows.
-- Four more failures were errors of the injector: every seed node erased, or decommissioned; a drain that left two hosts; and replaced peers that count again once a cluster shrinks.
+- A drain without its check of the copies survived 1,500 seeds, because the shutdown that follows copied the small backlogs. Half of the drained nodes are now killed instead.
+- More failures were errors of the injector: decommissions of several paused peers, which nothing checks; every seed node erased, or decommissioned; a drain that left two hosts; and replaced peers that count again once a cluster shrinks.
 
 ## Seed 33403328
 

@@ -2,6 +2,7 @@
 //! Shards drop an ended membership after seven retention periods, and keep no record of whom they owed it.
 
 use crate::subscription::Subscribers;
+use listcast_directory::PeerState;
 use listcast_group::{EventId, EventRef, GroupName, Operation, Request, Sequence};
 use listcast_peer::Peer;
 use listcast_wire::{DirectoryVersion, Time};
@@ -38,6 +39,8 @@ pub struct AbsenceDetector {
     retention: Duration,
     /// When the peer was last seen running and ready.
     ready_time: Option<Time>,
+    /// Whether the peer was ready, and every shard had a primary, at the last check.
+    were_shards_available: bool,
     mark: Option<CaughtUpMark>,
     /// When the latest notice became due.
     notice_time: Option<Time>,
@@ -46,7 +49,14 @@ pub struct AbsenceDetector {
 impl AbsenceDetector {
     /// Creates a detector from the stored mark. Without one, the notice is due.
     pub fn new(mark: Option<CaughtUpMark>) -> Self {
-        Self { check_time: None, retention: Duration::ZERO, ready_time: None, mark, notice_time: None }
+        Self {
+            check_time: None,
+            retention: Duration::ZERO,
+            ready_time: None,
+            were_shards_available: false,
+            mark,
+            notice_time: None,
+        }
     }
 
     /// Returns when the application was last caught up.
@@ -94,7 +104,13 @@ impl AbsenceDetector {
         };
         // After a pause, the peer does not know yet what it has missed.
         let is_punctual = self.check_time.is_some_and(|time| now - time < interval);
-        if is_explained && is_punctual && peer.is_caught_up() {
+        // A shard without a primary cannot say what it owes, and a new primary needs time for that.
+        let is_up = |index| directory.get_state(index) == Some(PeerState::Up);
+        let are_shards_available =
+            peer.is_ready() && directory.iter_shards().all(|(_, primary)| primary.is_some_and(is_up));
+        let is_informed =
+            std::mem::replace(&mut self.were_shards_available, are_shards_available) && are_shards_available;
+        if is_explained && is_punctual && is_informed && peer.is_caught_up() {
             self.mark = Some(wall_time.into());
         }
         if let Some(mark) = self.mark.as_mut().filter(|mark| is_recent(mark)) {

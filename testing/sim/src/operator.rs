@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use listcast_directory::control::OperatorCommand;
+use rand::RngExt;
 
 use crate::check::{Promise, Violation};
 use crate::convergence::{CONVERGENCE_TIMEOUT, STATUS_TIMEOUT};
@@ -101,7 +102,9 @@ impl Simulation {
                 match process.peer.evacuate_roles(process.read_clock(now)) {
                     Some(progress) => tracing::trace!(peer, ?progress, "draining"),
                     None => {
-                        self.apply_fault(Fault::Drain(peer))?;
+                        // The shutdown that follows has a timeout, so nothing may depend on it.
+                        let fault = if self.cluster.random.random() { Fault::Drain(peer) } else { Fault::Kill(peer) };
+                        self.apply_fault(fault)?;
                         drained_peers.push(peer);
                     }
                 }

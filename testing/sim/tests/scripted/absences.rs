@@ -99,3 +99,22 @@ fn unconfirmed_notice_is_repeated_for_a_later_membership() -> Result<(), Violati
     drop_membership(&mut simulation, 1)?;
     assert_notice_count(simulation, 2)
 }
+
+#[test]
+fn restarted_peer_is_not_caught_up_while_a_shard_has_no_primary() -> Result<(), Violation> {
+    let mut configuration = RunConfiguration::new(1, 3, 1);
+    let settings = &mut configuration.settings;
+    (settings.retention, settings.replica_count, settings.write_quorum) = (RETENTION, 1, 1);
+    let mut simulation = Simulation::start(configuration)?;
+    simulation.wait_until_healthy()?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    send_to_new_group(&mut simulation, 0, &[Action::Delete])?;
+    simulation.advance_time(RETENTION * 4)?;
+    let primary = simulation.find_primary(0).unwrap();
+    for fault in [Fault::Kill(primary), Fault::Start(RECEIVER), Fault::Kill(RECEIVER), Fault::Start(primary)] {
+        simulation.apply_fault(fault)?;
+        simulation.advance_time(RETENTION)?;
+    }
+    simulation.advance_time(RETENTION * 3)?;
+    assert_notice_count(simulation, 1)
+}
