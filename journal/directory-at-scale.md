@@ -40,6 +40,10 @@ A node writes 10.8 MB during the growth. A start with a download takes 66 to 82 
 
 Simulated: 150,000 peers that start at once on three sites are all ready after 144 s under one leader, and 92% after 60 s. The rest wait out a backoff of 30 s.
 
+Also simulated, by `listcast-sim fleet decommissions --peers 150000 --groups 300000 --rate 3000`: 500 peers are killed and decommissioned at 25 a second.
+The directory lists at most 53 of them, and forgets the last after 0.22 s. The replicas end with exactly the remaining members, and all 60,605 sends are
+acknowledged, with a p99 of 7.7 ms. That is a tenth of the reference's groups.
+
 ## Changes
 
 | change | why | its own gain |

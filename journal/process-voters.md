@@ -73,6 +73,9 @@ recovers without loss. The test's oracle took a commit index that was *sent* for
 | Skip the outgoing voters once the joint entry is known to be committed | Rejected on paper. raft-rs changes its quorum when it applies an entry, so a new leader that does not know of that commit still commits with the old voters alone, and a recovery would miss the entry. It also only moves the window |
 | **Answer `status` only once a majority has stored the configuration's commit** | Chosen. It delays an answer by one sync. A script erases the leader at 60 instants of the change |
 
+Afterwards 20,200 fresh seeds passed, 10,000 of them with one further fix: an operator's removal also waits for that commit. It was checked only against the
+incoming voters, so decommissioning the leader during a joint change could leave the outgoing ones without a majority.
+
 ## The founder's image from before its second node
 
 It had the cluster's `cluster_id`, so old cursors skipped its messages. Unless `--replicas 1`, a founder alone serves nothing, so each of its starts now
