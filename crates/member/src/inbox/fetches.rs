@@ -31,6 +31,8 @@ const SPREAD_PER_MEMBER: Duration = Duration::from_micros(10);
 const MIN_PAUSE_PER_PEER: Duration = Duration::from_micros(50);
 const MAX_PAUSE_PER_PEER: Duration = Duration::from_millis(2);
 const MAX_PAUSE_PEER_COUNT: u32 = 4000;
+/// Fewer messages of a large group do not fill the uplinks of its relays.
+const MIN_BURST_LENGTH: u64 = 32;
 const QUEUEING_PER_DOUBLING: Duration = Duration::from_millis(100);
 
 /// What a group needs from its shard.
@@ -251,6 +253,14 @@ impl Inbox {
         self.fetches.set_phase(key, Phase::Delayed(head), Some(context.now + delay));
     }
 
+    /// Returns whether the messages behind the hole at `first` have tripled since the head was `awaited`. The missing one is
+    /// then probably queued among them at a relay. A steady stream causes that only once.
+    fn is_burst_running(&self, key: Key, first: Sequence, awaited: Sequence) -> bool {
+        let membership = &self.table.entries[key];
+        membership.size_class.is_large()
+            && membership.head.saturating_sub(awaited) / 2 >= (awaited - first).max(MIN_BURST_LENGTH / 2)
+    }
+
     fn back_off(&mut self, context: &Context, key: Key) {
         let (base, spread_delay) = (self.fetches.round_trip.get_timeout(), self.choose_spread_delay(context, key));
         let delay = self.fetches.set_phase(key, Phase::BackingOff, None).backoff.next_delay(base / 4, MAX_RETRY_DELAY);
@@ -274,7 +284,7 @@ impl Inbox {
                 (_, None) => self.fetches.cancel_fetch(key),
                 (Phase::InFlight, _) => self.handle_fetch_timeout(context, key),
                 (Phase::Delayed(awaited), Some(Need { range: Some((first, _)), needs_commit: false, .. }))
-                    if first > awaited =>
+                    if first > awaited || self.is_burst_running(key, first, awaited) =>
                 {
                     self.delay_fetch(context, key);
                 }
