@@ -21,6 +21,8 @@ const PRIMARY_DIVISOR: u32 = 4;
 const BACKUP_DIVISOR: u32 = 8;
 /// A pause that collects nothing adds a wake-up, so an interval must be expected to collect this many inputs.
 const MIN_INPUT_COUNT: u32 = 2;
+/// A primary's batch waits for at most this many inputs. A larger one saves no measurable CPU: see `journal/dense-cluster.md`.
+const MAX_BATCH_INPUT_COUNT: u32 = 64;
 /// A sample spans at least this time and this many wake-ups.
 const SAMPLE_DURATION: Duration = Duration::from_millis(40);
 const SAMPLE_WAKE_UP_COUNT: u32 = 8;
@@ -111,7 +113,7 @@ impl LoadEstimate {
 
     /// A batch costs datagrams and a sync on every replica, so it waits longer than a wake-up.
     fn get_batch_interval(&self) -> Duration {
-        2 * self.get_interval(ShardActivity::Idle)
+        (2 * self.get_interval(ShardActivity::Idle)).min(self.input_spacing * MAX_BATCH_INPUT_COUNT)
     }
 
     fn get_interval(&self, activity: ShardActivity) -> Duration {
@@ -172,6 +174,15 @@ mod tests {
         assert_eq!(load.get_interval(ShardActivity::Idle), Duration::ZERO);
         add_samples(&mut load, 50, 50, 100);
         assert_eq!(load.get_interval(ShardActivity::Idle), Duration::ZERO);
+    }
+
+    #[test]
+    fn batch_interval_shrinks_once_a_batch_has_many_inputs() {
+        let mut load = LoadEstimate::default();
+        add_samples(&mut load, 50, 2000, 500);
+        assert_eq!(load.get_batch_interval(), 2 * MAX_INTERVAL);
+        add_samples(&mut load, 1, 2000, 100);
+        assert_eq!(load.get_batch_interval(), Duration::from_micros(6400));
     }
 
     #[test]
