@@ -60,6 +60,14 @@ pub enum Entry {
     Event { group: Name, event: Event },
     /// The answer to a read of a history or of a compact group's state.
     Page { group: Name, page: Page },
+    /// The answer to a read of the receipts of `sequence`.
+    Receipts { group: Name, receipts: Receipts },
+    /// A request to add `marker` to the admins: a creation for version 0, or else a replacement of the previous version.
+    AdminCall { marker: AdminMarker },
+    /// The answer to the [`Entry::AdminCall`] of `marker`.
+    AdminReturn { marker: AdminMarker, outcome: Outcome },
+    /// The answer to a read of the admins.
+    AdminRead { call_time: Microseconds, marker: AdminMarker },
     /// A shared subscriber released a group.
     Release,
     /// A disk or a quota is about to be full, so histories may shrink.
@@ -120,6 +128,26 @@ pub struct Page {
     pub range: PageRange,
 }
 
+/// Who has yet to acknowledge a message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipts {
+    /// When they were requested.
+    pub call_time: Microseconds,
+    /// The message.
+    pub sequence: u64,
+    /// The peers that have not acknowledged it.
+    pub pending: Vec<Name>,
+}
+
+/// An admin ID of no peer, which identifies one list of admins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AdminMarker {
+    /// The number of replacements before this list.
+    pub version: u32,
+    /// Distinguishes the contenders for `version`.
+    pub nonce: u64,
+}
+
 /// The fields of a page besides its messages.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -136,6 +164,7 @@ pub enum PageRange {
 pub enum Operation {
     Create { members: Vec<Name>, open: bool },
     Delete,
+    Purge,
     Join { peer: Name },
     Leave { peer: Name },
     Send { message: u64, length: usize, digest: u32, has_key: bool, expected_sequence: Option<u64> },

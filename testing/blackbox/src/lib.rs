@@ -16,14 +16,16 @@
 //! | `Membership` | A member receives nothing outside `first_sequence..=last_sequence`. Only members and admins send. | Each delivery, membership event and saved send lies in an interval in which the peer may have been a member. |
 //! | `MembershipEvents` | Every `joined` and `left` arrives in the group's order, and once per subscription. | The events alternate, none first arrives after something later, and each acknowledged change has one. |
 //! | `Denial` | `not_member`, `group_not_found` and `group_exists` are true, and so is each success. | Some order of the concurrent operations gives the reported state. |
-//! | `Permission` | Only an admin deletes a group or changes another peer's membership, and only an open group admits any peer. | Each such success, and each `forbidden`, fits a creation that can have been the current one. |
+//! | `Permission` | Only an admin deletes or purges a group or changes another peer's membership, and only an open group admits any peer. | Each such success, and each `forbidden`, fits a creation that can have been the current one. |
 //! | `Delivery` | A saved send reaches every member, also after a leave, a deletion, a crash or a lost disk. An unknown send reaches all or none. | No subscription skips a sequence that the peer is owed, and at the end each is delivered or in a gap notice. |
 //! | `ExactlyOnce` | Within a subscription nothing repeats, and it resumes after the cursor given. | Sequences increase strictly from the cursor. |
 //! | `DurableAck` | An answered `ack` holds even if the node loses its disk. | A subscription without a cursor repeats nothing that an answered ack covers. |
-//! | `Gap` | A gap notice comes only if something was missed, after a whole retention period without progress. | Each notice covers owed messages and follows such a period, or lies below an earlier ack. |
+//! | `Gap` | A gap notice comes only if something was missed, after a purge or a whole retention period without progress. | Each notice covers owed messages and follows such a purge or period, or lies below an earlier ack. |
 //! | `Condition` | A send with `expected_sequence` is saved only as that sequence, and refused only if it would get another. | Each saved one has its sequence, and each `sequence_conflict` fits a last sequence that the group can have had. |
-//! | `History` | A history returns every saved message, unless a disk was full. | A page is consecutive, starts where it should, and says that it is the last only at the group's end. Its messages count as deliveries for `Integrity`, `OneOrder` and `Refusal`. |
+//! | `History` | A history returns every saved message, unless it was purged or a disk was full. | A page is consecutive, starts where it should, and says that it is the last only at the group's end. Its messages count as deliveries for `Integrity`, `OneOrder` and `Refusal`. |
 //! | `CompactState` | The state of a compact group has each key's last value. | It equals the sends up to its `last_sequence`, which is not stale. `Delivery` demands each key's last value within each membership. |
+//! | `Receipts` | Exactly the members of a message that have not acknowledged it are pending. | No pending peer is a non-member or has an answered ack, and each other member has sent an ack. |
+//! | `Admins` | Exactly one replacement of the same `expected_admins` takes effect. | Each list has one successor, no read is stale or returns a refused list, and each conflict has a contender. |
 //! | `Timeout` | Every operation ends within its timeout. | Each call has an answer within the timeout plus 10 s, not counting pauses. |
 //! | `Recovery` | The cluster heals with no operator. | After the faults every peer saves a send, every group answers, and no shard is unavailable or under-replicated. |
 //! | `SingleSubscriber` | A second subscriber is refused unless it says `takeover`, which ends the first. | Observed by the recorder. |

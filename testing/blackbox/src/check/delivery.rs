@@ -34,6 +34,7 @@ pub fn check_deliveries(model: &Model, group: &Group, order: &Order, membership:
         for stream in streams {
             receiver.check_stream(stream, report);
         }
+        receiver.check_receipts(streams, report);
         if !model.peers[peer].is_retired {
             receiver.check_completeness(streams, report);
         }
@@ -113,6 +114,8 @@ impl Receiver<'_> {
         match reason {
             "acknowledged" if last <= self.get_declared_cursor(time) => Ok(()),
             "acknowledged" => Err(format!("it acknowledged only {}", self.get_declared_cursor(time))),
+            "purged" if last <= self.order.get_purge_bound(self.group, time) => Ok(()),
+            "purged" => Err("no purge has reached its last sequence".into()),
             "expired" => match self.find_longest_idle_period(missed, time) {
                 period if period + self.model.clock_error >= self.model.retention => Ok(()),
                 period => Err(format!("it made no progress for at most {period} us")),
@@ -136,6 +139,35 @@ impl Receiver<'_> {
             }
         }
         longest.max(end_time - idle_start)
+    }
+
+    /// The ack of a membership event is not recorded, and covers the messages before that event.
+    fn check_receipts(&self, streams: &[Stream], report: &mut Report) {
+        let positions =
+            streams.iter().flat_map(|stream| &stream.events).map(|(time, event)| (*time, event.get_position()));
+        let event_cursors =
+            PrefixMaximum::new(positions.filter_map(|(time, (sequence, id))| id.map(|_| (time, sequence))));
+        let answered = self.acks.iter().filter(|(call, _)| call.get_result().is_some());
+        let durable_cursors = PrefixMaximum::new(answered.map(|(call, sequence)| (call.return_time, *sequence)));
+        for &(time, receipts) in &self.group.receipts {
+            let (earliest, latest) = (receipts.call_time - self.model.clock_error, time + self.model.clock_error);
+            let sequence = receipts.sequence;
+            let is_possible = if receipts.pending.iter().any(|peer| peer == self.peer) {
+                self.entitlement.allowed.contains(sequence)
+                    && durable_cursors.find_maximum_below(earliest) < Some(sequence)
+            } else {
+                !self.entitlement.required.contains(sequence)
+                    || self.get_declared_cursor(latest) >= sequence
+                    || event_cursors.find_maximum_below(latest) >= Some(sequence)
+            };
+            if !is_possible {
+                let (peer, group, time) = (self.peer, self.group.name, self.model.format_time(time));
+                report.add_violation(
+                    Promise::Receipts,
+                    format!("{receipts:?} of {group:?} at {time} are wrong for {peer}"),
+                );
+            }
+        }
     }
 
     fn check_completeness(&self, streams: &[Stream], report: &mut Report) {

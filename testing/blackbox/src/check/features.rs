@@ -9,16 +9,20 @@ use crate::history::{Operation, Page, PageRange, get_message_key};
 
 pub fn check_features(model: &Model, group: &Group, order: &Order, report: &mut Report) {
     check_conditions(model, group, order, report);
-    for (_, _, page) in &group.pages {
+    for &(_, time, page) in &group.pages {
         let sequences: Vec<_> = page.messages.iter().map(|message| message.get_position().0).collect();
         let (promise, problem) = match page.range {
             PageRange::History { after, first_available_sequence: first, next_after } => {
                 let (previous, observed) = (after.max(first.saturating_sub(1)), order.get_sequence_at(page.call_time));
                 let last = previous + sequences.len() as u64;
+                let purges = group.iter_purges().filter(|call| call.return_time + model.clock_error < page.call_time);
+                let last_purged = purges.filter_map(Call::get_result).max().unwrap_or(0);
+                let last_dropped = order.sends.range(..first).next_back().map_or(0, |(sequence, _)| *sequence);
                 let problems = [
+                    (previous < last_purged, "starts at a purged message"),
                     (!sequences.iter().copied().eq(previous + 1..=last), "skips a message"),
                     (next_after.map_or(last < observed, |next| next != last), "ends too early"),
-                    (!model.has_disk_limit && order.sends.range(..first).next().is_some(), "starts too late"),
+                    (!model.has_disk_limit && last_dropped > order.get_purge_bound(group, time), "starts too late"),
                 ];
                 (Promise::History, select_problem(problems))
             }

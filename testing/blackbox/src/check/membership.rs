@@ -228,10 +228,12 @@ fn check_permissions(model: &Model, group: &Group, changes: &[&Call], peer: &str
                 false => is_possible(&joinable, true) || is_possible(member, true),
             },
             Operation::Leave { peer: target } if target == peer => !is_forbidden,
-            Operation::Join { .. } | Operation::Leave { .. } | Operation::Delete if is_forbidden => {
+            Operation::Join { .. } | Operation::Leave { .. } | Operation::Delete | Operation::Purge if is_forbidden => {
                 is_possible(&foreign, true)
             }
-            Operation::Join { .. } | Operation::Leave { .. } | Operation::Delete => is_possible(&own, true),
+            Operation::Join { .. } | Operation::Leave { .. } | Operation::Delete | Operation::Purge => {
+                is_possible(&own, true)
+            }
             _ => !is_forbidden,
         };
         if !is_explained {

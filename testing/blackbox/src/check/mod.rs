@@ -1,5 +1,6 @@
 //! Checks merged histories against the promises listed in the crate's documentation.
 
+mod admins;
 mod delivery;
 mod events;
 mod features;
@@ -43,6 +44,8 @@ pub enum Promise {
     Condition,
     History,
     CompactState,
+    Receipts,
+    Admins,
     Timeout,
     Recovery,
     SingleSubscriber,
@@ -100,6 +103,7 @@ pub fn check_history(records: &[Record], clock_error: Microseconds) -> Report {
         delivery::check_deliveries(&model, group, &order, &membership, &mut report);
         features::check_features(&model, group, &order, &mut report);
     }
+    admins::check_admins(&model, records, &mut report);
     liveness::check_timeouts(&model, &mut report);
     liveness::check_recovery(&model, &mut report);
     report
@@ -118,6 +122,7 @@ fn summarize_records(records: &[Record], report: &mut Report) {
             Entry::Event { event: Event::Message { .. }, .. } => "deliveries",
             Entry::Event { event: Event::Gap { reason, .. }, .. } => &format!("gap notices: {reason}"),
             Entry::Page { .. } => "pages read",
+            Entry::Receipts { .. } => "receipts read",
             Entry::Release => "groups released by shared subscribers",
             Entry::Fault { .. } => "fault steps",
             Entry::Retirement => "peers replaced",

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::history::{Entry, Event, Microseconds, Name, Operation, Outcome, Page, Record};
+use crate::history::{Entry, Event, Microseconds, Name, Operation, Outcome, Page, Receipts, Record};
 
 pub const NEVER: Microseconds = Microseconds::MAX / 2;
 
@@ -57,9 +57,16 @@ pub struct Group<'a> {
     pub streams: BTreeMap<&'a str, Vec<Stream<'a>>>,
     /// Each with its reader and the time of its answer.
     pub pages: Vec<(&'a str, Microseconds, &'a Page)>,
+    /// Each with the time of its answer.
+    pub receipts: Vec<(Microseconds, &'a Receipts)>,
 }
 
 impl<'a> Group<'a> {
+    /// Returns the purges that were not refused.
+    pub fn iter_purges(&self) -> impl Iterator<Item = &Call<'a>> {
+        self.calls.iter().filter(|call| *call.operation == Operation::Purge && !call.is_refused())
+    }
+
     /// Returns the events of all subscriptions and the messages of all pages.
     pub fn iter_events(&self) -> impl Iterator<Item = (&'a str, Microseconds, &'a Event)> {
         let delivered = self.streams.iter().flat_map(|(peer, streams)| {
@@ -157,6 +164,7 @@ impl<'a> Model<'a> {
                 }
             }
             Entry::Page { group, page } => get_group(&mut self.groups, group).pages.push((name, time, page)),
+            Entry::Receipts { group, receipts } => get_group(&mut self.groups, group).receipts.push((time, receipts)),
             Entry::Subscribe { cursors } => peer.subscriptions.push((time, cursors)),
             Entry::Pause { start } => peer.pauses.push((*start, time)),
             Entry::ClientStart => peer.client_start_time = time,
@@ -166,6 +174,7 @@ impl<'a> Model<'a> {
                 peer.is_cluster_healthy = *unavailable_shard_count == 0 && *under_replicated_shard_count == 0;
             }
             Entry::Anchor { .. } | Entry::DiskLimit | Entry::Upgrade | Entry::Release => {}
+            Entry::AdminCall { .. } | Entry::AdminReturn { .. } | Entry::AdminRead { .. } => {}
             Entry::Fault { .. } | Entry::PeakMemory { .. } | Entry::Anomaly { .. } => {}
         }
     }

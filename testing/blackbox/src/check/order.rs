@@ -70,6 +70,12 @@ impl<'a> Order<'a> {
         next.map_or(u64::MAX, |Reverse(sequence)| sequence.saturating_sub(1))
     }
 
+    /// Returns an upper bound of the last sequence that a purge of `group` has dropped at `time`.
+    pub fn get_purge_bound(&self, group: &Group, time: Microseconds) -> u64 {
+        let purges = group.iter_purges().filter(|call| call.call_time <= time + self.clock_error);
+        purges.map(|call| call.get_result().unwrap_or_else(|| self.get_sequence_after(call))).max().unwrap_or(0)
+    }
+
     pub fn get_last_sequence(&self) -> u64 {
         self.observations.find_maximum_below(NEVER).unwrap_or(0)
     }
@@ -106,8 +112,10 @@ impl<'a> Order<'a> {
             report_stale(call, sequence.saturating_sub(1));
         }
         for call in &group.calls {
-            if matches!(call.operation, Operation::Create { .. } | Operation::Delete | Operation::Show)
-                && let Some(sequence) = get_reached_sequence(call)
+            if matches!(
+                call.operation,
+                Operation::Create { .. } | Operation::Delete | Operation::Purge | Operation::Show
+            ) && let Some(sequence) = get_reached_sequence(call)
             {
                 report_stale(call, sequence);
             }

@@ -124,6 +124,7 @@ impl Client {
                 frame
             }
             Operation::Delete => json!({"op": "delete"}),
+            Operation::Purge => json!({"op": "purge"}),
             Operation::Join { peer } => json!({"op": "join", "peer": self.get_peer_id(peer)}),
             Operation::Leave { peer } => json!({"op": "leave", "peer": self.get_peer_id(peer)}),
             Operation::Send { message, length, .. } => {
@@ -151,7 +152,7 @@ impl Client {
     pub(super) fn decode_outcome(&self, operation: &Operation, answer: &Value) -> Outcome {
         let field = match operation {
             Operation::Create { .. } | Operation::Join { .. } => "first_sequence",
-            Operation::Delete | Operation::Leave { .. } | Operation::Show => "last_sequence",
+            Operation::Delete | Operation::Purge | Operation::Leave { .. } | Operation::Show => "last_sequence",
             Operation::Send { .. } | Operation::Ack { .. } => "sequence",
         };
         let code = answer["code"].as_str().filter(|code| EXPECTED_CODES.contains(code));
@@ -194,6 +195,7 @@ impl Client {
                 build_request(Method::PUT, "")?.json(&self.encode_creation(group, members, *open))
             }
             Operation::Delete => build_request(Method::DELETE, "")?,
+            Operation::Purge => build_request(Method::POST, "/purge")?,
             Operation::Join { peer } => build_request(Method::PUT, &format!("/members/{}", self.get_peer_id(peer)))?,
             Operation::Leave { peer } => {
                 build_request(Method::DELETE, &format!("/members/{}", self.get_peer_id(peer)))?

@@ -1,5 +1,6 @@
 //! One node's client: a request connection, a subscriber and a workload, all recorded in the history.
 
+mod admins;
 mod api;
 mod pages;
 mod requester;

@@ -2,7 +2,7 @@
 //!
 //! All clients share the same group names, with Zipf-distributed traffic. They need no coordination: a client creates a
 //! group that it finds missing, and learns the other peers from the messages that it receives. A quarter of the actions go
-//! to three compact groups and one with a history.
+//! to three compact groups and two with a history, one of which is purged.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +24,9 @@ const RETRY_LIMIT: usize = 20;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_GROUP_COUNT: usize = 4;
 /// Each with the index of the plain group whose mix of operations it gets.
-const FEATURE_GROUPS: [(usize, &str); 4] = [(0, "compact/0"), (1, "compact/1"), (2, "compact/2"), (0, "history/0")];
+const FEATURE_GROUPS: [(usize, &str); 5] =
+    [(0, "compact/0"), (1, "compact/1"), (2, "compact/2"), (0, "history/0"), (1, PURGED_GROUP)];
+const PURGED_GROUP: &str = "history/purged";
 
 pub async fn run_workload(client: Arc<Client>, mut random: StdRng) {
     let mut actions = JoinSet::new();
@@ -71,6 +73,9 @@ impl Action {
         let (join, leave) = (Operation::Join { peer: own_peer.clone() }, Operation::Leave { peer: own_peer });
         // A third of the groups keep their members, a third change them, and a third are also deleted.
         let (has_leaves, has_deletions) = (!self.group_index.is_multiple_of(3), self.group_index % 3 == 2);
+        let kind = GroupKind::from_name(&self.group);
+        // Receipts omit a membership that ended seven retention periods ago.
+        let has_receipts = !has_deletions && !self.client.options.has_short_retention;
         let operations = match self.random.random_range(0..100) {
             0..2 if has_deletions => vec![Operation::Delete],
             2..3 if has_deletions => {
@@ -83,13 +88,19 @@ impl Action {
             15..17 => vec![join.clone(), self.create_send()],
             17..23 => vec![Operation::Show],
             23..38 => (0..self.random.random_range(2..16)).map(|_| self.create_send()).collect(),
-            38..48 if self.group_index == 0 && GroupKind::from_name(&self.group) != GroupKind::Plain => {
+            38..48 if kind == GroupKind::History || (kind == GroupKind::Compact && self.group_index == 0) => {
                 return self.read_page().await;
             }
             48..53 if !self.client.is_before_upgrade() => {
                 let expected_sequence = Some(self.read_last_sequence().await + 1);
                 (0..2).map(|_| self.create_conditional_send(expected_sequence)).collect()
             }
+            53..55 if has_receipts && !self.client.is_before_upgrade() => return self.read_receipts().await,
+            55..57 if !self.client.is_before_upgrade() => {
+                self.client.replace_admins([self.random.random(), self.random.random()]).await;
+                return;
+            }
+            57..63 if self.group == PURGED_GROUP => vec![self.create_send(), Operation::Purge, self.create_send()],
             _ => vec![self.create_send()],
         };
         let outcomes = self.call_all(&operations).await;
@@ -150,6 +161,12 @@ impl Action {
         let first_after = if self.random.random() { last_sequence.saturating_sub(10) } else { 0 };
         let after = self.random.random_range(first_after..=last_sequence);
         self.client.read_page(&self.group, after, self.random.random_range(1..100)).await;
+    }
+
+    async fn read_receipts(&mut self) {
+        let distance = 200f64.powf(self.random.random()) as u64 - 1;
+        let sequence = self.read_last_sequence().await.saturating_sub(distance);
+        self.client.read_receipts(&self.group, sequence, if self.random.random() { 0 } else { 500 }).await;
     }
 
     fn create_send(&mut self) -> Operation {

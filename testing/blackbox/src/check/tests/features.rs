@@ -1,7 +1,7 @@
-//! Planted violations of conditional sends, histories and compact groups.
+//! Planted violations of conditional sends, histories, compact groups, purges, receipts and admin replacements.
 
 use super::*;
-use crate::history::{Page, PageRange};
+use crate::history::{AdminMarker, Page, PageRange, Receipts};
 
 impl History {
     fn read_page(&mut self, range: PageRange, sequences: &[u64]) {
@@ -121,4 +121,59 @@ fn catches_a_repeat_after_the_release_of_a_group() {
     history.add("b", Entry::Release);
     history.deliver(1, 1);
     history.recover_and_assert(&[Promise::ExactlyOnce]);
+}
+
+#[test]
+fn catches_a_purge_that_drops_too_much_or_too_little() {
+    for (last_in_gap, first_in_page, expected) in
+        [(2, 3, &[][..]), (3, 3, &[Promise::Gap]), (2, 2, &[Promise::History]), (2, 4, &[Promise::History])]
+    {
+        let mut history = History::new();
+        history.send(2, Outcome::Acknowledged(2));
+        history.call("a", Operation::Purge, Outcome::Acknowledged(2));
+        history.send(3, Outcome::Acknowledged(3));
+        history.add_gap(2, last_in_gap, "purged");
+        (last_in_gap + 1..=3).for_each(|sequence| history.deliver(sequence, sequence));
+        let range = PageRange::History { after: 0, first_available_sequence: first_in_page, next_after: None };
+        history.read_page(range, &Vec::from_iter(first_in_page..=3));
+        history.recover_and_assert(expected);
+    }
+}
+
+#[test]
+fn catches_wrong_receipts() {
+    for (is_acknowledged, pending, is_correct) in [
+        (false, &["b"][..], true),
+        (true, &[], true),
+        (false, &[], false),
+        (true, &["b"], false),
+        (true, &["a"], false),
+    ] {
+        let mut history = History::new();
+        if is_acknowledged {
+            history.acknowledge(1);
+        }
+        let pending = pending.iter().copied().map(Name::from).collect();
+        let receipts = Receipts { call_time: history.time + 1, sequence: 1, pending };
+        history.add("a", Entry::Receipts { group: GROUP, receipts });
+        history.recover_and_assert(if is_correct { &[] } else { &[Promise::Receipts] });
+    }
+}
+
+#[test]
+fn catches_an_admin_replacement_that_is_not_atomic() {
+    let markers = [(0, 0), (1, 1), (1, 2)].map(|(version, nonce)| AdminMarker { version, nonce });
+    for (saved_indexes, read_index, is_correct) in
+        [(&[0, 1][..], 1, true), (&[0, 1, 2], 1, false), (&[0, 1], 0, false), (&[0, 1], 2, false), (&[0], 0, false)]
+    {
+        let mut history = History::new();
+        for (index, marker) in markers.into_iter().enumerate() {
+            let is_saved = saved_indexes.contains(&index);
+            let outcome = if is_saved { Outcome::Acknowledged(0) } else { Outcome::Refused("admins_conflict".into()) };
+            history.add("a", Entry::AdminCall { marker });
+            history.add("a", Entry::AdminReturn { marker, outcome });
+        }
+        history.add("b", Entry::AdminRead { call_time: history.time + 1, marker: markers[read_index] });
+        history.recover_and_assert(if is_correct { &[] } else { &[Promise::Admins] });
+    }
 }
