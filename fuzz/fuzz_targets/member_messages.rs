@@ -13,7 +13,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     // Tokens are unique, as those of a peer are.
     for ((action, bytes), token) in iter_steps(input).zip(0..) {
         _ = match action % 8 {
-            0 => decode(bytes).map(|broadcast| member.handle_broadcast(&context, broadcast, &mut events)),
+            0 => decode(bytes).map(|broadcast| _ = member.handle_broadcast(&context, broadcast, &mut events)),
             1 => decode(bytes).map(|request| member.submit_request(&context, token, request)),
             2 => decode(bytes).map(|options| member.subscribe(subscriber, options)),
             3 => decode(bytes).map(|(group, sequence, id)| member.ack(&context, subscriber, group, sequence, id)),

@@ -13,12 +13,18 @@ mod detour;
 mod fragments;
 #[path = "../../crates/transport/src/interface.rs"]
 mod interface;
+#[path = "../../crates/transport/src/loss.rs"]
+mod loss;
 #[path = "../../crates/transport/src/packet.rs"]
 mod packet;
 #[path = "../../crates/transport/src/payload.rs"]
 mod payload;
 #[path = "../../crates/transport/src/receiver.rs"]
 mod receiver;
+#[path = "../../crates/transport/src/redundancy.rs"]
+mod redundancy;
+#[path = "../../crates/transport/src/replay.rs"]
+mod replay;
 #[path = "../../crates/transport/src/send_queue.rs"]
 mod send_queue;
 #[path = "../../crates/transport/src/sender.rs"]
