@@ -185,6 +185,10 @@ impl<M: StateMachine> Backup<M> {
         number: u64,
         part: SnapshotPart,
     ) {
+        if copy.is_none() && environment.host.is_evacuating {
+            self.snapshot = None;
+            return self.send_message(environment, Lane::Data, ToPrimary::NoSpace);
+        }
         if let (None, false, &SnapshotPart::DigestRequest { required_space, .. }) =
             (&self.snapshot, self.is_matched, &part)
         {

@@ -57,6 +57,8 @@ pub(crate) struct HostState {
     pub needs_sync: bool,
     /// Whether the process is about to exit.
     pub is_stopping: bool,
+    /// Whether the disk is about to be given up. A copy that arrived now could displace another after the drain has ended.
+    pub is_evacuating: bool,
     /// The committed log that one replica may keep in memory.
     pub max_tail_bytes: u64,
     /// The least time between two batches of a primary.

@@ -285,6 +285,7 @@ impl<M: StateMachine> ReplicaHost<M> {
     /// Starts following where the other copies of this peer's shards are. The peer must also report that it is draining.
     pub fn begin_evacuation(&mut self, now: Time) {
         self.evacuation.next_query_time.get_or_insert(now);
+        self.state.is_evacuating = true;
     }
 
     /// Returns what is left to do before this peer's disk may be deleted.

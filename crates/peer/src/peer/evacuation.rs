@@ -45,6 +45,7 @@ impl Peer {
             self.shards.get_evacuation_progress(&context);
         let Context { directory, local, .. } = context;
         let is_controller = directory.controllers().contains(&local.index);
+        let may_get_role = is_controller || directory.get_peer(local.index).is_some_and(|record| record.is_storage);
         let staying_count = list_staying_hosts(&context).len();
         let lacks_majority = is_controller && 2 * staying_count <= directory.controllers().len();
         let can_gain_majority = || 2 * staying_count > directory.get_controller_floor() || can_add_controller(&context);
@@ -61,7 +62,7 @@ impl Peer {
             format!("shards with fewer than {required_copy_count} complete copies elsewhere: {remaining_shard_count}")
         } else if lacks_majority {
             "most controllers are draining or down, and have yet to be replaced".into()
-        } else if is_controller && directory.get_state(local.index) == Some(PeerState::Up) {
+        } else if may_get_role && directory.get_state(local.index) != Some(PeerState::Draining) {
             "the controllers have yet to record the drain".into()
         } else {
             return None;

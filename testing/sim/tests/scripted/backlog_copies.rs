@@ -309,3 +309,18 @@ fn uncommitted_rows_that_one_disk_has_lost_block_no_shard() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn drain_of_a_peer_without_a_role_waits_until_the_controllers_can_give_it_none() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| configuration.settings.peers_per_shard = 100)?;
+    add_storage_peers(&mut simulation, 3)?;
+    let peer = simulation.add_peer(true)?;
+    simulation.wait_until_healthy()?;
+    let directory = simulation.find_newest_directory().unwrap();
+    assert!(!directory.controllers().contains(&directory.find_index(&simulation.get_peer_id(peer)).unwrap()));
+    assert_eq!(simulation.get_counter(peer, "shard_replicas"), 0);
+    simulation.apply_fault(Fault::SetDelay(peer, MILLISECOND * 200))?;
+    assert!(simulation.evacuate_peers(&[peer], MILLISECOND * 100)?.is_empty());
+    assert_eq!(simulation.evacuate_peers(&[peer], SECOND * 10)?, [peer]);
+    Ok(())
+}
