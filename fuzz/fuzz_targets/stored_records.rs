@@ -2,7 +2,7 @@
 #![no_main]
 
 use listcast_fuzz::harness::{Harness, create_peer_options};
-use listcast_fuzz::iter_steps;
+use listcast_fuzz::{apply_edit, iter_steps};
 use listcast_peer::Peer;
 use listcast_storage::{CrashOutcome, DiskImage, LogItem, MemoryStorage, StateItem, Storage};
 use listcast_wire::Time;
@@ -39,14 +39,6 @@ fn create_storage((rows, records): Contents) -> Box<MemoryStorage> {
     storage.start_checkpoint();
     records.iter().for_each(|record| _ = storage.append_record(record));
     Box::new(MemoryStorage::open_automatic(storage.get_disk().capture_image(CrashOutcome::KEEP_ALL)))
-}
-
-/// Replaces the byte of `value` at the offset that starts `edit` by the rest of `edit`.
-fn apply_edit(value: &mut Vec<u8>, edit: &[u8]) {
-    if let Some((&offset, bytes)) = edit.split_first() {
-        let offset = usize::from(offset).min(value.len());
-        value.splice(offset..(offset + 1).min(value.len()), bytes.iter().copied());
-    }
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

@@ -40,3 +40,11 @@ pub fn create_context(now: Time) -> Context<'static> {
 pub fn iter_steps(input: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
     input.split(|&byte| byte == SEPARATOR).filter_map(|step| step.split_first().map(|(&action, rest)| (action, rest)))
 }
+
+/// Replaces the byte of `value` at the offset that starts `edit` by the rest of `edit`.
+pub fn apply_edit(value: &mut Vec<u8>, edit: &[u8]) {
+    if let Some((&offset, bytes)) = edit.split_first() {
+        let offset = usize::from(offset).min(value.len());
+        value.splice(offset..(offset + 1).min(value.len()), bytes.iter().copied());
+    }
+}

@@ -268,8 +268,9 @@ fn check_host(full_history: &History) -> Result<(), Violation> {
             && get_refusal(call).is_some_and(|error| error.code == ErrorCode::AdminsConflict)
         {
             let has_contender = predecessors.values().any(|value| *value == get_value(expected));
-            let has_lost_admin =
-                full_history.decommissions.values().any(|start| call.end.as_ref().is_some_and(|(end, _)| start < end));
+            let has_lost_admin = full_history.decommissions.iter().any(|(&peer, start)| {
+                expected.contains(&full_history.peer_ids[peer]) && call.end.as_ref().is_some_and(|(end, _)| start < end)
+            });
             require(
                 Promise::OneWinner,
                 has_contender || has_lost_admin,
