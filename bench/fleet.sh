@@ -11,7 +11,7 @@ The options go to `listcast bench fleet run`. These variables must be the same o
   FULL_RATE             sends/s at full load [10 for every 3 nodes]
   WARM_UP_SECONDS=180, HALF_SECONDS=60, FULL_SECONDS=120, LOSS_SECONDS=40, RAMP_SECONDS=8
   RAMP="125 150 200"    percentages of the full load, for RAMP_SECONDS each
-  NODE_EXECUTABLE       runs the nodes [LISTCAST]; testing/scale's padded_node pads the directory
+  NODE_EXECUTABLE       runs the nodes [LISTCAST]; testing/sim's padded_node pads the directory
   NICENESS=10           of the nodes
   PORT=7000             port of a HOST without one; the nodes use the next 2 * NODES
 USAGE

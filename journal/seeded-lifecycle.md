@@ -20,6 +20,8 @@ Not exact: `max_bytes` is compared with the shard's own `retained_bytes`, and on
 the shard sees acks late. Dormancy does not require that the node was down, which no application sees. A needless `long_absence` is caught only in a peer's first six periods.
 A decommissioned peer never returns.
 
+Each of 26 planted bugs is caught: 22 by seeds, all but one within 400 and that one after 1,271, and 4 by scripts. Two survived at first, and each showed a gap: see below.
+
 ## What it found
 
 | Fault | Rate | Fix |
@@ -41,6 +43,7 @@ Asking every shard would be exact, and cost each node a call per shard every few
 - The first fix confirmed the notice once the member's acknowledged position had passed a later event. The shard raises that position itself when it drops
   a membership, so the drop confirmed its own notice (1 of 900 seeds). The connection now watches the acks.
 - The checker first required seven periods under a setting that still applied at the send. A dormant member stays dormant when `retention_ms` grows.
+- A cluster that ignored a longer retention survived, because the old period counts until every node has the new one. A confirmed change must now have taken effect by the end.
 - A drain without its check of the copies survived 1,500 seeds, because the shutdown that follows copied the small backlogs. Half of the drained nodes are now killed instead.
 - More failures were errors of the injector: decommissions of several paused peers, which nothing checks; every seed node erased, or decommissioned; a drain that left two hosts; and replaced peers that count again once a cluster shrinks.
 

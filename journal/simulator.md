@@ -70,3 +70,26 @@ Both fixes left a smaller race, which no seed has shown. Each now has a unit tes
 - A delayed condition is applied last, and its confirmation is lost. The guess that a counter in the condition closes this was wrong:
   a new leader would not know the counter unless it were replicated. Instead a peer repeats a changed condition after 3 minutes, and
   whenever the time since the change has doubled: 18 requests in a year.
+
+## One simulator for faults and for scale
+
+`listcast-scale` had its own event loop, network, disks, application and checker. Its application bypassed the connection and the client, and its checker
+knew neither acks nor membership events. Its scenarios are now `listcast-sim fleet SCENARIO`, with the same options. Older entries name the old command; a8d5a69 has it.
+
+- **The fault simulator got workers**, which advance through time windows of one link latency. A seed has one worker, and 60 seeds gave the same counts of datagrams,
+  calls and deliveries as before the change.
+- **Applications write to a journal per worker**, which is merged into the history in time order. Starting all calls at the windows' boundaries would have needed
+  no journal of starts, but would have batched sends that a fleet does not batch.
+- **The checkers index the history by group and peer**, and are then about linear. The search for an order stays quadratic, so in a fleet it skips a group with over 1,000 calls and members.
+
+| Scenario (measured, one run each on a loaded machine) | Old: CPU s, MB | Merged |
+|---|---|---|
+| `traffic`, 3,000 peers, 60,000 groups | 65; 1,430 | 89; 1,889 |
+| `large-group`, 15,000 peers, 4,000 members | 54; 693 | 68; 1,170 |
+| `large-group`, 150,000 peers, 40,000 members, 20,000 groups, 1,000 sends/s | Not run | 495 (334 s on 3 threads); 8,070 |
+
+The simulated figures agree closely: 14.9 and 14.5 datagrams per send; a p99 of 152 and 153 ms over three sites. An fsync now varies around 1 ms, reads take time,
+and a restarted peer has its stored directory. The history takes 128 bytes per delivery, so a minute at the reference fleet's peak would need 38 GB (extrapolated).
+
+The test of 520 simultaneous senders failed in the old simulator and passed in the merged one, with 375 and 6 fetches. Other seeds gave up to 319 there too, so the product had
+regressed. With its fix, six seeds give none, and the test runs three.

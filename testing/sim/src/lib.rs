@@ -4,6 +4,7 @@
 //! - Everything but measured CPU time is a function of the seed, whatever the number of threads.
 //! - Checkers read only the [`history::History`], which holds what applications did and saw.
 //! - Safety is checked in every run. Progress is demanded unless the faults may have destroyed a recovery quorum.
+//! - No datagram arrives within the time window in which it was sent, so the workers of a window are independent.
 //! - The cost of an event does not depend on the number of peers.
 
 pub mod check;

@@ -49,9 +49,11 @@ fn large_group_gets_one_copy_per_receiver_and_remote_site() {
 #[test]
 fn all_members_send_at_once_without_a_failure_or_a_flood_of_fetches() {
     let options = LargeGroupOptions { member_count: 520, send_count: 1, simultaneous_sender_count: 520 };
-    let report = run_large_group(&create_fleet(560, 1), &options).unwrap();
-    assert_figure(&report, "simultaneous sends: failed", 0.0..=0.0);
-    assert_figure(&report, "simultaneous sends: fetches at the primary", 0.0..=50.0);
+    for seed in 1..=3 {
+        let report = run_large_group(&FleetOptions { seed, ..create_fleet(560, 1) }, &options).unwrap();
+        assert_figure(&report, "simultaneous sends: failed", 0.0..=0.0);
+        assert_figure(&report, "simultaneous sends: fetches at the primary", 0.0..=50.0);
+    }
 }
 
 fn run_large_fault(fault: LargeFault) -> Report {
