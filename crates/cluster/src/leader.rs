@@ -163,6 +163,8 @@ impl LeaderLocator {
             let indexes = directory.controllers().iter().copied().chain(random_index);
             candidates.extend(indexes.filter_map(|index| Some(directory.get_peer(index)?.address)));
         }
+        // A redirect usually repeats the controllers of the directory, which would double the time to the first seed.
+        candidates.retain(|address| !self.learned_controllers.contains(address));
         candidates.extend(self.learned_controllers.iter().chain(&self.seeds));
         candidates.retain(|&address| address != self.local_address);
         let index = self.next_candidate_index.checked_rem(candidates.len())?;
