@@ -61,3 +61,18 @@ the last member that was never stopped.
 Measured with 600 node processes on 8 busy cores (`bench --nodes 600 --nodes-per-host 40 --groups 100 --large-groups 600 --phase
 duration=30s,rate=10,large-group-rate=10,churn=20%`), alternately, the last member's p99 was 475, 442 and 483 ms before, and 184, 434
 and 295 ms after. That compares whole versions, and at this size deltas are spread every 60 ms.
+
+## Costs at 40,000 members, and a burst
+
+| Case | Result |
+|---|---|
+| The sender, with 150,000 peers in its directory (measured by `measure_costs`) | 0.23 ms to decode the list, and 1.1 ms to split it |
+| A first relay, which has a twelfth of the list in one site (extrapolated) | 0.1 ms |
+| The primary (CPU time measured in a simulation of 45,000 peers, with 2% churn) | At most 9 ms per send, with its reports, checks and other groups |
+| The last member in that simulation, over 100 sends | p99 202 ms |
+| The last of 3,000 members on the slice, with 2% churn and 2,000 other sends/s (measured, 294 sends) | p50 160 ms, p99 573 ms |
+
+The last row has 3.75 times the fleet's members per machine, and in that run the small groups alone had a p99 of 295 ms at the same deliveries per second.
+
+When 520 members sent at once, one message was 100 ms late, and members sent 375 fetches (simulated). Restarting a hole's delay whenever an older message arrived left 235,
+because only newer ones did. The delay now repeats if the messages behind the hole have tripled meanwhile.

@@ -1,5 +1,7 @@
 # No acknowledgments until loss is measured
 
+[loss-redundancy.md](loss-redundancy.md) has replaced the acknowledgments and duplicates that this entry describes.
+
 ## Problem
 
 On the slice, 6 of a send's 27.8 datagrams were bare acknowledgments, on a network that lost nothing. Each process judged loss by itself, and
