@@ -56,7 +56,7 @@ The slice of 3,000 nodes at 5,000 sends/s. Each block is one run with phases of 
 | At 10,000 sends/s | 0.1% | 99.98 | 885; 1,606; infinite | 14.2 | 0 |
 
 Two targets are missed. The slowest delivery exceeds 2 s: at 1% by over a second. The likely cause, not traced, is that a group's check waits for the reports of its latest message, so two lost messages in a row
-take two timeouts. And p99.9 holds only once the copies are complete, which takes about 5 s at 1%, not 2: a primary measures only about 1,000 packets a second.
+take two timeouts. And p99.9 holds only once the copies are complete, which takes about 5 s at 1%, not 2 (estimated from the copies of the first 8 s).
 
 ## Wrong guesses
 

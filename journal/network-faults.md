@@ -15,6 +15,8 @@ packets on the bridge between them. It needs root and measures time, so it is no
 | An API connection is dropped: idle, with data in flight, with full buffers | The node frees it after 24, 24 and 19 s, and keeps a subscriber that reads nothing for 54 s |
 | The same at the three clients | They close it after 25 s, and subscribe again |
 
+In the benchmark, 15,000 sends/s for 8 s on 40 nodes and 3 shared cores were all acknowledged, and the slowest delivery took 5.6 s.
+
 ## Faults that it found
 
 - **A cut-off primary accepted sends to its own shards**, which ended as unknown. The exception was meant for a shard whose backups answer while no controller does.

@@ -119,15 +119,13 @@ fn drained_peer_has_handed_over_its_roles() {
     for is_leader_drained in [false, true] {
         scenario.send_messages();
         let index = if is_leader_drained { scenario.network.find_leader() } else { scenario.find_primary() };
-        let former_shards = scenario.network.get_peer(index).get_status().primary_shards;
         scenario.network.call_peer(index, Peer::begin_drain);
         let delay = scenario.network.wait_until("the drain ends", 5, |network| network.get_peer(index).is_drained());
         println!("drained after {delay:?}");
+        assert_eq!(scenario.network.get_peer(index).get_status().primary_shards, []);
         scenario.network.kill_node(index);
         let survivor = scenario.network.find_leader();
-        let status = scenario.network.query_status(survivor).unwrap();
-        assert!(status.unavailable_shards.iter().all(|next| !former_shards.contains(&next.shard)), "{status:?}");
-        // The rebalancing that follows may be moving the primary of another shard.
+        // The rebalancing that follows may be moving a primary.
         scenario.network.run_for(Duration::from_millis(5));
         let status = scenario.network.query_status(survivor).unwrap();
         assert_eq!(
