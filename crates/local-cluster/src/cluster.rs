@@ -1,6 +1,6 @@
 //! The lifecycle of the node processes.
 
-use crate::{ChildProcess, LocalClusterOptions, ProcessGroup, Signal};
+use crate::{ChildProcess, LocalClusterOptions, ProcessGroup, Signal, port::PortReservation};
 use anyhow::{Context, Result, ensure};
 use futures_util::{TryStreamExt, stream};
 use listcast_frames::{NodeAddresses, TOKEN_FILE_NAME};
@@ -32,6 +32,7 @@ pub struct NodeInfo {
 struct NodeState {
     /// Bound and not listening, so that the kernel gives the port to no other socket before the node restarts.
     api_port_reservation: Option<tokio::net::TcpSocket>,
+    listen_port_reservation: Option<PortReservation>,
     addresses: Option<NodeAddresses>,
     /// `None` while the node is stopped on purpose.
     process: Option<ChildProcess>,
@@ -299,7 +300,8 @@ impl LocalCluster {
     }
 
     fn choose_addresses(&self, index: usize) -> Result<NodeAddresses> {
-        let (listen_port, api_port) = match (self.options.base_port, &self.lock_nodes()[index].addresses) {
+        let node = &mut self.lock_nodes()[index];
+        let (listen_port, api_port) = match (self.options.base_port, &node.addresses) {
             (Some(base_port), _) => {
                 let api_port = u16::try_from(usize::from(base_port) + 2 * index + 1);
                 let api_port =
@@ -307,7 +309,10 @@ impl LocalCluster {
                 (api_port - 1, api_port)
             }
             (None, Some(addresses)) => (addresses.listen.port(), addresses.api.port()),
-            (None, None) => (0, 0),
+            (None, None) => {
+                let reservation = PortReservation::reserve_port().context("cannot reserve a UDP port")?;
+                (node.listen_port_reservation.insert(reservation).port, 0)
+            }
         };
         Ok(NodeAddresses {
             api_socket: None,

@@ -8,6 +8,7 @@
 mod cluster;
 pub mod duration;
 mod options;
+mod port;
 mod process;
 mod status;
 
