@@ -25,31 +25,40 @@ fn format_tree(trace: &TraceBody) -> String {
     for hop in trace.hops.iter().filter(|hop| hop.hop_count > 0) {
         children.entry((hop.hop_count, hop.parent)).or_default().push(hop);
     }
-    let mut lines = vec![format!("{} (sender)", trace.origin)];
-    append_branches(&mut children, (1, trace.origin), "", &mut lines);
+    let mut lines = vec![format!("{} (sender){}", trace.origin, format_subscriber(trace, trace.origin))];
+    append_branches(trace, &mut children, (1, trace.origin), "", &mut lines);
     while let Some(&key) = children.keys().next() {
         lines.push(format!("{} (its report is missing)", key.1));
-        append_branches(&mut children, key, "", &mut lines);
+        append_branches(trace, &mut children, key, "", &mut lines);
     }
     lines.extend(trace.missing.iter().map(|peer_id| {
         let cause = if trace.offline.binary_search(peer_id).is_ok() { ", which is down or unknown" } else { "" };
         format!("no report from member {peer_id}{cause}")
     }));
-    lines.extend(trace.unsubscribed.iter().map(|peer_id| format!("member {peer_id} has no subscriber")));
     lines.join("\n")
 }
 
-fn append_branches(children: &mut Children, key: (u8, PeerId), prefix: &str, lines: &mut Vec<String>) {
+fn format_subscriber(trace: &TraceBody, peer_id: PeerId) -> &'static str {
+    if trace.unsubscribed.binary_search(&peer_id).is_ok() { "  no subscriber" } else { "" }
+}
+
+fn append_branches(
+    trace: &TraceBody,
+    children: &mut Children,
+    key: (u8, PeerId),
+    prefix: &str,
+    lines: &mut Vec<String>,
+) {
     let hops = children.remove(&key).unwrap_or_default();
     for (index, hop) in hops.iter().enumerate() {
         let (branch, indentation) = if index + 1 == hops.len() { ("└─ ", "   ") } else { ("├─ ", "│  ") };
         let TraceHopBody { peer_id, site, destination_count, report_delay_ms, .. } = hop;
-        let role = if hop.is_destination { "" } else { "  relay only" };
+        let role = if hop.is_destination { format_subscriber(trace, *peer_id) } else { "  relay only" };
         lines.push(format!(
             "{prefix}{branch}{peer_id}  site {site:?}  sub-list {destination_count}  {report_delay_ms:.2} ms{role}"
         ));
         if let Some(hop_count) = hop.hop_count.checked_add(1) {
-            append_branches(children, (hop_count, *peer_id), &format!("{prefix}{indentation}"), lines);
+            append_branches(trace, children, (hop_count, *peer_id), &format!("{prefix}{indentation}"), lines);
         }
     }
 }

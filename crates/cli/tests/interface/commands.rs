@@ -96,6 +96,7 @@ async fn trace_shows_each_remote_member_once() {
     run_json(&cluster, &["group", "create", "room", "--member", &members.join(",")]).await;
     let text = get_stdout(run_on_node(&cluster, &["trace", "room"]).await);
     assert!(members.iter().all(|member| text.matches(member).count() == 1), "{text}");
+    assert_eq!(text.matches("no subscriber").count(), 2, "{text}");
     assert_eq!(cluster.get_json(0, "/v1/groups/room/trace").await.unwrap()["missing"], json!([]));
     let unknown_peer = "ab".repeat(16);
     run_json(&cluster, &["group", "join", "room", "--peer", &unknown_peer]).await;
