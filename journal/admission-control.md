@@ -154,3 +154,30 @@ listcast bench --nodes 300 --groups 6000 --nodes-per-host 30 --node-cpus 0-1 --d
 - The limit on all calls needs several late shards. One starved primary among thousands is bounded only by its redirects.
 - An application on the nodes' cores gets no more CPU than one node. With 450 nodes on three cores, the benchmark's driver fell
   2.9 s behind its schedule at 1,500 sends/s, against 13 ms on cores of its own.
+
+## A flood beside other groups
+
+On a virtual machine of 4 cores, `bench/isolation.py` raised the other groups' p99 from 3.3 ms to 19 to 23 ms. Flooding a *second cluster* on that machine already gave 9.7 ms. So no order of service inside
+the node can reach twice the base: the flood must leave the CPUs and the disk idle.
+
+| Option | Verdict |
+|---|---|
+| A lower latency target for pipelines | [Tried](long-running-cluster.md#isolation): 1.7 to 6.8 times |
+| A small window from the primary while it has other callers | A sender 80 ms away would get 170 sends/s (calculated). Not built |
+| **A flag from the primary, and the window `rate × latency` at the sender** | Chosen. The rate is the same at any distance, and a lone pipeline keeps its speed |
+
+The flag is set for 500 ms after two calls that share neither a group nor a session. Each value is one run's p99 on the flooded node, in ms.
+
+| Rate, smallest window | No flood | 1 connection | 12 connections |
+|---|--:|--:|--:|
+| None | 3.3 | 23 | 23 |
+| 2 MB/s, one call | 4.6 | 3.9 | 30 |
+| 4 MB/s, 8 KiB | 3.1 | 6.0 | 24 |
+| 8 MB/s, 16 KiB | 4.6 | 6.1 | 7.7 |
+| 4 MB/s, 4 KiB, and the next paragraph's change | 5.0 | 8.3 | 7.9 |
+| **8 MB/s, 4 KiB, the same** | 5.5; 2.7; 5.0; 1.7 | 5.9; 6.0; 7.3; 3.0 | 8.0; 6.7; 6.8; 2.5 |
+
+With twelve connections, each waited over 100 ms behind the others, took the shard for stalled, and read four windows at once. A shard now counts as stalled only if it answers no connection.
+
+No send of another group failed. Three of the four final runs are within twice the base, and **one has 2.2 and 2.5 times**; the base itself varied threefold between runs.
+ The flood falls from 14,000 or more sends of 4 KB a second to about 2,000. The limit is per sender, so a flood from many nodes is bounded only by the credit.

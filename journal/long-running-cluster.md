@@ -5,12 +5,14 @@ and the loss rate only for 65,536 shards and uniform churn.
 
 Unless labelled otherwise, figures are measured on one shared machine with 32 cores, at a load average of 23 to 65. That load changed within runs, and dominates every p99.
 
+The table has the present results. The sections on the soak, dormant memberships and isolation start with the first ones; the later designs are in [bounded-state.md](bounded-state.md) and [admission-control.md](admission-control.md).
+
 | Target | Result |
 |---|---|
-| Memory, disk, restart time and p99 flat within 10% | No growth over 10% in 4 of 10 runs, among them all three at the lowest load. Only dormant memberships were seen to accumulate |
-| 32 bytes of disk per dormant membership | **Missed:** 79 |
+| Memory, disk, restart time and p99 flat within 10% | In 2 of 3 runs at a steady load. In the third, only p99 rose, from 12 to 14 ms |
+| 32 bytes of disk per dormant membership | 28 to 34 |
 | A flood causes no refusal in other groups | Met |
-| It leaves their p99 within 2x | **Missed:** 1.7 to 5.1x on the flooded node, 1.5 to 3.8x on another |
+| It leaves their p99 within 2x | In 3 of 4 runs; 2.5x in the fourth |
 | With 10 GB, a restart serves within 2 s and copies at most twice what it missed | Met on tmpfs: 0.28 s, 1.01x |
 | At most 0.1 shards lost a year | Met, extrapolated: 0.01 |
 
@@ -48,6 +50,22 @@ Run 3 had 80,000 sessions and 330,000 replacements. In its last quarter a storag
   at half of the rate, and 92 MB in period 148. Archived recipients stayed between 63,000 and 89,000.
 - **TypeScript's memory follows the rate too:** 90 MB, then 65, then 97 to 98 for the last 20 periods or more. With a small young generation it was 76 MB (run 6), so the cause is probably V8's heap sizing.
 - **A member's disk failed the check in runs 2 to 4, with decommissioning.** It moves up and down between 41 and 108 kB, probably with the stored directory deltas.
+
+### On a machine of its own
+
+Four cores could not follow that schedule: a client made 160 to 690 sends in a period. The default period is now 8 s with the same work, and it makes 320 to 350. From run 8 on, one departed peer in each period is a real process that is killed.
+
+| Run | Decommissions | Storage memory | Member memory | Disk | Restart | Rust, TypeScript, Python memory | p99, worst client |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 7: 4 s, before pages and stepped scans | no | −1.2 | 0 | −2.2 | **+18** | 0, −8.0, 0 | **+33** |
+| | yes | +1.4 | +0.8 | +2.6 | **+34** | 0, +4.8, 0 | +1.9 |
+| 8: 4 s | no | +5.4 | +0.3 | +4.0 | +4.3 | +0.1, +7.7, 0 | −14 |
+| | yes | −5.2 | +0.3 | −3.7 | **+10.6** | +0.3, **+11**, 0 | +2.0 |
+| 9: 8 s | no | +3.9 | 0 | +2.3 | +4.2 | 0, −2.8, 0 | **+21** |
+| | yes | −5.0 | +0.2 | +1.4 | −8.9 | 0, +0.3, 0 | +4.6 |
+| 10: 8 s | yes | +3.4 | +0.4 | +1.8 | −3.6 | 0, +0.2, 0 | −2.3 |
+
+In run 9 without decommissions, the Rust client's p99 was 15 to 21 ms in periods 19 to 25, 8 to 14 in the third quarter and 9 to 21 in the last. That looks like the machine's varying speed, but the run was not repeated.
 
 ### Dormant memberships
 
@@ -119,23 +137,49 @@ detection, the five minutes that a copy of over 1 GiB is deferred, a copy that s
 
 Extrapolated, for 150,000 peers and 500,000 sends/s:
 
-| Days retained | Shards | Lifetimes | Losses a year | Backlog outages a year | Repair, kbit/s per peer |
-|--:|--:|---|--:|--:|--:|
-| 0.01 | 1,059 | uniform | 2.1e-05 | 0.015 | 10 |
-| 0.01 | 1,059 | heavy-tailed, new peers | 2.1e-05 | 0.011 | 9 |
-| 0.01 | 1,059 | heavy-tailed, random peers | 2.6e-07 | 6.2e-05 | 3 |
-| 0.2 | 14,152 | uniform | 0.00033 | 75 | 201 |
-| 0.2 | 14,152 | heavy-tailed, new peers | 0.00029 | 36 | 184 |
-| 0.2 | 14,152 | heavy-tailed, random peers | 3.3e-06 | 0.13 | 68 |
-| 1 | 54,510 | uniform | 0.0099 | 8.9e+03 | 999 |
-| 1 | 54,510 | heavy-tailed, new peers | 0.0024 | 1.4e+03 | 878 |
-| 1 | 54,510 | heavy-tailed, random peers | 3.1e-05 | 19 | 340 |
+| Days retained | Layout | Lifetimes | Losses a year | Backlog outages a year | Repair, kbit/s per peer |
+|--:|---|---|--:|--:|--:|
+| 0.01 | 1,059 shards | uniform | 3.1e-05 | 0.017 | 10 |
+| 0.01 | 1,059 shards | heavy-tailed, new peers | 3.1e-05 | 0.013 | 9 |
+| 0.01 | 1,059 shards | heavy-tailed, random peers | 3.8e-07 | 7.2e-05 | 3 |
+| 0.01 | 864 sealed segments | uniform | 1.5e-05 | 0.019 | 12 |
+| 0.01 | 864 sealed segments | heavy-tailed, new peers | 1.5e-05 | 0.015 | 12 |
+| 0.01 | 864 sealed segments | heavy-tailed, random peers | 1.8e-07 | 7.7e-05 | 4 |
+| 0.2 | 14,152 shards | uniform | 0.00046 | 77 | 201 |
+| 0.2 | 14,152 shards | heavy-tailed, new peers | 0.00041 | 37 | 184 |
+| 0.2 | 14,152 shards | heavy-tailed, random peers | 4.8e-06 | 0.13 | 68 |
+| 0.2 | 17,274 sealed segments | uniform | 1.8e-05 | 0.34 | 194 |
+| 0.2 | 17,274 sealed segments | heavy-tailed, new peers | 1.7e-05 | 0.27 | 184 |
+| 0.2 | 17,274 sealed segments | heavy-tailed, random peers | 2e-07 | 0.0014 | 65 |
+| 1 | 54,510 shards | uniform | 0.011 | 9.2e+03 | 999 |
+| 1 | 54,510 shards | heavy-tailed, new peers | 0.0029 | 1.5e+03 | 878 |
+| 1 | 54,510 shards | heavy-tailed, random peers | 3.8e-05 | 20 | 340 |
+| 1 | 86,372 sealed segments | uniform | 3.2e-05 | 1.7 | 959 |
+| 1 | 86,372 sealed segments | heavy-tailed, new peers | 2.8e-05 | 1.3 | 907 |
+| 1 | 86,372 sealed segments | heavy-tailed, random peers | 2.5e-07 | 0.0071 | 320 |
 
 Uniform churn is the worst case, and its repair takes 1% of a 100 Mbit/s link. The outages are the open risk: with a day retained, they are a million times as frequent as losses. **If departed
 disks never return, each outage is a loss.** Such a fleet must keep its backlogs on stable hosts, with `--no-storage` on the others. Correlated failures and copies that share a link are not modelled.
 
+### Splits against sealed segments
+
+The rows with sealed segments model the alternative of BookKeeper: 512 shards that never split for their backlog, and leave each 500,000 messages behind on the replicas of that time. The table uses a later
+simulation's windows, 8.4 s and 10.8 MB/s.
+
+| With a day retained | Splits | Sealed segments |
+|---|---|---|
+| Shards that take sends | 54,510, at 9 sends/s each, which share no datagram or sync | 512 |
+| Losses; outages a year, under uniform churn | 0.011; 9,200 | 0.00003; 1.7, because no unit exceeds 250 MB |
+| Repair traffic per peer | 1 Mbit/s | The same: a departed holder's segments are copied too |
+| A returning member reads one group from | One shard | Up to 170 sets of hosts |
+| Dropping a dead message | Local: the replica has the group's state | A holder must ask the shard, and one owed message keeps a segment |
+| Further mechanisms | None | A table of segments at the controllers, with its own placement, repair and drains |
+
+Sealed segments are the better design for a fleet that retains most of a day at its peak, and gain little up to a hundredth of a day. Splits stay because both meet the limit of 0.1 losses a year, and
+segments need a second replication protocol. What splits cost there is the send path: with 1,300 shards, about its share of those, the slice was overloaded at half load. Fast decommissioning or a shorter retention avoids that.
+
 ## Not run
 
-- Departures of real processes in the soak: its absent peers are IDs that never connect.
-- The soak on an idle machine, and with 0.1.0.
-- The 10 GB restart on a disk, and the flood across machines.
+- The soak with 0.1.0.
+- The 10 GB restart on a disk. With 6 GB on a virtual disk, a node was ready in 197 ms and received 1.01 times what it had missed.
+- The flood across machines.

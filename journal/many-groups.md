@@ -127,3 +127,76 @@ Ten times NATS is 0.12 s for 20,000 groups. The work of a creation and its wake-
 
 About one creation of 20,000 groups in 40 takes 3 s. Ninety-five runs with debug logs did not repeat it. One of them showed a peer without
 a directory for 0.7 s after its admission, which was marked down meanwhile, so a race in the cluster's first second is the suspect.
+
+## Whole-shard work in steps
+
+A list of groups, an activation, a decommission, the key list of a snapshot, the growth of a hash table and the sweeps of soft state each took time in
+proportion to the shard. One structure replaces their separate limits: groups, callers and watches are partitioned by hash range, 512 entries at most. A table
+grows by splitting one partition, a shard splits between two, and a scan resumes at a hash (`service/scans.rs`).
+
+| Alternative | Why not |
+|---|---|
+| An index by name, for lists | It costs every creation, and serves one of the three orders. Not built |
+| A B-tree by hash | Four or five levels for each of about ten lookups per send. Not built |
+| Scanning a dense table backwards | No stable cursor for a snapshot, and its growth still stalls. Not built |
+
+`cargo run --release -p listcast-shard --example measure_shard -- PEERS GROUPS LARGE_GROUP_SIZE` runs one primary at 1,700 calls/s. The table has its longest
+step in ms of CPU time, before and after, one run each on a virtual machine of 4 cores. That machine was about 1.5 times as fast during the runs before.
+
+| Operation | 150,000 peers, 10,000 groups and one of 40,000 | 3,000 peers, 150,000 groups |
+|---|--:|--:|
+| Creations | 82; 6.4 | 753; **12** |
+| Each group's first send | 4.6; 2.3 | 9.5; **10.5** |
+| Retained sends | 6.2; 3.1 | 2.6; 6.0 |
+| Joins | 0.5; 1.2 | 16; **38** |
+| A list by name, by rate | 2.3, 3.4; 1.2, 1.4 | 20, 31; 1.8, 2.9 |
+| 25 decommissions a second | 5.3; 2.4 | 79; 3.5 |
+| Expiry and archiving | 16; 3.3 | 21; 7.0 |
+| A new epoch on the same process | 10; **11** | 168; **206** |
+| A split | 13; 5.3 | 46; **36** |
+| The large group's creation, a check of its acks | 23, 11; **24, 14** | |
+
+Steps over 10 ms remain for a group of 40,000, which is checked whole about every 7 s, and in very large shards. There, the profile of a new epoch shows the old service
+being freed. The step of 38 ms is unexplained. Side by side on one machine, three times, a creation took 166, 144 and 196 µs before and 115, 134 and 112 after, and a send 33, 35 and
+35 µs against 31, 33 and 29. That includes each recipient's cached index in the directory; lookups by ID had been 31% of the profile.
+
+A checkpoint's step now stages as many records as have changed since the previous step, plus 64. That replaces the passes, of which the last had no bound.
+The first version of the example blamed checkpoints for stalls of 100 to 340 ms. That was wrong: it ran the storage engine inside the step.
+
+Simulated shards fit one step, so 2,000 seeds also ran with two groups per step and 20 ms between steps. None gave a wrong answer. One stayed unavailable with two replicas, as did one of 1,500
+with the real constants.
+
+### Memory
+
+By `heaptrack`, in the first column's run with every message retained: a running checkpoint 27 MB, groups 22, callers 11, the directory 10, queued statuses 8 and the index of
+lagging peers 6. After that, a caller was cut from 152 to 80 bytes by keeping it encoded, and a key of that index from 24 to 8.
+
+The growth to 102 MiB in 160 s of retention was taken for a leak, but follows the checkpoints. Eight real nodes retained 1,700 sends/s in 10,000 groups for 900 s. The largest had 44 to 81 MiB
+in samples 30 s apart, with no trend, and a peak of 98.
+
+### Old `joined` events
+
+Members delivered them in hash order, so all acks reached one primary at a time, and without any limit once no message had arrived for 200 ms. 64 nodes with a million groups on 4 cores, at 5,000
+sends/s from the moment of the subscription, in phases with pauses between them. The benchmark's wait for those events was removed. One run each; with 1,000 groups the p99 is 104 ms.
+
+| Rule | Acknowledged per phase, % | p99, ms | Longest stall, s |
+|---|---|---|--:|
+| 1,000 a second per member while messages arrive | 99.999; 96.3 | 3,080; infinite | 11 |
+| Ordered by reversed hash, and slower with the queueing delay | 100; 99.86 | 104; 7,733 | 9.5 |
+| The same, with a slowdown of at most 16 | 100; 100; 100 | 92; 1,475; 1,835 | 2.3 |
+| **Also 40,000 a second per shard while none arrives** | 100; 100; 100 | 209; 172; 250 | 0.5 |
+
+The price is that a member of 150,000 groups may need many minutes for those events while the cluster is busy. A group's first message still brings its `joined` at once.
+
+### A million groups against a thousand
+
+64 nodes with three replicas, for 40 s, without link-time optimization. Each row is one pair of runs.
+
+| Machine | Sends/s | Nodes' CPU per send, µs | More | Deliveries per CPU-second lost |
+|---|--:|---|--:|--:|
+| 4 cores, otherwise idle | 5,000 | 462; 540 | 17% | 12% |
+| 32 cores, at a load of about 60 | 8,000 | 426; 578 | 35% | **24%** |
+| The same | 8,000 | 439; 556 | 27% | 19% |
+
+The target of 20% concerns the highest rate of 256 nodes, which was not searched. A million groups take 9 to 11% more datagrams. An earlier profile with 500,000 divided the rest among cache misses in the members' tables, in the shard's and in `malloc`.
+A run with huge pages for the heap overloaded the shared machine, and shows nothing.
