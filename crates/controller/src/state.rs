@@ -9,6 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+/// No counter of an assignment reaches this, so that incrementing one never overflows.
+const MAX_COUNTER: u64 = 1 << 63;
+
 /// The round-trip time in milliseconds between two sites, the lower ID first.
 pub(crate) type SiteDistances = BTreeMap<(SiteId, SiteId), u32>;
 
@@ -53,7 +56,21 @@ pub(crate) fn create_restore_delta(
     Delta { version, ..directory.create_delta([vec![Change::Restore], changes].concat()) }
 }
 
+fn validate_assignment(assignment: &Assignment) -> Result<(), ConsensusError> {
+    let &Assignment { shard, epoch, revision, activation_count, .. } = assignment;
+    match epoch.max(revision).max(activation_count) {
+        ..MAX_COUNTER => Ok(()),
+        counter => Err(ConsensusError::from_cause(format!(
+            "the epoch, revision and activation_count of shard {shard} must be below {MAX_COUNTER}, got {counter}"
+        ))),
+    }
+}
+
 impl State {
+    fn validate_assignments(&self) -> Result<(), ConsensusError> {
+        self.tables.assignments.values().try_for_each(|assignment| validate_assignment(assignment))
+    }
+
     pub fn apply_batch(&mut self, batch: &Batch) -> Result<(), ConsensusError> {
         let tables = &mut self.tables;
         for delta in &batch.deltas {
@@ -65,9 +82,11 @@ impl State {
                 assignment.epoch = assignment.epoch.saturating_add(skipped_count);
                 assignment.revision = assignment.revision.saturating_add(skipped_count);
                 assignment.directory_version = delta.version;
+                validate_assignment(assignment)?;
             }
         }
         for assignment in &batch.assignments {
+            validate_assignment(assignment)?;
             if let Some(parent) = assignment.shard.get_parent() {
                 tables.assignments.remove(&parent);
             }
@@ -128,11 +147,13 @@ impl StateMachine for State {
     }
 
     fn decode_snapshot(bytes: &[u8]) -> Result<Self, ConsensusError> {
-        Ok(decode(bytes)?)
+        let state: Self = decode(bytes)?;
+        state.validate_assignments().map(|()| state)
     }
 
     fn import_log(checkpoint: &[u8], records: &[Vec<u8>]) -> Result<Option<ImportedLog<Self>>, ConsensusError> {
-        crate::import::import_log(checkpoint, records)
+        let log = crate::import::import_log(checkpoint, records)?;
+        log.iter().try_for_each(|log| log.state.validate_assignments()).map(|()| log)
     }
 }
 
@@ -140,4 +161,24 @@ impl StateMachine for State {
 pub(crate) fn find_peer(directory: &Directory, peer_id: &PeerId) -> Option<(PeerIndex, PeerRecord)> {
     let index = directory.find_index(peer_id)?;
     Some((index, directory.get_peer(index)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_wire::encode;
+
+    #[test]
+    fn counter_that_could_overflow_is_rejected_in_a_command_and_in_a_snapshot() {
+        for [epoch, revision, activation_count] in [[1, 1, 1], [u64::MAX, 1, 1], [1, u64::MAX, 1], [1, 1, u64::MAX]] {
+            let is_valid = [epoch, revision, activation_count] == [1; 3];
+            let assignment =
+                Arc::new(Assignment { epoch, revision, activation_count, ..Assignment::new(ShardId::ROOT) });
+            let mut state = State { directory: Directory::new([0; 16], Default::default()), tables: Tables::default() };
+            let batch = Batch { assignments: vec![assignment.clone()], ..Batch::default() };
+            assert_eq!(state.apply_batch(&batch).is_ok(), is_valid);
+            state.tables.assignments.insert(ShardId::ROOT, assignment);
+            assert_eq!(State::decode_snapshot(&encode(&state)).is_ok(), is_valid);
+        }
+    }
 }
