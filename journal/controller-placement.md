@@ -37,7 +37,7 @@ The last run took 9,029 Raft entries for 670,602 requests, of which 120,295 foun
 
 A suspicion makes the leader ping the suspect and ask three witnesses on other hosts. Any success clears it, and two
 hosts must agree. When more than 8 peers and 5% of the fleet fail in 10 s, a verdict needs a second round a second later.
-A cap on the rate was rejected, because it would also delay the healing of a lost site.
+That rule was [later replaced](failover.md#verdicts). A cap on the rate was rejected, because it would also delay the healing of a lost site.
 
 The wrong guess was that ring neighbors notice every failure. Peers that start together get adjacent indexes, so a lost
 site left a run of dead peers that was reported three at a time, each group with the second of damping: 16.1 s for 30 of

@@ -38,3 +38,31 @@ The default is `min(32, 48 KiB / body length)`. Two runs each at 52,000 sends/s,
 
 On loopback the differences are within the noise, since every rule sends one copy per receiver. The limit by size stays,
 because it is faster on a [limited uplink](forwarding-rule.md#fan-out-limit) (simulated).
+
+## Distant senders
+
+Over three sites with round trips of 30, 60 and 80 ms, the slowest path of a sender's multicast is 150 ms: the reply crosses to the far site, and the message comes back.
+The primary now multicasts to a small group itself if the sender's site is 45 ms farther than its own. Simulated, with 3,000 peers and 2,000 sends/s:
+
+| Variant | p50, ms | p99, ms | p99 with 2% churn, ms |
+|---|--:|--:|--:|
+| The sender multicasts | 78 | 155 | 155 |
+| All primaries in the central site | 77 | 136 | 136 |
+| **The primary multicasts for distant senders** | 72 | 123 | 133 |
+| Both | 65 | 122 | 124 |
+
+The central site would hold three times its share of the primaries, for 9 ms more, so they stay in the two nearest sites.
+
+**The slice does not confirm the gain, and misses the target of 200 ms.** Its 13 or 14 machines in those two sites run at up to 94% of their CPU, and equal runs differ more than the variants.
+Measured at half load with churn, one run each, in this order:
+
+| Build | Shards | p50, ms | p99, ms |
+|---|--:|--:|--:|
+| With it, no link-time optimization | 20 | 111 | 319 |
+| 30c52a8, with link-time optimization | 8 | 102 | 217 |
+| With it, no link-time optimization; from here on 19 machines | 8 | 109 | 217 |
+| Without it | 8 | 143 | 328 |
+| Without it | 19 | 147 | 590 |
+| With it, and no batch interval under load | 8 | 123 | 442 |
+| With it | 19 | 152 | 590 |
+| With it, profile-guided | 19 | 111 | 229 |
