@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::check::Promise;
 use crate::client::{Api, Client, WorkloadOptions};
@@ -133,6 +133,7 @@ impl Cluster {
             seeds: self.list_seeds(),
             disk_quota: None,
             may_fail: false,
+            is_draining: false,
             child: None,
         };
         process.start()?;
@@ -172,6 +173,20 @@ impl Cluster {
         node.tasks.lock().unwrap().abort_all();
         self.history.append(&node.client.peer, Entry::Retirement);
         Ok(std::fs::remove_dir_all(&node.data_directory)?)
+    }
+
+    /// Runs `listcast peer drain`, and retires the node as soon as that has succeeded.
+    pub async fn drain_node(&self, node: &Arc<Node>) -> Result<()> {
+        node.lock_process().is_draining = true;
+        let mut command = tokio::process::Command::new(self.get_binary());
+        command.args(["peer", "drain", "--data-dir"]).arg(&node.data_directory).kill_on_drop(true);
+        let output = timeout(self.options.recovery_timeout, command.output()).await;
+        let output = output.with_context(|| format!("the drain of {} does not end", node.name))??;
+        // The subscriber keeps sending acks, so one can arrive after the node has announced its exit.
+        let error = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success() || error.contains("the last acks"), "cannot drain {}: {error}", node.name);
+        node.lock_process().kill();
+        self.retire_node(node)
     }
 
     fn list_seeds(&self) -> Vec<String> {
@@ -250,7 +265,7 @@ impl Cluster {
         if self.peak_memory.fetch_max(bytes, Ordering::Relaxed) >> 20 < bytes >> 20 {
             self.history.append("", Entry::PeakMemory { bytes });
         }
-        let Some(status) = process.poll_exit() else { return Ok(()) };
+        let Some(status) = process.poll_exit().filter(|_| !process.is_draining) else { return Ok(()) };
         if !(process.may_fail && status.code() == Some(1)) {
             self.history.report_anomaly(
                 &node.client.peer,

@@ -21,6 +21,8 @@ pub struct NodeProcess {
     pub disk_quota: Option<&'static str>,
     /// Whether the node may exit with an error, as on a full disk. It may never panic.
     pub may_fail: bool,
+    /// Whether the node will exit by itself, and must not be restarted.
+    pub is_draining: bool,
     pub child: Option<Child>,
 }
 

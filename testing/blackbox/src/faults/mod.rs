@@ -52,6 +52,8 @@ pub enum Fault {
     Replace,
     /// Permanent replacement of every node, one at a time
     ReplaceAll,
+    /// Drains of any number of nodes at once, each followed by the deletion of its disk
+    Drain,
     /// A disk quota below the stored size, on some nodes
     Quota,
     /// A node offline until just before, then until just after the end of the retention period
@@ -93,6 +95,7 @@ impl Fault {
                 | Self::BitFlip
                 | Self::LostWrites
                 | Self::Replace
+                | Self::Drain
                 | Self::FullDisk
         )
     }
@@ -165,6 +168,7 @@ impl<'a> Injector<'a> {
             Fault::CrashLoop => self.crash_repeatedly().await,
             Fault::RestartAll => self.restart_all_nodes().await,
             Fault::Replace | Fault::ReplaceAll => self.replace_oldest_node().await,
+            Fault::Drain => self.drain_nodes().await,
             Fault::Upgrade => self.upgrade_all_nodes().await,
             Fault::Quota => self.limit_quota().await,
             Fault::Offline => self.approach_retention().await,

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use rand::RngExt;
 use rustix::process::Signal;
 
@@ -95,6 +95,16 @@ impl Injector<'_> {
         self.report_step("retire", &nodes[..1]);
         self.cluster.retire_node(&nodes[0])?;
         self.cluster.add_node().await
+    }
+
+    pub(super) async fn drain_nodes(&mut self) -> Result<()> {
+        let nodes = self.choose_nodes(self.cluster.get_nodes().len());
+        for _ in &nodes {
+            self.cluster.add_node().await?;
+        }
+        self.cluster.wait_until_healthy().await;
+        self.report_step("drain", &nodes);
+        try_join_all(nodes.iter().map(|node| self.cluster.drain_node(node))).await.map(drop)
     }
 
     pub(super) async fn limit_quota(&mut self) -> Result<()> {
