@@ -10,7 +10,8 @@ machine, by the manual, showed that the sandbox, reload, SIGKILL, stop, drain an
 | The completions were not installed | A minimal system has no `/etc/bash_completion.d` | `mkdir` |
 | A node that started 5 s before its interface had an address advertised 127.0.0.1. It reported `ready`, but was marked down after each admission, and was added to the controllers as a learner 16 times in about 30 s | Loopback was the default on a machine with no other address | That default now needs all seeds to be local |
 
-`deploy/test/run` repeats these checks in about 3 minutes.
+`deploy/test/run systemd EXECUTABLE` repeats these checks in about 4 minutes. The present unit, which has no start limit, passes them with
+the static executable, also with another `data-dir` and a seed that does not resolve.
 
 ## When to notify
 
