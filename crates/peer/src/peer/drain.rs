@@ -12,19 +12,22 @@ const CONTROLLER_DELAY: Duration = Duration::from_millis(300);
 /// How long a former primary stays for its successors' activation. Until then it redirects senders and counts in their
 /// recovery quorums.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the exit waits for the acks that the application gives after its announcement.
+const LATE_ACK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum DrainPhase {
     Serving,
     HandingOver { deadline: Time },
-    Exiting,
+    Exiting { ack_deadline: Option<Time> },
 }
 
 impl DrainPhase {
     pub fn poll_timeout(self) -> Option<Time> {
         match self {
             Self::HandingOver { deadline } => Some(deadline),
-            Self::Serving | Self::Exiting => None,
+            Self::Exiting { ack_deadline } => ack_deadline,
+            Self::Serving => None,
         }
     }
 }
@@ -42,11 +45,16 @@ impl Peer {
 
     /// Returns whether the drain is over, so that the process should exit.
     pub fn is_drained(&self) -> bool {
-        self.drain_phase == DrainPhase::Exiting && (self.cluster.has_exited() || !self.cluster.is_ready())
+        let DrainPhase::Exiting { ack_deadline } = self.drain_phase else { return false };
+        (ack_deadline.is_none() || !self.member.has_unsaved_acks())
+            && (self.cluster.has_exited() || !self.cluster.is_ready())
     }
 
     pub(super) fn advance_drain(&mut self, now: Time) {
-        let Some(deadline) = self.drain_phase.poll_timeout() else { return };
+        if let DrainPhase::Exiting { ack_deadline } = &mut self.drain_phase {
+            ack_deadline.take_if(|deadline| *deadline <= now);
+        }
+        let DrainPhase::HandingOver { deadline } = self.drain_phase else { return };
         if let Some(context) = self.cluster.get_context(now).filter(|_| now < deadline) {
             // A change of leader would delay the entries that the shards' callers wait for.
             if !is_listed_as_primary(&context) || deadline - now <= HANDOVER_TIMEOUT - CONTROLLER_DELAY {
@@ -68,7 +76,7 @@ impl Peer {
         if self.member.has_unsaved_acks() {
             tracing::warn!("stopping with acks that no shard has confirmed; their messages may be delivered again");
         }
-        self.drain_phase = DrainPhase::Exiting;
+        self.drain_phase = DrainPhase::Exiting { ack_deadline: (now < deadline).then(|| now + LATE_ACK_TIMEOUT) };
         self.cluster.announce_exit(now);
     }
 }

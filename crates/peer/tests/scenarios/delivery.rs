@@ -138,6 +138,21 @@ fn drained_peer_has_handed_over_its_roles() {
 }
 
 #[test]
+fn ack_after_the_announced_exit_is_saved() {
+    let mut scenario = Scenario::new(7, 11);
+    let index = scenario.find_primary();
+    scenario.network.call_peer(index, |peer, _| peer.remove_subscriber(Default::default()));
+    scenario.send_messages();
+    let network = &mut scenario.network;
+    network.call_peer(index, Peer::begin_drain);
+    network.wait_until("the exit is confirmed", 5, |network| network.get_peer(index).is_drained());
+    network.call_peer(index, |peer, now| peer.record_ack(now, Default::default(), &get_group_name(), 1, 0));
+    assert!(!network.get_peer(index).is_drained());
+    network.wait_until("the drain ends", 5, |network| network.get_peer(index).is_drained());
+    assert!(!network.get_peer(index).has_unsaved_acks());
+}
+
+#[test]
 fn trace_reaches_every_member_and_delivers_nothing() {
     let mut scenario = Scenario::new(5, 12);
     scenario.network.call_peer(2, |peer, now| peer.start_trace(now, 3, get_group_name()));
