@@ -62,6 +62,10 @@ The target is that the roles move within 5 s, and that the other machines stay w
 Deliveries to the others had a p99 of 836 ms with the slow link, because they include that machine's own sends. A second host that is slow within 45 s of the first keeps its roles
 unless it is twice as slow, or the cluster has 100 hosts.
 
+A primary that resigned for a stalled disk bypassed the outlier rule at first. With 1,300 shards and every message retained, the slice's disks were overloaded, and that became a loop:
+88 penalties, each for a host with about 325 replicas, and 16,700 snapshots in 65 s (measured). Resignations now count as reports of 1.5 s. That has a test, but the run was not repeated,
+and its 169 verdicts and 8 lost leaders may be a second loop. The moves off a slow host are still outside the limit on moves in flight.
+
 ## Verdicts
 
 Only a primary's verdict is urgent. Any other now needs a closed port or a second round after 0.5 s, which replaces the detection of mass failures. A test in which two

@@ -7,9 +7,12 @@ use super::shard_table::ShardTable;
 use listcast_directory::control::{FromController, Sender};
 use listcast_directory::{Assignment, Change, Configuration, Directory, ShardReport};
 use listcast_wire::Endpoint;
+use std::time::Duration;
 
 /// The limit on the endpoints kept from one report. A longer configuration is refused.
 const MAX_ENDPOINT_COUNT: usize = 512;
+/// The time without a finished sync after which a primary resigns.
+const STALLED_DISK_LATENCY: Duration = Duration::from_millis(1500);
 
 impl ShardTable {
     pub fn handle_report(&mut self, draft: &mut Draft, sender: Sender, from: Endpoint, report: ShardReport) {
@@ -63,13 +66,8 @@ impl ShardTable {
                 self.mark_stalled(draft, replica.index);
                 self.dirty_shards.insert(shard);
             }
-            ShardReport::Slow { .. } if self.schedule.is_waiting_for_turnover() => {}
             ShardReport::Slow { replica, latency, .. } if assignment.target.contains(&replica) => {
-                if let Some(record) = draft.directory.get_peer(replica.index)
-                    && self.slowness_reports.record_report(draft.now, record.host, latency, self.loads.count_hosts())
-                {
-                    self.mark_slow(draft, replica.index);
-                }
+                self.penalize_outlier(draft, replica, latency);
             }
             ShardReport::Oversized { .. } if assignment.is_activated() => self.split_oversized_shard(draft, shard),
             // Another primary would start the snapshot over.
@@ -78,6 +76,17 @@ impl ShardTable {
                 self.set_extra_replica(draft, assignment, needs_extra_replica);
             }
             _ => {}
+        }
+    }
+
+    /// Moves the roles off the host of the slow `replica`, unless the whole cluster is busy.
+    fn penalize_outlier(&mut self, draft: &Draft, replica: Endpoint, latency: Duration) {
+        let is_outlier = !self.schedule.is_waiting_for_turnover()
+            && draft.directory.get_peer(replica.index).is_some_and(|record| {
+                self.slowness_reports.record_report(draft.now, record.host, latency, self.loads.count_hosts())
+            });
+        if is_outlier {
+            self.mark_slow(draft, replica.index);
         }
     }
 
@@ -98,8 +107,9 @@ impl ShardTable {
 
     fn replace_primary(&mut self, draft: &Draft, mut assignment: Assignment, successor: Option<Endpoint>) {
         // Nobody has asked this primary to resign, so its disk has stalled. It would otherwise regain the role at once.
-        if assignment.is_activated() && assignment.target.first() == Some(&assignment.primary) {
-            self.mark_slow(draft, assignment.primary.index);
+        let is_stalled = assignment.is_activated() && assignment.target.first() == Some(&assignment.primary);
+        if is_stalled {
+            self.penalize_outlier(draft, assignment.primary, STALLED_DISK_LATENCY);
         }
         let candidates = self.rank_primary_candidates(&draft.directory, &assignment);
         let named_successor = successor.filter(|successor| candidates.contains(successor));
@@ -107,7 +117,7 @@ impl ShardTable {
         // A resignation is final for its epoch. If the only successor has failed, the sender needs a new epoch to serve.
         match named_successor.or(other_candidate).or(successor.map(|_| assignment.primary)) {
             Some(primary) => {
-                appoint_primary(&mut assignment, primary, successor.is_none());
+                appoint_primary(&mut assignment, primary, is_stalled || successor.is_none());
                 self.store_assignment(draft.now, assignment, true);
             }
             None => self.send_assignment(assignment.primary.index, assignment.shard),

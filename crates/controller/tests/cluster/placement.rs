@@ -311,6 +311,22 @@ fn a_slow_host_loses_its_roles_unless_another_was_about_as_slow() {
 }
 
 #[test]
+fn disks_that_stall_on_many_hosts_move_the_replicas_of_only_one() {
+    let mut cluster = Cluster::new(3, 1, ClusterSettings::default());
+    (0..400).for_each(|node| cluster.add_node(node % 20));
+    cluster.wait_until_settled();
+    for Assignment { shard, epoch, primary, target, .. } in cluster.iter_assignments().cloned().collect::<Vec<_>>() {
+        let node = cluster.find_nodes(|process| process.endpoint == Some(primary))[0];
+        let report = ShardReport::Resign { shard, epoch, successor: Some(target[1]) };
+        cluster.send_request(node, ToController::Shards(vec![report]));
+    }
+    cluster.run_for(Duration::from_secs(5));
+    let counts = count_host_roles(&cluster);
+    // The first host has the controllers' leader.
+    assert_eq!(counts.values().skip(1).filter(|counts| **counts == (0, 0)).count(), 1, "{counts:?}");
+}
+
+#[test]
 fn hosts_that_grow_together_get_one_primary_at_most_and_few_failovers_cause_a_move() {
     const HOST_COUNT: usize = 50;
     let mut cluster = Cluster::new(3, 1, ClusterSettings { peers_per_shard: 50, ..Default::default() });
