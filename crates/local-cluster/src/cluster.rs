@@ -207,7 +207,7 @@ impl LocalCluster {
         self.stop_node(index, Signal::TERM).await
     }
 
-    /// Sends SIGSTOP to a node.
+    /// Sends SIGSTOP to a node, and waits until it has stopped.
     pub fn pause_node(&self, index: usize) -> Result<()> {
         self.lock_nodes()[index].is_paused = true;
         self.send_signal(index, Signal::STOP)

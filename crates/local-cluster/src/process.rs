@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 pub use rustix::process::Signal;
-use rustix::process::{Pid, kill_process, kill_process_group};
+use rustix::process::{Pid, WaitId, WaitIdOptions, kill_process, kill_process_group, waitid};
 use std::{
     ffi::OsStr,
     fs::File,
@@ -77,11 +77,17 @@ impl ChildProcess {
         self.0.try_wait().ok().flatten()
     }
 
-    /// Sends `signal`, unless the process has ended.
+    /// Sends `signal`, unless the process has ended. After SIGSTOP, it waits until every thread has stopped.
     pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
         if self.get_exit_status().is_none() {
             kill_process(Pid::from_child(&self.0), signal)
                 .with_context(|| format!("cannot send {signal:?} to process {}", self.0.id()))?;
+            if signal == Signal::STOP {
+                // The other threads keep running until the thread that receives the signal is scheduled.
+                let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+                rustix::io::retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(&self.0)), options))
+                    .with_context(|| format!("cannot wait for process {} to stop", self.0.id()))?;
+            }
         }
         Ok(())
     }
@@ -105,6 +111,18 @@ mod tests {
         let mut child = group.create_command("sleep", None).arg("60").spawn().unwrap();
         drop(group.watchdog.stdin.take());
         assert_eq!(child.wait().unwrap().signal(), Some(Signal::KILL.as_raw()));
+    }
+
+    #[test]
+    fn process_has_stopped_when_the_signal_call_returns() {
+        let group = ProcessGroup::new().unwrap();
+        let mut process = ChildProcess(group.create_command("sleep", None).arg("600").spawn().unwrap());
+        for _ in 0..100 {
+            process.send_signal(Signal::STOP).unwrap();
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+            assert!(waitid(WaitId::Pid(Pid::from_child(&process.0)), options).unwrap().is_some());
+            [Signal::STOP, Signal::CONT].into_iter().for_each(|signal| process.send_signal(signal).unwrap());
+        }
     }
 
     #[test]
