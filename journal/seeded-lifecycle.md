@@ -45,7 +45,17 @@ Asking every shard would be exact, and cost each node a call per shard every few
 - The checker first required seven periods under a setting that still applied at the send. A dormant member stays dormant when `retention_ms` grows.
 - A cluster that ignored a longer retention survived, because the old period counts until every node has the new one. A confirmed change must now have taken effect by the end.
 - A drain without its check of the copies survived 1,500 seeds, because the shutdown that follows copied the small backlogs. Half of the drained nodes are now killed instead.
-- More failures were errors of the injector: decommissions of several paused peers, which nothing checks; every seed node erased, or decommissioned; a drain that left two hosts; and replaced peers that count again once a cluster shrinks.
+- More failures were errors of the injector: every seed node erased, or decommissioned; a drain that left two hosts; and replaced peers that count again once a cluster shrinks.
+
+## Seeds 53000076 and 54001186
+
+In both, a primary paused, and its backups were decommissioned before it was marked down. Then it was decommissioned itself, unchecked because it was down, and the shard was lost.
+
+| Option | Result |
+|---|---|
+| The injector pauses no peer during several decommissions | Hid the fault. Removed |
+| Refuse the decommission of a shard's last complete copy | Covers both seeds, whose read quorum is 1. With 3 replicas and a write quorum of 2, the same steps left one log of three, so only a recovery with data loss remained |
+| Also refuse it if the other members, down ones included, would be no quorum | Chosen. Only a forced recovery gives up a needed log |
 
 ## Seed 33403328
 

@@ -187,7 +187,10 @@ pub enum CommandError {
     #[error("without that peer the controllers would have no live majority; add or start storage nodes first")]
     ControllerQuorum,
     /// The peer's replica is needed.
-    #[error("without that peer shard {0} would have too few complete live copies; start the others, wait, or drain it")]
+    #[error(
+        "without that peer shard {0} would have too few complete live copies; start the peers that are down, wait, or \
+         drain it. If their disks are lost, run `listcast cluster recover` first"
+    )]
     ShardQuorum(ShardId),
     /// The peer's host is needed.
     #[error("without that peer there would be too few storage hosts to save a message; add one first")]

@@ -4,7 +4,7 @@ use super::{Leader, take_batch};
 use crate::state::{create_restore_delta, find_peer};
 use listcast_directory::control::{CommandError, FromController, OperatorCommand};
 use listcast_directory::{Change, DeltaError, Directory, PeerState, ShardId};
-use listcast_wire::{DirectoryVersion, PeerId, PeerIndex};
+use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The limit on decommissioned peers that some shard has yet to remove from its groups. Every peer holds that list.
@@ -107,7 +107,7 @@ impl Leader {
         Ok(())
     }
 
-    /// For a peer that is down, the operator states that its disk is gone. That is doubted only for a shard's last copy.
+    /// A peer that is down may only be paused, so giving up a replica that its shard needs takes a forced recovery.
     fn decommission_peer(&mut self, peer_id: PeerId, voters: &[PeerId]) -> Result<(), CommandError> {
         let directory = &self.draft.directory;
         if directory.is_decommissioned(&peer_id) {
@@ -125,19 +125,26 @@ impl Leader {
         Ok(())
     }
 
-    /// Fails if the peer at `index` is the only complete member of a shard that the directory still lists.
+    /// Fails if a shard would lack a quorum or a complete copy without the peer at `index`, even if all others returned.
     fn check_other_copies(&self, index: PeerIndex) -> Result<(), CommandError> {
-        let is_last_copy = |shard: &ShardId| {
-            let active = self.shards.assignments.get(shard).and_then(|assignment| assignment.active.as_ref());
-            let indexes =
-                active.into_iter().flat_map(|active| active.iter_complete_members()).map(|member| member.index);
-            indexes.filter(|&member| self.draft.directory.get_peer(member).is_some()).eq([index])
-        };
-        self.shards
-            .loads
-            .iter_shards(index)
-            .find(is_last_copy)
-            .map_or(Ok(()), |shard| Err(CommandError::ShardQuorum(shard)))
+        let (directory, settings) = (&self.draft.directory, self.draft.directory.settings());
+        let can_return = |member: &Endpoint| member.index != index && directory.get_peer(member.index).is_some();
+        for shard in self.shards.loads.iter_shards(index) {
+            let Some(active) = self.shards.assignments.get(&shard).and_then(|next| next.active.as_ref()) else {
+                continue;
+            };
+            // A read quorum can recover, and a write quorum can keep serving.
+            let member_count = active.members.len();
+            let quorum = settings.get_read_quorum(member_count).min(settings.get_write_quorum(member_count));
+            let is_needed_log = active.members.iter().any(|member| member.index == index)
+                && active.members.iter().copied().filter(can_return).count() < quorum;
+            let is_last_copy = active.iter_complete_members().any(|member| member.index == index)
+                && !active.iter_complete_members().any(|member| can_return(&member));
+            if is_needed_log || is_last_copy {
+                return Err(CommandError::ShardQuorum(shard));
+            }
+        }
+        Ok(())
     }
 
     /// Fails if the controllers or a shard could not continue without the peer at `index`.

@@ -75,8 +75,7 @@ impl Injector<'_> {
         while self.count_staying_hosts(&peers) < MIN_HOST_COUNT {
             self.simulation.add_peer(true)?;
         }
-        // The controllers do not check the decommission of a peer that is marked down, so several could take a quorum.
-        if self.draw_bool(0.3) && (kind == FaultKind::Evacuation || peers.len() == 1 || self.may_be_unrecoverable) {
+        if self.draw_bool(0.3) {
             let kind = if self.draw_bool(0.5) { FaultKind::Pause } else { FaultKind::Partition };
             self.inject_fault(kind)?;
         }

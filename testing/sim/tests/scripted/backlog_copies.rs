@@ -290,6 +290,26 @@ fn decommissioning_every_holder_waits_for_copies_of_the_backlog() -> TestResult 
 }
 
 #[test]
+fn paused_holder_is_not_decommissioned_while_the_recovery_of_its_shard_needs_it() -> TestResult {
+    let adjustments: [fn(&mut RunConfiguration); 2] = [
+        |configuration| (configuration.settings.replica_count, configuration.settings.write_quorum) = (2, 2),
+        |configuration| (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2),
+    ];
+    for adjust in adjustments {
+        let mut simulation = start_with_backlog(1, adjust)?;
+        let holders = add_storage_peers(&mut simulation, 0)?.0;
+        let primary = list_replicas(&simulation)[0];
+        simulation.apply_fault(Fault::Pause(primary))?;
+        simulation.schedule_fault(SECOND * 20, Fault::Resume(primary));
+        // The controllers allow this, because they have not marked the primary down yet.
+        simulation.decommission_peer(holders.into_iter().find(|peer| *peer != primary).unwrap())?;
+        simulation.decommission_peer(primary)?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn uncommitted_rows_that_one_disk_has_lost_block_no_shard() -> TestResult {
     for seed in 1..=8 {
         let mut simulation = start_cluster(seed, 2, |configuration| configuration.storage_size_shift = 14)?;
