@@ -97,7 +97,7 @@ pub struct Model<'a> {
     pub retention: Microseconds,
     pub has_disk_limit: bool,
     pub has_upgrade: bool,
-    start_time: Microseconds,
+    pub start_time: Microseconds,
 }
 
 impl<'a> Model<'a> {

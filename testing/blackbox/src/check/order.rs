@@ -132,6 +132,7 @@ fn compute_floor_bound(model: &Model, group: &Group) -> u64 {
         .map(|call| call.effect_deadline)
         .max()
         .min(model.peers.values().map(|peer| peer.last_record_time).max())
+        .filter(|time| model.start_time + 7 * model.retention - model.clock_error <= *time)
     else {
         return 0;
     };
