@@ -38,7 +38,7 @@ impl Mutant {
         root.join("crates").join(&self.file)
     }
 
-    /// Returns the package and the test target that have `script`.
+    /// Returns the package and the test target that have `script`. The target `lib` has the unit tests.
     pub fn get_test_target(&self) -> (&str, &str) {
         if let Some((package, target)) = &self.test_target {
             (package, target)

@@ -54,7 +54,8 @@ impl Scratch {
 
     /// Returns whether the scripted test `name` passes.
     pub fn run_script(&self, (package, target): (&str, &str), name: &str) -> Result<bool> {
-        let output = self.run_cargo("test", &["--package", package, "--test", target, name])?;
+        let target_option = if target == "lib" { "--lib".into() } else { format!("--test={target}") };
+        let output = self.run_cargo("test", &["--package", package, &target_option, name])?;
         let has_run = String::from_utf8_lossy(&output.stdout).contains("running 1 test\n");
         ensure!(has_run, "expected one test named {name}: {}", String::from_utf8_lossy(&output.stderr));
         Ok(output.status.success())
