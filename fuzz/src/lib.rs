@@ -2,6 +2,7 @@
 
 #[path = "../../crates/peer/tests/rogue/harness.rs"]
 pub mod harness;
+pub mod restart;
 
 use listcast_directory::testing::create_admission;
 use listcast_directory::{Change, ClusterSettings, Context, Directory, ShardId};
