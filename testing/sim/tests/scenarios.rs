@@ -261,3 +261,21 @@ fn drain_of_the_controller_leader_ends_although_its_replacement_shares_its_host(
     assert_eq!(simulation.evacuate_peers(&peers, Duration::from_secs(30))?.len(), peers.len());
     Ok(())
 }
+
+#[test]
+fn former_controller_that_has_a_new_address_becomes_a_controller_again() -> Result<(), Violation> {
+    for seed in 1..=6 {
+        let mut simulation = Simulation::start(RunConfiguration::new(seed, 8, 0))?;
+        simulation.wait_until_healthy()?;
+        // Every controller has the address of the first leader.
+        let first_leader = simulation.find_controller_leader().unwrap();
+        for fault in [Fault::DamageDisk(first_leader, listcast_sim::DiskDamage::Erase), Fault::Start(first_leader)] {
+            simulation.apply_fault(fault)?;
+            simulation.advance_time(Duration::from_secs(15))?;
+        }
+        simulation.apply_fault(Fault::Retire(simulation.find_controller_leader().unwrap()))?;
+        simulation.wait_until_healthy()?;
+        assert_eq!(simulation.query_cluster_status(first_leader)?.unwrap().controllers.len(), 7, "seed {seed}");
+    }
+    Ok(())
+}

@@ -145,10 +145,13 @@ impl<M: StateMachine> Instance<M> {
         if !std::mem::take(&mut self.leadership.is_query_due) {
             return Vec::new();
         }
-        let desired_members = self.leadership.desired_members.iter();
-        let candidates =
-            desired_members.filter(|&&peer_id| self.log().configuration.find_newest_process(peer_id).is_none());
-        candidates.filter_map(|peer_id| environment.find_address(self.log(), peer_id)).collect()
+        let addresses = self.leadership.desired_members.iter().flat_map(|peer_id| {
+            let address = environment.find_address(self.log(), peer_id);
+            // A process without a log says nothing unasked, so only the state shows that its node has a new address.
+            let new_address = self.log().state.find_address(peer_id).filter(|&listed| Some(listed) != address);
+            [address.filter(|_| self.log().configuration.find_newest_process(*peer_id).is_none()), new_address]
+        });
+        addresses.flatten().collect()
     }
 
     pub fn is_configuration_confirmed(&self) -> bool {
