@@ -33,6 +33,8 @@ Each of 26 planted bugs is caught: 22 by seeds, all but one within 400 and that 
 | The controllers refused for ever a proposal whose new member had just been decommissioned | About 1 of 200 | They accept any index that has existed |
 | Two allowed decommissions took the majority of the outgoing voters of a joint change, for good | 5 of 4,000 had the symptom | A decommission waits until the change is stored |
 | A drain never ended if the draining leader kept its own replacement, on the same host, out of the controllers | 1 of about 15,000 | A drain hands over the leadership first |
+| A node with no controller log and a new address never became a controller, because the leader asked the address of its earlier process | 1 of about 25,000 | The leader also asks the address in the directory |
+| Messages that were appended during a stall got the clock of its start, and expired early once `retention_ms` was shortened | 1 of about 60,000 | The clock advances before each entry, within the same limit per stall |
 | A restarted node counted as caught up while the shard that owed it a notice had no primary | 1 of about 30,000 | Every shard must have had a primary at two successive checks |
 
 The last fix is not exact: a primary may be dead and still listed, if the controllers are down too. At the default retention that must last for ten minutes after a node's start.

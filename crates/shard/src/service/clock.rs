@@ -15,9 +15,11 @@ const CALLER_LIFETIME_MILLIS: u64 = 2 * 3600 * 1000;
 pub(super) struct Clock {
     /// `None` while nothing waits for the clock, so an idle shard has no timer.
     pub deadline: Option<Time>,
-    /// The time up to which the clock has been advanced, and the index of that tick.
+    /// The time up to which the clock has been advanced.
     tick_time: Time,
+    /// The tick whose commit shows that the shard is available, and how far the clock has advanced since that tick.
     tick_index: u64,
+    uncommitted_millis: u64,
     next_caller_scan: ClockMillis,
 }
 
@@ -54,25 +56,34 @@ impl Server<'_> {
         }
     }
 
-    /// The clock stands still while the shard cannot commit, because no member can make progress then. So there is one
-    /// uncommitted tick at most, and a tick after an outage or a pause counts two steps at most. Returns whether it ticked.
-    fn append_tick(&mut self) -> bool {
-        if self.log.get_commit_index() < self.service.clock.tick_index {
-            return false;
+    /// The clock stands still while the shard cannot commit, because no member can make progress then. So the ticks of
+    /// an outage or a pause, and the one after it, count two steps at most.
+    fn append_tick(&mut self) {
+        let (is_committed, max_millis) =
+            (self.is_tick_committed(), CLOCK_PRECISION_MILLIS.max(2 * self.get_step_millis()));
+        let Clock { tick_time, uncommitted_millis, .. } = &mut self.service.clock;
+        let elapsed_millis = (self.context.now - *tick_time).as_millis() as u64;
+        *tick_time = *tick_time + Duration::from_millis(elapsed_millis);
+        let step_millis = elapsed_millis.min(max_millis.saturating_sub(*uncommitted_millis));
+        *uncommitted_millis = if is_committed { 0 } else { *uncommitted_millis + step_millis };
+        if !is_committed && step_millis == 0 {
+            return;
         }
-        let elapsed_millis = (self.context.now - self.service.clock.tick_time).as_millis() as u64;
-        self.service.clock.tick_time = self.service.clock.tick_time + Duration::from_millis(elapsed_millis);
-        let clock =
-            self.state.header.clock + elapsed_millis.min(CLOCK_PRECISION_MILLIS.max(2 * self.get_step_millis()));
+        let clock = self.state.header.clock + step_millis;
         let retention_millis = self.get_cluster_retention_millis();
         let has_shrunk = retention_millis < self.state.header.retention_millis;
         self.append_untimed_entry(Entry::Tick { clock, retention_millis });
-        self.service.clock.tick_index = self.log.get_last_index();
+        if is_committed {
+            self.service.clock.tick_index = self.log.get_last_index();
+        }
         if has_shrunk {
             self.schedule_all_reviews();
         }
         self.arm_tick();
-        true
+    }
+
+    fn is_tick_committed(&self) -> bool {
+        self.service.clock.tick_index <= self.log.get_commit_index()
     }
 
     pub(super) fn run_tick(&mut self) {
@@ -88,7 +99,8 @@ impl Server<'_> {
         {
             return;
         }
-        if !self.is_backlogged() && self.append_tick() {
+        if !self.is_backlogged() && self.is_tick_committed() {
+            self.append_tick();
             self.request_scan(Scan::RunReviews);
             self.free_obsolete_entries();
             if self.state.header.clock >= self.service.clock.next_caller_scan {

@@ -118,3 +118,27 @@ fn restarted_peer_is_not_caught_up_while_a_shard_has_no_primary() -> Result<(), 
     simulation.advance_time(RETENTION * 3)?;
     assert_notice_count(simulation, 1)
 }
+
+#[test]
+fn message_that_waited_for_its_commit_does_not_expire_early_under_a_shorter_retention() -> Result<(), Violation> {
+    let mut simulation = Simulation::start(RunConfiguration::new(1, 3, 1))?;
+    simulation.wait_until_healthy()?;
+    let primary = simulation.find_primary(0).unwrap();
+    simulation.complete_call(primary, 0, Action::Create { members: vec![RECEIVER], is_open: false })?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    simulation.advance_time(RETENTION * 3)?;
+    for peer in (0..3).filter(|&peer| peer != primary) {
+        simulation.apply_fault(Fault::Pause(peer))?;
+        simulation.schedule_fault(Duration::from_millis(1600), Fault::Resume(peer));
+    }
+    for _ in 0..16 {
+        let send = simulation.create_send(primary, 100, false);
+        simulation.start_call(primary, 0, send, RETENTION * 4);
+        simulation.advance_time(Duration::from_millis(100))?;
+    }
+    simulation.advance_time(Duration::from_millis(150))?;
+    let update = Action::Update { retention_ms: Some(Some(1200)), max_bytes: None };
+    simulation.complete_call(primary, 0, update)?;
+    simulation.advance_time(Duration::from_millis(600))?;
+    simulation.check_convergence()
+}
