@@ -165,6 +165,8 @@ pub fn format_time(time: Time) -> String {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields mirror `listcast_group::Event`")]
 pub enum Observation {
+    /// The node has created its data directory. An absence counts from here at the earliest.
+    IdentityCreated,
     /// The node's process ended, which may lose the acks that were not confirmed.
     ProcessEnded,
     /// The node has lost its data directory, but for its identity.

@@ -13,7 +13,7 @@ use crate::client::{NewCall, format_group_name};
 use crate::cluster::Cluster;
 use crate::driver::Driver;
 use crate::features::FeatureWorkload;
-use crate::history::{Action, CallResult, GroupNumber, History, PeerNumber, RetentionSetting};
+use crate::history::{Action, CallResult, GroupNumber, History, Observation, PeerNumber, RetentionSetting};
 use crate::journal::FIRST_SCHEDULED_TOKEN;
 use crate::queue::EventQueue;
 use crate::subscriber::Interruption;
@@ -75,6 +75,7 @@ impl Simulation {
     pub(crate) fn add_peer_on_host(&mut self, is_storage: bool, host: usize) -> Result<PeerNumber, Violation> {
         let peer = self.add_machine(is_storage, host);
         self.cluster.machines[peer].client.uses_session = self.cluster.random.random();
+        self.history.record_observation(self.cluster.now, peer, Observation::IdentityCreated);
         self.start_process(peer).map(|()| peer)
     }
 

@@ -49,7 +49,9 @@ fn get_group(observation: &Observation) -> Option<GroupNumber> {
         Acked { group, .. } | Message { group, .. } | Gap { group, .. } | Joined { group, .. } | Left { group, .. } => {
             Some(group)
         }
-        ProcessEnded | DiskErased | LongAbsence | Subscribed { .. } | Connected | Closed { .. } => None,
+        IdentityCreated | ProcessEnded | DiskErased | LongAbsence | Subscribed { .. } | Connected | Closed { .. } => {
+            None
+        }
     }
 }
 
