@@ -27,12 +27,15 @@ make each one's code colder, which overstates the gains of the builds somewhat.
 | Prefetching the stack | +0.1 | No |
 | Static linking alone | −1.4 | |
 | The same, with the hot functions listed in a linker script | −4.7 | No: the profile includes it, and a list goes stale |
-| The same, with the code in huge pages (`MADV_COLLAPSE`) instead | −5.4; −6.0 | No: it failed on Linux 6.18, and adds 0.1% to the profile (with two thirds of the hot code covered) |
+| The same, with the code in huge pages (`MADV_COLLAPSE`) instead | −5.4; −6.0 | No: it failed on Linux 6.18, and gains only 0.1% in the profile-guided build (with two thirds of the hot code covered) |
 | The hot crates contiguous, by patterns in a linker script | −1.0 | No |
 | One malloc arena | −0.7 | No: a primary would share its lock with the storage threads |
-| One arena in huge pages; also the stacks in it | −1.7; −0.2 more | No: 1.5 MiB more private memory, and `malloc_trim` splits them |
+| One arena in huge pages; also the stacks in it | −1.7; −0.2 more | No: about 1.5 MiB more private memory, and `malloc_trim` splits them |
 | No AVX-512 in the C library; no restartable sequences | −0.6; −0.3 | No: both need `GLIBC_TUNABLES` |
 | A neighbor's address in its record | −0.2 | No |
+| Prefetching the neighbors of a fan-out; those of the reports | −0.2; −0.1 | No |
+| No periodic check of the API connections | −0.2 | No |
+| Checking an idle disk's free space every 16 s instead of 2 | −0.9 | No: a full disk would be reported later |
 
 A node was also single-stepped, to count what one delivery touches in user mode. It has three system calls either way.
 
@@ -64,3 +67,16 @@ The best saves under 2 µs, presumably because the ring is cold memory too. That
 The slice hides one cost: in the fleet, each node applies about 140 changes every 2 s, to cold records of an 11 MB directory. A first pass now reads those
 records in short loops, so that the misses overlap. In a microbenchmark with evicted caches, decoding and applying a batch took 349 and 334 µs without it, and 271 and 264 µs with it.
 That is 1 µs per delivery (extrapolated).
+
+## Whole runs
+
+The profile-guided build of 22208e8, which has other changes too, such as 20 shards instead of 8. One run each.
+
+| Case | Result |
+|---|---|
+| The slice at full load with churn, for 60 s | 109 µs in the nodes and 29 in the applications, against the floor's 81: 1.70 times. p99 246 ms against 49; 99.999% acknowledged |
+| 40 nodes at 5,000 sends/s, on each of twenty 2-core machines | A median of 25 µs per delivery in the nodes, against 28 before these changes |
+| Private memory of a node without a shard, with a directory of 150,000 and 23 neighbors | 12.3 to 12.6 MiB |
+
+The total fell by much less than the sum of the gains. The 100 replicas took 28 of the 109 µs, and a machine that is less saturated batches less.
+**1.3 times the floor is not reached.** About 59% of what a node without a shard still needs is in the kernel, and another 9% is X25519 itself.
