@@ -11,7 +11,7 @@ MEAN_LIFETIME_SECONDS, DISK_LOSS_PROBABILITY = 6000, 0.1
 SECONDS_PER_DAY = 86_400
 # From `listcast-sim fleet durability`.
 DETECTION_SECONDS, COPY_BYTES_PER_SECOND = 8.4, 10.8e6
-# The product's thresholds. The depth rounds one shard per 500 peers up to a power of two.
+# The product's thresholds. The depth gives 512 shards, about one for each of 500 hosts.
 MIN_SHARD_DEPTH, SPLIT_MESSAGE_COUNT, EXTRA_REPLICA_MESSAGE_COUNT = 9, 500_000, 1 << 20
 DEFERRAL_BYTES, DEFERRAL_SECONDS = 1 << 30, 300
 

@@ -67,6 +67,14 @@ runs each, with 20 shards and 2% churn for 40 s:
 It made 24 and 27 moves in 130 s. Each delayed its shard by about 1.5 s, and a machine with 40 idle is still throttled, so an even load is not enough. Commit
 a6f7276 has it.
 
+## Result
+
+With these changes and [cheaper plain nodes](cold-node.md), the slice acknowledges 99.96% or more under churn. Its p99 is still 2.5 to 3.8 times the floor's.
+
+With 1,300 shards and every message retained, commit a8d5a69 collapsed at half load: 39% were acknowledged, two nodes failed, and 473,000 deliveries were outstanding 38 s
+after the load. [Slow disks had caused copies](failover.md#slow-hosts), which slowed the disks. With that fixed, c1fc167 acknowledged 99.6% and 99.9% at half load, and delivered everything within 37 s of a full load.
+It needed 3.6 fsyncs and 26 datagrams per send. [Sealed segments](long-running-cluster.md#splits-against-sealed-segments) would keep the shards few.
+
 ## Not tried
 
 Several peers in one process. In the floor, two processes per machine cut the cost from 70 to 43 µs per delivery.
