@@ -35,11 +35,19 @@ function startCommand(commandArguments, stdout = "ignore") {
   return child;
 }
 
-function startRelay(name, site) {
+function startRelay(name, site, ...extraArguments) {
   const directory = join(nodes[0].data_directory, "..");
   const paths = [`--data-dir=${join(directory, name)}`, `--secret-file=${join(directory, "secret")}`];
   const addresses = ["--listen=127.0.0.1:0", "--api=127.0.0.1:0", `--seed=${nodes[0].listen}`];
-  return startCommand(["node", ...paths, ...addresses, `--site=${site}`, "--no-storage", "--log=error"]);
+  return startCommand([
+    "node",
+    ...paths,
+    ...addresses,
+    `--site=${site}`,
+    ...extraArguments,
+    "--no-storage",
+    "--log=error",
+  ]);
 }
 
 function runCommand(node, ...commandArguments) {
@@ -196,9 +204,9 @@ test("a narrow window needs no horizontal scrolling", async () => {
   await page.setViewportSize({ width: 1200, height: 600 });
 });
 
-test("group and site names stay text", async () => {
-  const relay = startRelay("relay", MARKUP);
-  const badge = page.locator("#peers tr", { hasText: MARKUP }).locator(".peer");
+test("group, site and host names stay text", async () => {
+  const relay = startRelay("relay", MARKUP, `--host=host${MARKUP}`);
+  const badge = page.locator("#peers tr", { hasText: MARKUP }).locator(".peer", { hasText: `host${MARKUP}` });
   const [peerId] = (await badge.getAttribute("title")).split(" ");
   await inspectGroup(MARKUP);
   await page.locator("#members .bad").waitFor();
@@ -234,6 +242,41 @@ test("unavailable shards and an incomplete trace are shown", async () => {
   await retryUntilPassed(async () => assert.deepEqual(await readRows("#shards"), expected));
   await saveScreenshot("degraded");
   await page.unrouteAll({ behavior: "wait" });
+});
+
+test("up to 100 peers that were down stay after their removal, unless they are live again", async () => {
+  // The directory removes a peer only after ten minutes, so the route is mocked.
+  const createPeers = (firstIndex, length, state) =>
+    Array.from({ length }, (_, offset) => firstIndex + offset).map((index) => ({
+      peer_id: index.toString(16).padStart(32, "0"),
+      host: `mock-${index}`,
+      address: "127.0.0.1:1",
+      site: "mock",
+      state,
+    }));
+  let laterPeers = createPeers(200, 150, "down");
+  await page.route("**/v1/peers?*", (route) => {
+    const { state, peer_ids, limit = 1000 } = Object.fromEntries(new URL(route.request().url()).searchParams);
+    const peers = [...createPeers(0, 200, "up"), ...laterPeers].filter(
+      (peer) => (!state || peer.state === state) && (!peer_ids || peer_ids.split(",").includes(peer.peer_id)),
+    );
+    const next_after = peers.length > limit ? limit - 1 : null;
+    return route.fulfill({ json: { peers: peers.slice(0, limit), sites: ["mock"], next_after } });
+  });
+  const waitForCount = (selector, expected) =>
+    retryUntilPassed(async () => assert.equal(await page.locator(selector).count(), expected));
+  await page.reload();
+  await waitForCount(".peer.down", 150);
+  laterPeers = [];
+  await waitForCount(".peer.removed:not(.up)", 100);
+  const badge = page.getByText("mock-200 127.0.0.1:1 (down, removed)");
+  await badge.waitFor();
+  laterPeers = createPeers(200, 1, "up");
+  await waitForCount(".peer.removed", 99);
+  assert.equal(await badge.count(), 0);
+  await page.unrouteAll({ behavior: "wait" });
+  await page.reload();
+  await page.locator("#health .good").waitFor();
 });
 
 test("a paused node is shown as unknown, and a blocked request delays no other panel", async () => {

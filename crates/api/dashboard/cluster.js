@@ -12,13 +12,32 @@ import {
 } from "./dom.js";
 
 const MAX_LISTED_PEERS = 200;
+const MAX_UNLISTED_PEERS = 100;
+/** The peers that were down or removed in the last result of `fetchPeers`, the most recently listed first. */
+let failedPeers = [];
 
-/** Returns the first peers, and before them the first of those that are down. */
+/** Adds to `peers` those of `failedPeers` that it lacks, unless they are live again beyond the listed pages. */
+async function addUnlistedPeers(peers) {
+  const unlistedPeers = failedPeers.filter((peer) => !peers.has(peer.peer_id)).slice(0, MAX_UNLISTED_PEERS);
+  if (unlistedPeers.length) {
+    const page = await fetchJson(`v1/peers?host_names=false&peer_ids=${unlistedPeers.map((peer) => peer.peer_id)}`);
+    for (const peer of unlistedPeers) {
+      const state = page.peers.find(({ peer_id }) => peer_id === peer.peer_id)?.state ?? "removed";
+      if (isFailed(state)) peers.set(peer.peer_id, { ...peer, state });
+    }
+  }
+  failedPeers = [...peers.values()].filter((peer) => isFailed(peer.state));
+}
+
+const isFailed = (state) => state === "down" || state === "removed";
+
+/** Returns the first peers, before them the first of those that are down, and after them the removed ones. */
 export async function fetchPeers() {
   const pages = await Promise.all(
     ["&state=down", ""].map((filter) => fetchJson(`v1/peers?limit=${MAX_LISTED_PEERS}${filter}`)),
   );
   const peers = new Map(pages.flatMap((page) => page.peers).map((peer) => [peer.peer_id, peer]));
+  await addUnlistedPeers(peers);
   const downCount = formatInteger(pages[0].peers.length) + (pages[0].next_after === null ? "" : "+");
   return { peers: [...peers.values()], sites: pages[1].sites, downCount, isComplete: pages[1].next_after === null };
 }
@@ -44,11 +63,12 @@ export function describePeers({ peers, sites, isComplete }, cluster) {
   const isKnown = cluster !== undefined && !cluster.outage;
   const liveCounts = new Map(Object.entries(cluster?.live_peers_by_site ?? {}));
   const peersBySite = Map.groupBy(peers, (peer) => peer.site);
-  const createBadge = ({ peer_id, address, state: lastState }) => {
+  const createBadge = ({ peer_id, host, address, state: lastState }) => {
     const liveState = !isKnown ? "unknown" : cluster.storage_full_peers.includes(peer_id) ? "full" : lastState;
-    const state = lastState === "down" ? lastState : liveState;
+    const state = isFailed(lastState) ? lastState : liveState;
     const attributes = { class: `peer ${state}`, title: `${peer_id} ${address} ${state}` };
-    return createElement("code", attributes, `${shortenPeerId(peer_id)} ${address}`);
+    const labels = [shortenPeerId(peer_id), host, address, state === "removed" && "(down, removed)"];
+    return createElement("code", attributes, labels.filter(Boolean).join(" "));
   };
   const rows = [...new Set([...sites, ...liveCounts.keys(), ...peersBySite.keys()])]
     .sort()

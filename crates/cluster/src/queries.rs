@@ -55,6 +55,13 @@ impl<T: Clone> Queries<T> {
         self.results.extend(answered_queries.map(|query| (query.token, answer.clone())));
     }
 
+    /// Completes the query with `token`, for an answer that does not repeat its request.
+    pub fn complete_query(&mut self, token: u64, answer: T) {
+        if self.pending.extract_if(.., |query| query.token == token).next().is_some() {
+            self.results.push_back((token, Ok(answer)));
+        }
+    }
+
     pub fn repeat_requests(&mut self, now: Time) {
         self.pending.iter_mut().for_each(|query| query.retry = Retry::new(now));
     }

@@ -180,6 +180,10 @@ impl Controller {
         {
             let message = FromController::Refused(Refusal::Diverged);
             self.outputs.push_back(ControllerOutput::ToPeer { to: sender.into(), message });
+        } else if let ToController::QueryHostNames { token, ref peer_ids } = request {
+            let names = self.consensus.get_committed_state().map(|state| state.list_host_names(peer_ids));
+            let message = FromController::HostNames { token, names: names.unwrap_or_default() };
+            self.outputs.push_back(ControllerOutput::ToPeer { to: sender.into(), message });
         } else if let Some(leader) = &mut self.leader {
             let is_accepted = leader.handle_request(now, sender, request, &mut self.outputs);
             self.statistics.dropped_request_count += u64::from(!is_accepted);

@@ -2,6 +2,7 @@
 
 use compact_str::CompactString;
 use listcast_consensus::{ConsensusError, ImportedLog, StateMachine};
+use listcast_directory::control::{HostNames, MAX_HOST_QUERY_PEERS};
 use listcast_directory::{Assignment, Change, Delta, Directory, PeerRecord, ShardId, SiteId};
 use listcast_wire::{DirectoryVersion, PeerId, PeerIndex, decode, encode_into};
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,15 @@ fn validate_assignment(assignment: &Assignment) -> Result<(), ConsensusError> {
 }
 
 impl State {
+    /// Omits the peers that are not in the directory.
+    pub(crate) fn list_host_names(&self, peer_ids: &[PeerId]) -> HostNames {
+        let find_name = |peer_id: &PeerId| {
+            let index = self.directory.find_index(peer_id)?;
+            Some((*peer_id, self.tables.host_names.get(index.0 as usize)?.to_string()))
+        };
+        peer_ids.iter().take(MAX_HOST_QUERY_PEERS).filter_map(find_name).collect()
+    }
+
     fn validate_assignments(&self) -> Result<(), ConsensusError> {
         self.tables.assignments.values().try_for_each(|assignment| validate_assignment(assignment))
     }

@@ -16,6 +16,11 @@ use std::time::Duration;
 
 /// The longest site or host name, in bytes.
 pub const MAX_NAME_BYTES: usize = 255;
+/// The most peers in one [`ToController::QueryHostNames`], which keeps the answer below 64 KiB.
+pub const MAX_HOST_QUERY_PEERS: usize = 200;
+
+/// Peers with their host names.
+pub type HostNames = Vec<(PeerId, String)>;
 
 /// The authenticated origin of a message to a controller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,6 +130,13 @@ pub enum ToController {
         target: Endpoint,
         /// Whether its socket still exists.
         is_open: bool,
+    },
+    /// Answered by `HostNames`.
+    QueryHostNames {
+        /// Returned in the answer.
+        token: u64,
+        /// Those beyond [`MAX_HOST_QUERY_PEERS`] are ignored.
+        peer_ids: Vec<PeerId>,
     },
 }
 
@@ -304,6 +316,13 @@ pub enum FromController {
     CheckPort {
         /// The suspected process.
         target: Endpoint,
+    },
+    /// The answer to `QueryHostNames`.
+    HostNames {
+        /// The value from the request.
+        token: u64,
+        /// The host name of each requested peer that is in the leader's directory.
+        names: HostNames,
     },
 }
 

@@ -4,6 +4,7 @@ use crate::counters::{Counters, DROPPED_LOG_LINE_COUNT};
 use crate::event_loop::EventLoop;
 use crate::inbox::{Command, Reply};
 use crate::stream::{SocketStream, UpgradedConnection};
+use listcast_directory::control::HostNames;
 use listcast_group::{ErrorCode, OperationError};
 use listcast_peer::{ClusterStatus, Peer, PeerStatus, Trace, add_counters};
 use listcast_wire::Time;
@@ -17,13 +18,14 @@ const MAX_CONTROLLER_CALLS: usize = 1024;
 pub(crate) struct Callers {
     next_token: u64,
     status_queries: FxHashMap<u64, Reply<ClusterStatus>>,
+    host_name_queries: FxHashMap<u64, Reply<HostNames>>,
     operator_commands: FxHashMap<u64, Reply<()>>,
     traces: FxHashMap<u64, Reply<Trace>>,
 }
 
 impl Callers {
     fn count_calls(&self) -> usize {
-        self.status_queries.len() + self.operator_commands.len() + self.traces.len()
+        self.status_queries.len() + self.host_name_queries.len() + self.operator_commands.len() + self.traces.len()
     }
 
     pub(crate) fn forward_results(&mut self, peer: &mut Peer) {
@@ -34,6 +36,9 @@ impl Callers {
             if let Some(reply) = self.status_queries.remove(&token) {
                 drop(reply.send(result));
             }
+        }
+        while let Some((token, names)) = peer.poll_host_names() {
+            drop(self.host_name_queries.remove(&token).map(|reply| reply.send(Ok(names))));
         }
         while let Some((token, result)) = peer.poll_trace() {
             drop(self.traces.remove(&token).map(|reply| reply.send(result)));
@@ -80,7 +85,7 @@ impl EventLoop<'_> {
                 drop(reply.send(peer.get_directory().cloned().ok_or_else(create_error)));
             }
             Command::SetSecrets(next, reply) => drop(reply.send(self.supervisor.secrets.replace_with(next, peer))),
-            Command::GetClusterStatus(_) | Command::Operate(..) | Command::Trace(..)
+            Command::GetClusterStatus(_) | Command::GetHostNames(..) | Command::Operate(..) | Command::Trace(..)
                 if callers.count_calls() >= MAX_CONTROLLER_CALLS =>
             {
                 command.reject(OperationError::refused(
@@ -91,6 +96,10 @@ impl EventLoop<'_> {
             Command::GetClusterStatus(reply) => {
                 callers.status_queries.insert(token, reply);
                 peer.query_cluster_status(now, token);
+            }
+            Command::GetHostNames(peer_ids, reply) => {
+                callers.host_name_queries.insert(token, reply);
+                peer.query_host_names(now, token, peer_ids);
             }
             Command::Operate(command, reply) => {
                 callers.operator_commands.insert(token, reply);

@@ -6,13 +6,16 @@ use crate::supervisor::{Supervisor, run_blocking};
 use crate::{NodeError, NodeOptions, OperationFuture};
 use listcast_connection::{Callback, CommandResult, create_interrupted_error};
 use listcast_directory::Directory;
+use listcast_directory::control::MAX_HOST_QUERY_PEERS;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId};
 use listcast_peer::{ClusterStatus, PeerStatus, Trace};
 use listcast_wire::PeerId;
+use std::collections::HashMap;
 use std::fmt;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::{oneshot, watch};
 
 /// A handle to a running peer. Clones are cheap. When the last clone and subscription are dropped, the node shuts down
@@ -199,6 +202,18 @@ impl Node {
     /// Asks the controllers for the state of the cluster.
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus, OperationError> {
         self.call(Command::GetClusterStatus).await
+    }
+
+    /// Asks the controllers' leader for the host names of `peer_ids`, and returns those that arrive within `timeout`.
+    pub async fn get_host_names(&self, peer_ids: &[PeerId], timeout: Duration) -> HashMap<PeerId, String> {
+        let queries = peer_ids.chunks(MAX_HOST_QUERY_PEERS).map(|chunk| {
+            let (node, chunk) = (self.clone(), chunk.to_vec());
+            async move {
+                let query = node.call(|reply| Command::GetHostNames(chunk, reply));
+                tokio::time::timeout(timeout, query).await.ok().and_then(Result::ok).unwrap_or_default()
+            }
+        });
+        tokio::task::JoinSet::from_iter(queries).join_all().await.into_iter().flatten().collect()
     }
 
     /// Returns the local peer directory, or `unavailable` before admission.

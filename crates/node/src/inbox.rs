@@ -5,10 +5,10 @@ use crate::stream::{ConnectionHooks, UpgradedConnection};
 use crate::subscription::{SubscriptionQueue, SubscriptionState};
 use listcast_connection::{Callback, CommandResult, reject_request};
 use listcast_directory::Directory;
-use listcast_directory::control::OperatorCommand;
+use listcast_directory::control::{HostNames, OperatorCommand};
 use listcast_group::{ErrorCode, GroupName, OperationError, Request, Sequence, SessionId, SubscribeOptions};
 use listcast_peer::{ClusterStatus, PeerStatus, Trace};
-use listcast_wire::Time;
+use listcast_wire::{PeerId, Time};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -47,6 +47,7 @@ pub(crate) enum Command {
     GetStatus(Reply<PeerStatus>),
     GetClusterStatus(Reply<ClusterStatus>),
     GetDirectory(Reply<Directory>),
+    GetHostNames(Vec<PeerId>, Reply<HostNames>),
     Operate(OperatorCommand, Reply<()>),
     SetSecrets(Secrets, Reply<SecretFingerprints>),
     Trace(GroupName, Reply<Trace>),
@@ -84,6 +85,7 @@ impl Command {
             Self::Evacuate(reply) => drop(reply.send(Err(error))),
             Self::GetStatus(reply) => drop(reply.send(Err(error))),
             Self::GetClusterStatus(reply) => drop(reply.send(Err(error))),
+            Self::GetHostNames(_, reply) => drop(reply.send(Err(error))),
             Self::GetDirectory(reply) => drop(reply.send(Err(error))),
         }
     }

@@ -15,10 +15,12 @@ use listcast_group::{ErrorCode, OperationError};
 use listcast_node::{Directory, PeerRecord, PeerState};
 use listcast_wire::{PeerId, PeerIndex};
 use serde::Deserialize;
+use std::{collections::HashSet, time::Duration};
 use utoipa::IntoParams;
 
 const DEFAULT_PAGE_PEERS: usize = 1000;
 const MAX_PAGE_PEERS: usize = 10_000;
+const HOST_NAME_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -29,13 +31,21 @@ struct PeerPageQuery {
     limit: Option<usize>,
     /// Lists only the peers in this state: `up`, `draining` or `down`.
     state: Option<String>,
+    /// Lists only the peers with these comma-separated IDs.
+    peer_ids: Option<String>,
+    /// Whether to ask the controllers for the host names. Default: true.
+    host_names: Option<bool>,
 }
 
 /// Reads one page of the peers in this node's directory.
 #[utoipa::path(get, path = "/v1/peers", params(PeerPageQuery),
     responses((status = OK, body = PeerPageBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn list_peers(state: SharedState, uri: Uri) -> Result<Json<PeerPageBody>, ApiError> {
-    let PeerPageQuery { after, limit, state: selected_state } = parse_query(&uri)?;
+    let PeerPageQuery { after, limit, state: selected_state, peer_ids, host_names } = parse_query(&uri)?;
+    let selected_ids: Option<HashSet<PeerId>> = peer_ids
+        .map(|list| list.split(',').map(str::parse::<PeerId>).collect())
+        .transpose()
+        .map_err(|_| refuse_invalid("peer_ids must be comma-separated peer IDs"))?;
     let is_selected = |state| selected_state.as_ref().is_none_or(|name| name == get_state_name(state));
     if ![PeerState::Up, PeerState::Draining, PeerState::Down].into_iter().any(is_selected) {
         return Err(refuse_invalid("state must be up, draining or down").into());
@@ -48,10 +58,17 @@ pub(super) async fn list_peers(state: SharedState, uri: Uri) -> Result<Json<Peer
     let indexes = after.map_or(0, |index| index.saturating_add(1))..directory.index_limit();
     let mut records = indexes
         .filter_map(|index| Some((index, directory.get_peer(PeerIndex(index))?)))
-        .filter(|(_, record)| is_selected(record.state));
+        .filter(|(_, record)| is_selected(record.state))
+        .filter(|(_, record)| selected_ids.as_ref().is_none_or(|ids| ids.contains(&record.peer_id)));
     let page: Vec<_> = records.by_ref().take(limit).collect();
+    let queried_ids =
+        if host_names.unwrap_or(true) { page.iter().map(|(_, record)| record.peer_id).collect() } else { Vec::new() };
+    let mut hosts = state.node.get_host_names(&queried_ids, HOST_NAME_TIMEOUT).await;
     Ok(Json(PeerPageBody {
-        peers: page.iter().map(|(_, record)| describe_peer(&directory, record)).collect(),
+        peers: page
+            .iter()
+            .map(|(_, record)| describe_peer(&directory, record, hosts.remove(&record.peer_id)))
+            .collect(),
         sites: (0..=u16::MAX).map_while(|site| directory.get_site_name(SiteId(site))).map(Into::into).collect(),
         next_after: records.next().and(page.last()).map(|&(index, _)| index),
     }))
@@ -65,11 +82,12 @@ fn get_state_name(state: PeerState) -> &'static str {
     }
 }
 
-fn describe_peer(directory: &Directory, record: &PeerRecord) -> PeerBody {
+fn describe_peer(directory: &Directory, record: &PeerRecord, host: Option<String>) -> PeerBody {
     PeerBody {
         peer_id: record.peer_id,
         address: record.address,
         site: directory.get_site_name(record.site).unwrap_or_default().to_owned(),
+        host,
         state: get_state_name(record.state).to_owned(),
         is_storage: record.is_storage,
     }

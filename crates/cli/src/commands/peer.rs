@@ -45,13 +45,23 @@ pub async fn run_peer(command: PeerCommand, output: Output) -> anyhow::Result<()
 
 async fn list_peers(connection: &ConnectionArguments, output: Output) -> anyhow::Result<()> {
     let mut page: PeerPageBody = connection.call_route(Method::GET, "/v1/peers").await?;
-    output.print_progress(format!("{:<32}  {:<8}  {:<7}  {:<21}  SITE", "PEER ID", "STATE", "STORAGE", "ADDRESS"))?;
+    output.print_progress(format!(
+        "{:<32}  {:<8}  {:<7}  {:<21}  {:<16}  HOST",
+        "PEER ID", "STATE", "STORAGE", "ADDRESS", "SITE"
+    ))?;
     loop {
         for peer in &page.peers {
-            let PeerBody { peer_id, state, is_storage, address, site } = peer;
-            output.print_result(peer, format!("{peer_id}  {state:<8}  {is_storage:<7}  {address:<21}  {site:?}"))?;
+            let PeerBody { peer_id, state, is_storage, address, site, host } = peer;
+            let (site, host) = (format!("{site:?}"), host.as_ref().map_or("-".to_owned(), |host| format!("{host:?}")));
+            output.print_result(
+                peer,
+                format!("{peer_id}  {state:<8}  {is_storage:<7}  {address:<21}  {site:<16}  {host}"),
+            )?;
         }
         let Some(after) = page.next_after else { return Ok(()) };
-        page = connection.call_route(Method::GET, &format!("/v1/peers?after={after}")).await?;
+        // Without a leader, every further page would wait for the timeout.
+        let has_host_names = page.peers.iter().any(|peer| peer.host.is_some());
+        page =
+            connection.call_route(Method::GET, &format!("/v1/peers?after={after}&host_names={has_host_names}")).await?;
     }
 }

@@ -68,3 +68,31 @@ async fn peer_list_is_paged() {
     );
     assert_refused(&http.call("GET /v1/peers?limit=0", "").await.1, "invalid_request");
 }
+
+#[tokio::test]
+async fn peer_list_has_host_names_only_while_a_leader_answers() {
+    let cluster = start_cluster(3).await;
+    let http = HttpClient::new(&cluster, 0);
+    for index in 0..3 {
+        let status = HttpClient::new(&cluster, index).call_ok("GET /v1/status", "").await;
+        let peer_id = status["peer_id"].as_str().unwrap();
+        let peers = parse_results(&run_on_node(&cluster, index, &["peer", "list"]).await);
+        let mut peer = peers.into_iter().find(|peer| peer["peer_id"] == peer_id).unwrap();
+        assert_eq!(peer["host"].as_str().unwrap(), status["host"]);
+        let request = format!("GET /v1/peers?peer_ids={peer_id},{}", "f".repeat(32));
+        assert_eq!(http.call_ok(&request, "").await["peers"], json!([peer]));
+        peer["host"] = json!(null);
+        assert_eq!(http.call_ok(&format!("{request}&host_names=false"), "").await["peers"], json!([peer]));
+    }
+    assert_refused(&http.call("GET /v1/peers?peer_ids=abc", "").await.1, "invalid_request");
+
+    for index in 1..3 {
+        cluster.kill_node(index).await.unwrap();
+    }
+    wait_until(async || {
+        let peers = parse_results(&run_on_node(&cluster, 0, &["peer", "list"]).await);
+        assert_eq!(peers.len(), 3);
+        peers.iter().all(|peer| peer.get("host") == Some(&json!(null)))
+    })
+    .await;
+}

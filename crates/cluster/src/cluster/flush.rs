@@ -52,6 +52,7 @@ impl Cluster {
         let directory = self.follower.directory().filter(|_| self.local.is_none());
         let mut requests = Requests::from_iter(self.admission.poll_request(now, directory, &mut self.outbox.random));
         self.status_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
+        self.host_name_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.operator_commands.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.detect_failures(now, &mut requests);
         self.report_local_state(now, &mut requests);
@@ -72,6 +73,7 @@ impl Cluster {
         self.suspicions.repeat_reports(now);
         self.shard_relay.repeat_reports();
         self.status_queries.repeat_requests(now);
+        self.host_name_queries.repeat_requests(now);
         self.operator_commands.repeat_requests(now);
     }
 
@@ -132,6 +134,7 @@ impl Cluster {
             self.reachability.poll_timeout(),
             self.suspicions.poll_timeout(),
             self.status_queries.poll_timeout(),
+            self.host_name_queries.poll_timeout(),
             self.operator_commands.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()

@@ -144,6 +144,7 @@ impl Cluster {
                 let version = self.shard_relay.add_directive(directive);
                 self.request_version(now, version, Some(source));
             }
+            FromController::HostNames { token, names } => self.host_name_queries.complete_query(token, names),
             FromController::Status { token, status } => {
                 self.status_queries.handle_answer(&ToController::QueryStatus { token }, Ok(*status));
             }

@@ -18,7 +18,7 @@ use crate::snapshot_server::SnapshotServer;
 use crate::spreader::{Spreader, StandbyDeltas};
 use crate::suspicions::Suspicions;
 use crate::{ClusterOutput, ClusterStatistics, FatalError, QueryError};
-use listcast_directory::control::{AdmissionRequest, ClusterStatus, OperatorCommand, ToController};
+use listcast_directory::control::{AdmissionRequest, ClusterStatus, HostNames, OperatorCommand, ToController};
 use listcast_directory::{Context, Directory, DirectoryCache, DirectoryUpdate, NetworkConditions, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, RateBudget, Time};
 use std::net::SocketAddr;
@@ -73,6 +73,7 @@ pub struct Cluster {
     pub port_checker: Option<fn(std::net::SocketAddr) -> Option<bool>>,
     shard_relay: ShardRelay,
     status_queries: Queries<ClusterStatus>,
+    host_name_queries: Queries<HostNames>,
     operator_commands: Queries<()>,
 }
 
@@ -106,6 +107,7 @@ impl Cluster {
             port_checker: None,
             shard_relay: ShardRelay::default(),
             status_queries: Queries::new(),
+            host_name_queries: Queries::new(),
             operator_commands: Queries::new(),
         }
     }
@@ -274,6 +276,17 @@ impl Cluster {
     /// Returns the result of a [`Self::query_status`] call, with its token.
     pub fn poll_status(&mut self) -> Option<(u64, Result<ClusterStatus, QueryError>)> {
         self.status_queries.poll_result()
+    }
+
+    /// Asks the leader for the host names of `peer_ids`. The result comes from [`Self::poll_host_names`] within 2 s.
+    pub fn query_host_names(&mut self, now: Time, token: u64, peer_ids: Vec<PeerId>) {
+        self.host_name_queries.start_query(now, token, ToController::QueryHostNames { token, peer_ids });
+        self.is_dirty = true;
+    }
+
+    /// Returns the result of a [`Self::query_host_names`] call, with its token.
+    pub fn poll_host_names(&mut self) -> Option<(u64, Result<HostNames, QueryError>)> {
+        self.host_name_queries.poll_result()
     }
 
     /// Sends `command` to the controllers. The result comes from [`Self::poll_operator_result`] within 2 s.

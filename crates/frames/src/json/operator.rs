@@ -28,6 +28,8 @@ pub struct PeerBody {
     pub address: SocketAddr,
     /// Its site.
     pub site: String,
+    /// Its host name, or null if the controllers' leader did not supply it within one second.
+    pub host: Option<String>,
     /// `up`, `draining` or `down`.
     pub state: String,
     /// Whether it may hold shard replicas and be a controller.

@@ -6,12 +6,12 @@ use super::drain::DrainPhase;
 use crate::counters::{PeerStatistics, StorageStatistics, add_counters};
 use crate::{ClusterStatus, PeerRoles, PeerStatus};
 use listcast_cluster::QueryError;
-use listcast_directory::control::{CommandError, OperatorCommand};
+use listcast_directory::control::{CommandError, HostNames, OperatorCommand};
 use listcast_directory::{Context, Directory};
 use listcast_forward::{Forwarder, Trace, TraceId};
 use listcast_group::{ErrorCode, GroupName, OperationError};
 use listcast_storage::StorageHealth;
-use listcast_wire::{DestinationSet, Time};
+use listcast_wire::{DestinationSet, PeerId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
@@ -112,6 +112,16 @@ impl Peer {
     pub fn poll_cluster_status(&mut self) -> Option<(u64, Result<ClusterStatus, OperationError>)> {
         let (token, result) = self.cluster.poll_status()?;
         Some((token, result.map_err(|error| OperationError::refused(get_error_code(error), error.to_string()))))
+    }
+
+    /// Asks the controllers for host names. The result comes from [`Self::poll_host_names`] within 2 s.
+    pub fn query_host_names(&mut self, now: Time, token: u64, peer_ids: Vec<PeerId>) {
+        self.cluster.query_host_names(now, token, peer_ids);
+    }
+
+    /// Returns the result of a [`Self::query_host_names`] call, with its token. It is empty if the query failed.
+    pub fn poll_host_names(&mut self) -> Option<(u64, HostNames)> {
+        self.cluster.poll_host_names().map(|(token, result)| (token, result.unwrap_or_default()))
     }
 
     /// Sends `command` to the controllers. The result comes from [`Self::poll_operator_result`] within 2 s.
