@@ -182,9 +182,7 @@ impl Cluster {
         command.args(["peer", "drain", "--data-dir"]).arg(&node.data_directory).kill_on_drop(true);
         let output = timeout(self.options.recovery_timeout, command.output()).await;
         let output = output.with_context(|| format!("the drain of {} does not end", node.name))??;
-        // The subscriber keeps sending acks, so one can arrive after the node has announced its exit.
-        let error = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success() || error.contains("the last acks"), "cannot drain {}: {error}", node.name);
+        ensure!(output.status.success(), "cannot drain {}: {}", node.name, String::from_utf8_lossy(&output.stderr));
         node.lock_process().kill();
         self.retire_node(node)
     }
