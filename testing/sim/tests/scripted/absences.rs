@@ -38,6 +38,18 @@ fn drop_membership(simulation: &mut Simulation, group: GroupNumber) -> Result<()
     simulation.advance_time(RETENTION * 10)
 }
 
+/// One attempt has no effect if the operator chooses a peer that is down.
+fn change_retention(simulation: &mut Simulation, retention: Duration) -> Result<(), Violation> {
+    let previous_index = simulation.get_history().confirmed_retention_index;
+    for _ in 0..20 {
+        simulation.set_retention(retention)?;
+        if simulation.get_history().confirmed_retention_index > previous_index {
+            return Ok(());
+        }
+    }
+    panic!("no attempt has set the retention to {retention:?}")
+}
+
 fn assert_notice_count(mut simulation: Simulation, expected_count: usize) -> Result<(), Violation> {
     simulation.check_convergence()?;
     let records = simulation.get_history().records.iter();
@@ -60,7 +72,13 @@ fn notice_comes_although_the_retention_has_grown_since_the_drop() -> Result<(), 
     let mut simulation = start_cluster()?;
     simulation.apply_fault(Fault::Kill(RECEIVER))?;
     drop_membership(&mut simulation, 0)?;
-    simulation.set_retention(RunConfiguration::LONG_RETENTION)?;
+    change_retention(&mut simulation, RunConfiguration::LONG_RETENTION)?;
+    // The application must not read a notice that the peer's old directory alone explains.
+    simulation.advance_time(RETENTION)?;
+    simulation.apply_fault(Fault::Start(RECEIVER))?;
+    simulation.apply_fault(Fault::HangApplication(RECEIVER))?;
+    simulation.advance_time(RETENTION)?;
+    simulation.apply_fault(Fault::ResumeApplication(RECEIVER, Some(Interruption::Crash)))?;
     assert_notice_count(simulation, 1)
 }
 
@@ -68,7 +86,7 @@ fn notice_comes_although_the_retention_has_grown_since_the_drop() -> Result<(), 
 fn shorter_retention_gives_no_notice_to_a_peer_that_is_caught_up() -> Result<(), Violation> {
     let mut simulation = start_cluster()?;
     for retention in [RunConfiguration::LONG_RETENTION, RETENTION] {
-        simulation.set_retention(retention)?;
+        change_retention(&mut simulation, retention)?;
         simulation.advance_time(RETENTION * 10)?;
     }
     assert_notice_count(simulation, 0)
