@@ -69,7 +69,7 @@ a6f7276 has it.
 
 ## Result
 
-With these changes and [cheaper plain nodes](cold-node.md), the slice acknowledges 99.96% or more under churn. Its p99 is still 2.5 to 3.8 times the floor's.
+With these changes and [cheaper plain nodes](cold-node.md), the slice acknowledges 99.96% or more under churn. Its p99 is still 2.5 to 3.8 times the floor's, except in one run in which the floor's own was 287 ms.
 
 With 1,300 shards and every message retained, commit a8d5a69 collapsed at half load: 39% were acknowledged, two nodes failed, and 473,000 deliveries were outstanding 38 s
 after the load. [Slow disks had caused copies](failover.md#slow-hosts), which slowed the disks. With that fixed, c1fc167 acknowledged 99.6% and 99.9% at half load, and delivered everything within 37 s of a full load.
