@@ -17,7 +17,7 @@ use std::{
 };
 use tokio::process::Command;
 
-const RELEASES: [&str; 1] = ["0.1.0"];
+const RELEASES: [&str; 2] = ["0.1.0", "11f5469"];
 const PEER_COUNT: usize = 3;
 /// The data directories remember these ports, which are outside the ephemeral range.
 const BASE_PORT: u16 = 17_400;
@@ -52,7 +52,7 @@ async fn send_range(sender: &Client, group: &GroupName, sequences: RangeInclusiv
 }
 
 /// Node 0 sends, node 1 is the member that is owed the messages, and node 2 is a second admin.
-async fn connect_clients(cluster: &LocalCluster) -> [Client; PEER_COUNT] {
+pub async fn connect_clients(cluster: &LocalCluster) -> [Client; PEER_COUNT] {
     [connect_client(cluster, 0).await, connect_client(cluster, 1).await, connect_client(cluster, 2).await]
 }
 
@@ -76,10 +76,11 @@ pub async fn read_counters(cluster: &LocalCluster, name: &str) -> Vec<u64> {
 }
 
 #[tokio::test]
-#[ignore = "writes the fixture of a new release"]
+#[ignore = "writes the fixture of the last release with its executable in LISTCAST_BINARY"]
 async fn write_fixture() {
-    let archive = get_fixture_directory().join(format!("{}.tar.xz", env!("CARGO_PKG_VERSION")));
-    let options = LocalClusterOptions { base_port: Some(BASE_PORT), ..create_options(PEER_COUNT as u8) };
+    let archive = get_fixture_directory().join(format!("{}.tar.xz", RELEASES.last().unwrap()));
+    let executable = std::env::var_os("LISTCAST_BINARY").unwrap().into();
+    let options = LocalClusterOptions { executable, base_port: Some(BASE_PORT), ..create_options(PEER_COUNT as u8) };
     let cluster = LocalCluster::start(options).await.unwrap();
     let clients = connect_clients(&cluster).await;
     write_groups(&clients, PHASES[0]).await;
@@ -102,7 +103,7 @@ pub async fn write_archive(cluster: &LocalCluster, archive: &Path) {
     try_join_all((0..PEER_COUNT).map(|index| cluster.kill_node(index))).await.unwrap();
     let mut command = Command::new("tar");
     command.env("XZ_OPT", "-8").arg("-cJf").arg(archive).current_dir(cluster.directory());
-    command.args(["--exclude=addresses.json", "--exclude=api.token", "secret", "node-0", "node-1", "node-2"]);
+    command.args(["--exclude=addresses.json", "--exclude=*.token", "secret", "node-0", "node-1", "node-2"]);
     assert!(run_command(&mut command).await.status.success());
 }
 

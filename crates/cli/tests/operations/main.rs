@@ -4,6 +4,7 @@ mod configuration;
 mod damage;
 mod drain;
 mod extra_replica;
+mod feature_fixture;
 mod fixture;
 mod load;
 mod monitoring;
