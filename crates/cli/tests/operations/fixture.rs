@@ -145,6 +145,8 @@ fn assert_no_storage_was_discarded(cluster: &LocalCluster) {
     for index in 0..PEER_COUNT {
         let log = fs::read_to_string(cluster.get_log_file(index)).unwrap();
         assert!(!log.contains("damaged"), "{log}");
+        // A manifest starts with its format version, by which the earlier release refuses the storage.
+        assert_eq!(fs::read(cluster.get_data_directory(index).join("shards/manifest-0")).unwrap()[0], 3);
     }
 }
 

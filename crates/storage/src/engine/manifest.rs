@@ -9,7 +9,9 @@ use std::io;
 use std::sync::Arc;
 
 /// The format version of a whole storage directory.
-pub(crate) const FORMAT_VERSION: u64 = 2;
+pub(crate) const FORMAT_VERSION: u64 = 3;
+/// Version 2 has the same files, and a subset of the records.
+pub(crate) const READABLE_VERSIONS: std::ops::RangeInclusive<u64> = 2..=FORMAT_VERSION;
 pub(crate) const MANIFEST_NAMES: [&str; 2] = ["manifest-0", "manifest-1"];
 
 /// A segment as a part of a table.
@@ -90,6 +92,8 @@ pub(crate) struct ManifestFiles {
     first_index: usize,
     /// Whether a file is damaged or out of date.
     pub needs_rewrite: bool,
+    /// Whether a file had an earlier format version when it was last read.
+    pub has_earlier_version: bool,
     /// The number of the last attempted write.
     last_number: u64,
     /// The bytes of a write that would block, and how many of its three operations have completed.
@@ -104,7 +108,9 @@ impl ManifestFiles {
         self.needs_rewrite = true;
         let is_identical = files[0] == files[1];
         let [first, second] = files.map(decode_manifest);
-        let mut copies = [first?, second?];
+        let copies = [first?, second?];
+        self.has_earlier_version = copies.iter().flatten().any(|(version, _)| *version < FORMAT_VERSION);
+        let mut copies = copies.map(|copy| copy.map(|(_, manifest)| manifest));
         if let [Some((first, _)), Some((second, _))] = &copies
             && first.storage_id != second.storage_id
         {
@@ -179,11 +185,13 @@ fn encode_manifest(manifest: &Manifest, number: u64) -> Vec<u8> {
     bytes
 }
 
-/// Returns `None` for a damaged file.
-fn decode_manifest(mut bytes: Vec<u8>) -> Result<Option<StoredManifest>, ManifestError> {
+/// Returns the format version and the manifest, or `None` for a damaged file.
+fn decode_manifest(mut bytes: Vec<u8>) -> Result<Option<(u64, StoredManifest)>, ManifestError> {
     let Some(unsealed) = unseal(&mut bytes, 0) else { return Ok(None) };
     match postcard::take_from_bytes(&bytes[..unsealed.data_bytes]).map_err(io::Error::other)? {
-        (FORMAT_VERSION, rest) => Ok(Some(postcard::from_bytes(rest).map_err(io::Error::other)?)),
+        (version, rest) if READABLE_VERSIONS.contains(&version) => {
+            Ok(Some((version, postcard::from_bytes(rest).map_err(io::Error::other)?)))
+        }
         (version, _) => Err(ManifestError::UnsupportedVersion(version)),
     }
 }

@@ -12,7 +12,7 @@ mod scrub;
 
 pub(crate) use manifest::ManifestError;
 #[cfg(feature = "file")]
-pub(crate) use manifest::{FORMAT_VERSION, MANIFEST_NAMES};
+pub(crate) use manifest::{FORMAT_VERSION, MANIFEST_NAMES, READABLE_VERSIONS};
 
 use crate::directory::Directory;
 use crate::segment::{BlockCache, Condition, FILE_PREFIX, Finding, SegmentId, SegmentWriter, get_file_name};
@@ -153,6 +153,10 @@ impl<D: Directory> Engine<D> {
     pub fn load_manifest(&mut self) -> Result<(), ManifestError> {
         let findings;
         (self.manifest, findings) = self.manifest_files.read_manifest(&self.directory)?;
+        // The earlier release must refuse the storage before it has a record that only this one can decode.
+        if self.manifest_files.has_earlier_version {
+            self.rewrite_manifest()?;
+        }
         self.statistics.segment_bytes = self.iter_segments().map(|next| next.segment.get_file_bytes()).sum();
         self.report_findings(&findings);
         let used_names = self.get_segment_names();

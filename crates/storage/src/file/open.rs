@@ -6,7 +6,7 @@ use super::log_format::{LOG_NAMES, VERSION_HEADER_BYTES, decode_version_header};
 use super::log_reader::LogReader;
 use super::log_writer::LogEnd;
 use crate::directory::Directory;
-use crate::engine::{Engine, FORMAT_VERSION, MANIFEST_NAMES, ManifestError};
+use crate::engine::{Engine, FORMAT_VERSION, MANIFEST_NAMES, ManifestError, READABLE_VERSIONS};
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
@@ -69,7 +69,7 @@ pub(super) fn read_version(directory: &FileDirectory) -> io::Result<Option<u64>>
 }
 
 fn load_directory(Opened { engine, log_reader, log_end, .. }: &mut Opened) -> Result<(), ManifestError> {
-    if let Some(version) = read_version(&engine.directory)?.filter(|version| *version != FORMAT_VERSION) {
+    if let Some(version) = read_version(&engine.directory)?.filter(|version| !READABLE_VERSIONS.contains(version)) {
         return Err(ManifestError::UnsupportedVersion(version));
     }
     // A killed process may have left writes in the page cache, and what is recovered counts as durable.

@@ -119,7 +119,7 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
-    fn garbage_has_no_effect(kind in 0x0fu8..0x26, tail in prop::collection::vec(any::<u8>(), 0..1500)) {
+    fn garbage_has_no_effect(kind in 0x0fu8..0x38, tail in prop::collection::vec(any::<u8>(), 0..1500)) {
         let mut network = Network::new(2, 0);
         let bytes = [&[kind][..], &tail].concat();
         for size in (0..bytes.len().min(250)).chain([bytes.len()]) {
