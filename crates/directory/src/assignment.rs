@@ -4,7 +4,7 @@
 //! each configuration. Every message may be lost, repeated or reordered; the replica side repeats its requests.
 
 use crate::{ClusterSettings, Directory, ShardId};
-use listcast_wire::{DirectoryVersion, Endpoint};
+use listcast_wire::{DirectoryVersion, Endpoint, PeerIndex};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -133,6 +133,11 @@ impl Assignment {
     /// See [`Configuration::former_members`].
     pub fn get_former_members(&self) -> &[Endpoint] {
         self.active.as_ref().map_or(&[], |active| &active.former_members)
+    }
+
+    /// Returns whether the peer at `index` is a member or a former one, in any incarnation.
+    pub fn is_holder(&self, index: PeerIndex) -> bool {
+        self.get_members().iter().chain(self.get_former_members()).any(|holder| holder.index == index)
     }
 
     /// Returns the live members that have the whole backlog. Health and drains count only these.

@@ -111,10 +111,10 @@ impl<M: StateMachine> ReplicaHost<M> {
                     self.row_server.handle_request(environment, table, (from, shard), *request);
                 }
             }
-            Body::RowResponse { request_id, rows } => {
+            Body::RowResponse { request_id, rows, is_busy } => {
                 let rows = rows.map(|rows| *rows);
                 if let Some(rows) = self.remote_reads.handle_response(environment, table, (request_id, from), rows) {
-                    self.filler.handle_response(environment, table, from, request_id, rows);
+                    self.filler.handle_response(environment, table, from, request_id, rows, is_busy);
                 }
             }
             body => {

@@ -37,6 +37,8 @@ pub(crate) enum Body {
     RowResponse {
         request_id: u64,
         rows: Option<Box<(Region, Vec<Row>)>>,
+        /// Whether the sender has rows of the region, but too many other requests.
+        is_busy: bool,
     },
     Ping(u64),
     Pong(u64),

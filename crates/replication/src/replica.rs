@@ -11,7 +11,7 @@ use listcast_wire::{Endpoint, Lane, PeerIndex, Time};
 use std::time::Duration;
 
 /// The interval at which a copy that no primary has contacted asks whether it is still needed.
-const INQUIRY_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const INQUIRY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) enum Role<M> {
     Idle,

@@ -39,7 +39,7 @@ impl ShardTable {
         let primary = (*best_holder)?;
         let mut assignment = self.copy_assignment(shard)?;
         if assignment.is_activated() {
-            tracing::error!(%shard, epoch, "giving up the part of the backlog that no live peer has");
+            tracing::error!(%shard, epoch, "accepting the loss of the part of the backlog that no live peer has");
             assignment.active.as_mut()?.accepted_loss_epoch = Some(epoch);
             self.store_assignment(draft.now, assignment, false);
             return Some(());

@@ -125,21 +125,30 @@ impl Leader {
         Ok(())
     }
 
-    /// Fails if a shard would lack a quorum or a complete copy without the peer at `index`, even if all others returned.
+    /// Fails if a shard may need the log or the backlog of the peer at `index`, as a member or a former one.
+    ///
+    /// Only the live processes of a configuration count in its place. A peer that is down or has restarted may have lost
+    /// its disk, and the next configuration shows whether it has.
     fn check_other_copies(&self, index: PeerIndex) -> Result<(), CommandError> {
         let (directory, settings) = (&self.draft.directory, self.draft.directory.settings());
-        let can_return = |member: &Endpoint| member.index != index && directory.get_peer(member.index).is_some();
         for shard in self.shards.loads.iter_shards(index) {
-            let Some(active) = self.shards.assignments.get(&shard).and_then(|next| next.active.as_ref()) else {
+            let Some(assignment) = self.shards.assignments.get(&shard).filter(|next| next.is_holder(index)) else {
                 continue;
             };
+            let blockage = self.shards.find_blockage(self.draft.now, shard);
+            let is_intact = |member: &Endpoint| {
+                member.index != index
+                    && directory.is_live(*member)
+                    && blockage.is_none_or(|blockage| !blockage.missing_replicas.contains(member))
+            };
             // A read quorum can recover, and a write quorum can keep serving.
-            let member_count = active.members.len();
-            let quorum = settings.get_read_quorum(member_count).min(settings.get_write_quorum(member_count));
-            let is_needed_log = active.members.iter().any(|member| member.index == index)
-                && active.members.iter().copied().filter(can_return).count() < quorum;
-            let is_last_copy = active.iter_complete_members().any(|member| member.index == index)
-                && !active.iter_complete_members().any(|member| can_return(&member));
+            let member_count = assignment.get_members().len();
+            let log_count = assignment.get_members().iter().copied().filter(is_intact).count();
+            let is_serving = assignment.is_activated()
+                && is_intact(&assignment.primary)
+                && log_count >= settings.get_write_quorum(member_count);
+            let is_needed_log = !is_serving && log_count < settings.get_read_quorum(member_count);
+            let is_last_copy = !assignment.iter_complete_replicas(directory).any(|member| is_intact(&member));
             if is_needed_log || is_last_copy {
                 return Err(CommandError::ShardQuorum(shard));
             }
@@ -156,13 +165,13 @@ impl Leader {
         if voter_indexes().any(|voter| voter == index) && 2 * remaining_voter_count <= voters.len() {
             return Err(CommandError::ControllerQuorum);
         }
+        self.check_other_copies(index)?;
         for shard in self.shards.loads.iter_shards(index) {
             let Some(assignment) = self.shards.assignments.get(&shard) else { continue };
-            let mut holders = assignment.get_members().iter().chain(assignment.get_former_members());
             let read_quorum = directory.settings().get_read_quorum(assignment.get_members().len());
             // A member that is still copying has only the log's tail.
             let remaining = assignment.iter_complete_replicas(directory).filter(|member| is_remaining(member.index));
-            if holders.any(|holder| holder.index == index) && remaining.count() < read_quorum {
+            if assignment.is_holder(index) && remaining.count() < read_quorum {
                 return Err(CommandError::ShardQuorum(shard));
             }
         }

@@ -56,7 +56,9 @@ impl ShardTable {
             }
             ShardReport::BacklogMissing { .. } => {
                 if let Some(watch) = self.watches.get_mut(&shard) {
-                    let is_absent = |holder: &Endpoint| draft.directory.get_live_endpoint(holder.index).is_none();
+                    let is_absent = |holder: &Endpoint| {
+                        draft.directory.get_peer(holder.index).is_none_or(|peer| !(peer.is_live() && peer.is_storage))
+                    };
                     let missing_replicas = assignment.get_former_members().iter().copied().filter(is_absent).collect();
                     watch.blockage =
                         Some(Blockage { missing_replicas, best_holder: Some(from), report_time: draft.now });

@@ -127,6 +127,11 @@ impl ShardTable {
         self.slow_peers.forget_peer(index);
         self.update_candidate(directory, index);
         self.dirty_shards.extend(self.loads.iter_shards(index));
+        // The peer may have returned with a missing backlog. Otherwise the primary repeats its report.
+        for shard in self.loads.iter_shards(index) {
+            let is_activated = self.assignments.get(&shard).is_some_and(|assignment| assignment.is_activated());
+            self.watches.get_mut(&shard).and_then(|watch| watch.blockage.take_if(|_| is_activated));
+        }
     }
 
     pub fn set_storage_full(&mut self, draft: &mut Draft, index: PeerIndex, is_full: bool) {

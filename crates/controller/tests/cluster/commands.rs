@@ -43,7 +43,7 @@ fn simultaneous_revocations_leave_every_quorum() {
 }
 
 #[test]
-fn down_peers_with_the_last_read_quorum_of_a_shard_are_not_decommissioned() {
+fn down_holders_are_not_decommissioned_while_their_shard_has_no_live_quorum() {
     let mut cluster = Cluster::start_settled(1, 130, 1);
     let members = cluster.iter_assignments().next().unwrap().get_members().to_vec();
     let holders = cluster.find_nodes(|process| process.endpoint.is_some_and(|endpoint| members.contains(&endpoint)));
@@ -53,7 +53,7 @@ fn down_peers_with_the_last_read_quorum_of_a_shard_are_not_decommissioned() {
         .iter()
         .for_each(|&node| send_command(&mut cluster, OperatorCommand::Decommission { peer_id: get_peer_id(node) }));
     cluster.run_for(Duration::from_secs(1));
-    assert_eq!(cluster.directory.peer_count(), 127);
+    assert_eq!(cluster.directory.peer_count(), 130);
 }
 
 #[test]

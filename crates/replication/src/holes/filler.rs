@@ -5,7 +5,7 @@ use crate::StateMachine;
 use crate::copy::get_shard_keys;
 use crate::environment::Environment;
 use crate::log::LogHistory;
-use crate::replica::{Replica, Role};
+use crate::replica::{INQUIRY_INTERVAL, Replica, Role};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_replica_key};
 use listcast_directory::{ShardId, ShardReport};
 use listcast_storage::{Partition, Region, StorageHealth};
@@ -23,18 +23,21 @@ const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// Parallel requests only queue behind each other on a link that takes longer than this for one response.
 const MAX_PARALLEL_LATENCY: Duration = Duration::from_secs(1);
-/// Each round of this many failures doubles a shard's delay, within these limits.
-const FAILURES_PER_ROUND: u32 = 4;
+/// Each round in which no holder supplies a row doubles a shard's delay, within these limits.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// A primary reports its holes as missing after this many consecutive failures, which take about 10 s.
-const MISSING_FAILURE_COUNT: u32 = 48;
+/// A primary reports its holes as missing once every live holder has declined all of them for this long.
+const MISSING_TIMEOUT: Duration = Duration::from_secs(10);
+/// An accepted loss takes effect after this time, within which every running peer with a copy has made itself known.
+const LOSS_DELAY: Duration = INQUIRY_INTERVAL.saturating_add(Duration::from_secs(1));
 
 struct Request {
     id: u64,
     shard: ShardId,
     holder: Endpoint,
     region: Region,
+    /// The holders that were asked for `region` before, and did not supply it.
+    previous_holders: Vec<Endpoint>,
     /// The log for which the rows were requested. A snapshot may have replaced it since.
     history: LogHistory,
     start_time: Time,
@@ -46,9 +49,16 @@ struct Task {
     shard: ShardId,
     /// Whether the last response was prompt and had to stop early, so that parallel requests pay.
     is_large: bool,
-    failure_count: u32,
+    /// The holder that supplied rows last.
+    supplier: Option<Endpoint>,
+    /// The regions that no holder has supplied in this round. A round ends when these are all the holes.
+    declined_regions: Vec<Region>,
+    failed_round_count: u32,
     timeout_count: u32,
+    /// When the round starts.
     retry_time: Time,
+    /// When a holder last supplied rows, or may have had some: it was busy, silent, or not asked.
+    progress_time: Time,
 }
 
 #[derive(Default)]
@@ -75,22 +85,27 @@ impl HoleFiller {
         from: Endpoint,
         request_id: u64,
         rows: Option<RegionRows>,
+        is_busy: bool,
     ) {
         let is_answered = |request: &mut Request| request.id == request_id && request.holder == from;
         let Some(request) = self.requests.extract_if(.., is_answered).next() else { return };
         self.is_due = true;
         let Some(task) = self.tasks.iter_mut().find(|task| task.shard == request.shard) else { return };
-        let copy = table.find_by_shard(task.shard).and_then(|replica| replica.copy.as_ref());
-        let is_current = copy
+        let Some(replica) = table.find_by_shard(task.shard) else { return };
+        let is_current = (replica.copy.as_ref())
             .is_some_and(|copy| copy.log.history.get_common_index(&request.history) >= *request.region.indexes.end());
+        if is_busy || rows.is_some() {
+            task.progress_time = environment.context.now;
+        }
         let Some((covered, rows)) = rows.filter(|(covered, _)| is_current && request.region.covers(covered)) else {
-            return task.record_failure(environment.context.now);
+            let previous_holders = [request.previous_holders, vec![from]].concat();
+            return task.ask_next_holder(environment, replica, &mut self.requests, request.region, previous_holders);
         };
         let row_bytes = get_row_bytes(&rows);
         environment.host.statistics.received_copy_bytes += row_bytes as u64;
-        (task.failure_count, task.retry_time, task.is_large) = (
+        (task.failed_round_count, task.supplier, task.is_large) = (
             0,
-            Time::default(),
+            Some(from),
             row_bytes >= super::RESPONSE_BYTES / 2
                 && environment.context.now - request.start_time < MAX_PARALLEL_LATENCY,
         );
@@ -117,7 +132,9 @@ impl HoleFiller {
         self.update_tasks(environment, table, touched);
         self.requests.retain(|request| {
             let Some(task) = self.tasks.iter_mut().find(|task| task.shard == request.shard) else { return false };
-            task.timeout_count += u32::from(request.deadline <= now);
+            if request.deadline <= now {
+                (task.timeout_count, task.progress_time) = (task.timeout_count + 1, now);
+            }
             now < request.deadline && directory.is_live(request.holder)
         });
         let storage = &*environment.storage;
@@ -161,57 +178,97 @@ impl HoleFiller {
         unowned_holes.iter().for_each(|hole| environment.storage.fill_hole(hole));
         self.known_holes = environment.storage.get_holes().to_vec();
         self.tasks.retain(|task| shards.extract_if(.., |shard| *shard == task.shard).count() > 0);
-        let create_task =
-            |shard| Task { shard, is_large: false, failure_count: 0, timeout_count: 0, retry_time: Time::default() };
-        self.tasks.extend(shards.into_iter().map(create_task));
+        self.tasks.extend(shards.into_iter().map(|shard| Task::new(environment.context.now, shard)));
     }
 
-    /// Requests a part of a hole of the first task that no request covers, from the holder with the fewest requests.
-    fn send_request<M: StateMachine>(&mut self, environment: &mut Environment, replica: &Replica<M>) -> Option<()> {
-        let (now, task) = (environment.context.now, &mut self.tasks[0]);
+    /// Requests a part of a hole of the first task that no request covers, and that its round has not tried.
+    fn send_request<M: StateMachine>(&mut self, environment: &mut Environment, replica: &mut Replica<M>) -> Option<()> {
+        let task = &mut self.tasks[0];
         let shard_region = get_shard_keys(task.shard).into();
         let mut regions: Vec<_> = self.known_holes.iter().filter_map(|hole| hole.intersect(&shard_region)).collect();
-        let mut request_count = 0;
-        for request in self.requests.iter().filter(|request| request.shard == task.shard) {
-            regions = regions.iter().flat_map(|region| region.subtract(&request.region)).collect();
-            request_count += 1;
+        let requested_regions = self.requests.iter().filter(|next| next.shard == task.shard).map(|next| &next.region);
+        let request_count = requested_regions.clone().count();
+        for tried_region in requested_regions.chain(&task.declined_regions) {
+            let overlapping = Vec::from_iter(regions.extract_if(.., |region| region.overlaps(tried_region)));
+            regions.extend(overlapping.iter().flat_map(|region| region.subtract(tried_region)));
+        }
+        if regions.is_empty() && request_count == 0 {
+            task.finish_round(environment, replica);
         }
         if regions.is_empty() || request_count >= MAX_SHARD_REQUEST_COUNT {
             return None;
         }
-        if let Role::Primary(primary) = &replica.role
-            && primary.is_activated()
-            && task.failure_count >= MISSING_FAILURE_COUNT
-            && request_count == 0
-        {
-            environment.send_report(ShardReport::BacklogMissing { shard: task.shard, epoch: primary.assignment.epoch });
-        }
-        // Random choices let every region meet every holder, so a region that nobody has blocks no other.
-        let get_random_value = |salt: u32| xxh3_64_with_seed(&salt.to_le_bytes(), environment.host.row_request_count);
-        let mut region = regions.swap_remove(get_random_value(u32::MAX) as usize % regions.len());
+        let mut region = regions.swap_remove(get_random_value(environment, u32::MAX) as usize % regions.len());
         if task.is_large && request_count + regions.len() + 1 < MAX_SHARD_REQUEST_COUNT {
             region.indexes = *region.indexes.start()..=region.indexes.start().midpoint(*region.indexes.end());
         }
-        let count_requests =
-            |holder: &Endpoint| self.requests.iter().filter(|request| request.holder == *holder).count();
-        let holders = replica.list_holders(environment).into_iter();
-        let Some(holder) = holders.min_by_key(|holder| (count_requests(holder), get_random_value(holder.index.0)))
-        else {
-            task.record_failure(now);
-            return None;
-        };
-        let copy = replica.copy.as_ref()?;
-        let (id, history) = (request_rows(environment, copy, holder, region.clone(), false), copy.log.history.clone());
-        let deadline = now + Backoff::compute_delay(MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT, task.timeout_count);
-        self.requests.push(Request { id, shard: task.shard, holder, region, history, start_time: now, deadline });
+        task.ask_next_holder(environment, replica, &mut self.requests, region, Vec::new());
         Some(())
     }
 }
 
+fn get_random_value(environment: &Environment, salt: u32) -> u64 {
+    xxh3_64_with_seed(&salt.to_le_bytes(), environment.host.row_request_count)
+}
+
 impl Task {
-    fn record_failure(&mut self, now: Time) {
-        self.retry_time =
-            now + Backoff::compute_delay(MIN_RETRY_DELAY, MAX_RETRY_DELAY, self.failure_count / FAILURES_PER_ROUND);
-        self.failure_count = self.failure_count.saturating_add(1);
+    fn new(now: Time, shard: ShardId) -> Self {
+        Self {
+            shard,
+            is_large: false,
+            supplier: None,
+            declined_regions: Vec::new(),
+            failed_round_count: 0,
+            timeout_count: 0,
+            retry_time: now,
+            progress_time: now,
+        }
+    }
+
+    /// Asks the holder with the fewest requests for `region`, or after a decline the last supplier. The region counts as
+    /// declined once `previous_holders` has every live holder.
+    fn ask_next_holder<M: StateMachine>(
+        &mut self,
+        environment: &mut Environment,
+        replica: &Replica<M>,
+        requests: &mut Vec<Request>,
+        region: Region,
+        previous_holders: Vec<Endpoint>,
+    ) {
+        let holders = replica.list_holders(environment).into_iter().filter(|next| !previous_holders.contains(next));
+        let holder = holders.min_by_key(|&holder| {
+            let is_preferred = !previous_holders.is_empty() && self.supplier == Some(holder);
+            let request_count = requests.iter().filter(|request| request.holder == holder).count();
+            (!is_preferred, request_count, get_random_value(environment, holder.index.0))
+        });
+        let Some((holder, copy)) = holder.zip(replica.copy.as_ref()) else { return self.declined_regions.push(region) };
+        let (shard, start_time) = (self.shard, environment.context.now);
+        let (id, history) = (request_rows(environment, copy, holder, region.clone(), false), copy.log.history.clone());
+        let deadline =
+            start_time + Backoff::compute_delay(MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT, self.timeout_count);
+        requests.push(Request { id, shard, holder, region, previous_holders, history, start_time, deadline });
+    }
+
+    /// Schedules the next round. A primary reports the holes as missing, or gives them up if an operator has accepted
+    /// that since the last progress.
+    fn finish_round<M>(&mut self, environment: &mut Environment, replica: &mut Replica<M>) {
+        let (now, declined_regions) = (environment.context.now, std::mem::take(&mut self.declined_regions));
+        let delay = Backoff::compute_delay(MIN_RETRY_DELAY, MAX_RETRY_DELAY, self.failed_round_count);
+        let start_time = std::mem::replace(&mut self.retry_time, now + delay);
+        self.failed_round_count = self.failed_round_count.saturating_add(1);
+        let primary = match &mut replica.role {
+            Role::Primary(primary) if primary.is_activated() => primary,
+            _ => return self.progress_time = now,
+        };
+        primary.loss_acceptance_time.take_if(|time| *time <= self.progress_time);
+        if start_time < self.progress_time + MISSING_TIMEOUT {
+            return;
+        }
+        if primary.loss_acceptance_time.take_if(|time| *time + LOSS_DELAY <= start_time).is_some() {
+            tracing::error!(shard = %self.shard, "giving up the rows that no live holder has");
+            declined_regions.iter().for_each(|region| environment.storage.fill_hole(region));
+        } else {
+            environment.send_report(ShardReport::BacklogMissing { shard: self.shard, epoch: primary.assignment.epoch });
+        }
     }
 }

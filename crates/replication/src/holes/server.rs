@@ -36,11 +36,11 @@ impl RowServer {
     ) {
         let requester = Requester { endpoint, shard, request_id: request.request_id, is_urgent: request.is_urgent };
         let max_count = if request.is_urgent { MAX_URGENT_READ_COUNT } else { MAX_READ_COUNT };
-        match find_complete_region(environment, table, &request).filter(|_| self.reads.len() < max_count) {
-            Some(region) => {
+        match find_complete_region(environment, table, &request) {
+            Some(region) if self.reads.len() < max_count => {
                 _ = self.reads.insert(environment.storage.start_read(Read::Scan(region), RESPONSE_BYTES), requester)
             }
-            None => requester.send_response(environment, None),
+            region => requester.send_response(environment, None, region.is_some()),
         }
     }
 
@@ -57,16 +57,16 @@ impl RowServer {
         let copy =
             table.find_by_hash(get_key_hash(&result.covered.keys.start)).and_then(|replica| replica.copy.as_ref());
         let is_staged = copy.is_some_and(|copy| copy.staged_index >= *result.covered.indexes.end());
-        requester
-            .send_response(environment, (result.is_complete && is_staged).then_some((result.covered, result.rows)));
+        let rows = (result.is_complete && is_staged).then_some((result.covered, result.rows));
+        requester.send_response(environment, rows, false);
         None
     }
 }
 
 impl Requester {
-    fn send_response(self, environment: &mut Environment, rows: Option<RegionRows>) {
+    fn send_response(self, environment: &mut Environment, rows: Option<RegionRows>, is_busy: bool) {
         let lane = if self.is_urgent || rows.is_none() { Lane::Data } else { Lane::Bulk };
-        let body = Body::RowResponse { request_id: self.request_id, rows: rows.map(Box::new) };
+        let body = Body::RowResponse { request_id: self.request_id, rows: rows.map(Box::new), is_busy };
         environment.send_message(self.endpoint, lane, self.shard, body);
     }
 }

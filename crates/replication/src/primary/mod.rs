@@ -11,7 +11,7 @@ mod spares;
 pub use batching::LogHandle;
 
 use crate::StateMachine;
-use crate::copy::{ShardCopy, get_shard_keys};
+use crate::copy::ShardCopy;
 use crate::environment::Environment;
 use crate::heartbeat::HeartbeatSender;
 use crate::message::{ToBackup, ToPrimary};
@@ -64,6 +64,10 @@ pub(crate) struct Primary {
     review_deadline: Option<Time>,
     /// When the next repetition of a report is allowed.
     next_report_time: Time,
+    /// The peers with a copy that the assignment does not name. They keep it while no live member has a complete one.
+    unnamed_holders: Vec<PeerIndex>,
+    /// When an operator accepted the loss of the rows that no live holder has.
+    pub loss_acceptance_time: Option<Time>,
 }
 
 impl Primary {
@@ -90,6 +94,8 @@ impl Primary {
             replacement_count: 0,
             review_deadline: None,
             next_report_time: environment.context.now,
+            unnamed_holders: Vec::new(),
+            loss_acceptance_time: None,
         };
         primary.update_followers(environment);
         primary
@@ -117,11 +123,17 @@ impl Primary {
         self.followers.iter().find(|follower| follower.endpoint == endpoint)
     }
 
-    /// Returns the peers that may have rows: the complete members, the other members, then the former ones.
+    /// Returns the peers that may have rows: the complete members, the other members, then the former ones. Without
+    /// a complete member, the learners and the unnamed holders follow.
     pub fn list_holders(&self) -> Vec<PeerIndex> {
         let Some(active) = &self.assignment.active else { return Vec::new() };
         let others = active.incomplete_members.iter().chain(&active.former_members).copied();
-        active.iter_complete_members().chain(others).map(|holder| holder.index).collect()
+        let mut holders = Vec::from_iter(active.iter_complete_members().chain(others).map(|holder| holder.index));
+        let learners = self.assignment.target.iter().filter(|_| active.iter_complete_members().next().is_none());
+        for index in learners.map(|learner| learner.index).chain(self.unnamed_holders.iter().copied()) {
+            holders.extend((!holders.contains(&index)).then_some(index));
+        }
+        holders
     }
 
     /// Returns the time within which every live follower normally answers, and at least `min_timeout`.
@@ -141,11 +153,12 @@ impl Primary {
             environment.host.statistics.activation_count += 1;
         }
         if assignment.is_loss_accepted() && !self.assignment.is_loss_accepted() {
-            environment.storage.fill_hole(&get_shard_keys(assignment.shard).into());
+            self.loss_acceptance_time.get_or_insert(environment.context.now);
         }
         tracing::debug!(?assignment, "received an assignment");
         let holders = self.list_holders();
         self.assignment = assignment;
+        self.unnamed_holders.clear();
         self.update_followers(environment);
         for holder in holders.into_iter().filter_map(|index| environment.context.directory.get_live_endpoint(index)) {
             self.release_if_unneeded(environment, holder);

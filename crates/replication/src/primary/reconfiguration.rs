@@ -54,16 +54,21 @@ impl Primary {
         self.is_settled = false;
     }
 
-    /// Lets `endpoint` delete its copy if the assignment does not name its peer.
+    /// Lets `endpoint` delete its copy if the assignment does not name its peer, and has a live and complete member.
     pub fn release_if_unneeded(&mut self, environment: &mut Environment, endpoint: Endpoint) {
         let mut named = self.iter_named_replicas().chain(self.assignment.get_former_members().iter().copied());
-        if self.is_activated() && named.all(|named| named.index != endpoint.index) {
-            drop(named);
-            self.round_count += 1;
-            let body =
-                Body::ToBackup { epoch: self.assignment.epoch, round: self.round_count, message: ToBackup::Release };
-            environment.send_message(endpoint, Lane::Control, self.assignment.shard, body);
+        if !self.is_activated() || named.any(|named| named.index == endpoint.index) {
+            return;
         }
+        drop(named);
+        if self.assignment.iter_complete_replicas(environment.context.directory).next().is_none() {
+            return self
+                .unnamed_holders
+                .extend((!self.unnamed_holders.contains(&endpoint.index)).then_some(endpoint.index));
+        }
+        self.round_count += 1;
+        let body = Body::ToBackup { epoch: self.assignment.epoch, round: self.round_count, message: ToBackup::Release };
+        environment.send_message(endpoint, Lane::Control, self.assignment.shard, body);
     }
 
     /// Returns whether a stopping peer should wait for this primary to hand over.
@@ -185,7 +190,11 @@ impl Primary {
         let mut configuration = Configuration { members, start, incomplete_members, ..Configuration::default() };
         let active = self.assignment.active.as_ref();
         active.iter().for_each(|active| configuration.inherit_former_members(active, context.directory));
-        if self.is_activated() && active.is_some_and(|active| active.has_same_replicas(&configuration)) {
+        // An activation clears an accepted loss, so that a later loss needs the operator's consent again.
+        if self.is_activated()
+            && !self.assignment.is_loss_accepted()
+            && active.is_some_and(|active| active.has_same_replicas(&configuration))
+        {
             return;
         }
         let is_awaited = |follower: &Follower| {

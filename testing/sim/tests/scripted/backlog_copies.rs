@@ -168,6 +168,89 @@ fn backlog_that_no_live_peer_has_is_reported_until_an_operator_gives_it_up() -> 
     Ok(())
 }
 
+/// Returns whether the controllers have removed `peer`.
+fn try_decommission(simulation: &mut Simulation, peer: PeerNumber) -> Result<bool, Violation> {
+    let peer_id = simulation.get_peer_id(peer);
+    simulation.submit_command(SENDER, OperatorCommand::Decommission { peer_id });
+    simulation.advance_time(SECOND * 3)?;
+    Ok(simulation.find_newest_directory().unwrap().find_index(&peer_id).is_none())
+}
+
+fn assert_backlog_is_delivered(simulation: &mut Simulation, message_count: usize) -> TestResult {
+    simulation.apply_fault(Fault::Start(RECEIVER))?;
+    assert!(simulation.wait_until(SECOND * 400, |simulation| count_messages(simulation, RECEIVER) >= message_count)?);
+    Ok(())
+}
+
+#[test]
+fn former_member_with_the_last_copy_is_not_decommissioned() -> TestResult {
+    let (mut simulation, holder) = stop_all_holders()?;
+    assert!(!try_decommission(&mut simulation, holder)?);
+    simulation.apply_fault(Fault::Start(holder))?;
+    assert_backlog_is_delivered(&mut simulation, 3001)
+}
+
+#[test]
+fn member_with_the_only_log_is_not_decommissioned_for_one_with_an_empty_disk() -> TestResult {
+    let mut simulation = start_with_backlog(10, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (2, 2);
+    })?;
+    let holders = add_storage_peers(&mut simulation, 0)?.0;
+    let faults = [Fault::Kill(holders[0]), Fault::DamageDisk(holders[1], DiskDamage::Erase), Fault::Start(holders[1])];
+    apply_faults(&mut simulation, faults)?;
+    simulation.advance_time(SECOND * 10)?;
+    assert!(!try_decommission(&mut simulation, holders[0])?);
+    assert!(try_decommission(&mut simulation, RECEIVER)?);
+    Ok(())
+}
+
+#[test]
+fn accepted_loss_spares_the_backlog_of_a_holder_that_has_just_returned() -> TestResult {
+    let (mut simulation, holder) = stop_all_holders()?;
+    simulation.advance_time(SECOND * 100)?;
+    let outage = simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards.remove(0);
+    let command = OperatorCommand::RecoverShard { shard: outage.shard, epoch: outage.recoverable_epoch.unwrap() };
+    simulation.apply_fault(Fault::Start(holder))?;
+    simulation.submit_command(SENDER, command);
+    simulation.advance_time(SECOND * 3)?;
+    for _ in 0..60 {
+        assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards, []);
+        simulation.advance_time(SECOND)?;
+    }
+    // The consent does not extend to a later absence.
+    simulation.apply_fault(Fault::Kill(holder))?;
+    simulation.advance_time(SECOND * 60)?;
+    simulation.apply_fault(Fault::Start(holder))?;
+    assert_backlog_is_delivered(&mut simulation, 3001)
+}
+
+#[test]
+fn replaced_holder_supplies_the_backlog_after_its_successors_have_lost_it() -> TestResult {
+    let mut simulation = start_with_backlog(400, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (2, 2);
+        configuration.uplink_bytes_per_second = 100_000;
+    })?;
+    add_storage_peers(&mut simulation, 3)?;
+    let list_holders = |simulation: &Simulation| {
+        let peers = STORAGE_PEERS.chain(RECEIVER + 1..RECEIVER + 4);
+        Vec::from_iter(peers.filter(|peer| simulation.get_counter(*peer, "shard_groups") > 0))
+    };
+    simulation.advance_time(SECOND * 100)?;
+    let replaced = list_holders(&simulation)[0];
+    simulation.apply_fault(Fault::Kill(replaced))?;
+    simulation.advance_time(SECOND * 100)?;
+    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().moving_shard_count, 0);
+    for successor in list_holders(&simulation) {
+        simulation.apply_fault(Fault::Retire(successor))?;
+        simulation.advance_time(SECOND * 3)?;
+    }
+    simulation.advance_time(SECOND * 60)?;
+    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shard_count, 1);
+    simulation.apply_fault(Fault::Start(replaced))?;
+    simulation.advance_time(SECOND * 60)?;
+    assert_backlog_is_delivered(&mut simulation, 400)
+}
+
 #[test]
 fn former_member_supplies_the_backlog_that_no_member_has() -> TestResult {
     let (mut simulation, holder) = stop_all_holders()?;
