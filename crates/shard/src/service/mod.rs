@@ -13,6 +13,7 @@ mod sharing;
 
 use crate::outbox::{Environment, ShardOutput};
 use crate::state::ShardState;
+use crate::state::entry::Entry;
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::GroupName;
 use listcast_group::credit::CreditController;
@@ -64,6 +65,9 @@ impl Service {
 
 impl Server<'_> {
     pub fn handle_activation(&mut self) {
+        if !self.state.header.is_upgraded() {
+            self.append_untimed_entry(Entry::Upgrade);
+        }
         self.start_scan(Scan::WatchGroups);
         self.start_clock();
         self.schedule_all_reviews();

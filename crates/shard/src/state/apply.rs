@@ -51,12 +51,18 @@ impl ShardState {
                 }
             }
             Entry::ForgetCallers(peers) => {
-                peers.iter().for_each(|&peer| self.history.forget_caller(peer));
+                let incarnations = peers.iter().filter_map(|&peer| self.history.forget_caller(peer));
+                self.header.forgotten_incarnation = incarnations.fold(self.header.forgotten_incarnation, u64::max);
                 self.dirty_keys.extend(peers.into_iter().map(RecordKey::Caller));
             }
             Entry::FoldNames => self.header.generations.fold_names(index),
             Entry::DropLocators(locators) => locators.into_iter().for_each(|locator| _ = self.archive.remove(locator)),
+            Entry::Upgrade => self.apply_upgrade(index),
         }
+    }
+
+    fn apply_upgrade(&mut self, index: u64) {
+        self.header.upgrade_index.get_or_insert(index);
     }
 
     /// Changes the group `name` if it is in memory. A deleted group that is left empty becomes a row.

@@ -227,8 +227,6 @@ pub(crate) enum CallStatus {
 #[derive(Clone, Default)]
 pub(crate) struct CallHistory {
     pub callers: HashOrderedMap<PeerId, StoredCaller>,
-    /// No session of a later incarnation has been forgotten together with its caller.
-    pub(super) forgotten_incarnation: Incarnation,
 }
 
 impl CallHistory {
@@ -239,6 +237,7 @@ impl CallHistory {
         incarnation: Incarnation,
         call: &Call,
         digest: RequestDigest,
+        forgotten_incarnation: Incarnation,
     ) -> CallStatus {
         let caller = self.callers.get(&peer).map(StoredCaller::load_caller);
         let (group_hash, caller) = (call.group.get_hash(), caller.as_deref());
@@ -252,22 +251,22 @@ impl CallHistory {
             Lookup::Logged(logged) => CallStatus::Duplicate(logged.get_verdict(group_hash, digest)),
             Lookup::New if matches!(call.previous.map(look_up), Some(Lookup::New)) => CallStatus::OutOfOrder,
             Lookup::New => (call.session)
-                .and_then(|tag| self.find_session_verdict(caller, tag, group_hash, digest))
+                .and_then(|tag| Self::find_session_verdict(caller, tag, group_hash, digest, forgotten_incarnation))
                 .map_or(CallStatus::New, CallStatus::Retry),
         }
     }
 
     fn find_session_verdict(
-        &self,
         caller: Option<&Caller>,
         tag: SessionTag,
         group_hash: u64,
         digest: RequestDigest,
+        forgotten_incarnation: Incarnation,
     ) -> Option<Verdict> {
         let session = caller.and_then(|caller| caller.sessions.iter().rev().find(|session| session.id == tag.id));
         let highest_forgotten = caller.and_then(|caller| caller.highest_forgotten_session.as_deref());
         let may_be_forgotten = session.is_none_or(|session| tag.counter < session.first_counter)
-            && (tag.id.incarnation <= self.forgotten_incarnation || Some(&tag.id) <= highest_forgotten);
+            && (tag.id.incarnation <= forgotten_incarnation || Some(&tag.id) <= highest_forgotten);
         match session.map_or(Lookup::New, |session| session.window.look_up(tag.counter, group_hash)) {
             Lookup::Logged(logged) => Some(logged.get_verdict(group_hash, digest)),
             Lookup::BelowFloor => Some(Err(RefusalReason::SessionExpired.into())),
@@ -301,16 +300,10 @@ impl CallHistory {
         idle_callers.map(|(peer, _)| *peer)
     }
 
-    pub(super) fn forget_caller(&mut self, peer: PeerId) {
-        if let Some(caller) = self
-            .callers
-            .remove(&peer)
-            .as_ref()
-            .map(StoredCaller::load_caller)
-            .filter(|caller| !caller.sessions.is_empty())
-        {
-            self.forgotten_incarnation = self.forgotten_incarnation.max(caller.incarnation);
-        }
+    /// Returns the caller's incarnation if it had a session.
+    pub(super) fn forget_caller(&mut self, peer: PeerId) -> Option<Incarnation> {
+        let caller = self.callers.remove(&peer)?.load_caller().into_owned();
+        (!caller.sessions.is_empty()).then_some(caller.incarnation)
     }
 }
 
@@ -340,7 +333,7 @@ mod tests {
     }
 
     fn classify_call(history: &CallHistory, incarnation: Incarnation, call: Call) -> CallStatus {
-        history.classify_call(PEER, incarnation, &call, RequestDigest::new(&call.operation))
+        history.classify_call(PEER, incarnation, &call, RequestDigest::new(&call.operation), 0)
     }
 
     #[test]
@@ -384,11 +377,14 @@ mod tests {
         for number in 1..=MAX_SESSION_COUNT as u64 + 1 {
             record_call(&mut history, 1, create_call(number, None, Some((number, 1, false))), Ok(number));
         }
+        let mut forgotten_incarnation = 0;
         for number in [1, 2] {
-            let retry = create_call(1, None, Some((number, 1, true)));
-            assert_eq!(classify_call(&history, 2, retry), CallStatus::Retry(Err(SessionExpired.into())));
-            assert_eq!(classify_call(&history, 2, create_call(1, None, Some((number, 2, false)))), CallStatus::New);
-            history.forget_caller(PEER);
+            let statuses = [(number, 1, true), (number, 2, false)].map(|session| {
+                let call = create_call(1, None, Some(session));
+                history.classify_call(PEER, 2, &call, RequestDigest::new(&call.operation), forgotten_incarnation)
+            });
+            assert_eq!(statuses, [CallStatus::Retry(Err(SessionExpired.into())), CallStatus::New]);
+            forgotten_incarnation = history.forget_caller(PEER).unwrap_or(0);
         }
     }
 

@@ -58,6 +58,8 @@ pub(crate) enum Entry {
     FoldNames,
     /// Forgets archived recipients whose rows no replica has, which only a forced recovery can cause.
     DropLocators(Vec<Locator>),
+    /// Ends the rules of format version 2. See [`Header::is_upgraded`](super::Header::is_upgraded).
+    Upgrade,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -26,7 +26,7 @@ use group::{Group, Lifecycle, Sizes};
 use hash_ordered_map::HashOrderedMap;
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
-use listcast_wire::{DirectoryVersion, PeerId};
+use listcast_wire::{DirectoryVersion, Incarnation, PeerId};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -39,6 +39,18 @@ pub(crate) struct Header {
     /// The peers that were decommissioned up to this version are in no group.
     pub decommission_version: DirectoryVersion,
     pub generations: Generations,
+    /// No session of a later incarnation has been forgotten together with its caller.
+    pub forgotten_incarnation: Incarnation,
+    /// The index of [`Entry::Upgrade`](entry::Entry::Upgrade).
+    pub upgrade_index: Option<u64>,
+}
+
+impl Header {
+    /// Returns false while entries that format version 2 may have logged are applied. Other replicas have applied those
+    /// by the rules of that version, so the result must be the same.
+    pub fn is_upgraded(&self) -> bool {
+        self.upgrade_index.is_some()
+    }
 }
 
 /// Names a part of the state that is stored and copied as a whole.

@@ -19,6 +19,8 @@ const GROUP_BYTES: u64 = 64;
 const RECIPIENT_BYTES: u64 = 30;
 const CALLER_BYTES: u64 = 80;
 const ARCHIVED_BYTES: u64 = 64;
+/// At least the size of the defaults of the fields that a value of format version 2 lacks.
+const MAX_PADDING_BYTES: usize = 32;
 
 /// The cursors of [`StateMachine::list_record_keys`] at which the callers and the locators start.
 const FIRST_CALLER_CURSOR: u64 = END_PREFIX as u64;
@@ -28,9 +30,14 @@ fn convert_error(error: DecodeError) -> StorageError {
     StorageError(error.to_string())
 }
 
+/// Decodes a value that may lack its last fields, as those of format version 2 do. Zeros must encode their defaults.
+fn decode_padded<T: DeserializeOwned>(value: &[u8]) -> Result<T, StorageError> {
+    decode(value).or_else(|_| decode(&[value, &[0; MAX_PADDING_BYTES]].concat())).map_err(convert_error)
+}
+
 /// An empty value is a removed record.
 fn decode_record<T: DeserializeOwned>(value: &[u8]) -> Result<Option<T>, StorageError> {
-    (!value.is_empty()).then(|| decode(value)).transpose().map_err(convert_error)
+    (!value.is_empty()).then(|| decode_padded(value)).transpose()
 }
 
 impl Sizes {
@@ -118,15 +125,15 @@ impl StateMachine for ShardState {
     }
 
     fn encode_header(&self) -> Bytes {
-        encode(&(&self.header, self.history.forgotten_incarnation))
+        encode(&self.header)
     }
 
     fn restore_header(&mut self, header: &[u8]) -> Result<(), StorageError> {
-        let (header, forgotten_incarnation): (Header, _) = decode(header).map_err(convert_error)?;
+        let header: Header = decode_padded(header)?;
         if header.clock.max(header.retention_millis) >= MAX_COUNTER || !header.generations.is_valid() {
             return Err(StorageError(format!("the header of shard {} has a value out of range", self.shard)));
         }
-        (self.header, self.history.forgotten_incarnation) = (header, forgotten_incarnation);
+        self.header = header;
         Ok(())
     }
 

@@ -68,7 +68,14 @@ impl Server<'_> {
     }
 
     fn classify_call(&self, received: &ReceivedCall) -> CallStatus {
-        self.state.history.classify_call(received.caller, received.from.incarnation, &received.call, received.digest)
+        let &ReceivedCall { from, caller, ref call, digest, .. } = received;
+        self.state.history.classify_call(
+            caller,
+            from.incarnation,
+            call,
+            digest,
+            self.state.header.forgotten_incarnation,
+        )
     }
 
     /// Returns false if the call must wait for the disk.
