@@ -44,12 +44,14 @@ pub struct Report {
     pub received: Option<Position>,
     /// The time since the application last made progress in this group, or `None` if it has not in this process.
     pub idle_millis: Option<u64>,
+    /// For how long a subscriber with room has waited for the group's next message. `idle_millis` then proves nothing.
+    pub wait_millis: Option<u64>,
 }
 
 impl Report {
     /// Returns whether the member's old messages may expire, in a group with `retention_millis`.
     pub fn is_stalled(&self, retention_millis: u64) -> bool {
-        self.idle_millis.is_none_or(|idle_millis| idle_millis >= retention_millis)
+        self.wait_millis.is_none() && self.idle_millis.is_none_or(|idle_millis| idle_millis >= retention_millis)
     }
 }
 

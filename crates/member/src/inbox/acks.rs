@@ -86,7 +86,9 @@ impl Inbox {
         if !membership.apply_ack(context.now, sequence, event_id) {
             return;
         }
-        self.activity_time = Some(context.now);
+        if self.subscriber.is_some() {
+            self.activity_time = Some(context.now);
+        }
         self.reports.queue_report(context, key, membership);
         self.acks.set_unsaved(membership, true);
         if membership.acknowledged > membership.delivered {

@@ -105,13 +105,16 @@ impl Inbox {
         key: Key,
         max_event_count: usize,
     ) {
+        self.table.entries[key].record_resumption(context.now);
         let was_full = self.subscriber.is_some_and(|subscriber| subscriber.is_full);
+        let old_position = self.table.entries[key].delivered;
         let has_event = self.write_events(context, outbox, sink, key, max_event_count)
             && (was_full || !self.pause_if_refused(sink, key));
         let membership = &mut self.table.entries[key];
         if membership.has_ended() && !has_event {
             self.buffers.discard_through(key, u64::MAX);
             self.fetches.cancel_fetch(key);
+            self.wait_start_times.remove(&key);
             return self.table.remove_membership(key);
         }
         if has_event {
@@ -131,6 +134,8 @@ impl Inbox {
             }
         }
         self.buffers.discard_through(key, membership.delivered.max(membership.acknowledged).sequence);
+        let has_delivered = membership.delivered != old_position;
+        self.update_wait(context.now, key, has_delivered);
         self.schedule_fetch(context, key);
     }
 
@@ -152,7 +157,7 @@ impl Inbox {
     /// Lets a paused group deliver again, after its last ack if `should_rewind`.
     pub fn resume_group(&mut self, group: &str, should_rewind: bool) {
         let Some(key) = self.table.find_key(group) else { return };
-        self.table.entries[key].update_rare_fields(|fields| fields.is_paused = false);
+        self.table.entries[key].update_rare_fields(|fields| (fields.is_paused, fields.is_resumed) = (false, true));
         if should_rewind {
             self.table.entries[key].rewind(None);
         }

@@ -41,6 +41,8 @@ pub(super) struct RareFields {
     pub needs_status: bool,
     /// Whether the sink has refused an event of this group alone, which then neither delivers nor fetches messages.
     pub is_paused: bool,
+    /// Whether the pause has ended since the last flush.
+    pub is_resumed: bool,
 }
 
 /// An in-order delivery touches only the 64 bytes before `acknowledged`.
@@ -51,7 +53,8 @@ pub(super) struct Membership {
     pub head: Sequence,
     /// The last event that the current subscription has passed.
     pub delivered: Position,
-    /// Since when the application has had a message and acknowledged none. Valid while `is_awaiting_ack`.
+    /// While `is_awaiting_ack`, since when the application has had a message and acknowledged none, its waits for the
+    /// system not counted. Otherwise its last ack, or the last time at which it was ready for a message.
     pub progress_time: Time,
     pub size_class: SizeClass,
     /// Whether the next event of the subscription is the message after `head`.
@@ -248,6 +251,24 @@ impl Membership {
             self.progress_time = now;
         }
         is_first
+    }
+
+    /// Returns whether the subscription has yet to get a message that the shard has, or to learn whether there is one.
+    pub fn is_incomplete(&self) -> bool {
+        !self.can_deliver() || self.find_owed_range(0).is_some()
+    }
+
+    /// Takes a wait for the system from `start_time` to `now` out of the application's idle time.
+    pub fn excuse_wait(&mut self, start_time: Time, now: Time) {
+        self.progress_time = if self.is_awaiting_ack { now.min(self.progress_time + (now - start_time)) } else { now };
+    }
+
+    /// Counts the end of a pause as progress, because the group's holder has made room for it.
+    pub fn record_resumption(&mut self, now: Time) {
+        if self.get_rare_fields().is_resumed {
+            self.update_rare_fields(|fields| fields.is_resumed = false);
+            self.excuse_wait(now, now);
+        }
     }
 
     pub fn find_next_step(&self) -> Step<'_> {

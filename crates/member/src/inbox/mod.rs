@@ -5,6 +5,7 @@ mod acks;
 mod buffers;
 mod events;
 mod fetches;
+mod idleness;
 mod membership;
 mod reports;
 mod table;
@@ -19,6 +20,7 @@ use listcast_wire::Time;
 use membership::CursorState;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use table::Key;
 
@@ -65,8 +67,10 @@ struct Subscriber {
 pub(crate) struct Inbox {
     table: table::MembershipTable,
     subscriber: Option<Subscriber>,
-    /// When the application last acknowledged something, or got an event of a group in which it was caught up.
+    /// When a subscriber last acknowledged something, or got an event of a group in which it was caught up.
     activity_time: Option<Time>,
+    /// Since when the subscription has lacked the next message of each group that is incomplete.
+    wait_start_times: FxHashMap<Key, Time>,
     /// When an ack last confirmed an absence during the current subscription.
     pub absence_ack_time: Option<Time>,
     /// The memberships that an input has changed since the last flush.
@@ -93,6 +97,7 @@ impl Inbox {
             table: Default::default(),
             subscriber: None,
             activity_time: None,
+            wait_start_times: FxHashMap::default(),
             absence_ack_time: None,
             changed: VecDeque::new(),
             reports: reports::ReportQueue::new(rng.random()),

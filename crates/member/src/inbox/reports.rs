@@ -89,14 +89,13 @@ fn find_relay(context: &Context) -> Option<Endpoint> {
 impl Inbox {
     pub(super) fn create_report(&self, context: &Context, key: Key) -> Report {
         let membership = &self.table.entries[key];
-        // A group that waits for its turn makes progress for as long as the application does.
-        let is_ignored = membership.is_awaiting_ack && membership.acknowledged.sequence < membership.delivered.sequence;
-        let progress_time = if is_ignored { Some(membership.progress_time) } else { self.activity_time };
+        let get_millis = |time: Time| (context.now - time).as_millis() as u64;
         Report {
             group: membership.name.clone(),
             acknowledged: membership.acknowledged,
             received: Some(membership.get_received()).filter(|&received| received != membership.acknowledged),
-            idle_millis: progress_time.map(|time| (context.now - time).as_millis() as u64),
+            idle_millis: self.find_progress_time(key).map(get_millis),
+            wait_millis: self.find_wait_start(context.now, key).map(get_millis),
         }
     }
 

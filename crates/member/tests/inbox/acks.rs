@@ -1,9 +1,10 @@
 //! Invalid cursors and acks, confirmed acks, and the report of a stalled application.
 
 use crate::harness::*;
-use listcast_group::delivery::BehindMask;
+use listcast_group::delivery::{BehindMask, Report};
 use listcast_group::protocol::Interval;
 use listcast_member::Notice;
+use std::time::Duration;
 
 /// Returns a member of a group with three messages, which has its status only if `has_status`.
 fn create_member(has_status: bool) -> Harness {
@@ -106,4 +107,53 @@ fn application_is_stalled_only_in_a_group_whose_messages_it_has_ignored_for_the_
     harness.ack(1, 1, 0);
     assert_eq!(list_stalls(&mut harness), [true, false, false]);
     assert_eq!(list_stalls(&mut harness), [true, true, true]);
+}
+
+/// Lets `duration` pass, and returns the report of group 0 that a status then causes.
+fn request_report(harness: &mut Harness, duration: Duration) -> Report {
+    harness.advance_time(duration);
+    harness.reports.clear();
+    harness.push_statuses();
+    harness.advance_time(SECOND);
+    harness.reports.iter().find(|report| report.group == get_group(0)).unwrap().clone()
+}
+
+const RETENTION_MILLIS: u64 = RETENTION.as_millis() as u64;
+
+#[test]
+fn wait_for_an_unanswered_fetch_is_no_stall() {
+    let mut harness = Harness::new();
+    harness.set_status(0, 3, &[Interval::open(1, 1)]);
+    harness.push_statuses();
+    let report = request_report(&mut harness, RETENTION * 2);
+    assert!(!report.is_stalled(RETENTION_MILLIS) && report.wait_millis >= Some(2 * RETENTION_MILLIS), "{report:?}");
+    harness.read_events();
+    assert!(!request_report(&mut harness, RETENTION * 3 / 4).is_stalled(RETENTION_MILLIS));
+    // The wait of a later subscription neither counts nor restarts the period.
+    harness.subscribe(None);
+    assert!(!request_report(&mut harness, RETENTION * 2).is_stalled(RETENTION_MILLIS));
+    harness.read_events();
+    assert!(!request_report(&mut harness, RETENTION / 8).is_stalled(RETENTION_MILLIS));
+    assert!(request_report(&mut harness, RETENTION / 4).is_stalled(RETENTION_MILLIS));
+}
+
+#[test]
+fn acks_of_another_group_do_not_postpone_the_stall_of_a_paused_or_unsubscribed_one() {
+    for is_paused in [true, false] {
+        let mut harness = Harness::new();
+        (0..2).for_each(|number| _ = harness.set_status(number, 3, &[Interval::open(1, 1)]));
+        if is_paused {
+            harness.sink.refused_group = Some(get_group(0));
+        } else {
+            harness.call_member(|member, _, _| member.unsubscribe(SUBSCRIBER));
+        }
+        harness.push_statuses();
+        harness.read_events();
+        harness.advance_time(RETENTION);
+        harness.ack(1, 1, 0);
+        assert!(request_report(&mut harness, SECOND).is_stalled(RETENTION_MILLIS), "is_paused: {is_paused}");
+        // Its holder has made room, which other groups have taken.
+        harness.call_member(|member, _, _| member.resume_group(&get_group(0), false));
+        assert!(!is_paused || !request_report(&mut harness, SECOND).is_stalled(RETENTION_MILLIS));
+    }
 }

@@ -22,6 +22,8 @@ pub static PAYLOAD: [u8; 4000] = [0; 4000];
 pub struct Sink {
     pub events: Vec<(String, String)>,
     pub capacity: usize,
+    /// The group whose holder has no room, while the others have.
+    pub refused_group: Option<GroupName>,
 }
 
 impl EventSink for Sink {
@@ -35,9 +37,14 @@ impl EventSink for Sink {
             EventRef::Left { group, event_id, .. } => (group, format!("left {event_id}")),
             EventRef::LeftConfirmed { group, .. } => (group, "confirmed".to_owned()),
         };
-        let has_room = self.events.len() < self.capacity;
+        let has_room =
+            self.events.len() < self.capacity && self.refused_group.as_ref().is_none_or(|next| next.as_str() != group);
         self.events.extend(has_room.then(|| (group.to_owned(), description)));
         has_room
+    }
+
+    fn accepts_other_groups(&self) -> bool {
+        self.refused_group.is_some()
     }
 }
 
@@ -78,7 +85,7 @@ impl Harness {
         let settings = ClusterSettings { initial_shard_count: 1, retention: RETENTION, ..Default::default() };
         let mut directory = Directory::new([1; 16], settings);
         directory.apply_changes(vec![admit_peer(0), admit_peer(1), set_primary]).unwrap();
-        let (member, sink) = (Member::new(1), Sink { events: Vec::new(), capacity: usize::MAX });
+        let (member, sink) = (Member::new(1), Sink { events: Vec::new(), capacity: usize::MAX, refused_group: None });
         let (statuses, fetches, fetch_times, reports) = Default::default();
         let mut harness = Self { member, sink, statuses, fetches, fetch_times, reports, directory, now: Time(0) };
         harness.subscribe(None);

@@ -77,6 +77,7 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
         acknowledged: Position::from_sequence(1),
         received: None,
         idle_millis: Some(0),
+        wait_millis: None,
     };
     ask_shard(&mut harness, index, true, ToShard::Reports(vec![report.clone()]));
     let fetch =
@@ -100,6 +101,7 @@ fn relay_can_neither_forge_nor_alter_a_report() {
             acknowledged: Position::from_sequence(sequence),
             received: None,
             idle_millis: Some(0),
+            wait_millis: None,
         }])
     };
     for (author, authenticated_sequence, expected_cursor) in [(relay, 2, 1), (member, 1, 1), (member, 2, 2)] {

@@ -14,6 +14,7 @@ use itertools::Itertools;
 use listcast_group::{GroupName, Operation};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 /// The delay of the review after a change, and of the next question to a live peer whether it has stalled.
 const SHORT_DELAY_MILLIS: u64 = 250;
@@ -61,6 +62,10 @@ impl Reviews {
 
 fn get_step_millis(period_millis: u64) -> u64 {
     1 << get_tick_millis(period_millis).ilog2()
+}
+
+fn get_retry_millis(period_millis: u64) -> u64 {
+    get_tick_millis(period_millis).max(SHORT_DELAY_MILLIS)
 }
 
 /// Returns whether `recipient` will be archived once its peer is absent, or forgotten in time.
@@ -126,7 +131,7 @@ impl Server<'_> {
     /// Leaves a reader of the group's members time for further pages before they are archived again.
     pub(super) fn schedule_restored_review(&mut self, name: &GroupName) {
         let period_millis = self.get_shortest_period(name);
-        self.schedule_review(name, get_tick_millis(period_millis).max(SHORT_DELAY_MILLIS), period_millis);
+        self.schedule_review(name, get_retry_millis(period_millis), period_millis);
     }
 
     /// Must follow the activation, and a change of the cluster's retention period.
@@ -174,7 +179,7 @@ impl Server<'_> {
         let (period_millis, cluster_millis) = (group.get_shortest_period(header), header.retention_millis);
         let expiry_clocks = group.iter_recipients().filter_map(|recipient| group.get_expiry_clock(recipient, header));
         // What is overdue waits for the confirmation of a live peer.
-        let retry_millis = get_tick_millis(period_millis).max(SHORT_DELAY_MILLIS);
+        let retry_millis = get_retry_millis(period_millis);
         let delays = expiry_clocks.chain(group.get_release_clock(header)).map(|due| due.checked_sub(header.clock));
         let delay_millis = delays.map(|delay| delay.unwrap_or(retry_millis)).min();
         let has_notice = group.iter_recipients().any(is_owed_notice);
@@ -197,7 +202,8 @@ impl Server<'_> {
         let outdated_peers = list_peers(&|next| group.is_outdated(next, header));
         let unaware_peers = list_peers(&|next| !next.intervals.is_empty() && group.is_outdated(next, header));
         let can_release = group.needs_trim() || group.get_release_clock(header).is_some_and(is_past);
-        stalled_peers.retain(|&peer| self.confirm_stall(name, peer));
+        let max_age = Duration::from_millis(3 * get_retry_millis(group.get_shortest_period(header)));
+        stalled_peers.retain(|&peer| self.confirm_stall(name, peer, max_age));
         if can_release || !stalled_peers.is_empty() || !outdated_peers.is_empty() {
             let changed_peers = [&stalled_peers[..], &unaware_peers].concat();
             self.append_untimed_entry(Entry::Expire { group: name.clone(), stalled_peers, outdated_peers });

@@ -246,5 +246,5 @@ impl Harness {
 }
 
 pub fn create_report(group: GroupName, acknowledged: Position) -> Report {
-    Report { group, acknowledged, received: None, idle_millis: Some(0) }
+    Report { group, acknowledged, received: None, idle_millis: Some(0), wait_millis: None }
 }

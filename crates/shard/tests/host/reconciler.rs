@@ -1,7 +1,8 @@
 //! Notifications, reports and the expiry of a live member's messages.
 
 use crate::harness::{CALLER, DAY, Harness, LARGE_GROUP_PEERS, create_report, create_send, get_group};
-use listcast_directory::DirectoryUpdate;
+use listcast_directory::testing::create_admission;
+use listcast_directory::{Change, DirectoryUpdate, PeerState};
 use listcast_group::delivery::{FanOut, Report};
 use listcast_group::protocol::{ToMember, ToShard};
 use listcast_group::{Operation, Position, get_head_position};
@@ -9,6 +10,7 @@ use listcast_shard::ShardOutput;
 use listcast_storage::CrashOutcome;
 use listcast_wire::{PeerId, PeerIndex};
 use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
 
 const MEMBER: u8 = 2;
 const SECOND: Duration = Duration::from_secs(1);
@@ -31,6 +33,7 @@ fn report_statuses(harness: &mut Harness, number: u8, is_acknowledged: bool, is_
             acknowledged,
             received: Some(head),
             idle_millis: (!is_stalled).then_some(0),
+            wait_millis: None,
         }
     });
     harness.send_as_peer(number, ToShard::Reports(reports.collect()));
@@ -178,4 +181,60 @@ fn each_status_waits_for_a_new_entry_which_a_deposed_primary_cannot_commit() {
     harness.advance_time(SECOND * 10);
     let log_indexes: Vec<u64> = harness.take_statuses(MEMBER).concat().iter().map(|status| status.log_index).collect();
     assert!(log_indexes.len() > 3 && log_indexes.is_sorted_by(|earlier, later| earlier < later), "{log_indexes:?}");
+}
+
+#[test]
+fn reported_wait_counts_as_progress_after_the_node_has_gone_down() {
+    let retention = SECOND * 64;
+    for (wait_millis, retained_count) in [(30_000, 1), (1000, 0)] {
+        let mut harness = Harness::new(retention);
+        save_message(&mut harness);
+        harness.advance_time(retention);
+        let report = create_report(get_group(), Position::default());
+        harness.send_message(ToShard::Reports(vec![Report {
+            idle_millis: None,
+            wait_millis: Some(wait_millis),
+            ..report
+        }]));
+        harness.advance_time(SECOND);
+        harness.announce_change(Change::SetState { index: PeerIndex(CALLER.into()), state: PeerState::Down });
+        harness.advance_time(retention * 3 / 4);
+        assert_eq!(harness.host.statistics().retained_messages, retained_count, "wait_millis: {wait_millis}");
+    }
+}
+
+#[test]
+fn old_confirmation_of_a_stall_expires_no_later_message() {
+    let retention = SECOND * 64;
+    let mut harness = Harness::new(retention);
+    save_message(&mut harness);
+    for _ in 0..2 * retention.as_secs() {
+        harness.advance_time(SECOND);
+        report_statuses(&mut harness, CALLER, false, true);
+    }
+    save_message(&mut harness);
+    // The application has subscribed since, but nothing reaches the primary.
+    harness.advance_time(retention * 3);
+    assert_eq!(harness.host.statistics().retained_messages, 1);
+}
+
+#[test]
+fn returning_member_is_notified_after_a_peer_with_the_same_hash_prefix_has_arrived() {
+    let mut peers_by_prefix = std::collections::HashMap::new();
+    let mut peers = (0u128..).map(|number| PeerId((number << 8).to_be_bytes()));
+    let find_twin = |peer: PeerId| Some((peers_by_prefix.insert(xxh3_64(&peer.0) >> 36, peer)?, peer));
+    let (twin, member) = peers.find_map(find_twin).unwrap();
+    let mut harness = Harness::new(DAY);
+    harness.run_call(Operation::Join { peer: Some(member) }, None).unwrap();
+    save_message(&mut harness);
+    harness.advance_time(SECOND * 60);
+    for (number, peer) in [(MEMBER, twin), (MEMBER + 1, member)] {
+        let mut admission = create_admission(number, "main", number);
+        if let Change::Admit { peer_id, .. } = &mut admission {
+            *peer_id = peer;
+        }
+        harness.announce_change(admission);
+        harness.advance_time(SECOND);
+    }
+    assert_eq!(harness.take_statuses(MEMBER + 1).concat().first().map(|status| status.last_sequence), Some(1));
 }

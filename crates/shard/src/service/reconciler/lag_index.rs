@@ -32,11 +32,11 @@ impl LagIndex {
         self.sweep_debt += 2 * usize::from(self.keys.insert(key));
     }
 
-    /// Removes the keys of `peer`, and returns the hash prefixes of the groups in which it may be behind.
-    pub fn take_groups(&mut self, peer: PeerId) -> Vec<HashPrefix> {
-        let range = (peer.get_prefix(), 0)..=(peer.get_prefix(), HashPrefix::MAX);
-        let own_keys: Vec<_> = self.keys.extract_if(range, |_| true).collect();
-        own_keys.iter().chain(self.keys.range((ANY_PEER, 0)..)).map(|&(_, prefix)| prefix).collect()
+    /// Returns the hash prefixes of the groups in which `peer` may be behind. Other peers may share its keys, so only
+    /// the sweep removes them.
+    pub fn list_groups(&self, peer: PeerId) -> Vec<HashPrefix> {
+        let own_keys = self.keys.range((peer.get_prefix(), 0)..=(peer.get_prefix(), HashPrefix::MAX));
+        own_keys.chain(self.keys.range((ANY_PEER, 0)..)).map(|&(_, prefix)| prefix).collect()
     }
 
     /// Drops some obsolete keys, if there are more keys than `state` has recipients in memory.

@@ -88,7 +88,7 @@ impl Server<'_> {
             now + watch::get_report_timeout(self.context, Default::default()) * checks::MAX_DEFERRAL_COUNT.into();
         update.arrived.iter().for_each(|&index| arrivals.set(index, end_time));
         for record in update.arrived.iter().filter_map(|&index| self.context.directory.get_peer(index)) {
-            let prefixes = self.service.reconciler.lag_index.take_groups(record.peer_id);
+            let prefixes = self.service.reconciler.lag_index.list_groups(record.peer_id);
             let groups = prefixes.into_iter().flat_map(|prefix| self.state.groups.iter_prefix(prefix));
             let groups = groups.filter(|(_, group)| watch::is_peer_behind(group, record.peer_id));
             for name in groups.map(|(name, _)| name.clone()).collect::<Vec<_>>() {

@@ -4,7 +4,8 @@ use super::lag_index::MIN_SWEEP_LENGTH;
 use super::repairs::LargeGroup;
 use super::turn_queue::Process;
 use crate::service::Server;
-use crate::state::group::{Group, Recipient};
+use crate::state::Header;
+use crate::state::group::{Group, Recipient, get_tick_millis};
 use crate::state::hash_ordered_map::{END_PREFIX, HashOrderedMap, HashPrefix};
 use listcast_directory::Context;
 use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, REPORT_MERGE_DELAY, Report, SizeClass, get_report_period};
@@ -24,8 +25,9 @@ pub(super) enum Stall {
     #[default]
     NotAsked,
     Asked,
-    Confirmed,
-    /// It makes progress, which the next check logs.
+    /// By a report that arrived at this time.
+    Confirmed(Time),
+    /// It makes progress or waits for the system, which the next check logs as progress.
     Denied,
 }
 
@@ -93,6 +95,18 @@ pub(super) fn get_report_timeout(context: &Context, size_class: SizeClass) -> Du
 
 pub(super) fn get_size_class(group: &Group) -> SizeClass {
     SizeClass::from_member_count(group.get_member_count())
+}
+
+/// Returns what the `report` of `peer` says about a stall. A short wait, which each subscription starts with, says nothing.
+fn classify_report(now: Time, (peer, report): (PeerId, &Report), group: &Group, header: &Header) -> Option<Stall> {
+    let retention_millis = group.get_retention_millis(header);
+    let Some(wait_millis) = report.wait_millis else {
+        return Some(if report.is_stalled(retention_millis) { Stall::Confirmed(now) } else { Stall::Denied });
+    };
+    // A long wait is logged unasked, so that it still counts if the node is down when the messages are a period old.
+    let tick_millis = get_tick_millis(retention_millis);
+    (wait_millis >= tick_millis && group.find_recipient(peer)?.progress_clock + tick_millis <= header.clock)
+        .then_some(Stall::Denied)
 }
 
 impl Watch {
@@ -172,11 +186,11 @@ impl Server<'_> {
         let reported = watch.reports.entry(peer).or_default();
         let received = (endpoint.incarnation, report.received.unwrap_or(report.acknowledged));
         (reported.incarnation, reported.received) = received.max((reported.incarnation, reported.received));
-        if reported.stall != Stall::NotAsked
+        if (reported.stall != Stall::NotAsked || report.wait_millis > Some(0))
             && let Some(group) = self.state.groups.get(name)
+            && let Some(stall) = classify_report(self.context.now, (peer, report), group, &self.state.header)
         {
-            let is_stalled = report.is_stalled(group.get_retention_millis(&self.state.header));
-            reported.stall = if is_stalled { Stall::Confirmed } else { Stall::Denied };
+            reported.stall = stall;
         }
         let needs_entry = report.acknowledged > reported.acknowledged || reported.stall == Stall::Denied;
         reported.acknowledged = reported.acknowledged.max(report.acknowledged);
@@ -190,8 +204,8 @@ impl Server<'_> {
     }
 
     /// Returns whether the old messages of `peer` in the group `name` may expire. A live peer must say so itself, so
-    /// that no lost report causes a gap. It is asked now, and the next call has the answer.
-    pub(in crate::service) fn confirm_stall(&mut self, name: &GroupName, peer: PeerId) -> bool {
+    /// that no lost report causes a gap. It is asked now, and a call within `max_age` of its answer has that.
+    pub(in crate::service) fn confirm_stall(&mut self, name: &GroupName, peer: PeerId, max_age: Duration) -> bool {
         let (Some(endpoint), Some(group)) =
             (self.context.directory.find_live_endpoint(&peer), self.state.groups.get(name))
         else {
@@ -205,7 +219,7 @@ impl Server<'_> {
         if *stall == Stall::Denied {
             return false;
         }
-        let is_confirmed = std::mem::replace(stall, Stall::Asked) == Stall::Confirmed;
+        let is_confirmed = matches!(std::mem::replace(stall, Stall::Asked), Stall::Confirmed(time) if self.context.now - time <= max_age);
         self.service.reconciler.queue_status((endpoint, peer), name, true);
         is_confirmed
     }

@@ -1,0 +1,51 @@
+//! Tells an idle application from one that waits for the system. Only the former lets its messages expire.
+
+use super::Inbox;
+use super::table::Key;
+use listcast_wire::Time;
+
+impl Inbox {
+    /// Must follow each attempt to deliver the events of a group. `has_delivered` says that it has delivered one.
+    pub(super) fn update_wait(&mut self, now: Time, key: Key, has_delivered: bool) {
+        let membership = &mut self.table.entries[key];
+        let is_waiting = self.subscriber.is_some()
+            && !membership.get_rare_fields().is_paused
+            && membership.blocked_queue.is_none()
+            && membership.is_incomplete();
+        if (has_delivered || !is_waiting)
+            && let Some(start_time) = self.wait_start_times.remove(&key)
+        {
+            membership.excuse_wait(start_time, now);
+        }
+        if is_waiting {
+            self.wait_start_times.entry(key).or_insert(now);
+        } else if self.wait_start_times.is_empty() {
+            self.wait_start_times.shrink_to(64);
+        }
+    }
+
+    /// Returns since when a subscriber that has room has waited for the next message of a group.
+    pub(super) fn find_wait_start(&self, now: Time, key: Key) -> Option<Time> {
+        let membership = &self.table.entries[key];
+        self.subscriber.filter(|subscriber| !subscriber.is_full || self.acks.is_draining)?;
+        (membership.is_incomplete() && !membership.get_rare_fields().is_paused)
+            .then(|| self.wait_start_times.get(&key).copied().unwrap_or(now))
+    }
+
+    /// Returns when the application last made progress in a group, if it has in this process.
+    pub(super) fn find_progress_time(&self, key: Key) -> Option<Time> {
+        let membership = &self.table.entries[key];
+        let own_time = Some(membership.progress_time).filter(|&time| time != Time::default());
+        let is_ignored = membership.is_awaiting_ack
+            && (self.subscriber.is_none() || membership.acknowledged.sequence < membership.delivered.sequence);
+        let is_blocked = self.subscriber.is_none_or(|subscriber| subscriber.is_full);
+        if is_ignored {
+            Some(membership.progress_time)
+        } else if is_blocked && !membership.get_rare_fields().is_paused {
+            // A group that waits for its turn makes progress for as long as the subscriber does.
+            own_time.max(self.activity_time)
+        } else {
+            own_time
+        }
+    }
+}
