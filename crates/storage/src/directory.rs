@@ -2,6 +2,13 @@
 
 use std::io;
 
+/// Returns whether `error` shows that the process lacks descriptors or memory, which says nothing about a file.
+pub(crate) fn is_resource_shortage(error: &io::Error) -> bool {
+    // ENFILE and EMFILE have no stable kind, and the same numbers on every Unix.
+    matches!(error.raw_os_error(), Some(23 | 24))
+        || matches!(error.kind(), io::ErrorKind::OutOfMemory | io::ErrorKind::Interrupted)
+}
+
 /// The files of one directory, by name. A write or sync may return [`io::ErrorKind::WouldBlock`] and go on in the
 /// background. The next one returns its result if it is the same call.
 pub(crate) trait Directory {
@@ -11,7 +18,7 @@ pub(crate) trait Directory {
     /// Makes the names of the created files durable.
     fn sync_names(&mut self) -> io::Result<()>;
 
-    /// Returns up to `max_bytes` from `offset`, and fewer if they are proven to be lost, as those of an absent file are.
+    /// Returns up to `max_bytes` from `offset`, and fewer if the file ends before them or is absent.
     /// An error says nothing about the data.
     fn read_file(&self, name: &str, offset: u64, max_bytes: usize) -> io::Result<Vec<u8>>;
 

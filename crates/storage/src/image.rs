@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 const SECTOR_BYTES: usize = 512;
+const EIO: i32 = 5;
 
 /// Silent damage to stored bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,22 +22,25 @@ pub enum FileFault {
 
 /// Cloning it copies no file.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct MemoryDirectory(BTreeMap<String, Arc<Vec<u8>>>);
+pub(crate) struct MemoryDirectory {
+    files: BTreeMap<String, Arc<Vec<u8>>>,
+    pub are_reads_failing: bool,
+}
 
 impl MemoryDirectory {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.files.is_empty()
     }
 
     fn get_byte_count(&self) -> usize {
-        self.0.values().map(|file| file.len()).sum()
+        self.files.values().map(|file| file.len()).sum()
     }
 
     /// Returns the sector of the byte that `random_number` selects.
     fn select_sector(&mut self, random_number: u64) -> Option<&mut [u8]> {
         let mut offset = (random_number as usize).checked_rem(self.get_byte_count())?;
         let file =
-            self.0.values_mut().find(|file| offset.checked_sub(file.len()).map(|rest| offset = rest).is_none())?;
+            self.files.values_mut().find(|file| offset.checked_sub(file.len()).map(|rest| offset = rest).is_none())?;
         Arc::make_mut(file).chunks_mut(SECTOR_BYTES).nth(offset / SECTOR_BYTES)
     }
 
@@ -54,7 +58,7 @@ impl MemoryDirectory {
 
 impl Directory for MemoryDirectory {
     fn write_file(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let file = Arc::make_mut(self.0.entry(name.into()).or_default());
+        let file = Arc::make_mut(self.files.entry(name.into()).or_default());
         file.resize(offset as usize, 0);
         file.extend_from_slice(bytes);
         Ok(())
@@ -65,16 +69,19 @@ impl Directory for MemoryDirectory {
     }
 
     fn read_file(&self, name: &str, offset: u64, max_bytes: usize) -> io::Result<Vec<u8>> {
-        let rest = self.0.get(name).and_then(|file| file.get(offset as usize..)).unwrap_or_default();
+        if self.are_reads_failing {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
+        let rest = self.files.get(name).and_then(|file| file.get(offset as usize..)).unwrap_or_default();
         Ok(rest[..rest.len().min(max_bytes)].to_vec())
     }
 
     fn remove_file(&mut self, name: &str) {
-        self.0.remove(name);
+        self.files.remove(name);
     }
 
     fn list_names(&self) -> io::Result<Vec<String>> {
-        Ok(self.0.keys().cloned().collect())
+        Ok(self.files.keys().cloned().collect())
     }
 }
 

@@ -30,6 +30,11 @@ pub(crate) fn seal(buffer: &mut Vec<u8>, start: usize, seed: u64) {
     checked.chunks(parity.len()).for_each(|stripe| xor_into(parity, stripe));
 }
 
+/// Returns the checksum that `bytes` start with, if they are those that follow sealed data.
+pub(crate) fn find_checksum(bytes: &[u8]) -> Option<u64> {
+    bytes.first_chunk::<CHECKSUM_BYTES>().map(|checksum| u64::from_le_bytes(*checksum))
+}
+
 /// Verifies `sealed`, whose start is then the data. Returns `None`, and changes nothing, if it cannot be corrected.
 pub(crate) fn unseal(sealed: &mut [u8], seed: u64) -> Option<Unsealed> {
     let stripe_bytes = sealed.len().div_ceil(DATA_UNIT_BYTES + STRIPE_UNIT_BYTES) * STRIPE_UNIT_BYTES;

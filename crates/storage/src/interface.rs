@@ -137,7 +137,7 @@ pub enum MaintenanceRequest {
     ConfirmCompaction,
     /// The stored state is damaged. Delete all of it, put it again, and start a checkpoint.
     RewriteState,
-    /// The log has been truncated, or is old and not verified by the scrub. Start a checkpoint.
+    /// The log is truncated, or old and not verified by the scrub, or a lost block is replaced. Start a checkpoint.
     StartCheckpoint,
 }
 
@@ -185,7 +185,12 @@ pub trait Storage: Send {
     /// Stages the removal of `region` from the holes. Its rows must have been put.
     fn fill_hole(&mut self, region: &Region);
 
-    /// Returns the holes, which are disjoint. Damage adds one, which may span several shards.
+    /// Stages those of another replica's `rows` of `covered` that are in holes and that this storage lacks. With
+    /// `is_complete`, `covered` has no other row, and is removed from the holes.
+    fn supply_rows(&mut self, covered: &Region, rows: Vec<Row>, is_complete: bool);
+
+    /// Returns the holes, which are disjoint. A block that cannot be read adds one, which may span several shards and
+    /// rows of other blocks, and which ends if the block can be read again.
     fn get_holes(&self) -> &[Region];
 
     /// Starts a read that stops after the key whose rows bring the size to `max_bytes` or more.

@@ -6,13 +6,14 @@
 //! Invariants:
 //! - Nothing is reported as durable before a sync of it has succeeded, in a file that the directory still names.
 //! - Every answer rests on verified bytes, and so does every absence. What cannot be verified is reported as lost.
-//! - Damage costs the damaged block, not the storage.
+//! - Damage costs the damaged block, not the storage. Its bytes stay until its rows are stored again.
 //! - After the start no method waits for the disk, and no byte on the disk causes a panic.
 
 mod directory;
 mod engine;
 #[cfg(feature = "file")]
 mod file;
+mod holes;
 mod image;
 mod import;
 mod integrity;

@@ -48,6 +48,16 @@ impl DiskState {
         while self.engine.step_compaction().expect(INFALLIBLE) {}
     }
 
+    /// Runs rounds until one recovers no block.
+    fn retry_lost_blocks(&mut self) {
+        let count_ended_losses =
+            |state: &Self| state.engine.events.iter().filter(|event| matches!(event, Event::LossEnded(_))).count();
+        let mut ended_count = None;
+        while ended_count.replace(count_ended_losses(self)) != ended_count {
+            self.engine.retry_lost_blocks().expect(INFALLIBLE);
+        }
+    }
+
     fn complete_checkpoint(&mut self) {
         let Some((discarded_count, appended_count)) = self.checkpoint.take() else { return };
         self.engine.commands.push_back(Command::SetFirstFrame(0));
@@ -65,7 +75,9 @@ impl DiskState {
     fn capture_image(&self, kept_unsynced_count: usize) -> DiskImage {
         let lost_count = ((self.appended_count - self.durable_count) as usize).saturating_sub(kept_unsynced_count);
         let records = self.records[..self.records.len().saturating_sub(lost_count)].to_vec();
-        DiskImage { directory: self.engine.directory.clone(), records, run_count: self.run_count + 1 }
+        let mut directory = self.engine.directory.clone();
+        directory.are_reads_failing = false;
+        DiskImage { directory, records, run_count: self.run_count + 1 }
     }
 }
 
@@ -156,10 +168,19 @@ impl MemoryDisk {
         self.lock_state().engine.directory.inject_fault(fault, random_number);
     }
 
-    /// Runs one pass of the scrub.
+    /// Sets whether every read of this run fails, which changes no byte. Their end also retries the lost blocks.
+    pub fn set_reads_failing(&self, are_reads_failing: bool) {
+        let mut state = self.lock_state();
+        if std::mem::replace(&mut state.engine.directory.are_reads_failing, are_reads_failing) && !are_reads_failing {
+            state.retry_lost_blocks();
+        }
+    }
+
+    /// Reads the lost blocks again, and runs one pass of the scrub.
     pub fn scrub_files(&self) {
         let mut state = self.lock_state();
         if !state.engine.directory.is_empty() {
+            state.retry_lost_blocks();
             while state.engine.scrub_block().expect(INFALLIBLE).is_some() {}
             state.run_engine();
         }
@@ -257,6 +278,7 @@ impl MemoryStorage {
             engine.directory.list_names().expect(INFALLIBLE).iter().for_each(|name| engine.directory.remove_file(name));
             records.clear();
         }
+        engine.retry_lost_blocks().expect(INFALLIBLE);
         let holes = engine.get_header().holes.clone();
         let state = DiskState { engine, records, run_count, ..DiskState::default() };
         Self::from_backend(MemoryDisk(Arc::new(Mutex::new(state))), holes)

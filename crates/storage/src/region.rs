@@ -115,7 +115,11 @@ impl Region {
 
 /// Removes the rows of `removed` from the disjoint `regions`.
 pub(crate) fn remove_region(regions: &mut Vec<Region>, removed: &Region) {
-    *regions = regions.iter().flat_map(|region| region.subtract(removed)).collect();
+    if regions.iter().any(|region| region.overlaps(removed)) {
+        for region in std::mem::replace(regions, Vec::with_capacity(regions.len())) {
+            if region.overlaps(removed) { regions.extend(region.subtract(removed)) } else { regions.push(region) }
+        }
+    }
 }
 
 /// Adds the rows of `added` to the disjoint `regions`.

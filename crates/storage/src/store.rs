@@ -1,10 +1,10 @@
 //! The side of a storage that runs on the data thread. It only fills buffers, and keeps the holes.
 
-use crate::engine::{Batch, Command, Event, Table};
-use crate::region::{add_region, remove_region};
+use crate::engine::{Batch, Command, Event, LossId, Table};
+use crate::holes::Holes;
 use crate::{
-    KeyRange, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Region, Space, StateItem, Storage,
-    StorageError,
+    KeyRange, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Region, Row, Space, StateItem, Storage,
+    StorageError, StorageHealth,
 };
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -60,12 +60,14 @@ pub struct Store<B> {
     checkpointed: Sizes,
     unstaged_bytes: u64,
     started_checkpoint_count: u64,
-    holes: Vec<Region>,
+    holes: Holes,
     /// For each unanswered read, the holes that have overlapped it since it started.
     running_reads: VecDeque<Vec<Region>>,
     started_read_count: u64,
     finished_reads: VecDeque<(ReadId, ReadResult)>,
     requests: VecDeque<MaintenanceRequest>,
+    /// Whether the checkpoint that replaces lost blocks has been requested.
+    has_requested_checkpoint: bool,
     /// Whether rows were discarded after a classification on which the running compaction may rest.
     is_liveness_stale: Option<bool>,
 }
@@ -79,11 +81,12 @@ impl<B: Backend> Store<B> {
             checkpointed: Sizes::default(),
             unstaged_bytes: 0,
             started_checkpoint_count: 0,
-            holes,
+            holes: Holes::new(holes),
             running_reads: VecDeque::new(),
             started_read_count: 0,
             finished_reads: VecDeque::new(),
             requests: VecDeque::new(),
+            has_requested_checkpoint: false,
             is_liveness_stale: None,
         };
         store.receive_events();
@@ -94,7 +97,7 @@ impl<B: Backend> Store<B> {
         if self.batch.add_row(table, key, index, value) >= BATCH_BYTES {
             self.send_batch();
         }
-        (key.len() + value.len() + ROW_OVERHEAD_BYTES) as u64
+        get_staged_size(key, value)
     }
 
     fn send_batch(&mut self) {
@@ -108,6 +111,11 @@ impl<B: Backend> Store<B> {
         self.backend.send_command(command);
     }
 
+    fn add_loss(&mut self, id: LossId, regions: Vec<Region>) {
+        self.running_reads.iter_mut().for_each(|holes| holes.extend_from_slice(&regions));
+        self.holes.add_loss(id, regions);
+    }
+
     fn receive_events(&mut self) {
         while let Some(event) = self.backend.poll_event() {
             match event {
@@ -118,7 +126,10 @@ impl<B: Backend> Store<B> {
                     self.finished_reads
                         .push_back((id, ReadResult { rows, covered, is_complete: holes.is_empty(), holes }));
                 }
-                Event::Hole(region) => self.add_hole(region),
+                Event::Loss(id, regions) => self.add_loss(id, regions),
+                Event::LossEnded(id) => self.holes.end_loss(id),
+                Event::LossPersists(id) if self.get_health() == StorageHealth::Full => self.holes.replace_loss(id),
+                Event::LossPersists(_) => {}
                 Event::Maintenance(request) if self.requests.contains(&request) => {}
                 Event::Maintenance(request) => self.requests.push_back(request),
             }
@@ -135,6 +146,10 @@ impl<B: Backend> Store<B> {
             row_bytes: running.row_bytes + self.staged.row_bytes + self.unstaged_bytes,
         }
     }
+}
+
+fn get_staged_size(key: &[u8], value: &[u8]) -> u64 {
+    (key.len() + value.len() + ROW_OVERHEAD_BYTES) as u64
 }
 
 /// Shrinks `region` so that it avoids `hole`, unless that has its first key and index.
@@ -198,7 +213,7 @@ impl<B: Backend> Storage for Store<B> {
     }
 
     fn discard_rows(&mut self, region: Region) {
-        remove_region(&mut self.holes, &region);
+        self.holes.remove_region(&region);
         self.running_reads.iter_mut().for_each(|holes| holes.push(region.clone()));
         self.is_liveness_stale = self.is_liveness_stale.and(Some(true));
         self.staged.row_bytes += ROW_OVERHEAD_BYTES as u64;
@@ -207,23 +222,38 @@ impl<B: Backend> Storage for Store<B> {
 
     fn add_hole(&mut self, region: Region) {
         self.running_reads.iter_mut().for_each(|holes| holes.push(region.clone()));
-        add_region(&mut self.holes, region);
+        self.holes.add_region(region);
     }
 
     fn fill_hole(&mut self, region: &Region) {
-        remove_region(&mut self.holes, region);
+        self.holes.remove_region(region);
+    }
+
+    fn supply_rows(&mut self, covered: &Region, mut rows: Vec<Row>, is_complete: bool) {
+        let regions: Vec<_> = self.get_holes().iter().filter_map(|hole| hole.intersect(covered)).collect();
+        rows.retain(|row| regions.iter().any(|region| region.contains(&row.key, row.index)));
+        if is_complete && !self.holes.overlaps_loss(covered) {
+            rows.iter().for_each(|row| self.put_row(&row.key, row.index, &row.value));
+        } else if !rows.is_empty() {
+            self.staged.row_bytes += rows.iter().map(|row| get_staged_size(&row.key, &row.value)).sum::<u64>();
+            self.send_in_order(Command::Merge(covered.clone(), rows));
+        }
+        if is_complete {
+            self.fill_hole(covered);
+        }
     }
 
     fn get_holes(&self) -> &[Region] {
-        &self.holes
+        self.holes.get_regions()
     }
 
     fn start_read(&mut self, mut read: Read, max_bytes: usize) -> ReadId {
         if let Read::Scan(region) = &mut read {
-            self.holes.iter().for_each(|hole| avoid_hole(region, hole));
+            self.get_holes().iter().for_each(|hole| avoid_hole(region, hole));
         }
         let region = read.get_region();
-        self.running_reads.push_back(self.holes.iter().filter(|hole| hole.overlaps(&region)).cloned().collect());
+        let holes = self.get_holes().iter().filter(|hole| hole.overlaps(&region)).cloned().collect();
+        self.running_reads.push_back(holes);
         self.send_in_order(Command::Read(read, max_bytes));
         self.started_read_count += 1;
         self.started_read_count
@@ -244,7 +274,9 @@ impl<B: Backend> Storage for Store<B> {
 
     fn start_checkpoint(&mut self) {
         assert!(!self.is_checkpoint_running(), "start_checkpoint was called while a checkpoint is running");
-        self.send_in_order(Command::StartCheckpoint { holes: self.holes.clone(), space: self.get_space() });
+        let (holes, replaced_ids) = (self.holes.stored.clone(), std::mem::take(&mut self.holes.replaced_ids));
+        self.has_requested_checkpoint = false;
+        self.send_in_order(Command::StartCheckpoint { holes, replaced_ids, space: self.get_space() });
         self.checkpointed = std::mem::take(&mut self.staged);
         self.started_checkpoint_count += 1;
         self.backend.start_sync(true);
@@ -270,6 +302,9 @@ impl<B: Backend> Storage for Store<B> {
 
     fn poll_maintenance(&mut self) -> Option<MaintenanceRequest> {
         self.receive_events();
+        if !self.holes.replaced_ids.is_empty() && !std::mem::replace(&mut self.has_requested_checkpoint, true) {
+            self.requests.push_back(MaintenanceRequest::StartCheckpoint);
+        }
         self.requests.pop_front()
     }
 

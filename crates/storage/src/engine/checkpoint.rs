@@ -1,7 +1,7 @@
 //! A checkpoint: writes the staged rows to new segments, and then a manifest that names them.
 
 use super::manifest::TableSegment;
-use super::{Engine, Layer, STEP_BYTES};
+use super::{Engine, Layer, LossId, STEP_BYTES, Table};
 use crate::Region;
 use crate::directory::Directory;
 use crate::segment::SegmentWriter;
@@ -20,15 +20,16 @@ struct TableOutput {
 #[derive(Clone)]
 pub(super) struct Checkpoint {
     pub layers: [Layer; 2],
-    pub holes: Vec<Region>,
+    holes: Vec<Region>,
+    replaced_ids: Vec<LossId>,
     pub first_frame: Option<u64>,
     outputs: [TableOutput; 2],
 }
 
 impl Checkpoint {
-    pub fn new(layers: [Layer; 2], holes: Vec<Region>, writer: SegmentWriter) -> Self {
+    pub fn new(layers: [Layer; 2], holes: Vec<Region>, replaced_ids: Vec<LossId>, writer: SegmentWriter) -> Self {
         let output = TableOutput { writer, next_row: Some(Bound::Unbounded) };
-        Self { layers, holes, first_frame: None, outputs: [output.clone(), output] }
+        Self { layers, holes, replaced_ids, first_frame: None, outputs: [output.clone(), output] }
     }
 }
 
@@ -62,7 +63,12 @@ impl<D: Directory> Engine<D> {
             segments
                 .extend(output.writer.get_closed_segments().iter().map(|next| TableSegment::new(next.clone(), &[])));
         }
+        for lost in manifest.tables[Table::Rows as usize].iter_mut().flat_map(|next| &mut next.lost_blocks) {
+            lost.is_replaced |= checkpoint.replaced_ids.contains(&lost.id);
+        }
+        let has_replaced_block = !checkpoint.replaced_ids.is_empty();
         self.install_manifest(manifest)?;
+        self.compaction.is_requested |= has_replaced_block;
         self.compaction.add_masks(&masks);
         self.checkpoint = None;
         self.statistics.checkpoint_count += 1;

@@ -7,7 +7,6 @@ use super::manifest::TableSegment;
 use super::policy::{estimate_live_bytes, select_row_inputs, select_state_inputs};
 use super::{Engine, Event, STEP_BYTES, Table};
 use crate::directory::Directory;
-use crate::region::add_region;
 use crate::segment::{Cursor, SegmentId, SegmentWriter};
 use crate::{KeyRange, Liveness, MaintenanceRequest, Region, Row, Space};
 use std::io;
@@ -119,7 +118,10 @@ impl<D: Directory> Engine<D> {
             return true;
         }
         let mut cursor = Cursor::new(KeyRange::all().into());
-        inputs.iter().rev().for_each(|next| cursor.add_segment(&next.segment, next.masks.clone()));
+        inputs
+            .iter()
+            .rev()
+            .for_each(|next| cursor.add_segment(&next.segment, next.masks.clone(), next.list_lost_blocks()));
         self.compaction.rewrite = Some(Box::new(Rewrite {
             table,
             input_ids: inputs.iter().map(|next| next.get_id()).collect(),
@@ -152,7 +154,12 @@ impl<D: Directory> Engine<D> {
             byte_count += row.key.len() + row.value.len();
             rows.push(row);
         }
-        if rows.is_empty() {
+        let findings = std::mem::take(&mut rewrite.cursor.findings);
+        // The output would lack rows that the input may still have.
+        if findings.iter().any(|finding| finding.condition.is_lost()) {
+            self.abandon_rewrite();
+            self.compaction.is_requested = true;
+        } else if rows.is_empty() {
             rewrite.writer.close_segment();
             rewrite.phase = Phase::Closing;
         } else if rewrite.table == Table::State {
@@ -164,7 +171,6 @@ impl<D: Directory> Engine<D> {
             self.events.push_back(Event::Maintenance(MaintenanceRequest::ClassifyRows(keys)));
             rewrite.phase = Phase::Classifying(rows);
         }
-        let findings = std::mem::take(&mut rewrite.cursor.findings);
         self.report_findings(&findings);
         Ok(())
     }
@@ -178,10 +184,16 @@ impl<D: Directory> Engine<D> {
         }
         let Some(rewrite) = &mut self.compaction.rewrite else { return };
         let Phase::Classifying(rows) = &rewrite.phase else { return };
+        let layers = [&self.staged].into_iter().chain(self.checkpoint.as_ref().map(|checkpoint| &checkpoint.layers));
+        let masks: Vec<_> =
+            layers.flat_map(|layers| &layers[Table::Rows as usize].masks).chain(&rewrite.masks).collect();
         for (row, liveness) in rows.iter().zip(liveness) {
             if liveness != Liveness::Dead && rewrite.live_key.as_ref() != Some(&row.key) {
                 rewrite.writer.add_row(&mut self.next_segment_id, &row.key, row.index, &row.value);
-                rewrite.live_key = (liveness == Liveness::Live).then(|| row.key.clone());
+                // A row that has been discarded since the start is of another log, and replaces nothing.
+                let is_replacing =
+                    liveness == Liveness::Live && !masks.iter().any(|mask| mask.contains(&row.key, row.index));
+                rewrite.live_key = is_replacing.then(|| row.key.clone());
             }
         }
         rewrite.phase = Phase::Reading;
@@ -210,23 +222,19 @@ impl<D: Directory> Engine<D> {
         let is_input = |next: &TableSegment| rewrite.input_ids.contains(&next.get_id());
         let first_index = segments.iter().position(is_input).unwrap_or(0);
         let inputs: Vec<_> = segments.extract_if(.., |next| is_input(next)).collect();
-        let lost_blocks = inputs.iter().flat_map(|next| next.lost_blocks.iter().map(move |&block| (next, block)));
-        let holes: Vec<_> = lost_blocks.flat_map(|(next, block)| next.get_unmasked_regions(block)).collect();
-        // A checkpoint may have removed an input while it was read. Lost state has to stay recognizable.
-        if inputs.len() < rewrite.input_ids.len() || (rewrite.table == Table::State && !holes.is_empty()) {
+        // A checkpoint may have removed an input while it was read.
+        if inputs.len() < rewrite.input_ids.len() {
             self.rewrite_manifest()?;
             self.abandon_rewrite();
             return Ok(());
         }
         let outputs = rewrite.writer.get_closed_segments().iter();
         segments.splice(first_index..first_index, outputs.map(|next| TableSegment::new(next.clone(), &rewrite.masks)));
-        // The lost blocks are gone afterwards, so their holes must be durable, also in a checkpoint that predates them.
-        for hole in holes {
-            self.checkpoint.iter_mut().for_each(|checkpoint| add_region(&mut checkpoint.holes, hole.clone()));
-            add_region(&mut manifest.header.holes, hole);
-        }
         let written_bytes: u64 = rewrite.writer.get_closed_segments().iter().map(|next| next.get_file_bytes()).sum();
         self.install_manifest(manifest)?;
+        // The rewrite has read these blocks, so another read lost them.
+        let lost_blocks = inputs.iter().flat_map(TableSegment::iter_unreplaced_blocks);
+        self.events.extend(lost_blocks.map(|lost| Event::LossEnded(lost.id)));
         self.statistics.compacted_bytes += written_bytes;
         self.compaction.rewrite = None;
         Ok(())

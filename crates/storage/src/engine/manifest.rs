@@ -1,7 +1,9 @@
 //! The manifest: which segments, holes and log frames make up the storage. It is stored twice.
 
+use super::Table;
+use super::losses::{LossCounters, LostBlock};
 use crate::Region;
-use crate::directory::Directory;
+use crate::directory::{Directory, is_resource_shortage};
 use crate::integrity::{seal, unseal};
 use crate::segment::{Condition, Finding, Segment, SegmentId, Summary};
 use serde::{Deserialize, Serialize};
@@ -10,7 +12,7 @@ use std::sync::Arc;
 
 /// The format version of a whole storage directory.
 pub(crate) const FORMAT_VERSION: u64 = 3;
-/// Version 2 has the same files, and a subset of the records.
+/// Version 2 has a subset of the records, and its manifest lists no lost blocks.
 pub(crate) const READABLE_VERSIONS: std::ops::RangeInclusive<u64> = 2..=FORMAT_VERSION;
 pub(crate) const MANIFEST_NAMES: [&str; 2] = ["manifest-0", "manifest-1"];
 
@@ -20,11 +22,11 @@ pub(crate) struct TableSegment {
     pub segment: Arc<Segment>,
     /// Its rows in these regions have been discarded.
     pub masks: Vec<Region>,
-    /// The last estimate of the size that a rewrite would have. This field and the following ones are not stored.
+    /// The last estimate of the size that a rewrite would have. This field and the next one are not stored.
     pub live_bytes: u64,
     pub is_damaged: bool,
-    /// The blocks whose loss has been reported in this run.
-    pub lost_blocks: Vec<usize>,
+    /// The blocks whose loss has been reported. Those of the state are not stored.
+    pub lost_blocks: Vec<LostBlock>,
 }
 
 impl TableSegment {
@@ -73,7 +75,10 @@ pub(crate) struct Manifest {
     pub tables: [Vec<TableSegment>; 2],
 }
 
-type StoredManifest = (Header, [Vec<(Summary, Vec<Region>)>; 2]);
+/// A lost block of rows: its segment, its number, its region, and whether it has been replaced.
+type StoredLoss = (SegmentId, usize, Region, bool);
+/// Format version 2 ends before the losses.
+type StoredManifest = (Header, [Vec<(Summary, Vec<Region>)>; 2], Vec<StoredLoss>);
 
 /// Why no manifest can be read.
 #[derive(Debug, thiserror::Error)]
@@ -101,23 +106,21 @@ pub(crate) struct ManifestFiles {
 }
 
 impl ManifestFiles {
-    /// Returns the newest manifest, and notes whether the other file equals it.
-    fn read_newest(&mut self, directory: &dyn Directory) -> Result<StoredManifest, ManifestError> {
-        let [first, second] = MANIFEST_NAMES.map(|name| directory.read_file(name, 0, usize::MAX));
-        let files = [first?, second?];
+    /// Returns the newest manifest of `files`, and notes whether the other one equals it.
+    fn decode_newest(&mut self, files: [Vec<u8>; 2]) -> Result<StoredManifest, ManifestError> {
         self.needs_rewrite = true;
         let is_identical = files[0] == files[1];
         let [first, second] = files.map(decode_manifest);
         let copies = [first?, second?];
         self.has_earlier_version = copies.iter().flatten().any(|(version, _)| *version < FORMAT_VERSION);
         let mut copies = copies.map(|copy| copy.map(|(_, manifest)| manifest));
-        if let [Some((first, _)), Some((second, _))] = &copies
+        if let [Some((first, ..)), Some((second, ..))] = &copies
             && first.storage_id != second.storage_id
         {
             return Err(io::Error::other("the two manifests belong to different storages").into());
         }
         let numbers =
-            copies.each_ref().map(|copy| copy.as_ref().map(|(header, _)| (header.number, header.first_frame)));
+            copies.each_ref().map(|copy| copy.as_ref().map(|(header, ..)| (header.number, header.first_frame)));
         self.first_index = usize::from(numbers[1] < numbers[0]);
         let newest = copies[1 - self.first_index].take().ok_or(ManifestError::Lost)?;
         self.needs_rewrite = !is_identical || newest.0.number < self.last_number;
@@ -132,21 +135,45 @@ impl ManifestFiles {
     pub fn verify_files(&mut self, directory: &dyn Directory) {
         if !self.needs_rewrite {
             MANIFEST_NAMES.iter().for_each(|name| directory.evict_from_cache(name, 0, 0));
-            drop(self.read_newest(directory));
+            let files = MANIFEST_NAMES.map(|name| directory.read_file(name, 0, usize::MAX));
+            if !files.iter().any(|file| file.as_ref().is_err_and(is_resource_shortage)) {
+                drop(self.decode_newest(files.map(Result::unwrap_or_default)));
+            }
         }
     }
 
-    /// Reads the manifest and the index of each segment. Also returns the indexes that were not intact.
-    pub fn read_manifest(&mut self, directory: &dyn Directory) -> Result<(Manifest, Vec<Finding>), ManifestError> {
-        let (header, stored_tables) = self.read_newest(directory)?;
+    /// Reads the manifest and the index of each segment. Also returns the indexes that were not intact, and the lost
+    /// blocks that have not been replaced.
+    pub(super) fn read_manifest(
+        &mut self,
+        directory: &dyn Directory,
+        loss_counters: &mut LossCounters,
+    ) -> Result<(Manifest, Vec<Finding>), ManifestError> {
+        let [first, second] = MANIFEST_NAMES.map(|name| directory.read_file(name, 0, usize::MAX));
+        let (header, stored_tables, losses) = self.decode_newest([first?, second?])?;
         let (mut manifest, mut findings) = (Manifest { header, tables: Default::default() }, Vec::new());
-        for (table, stored_segments) in manifest.tables.iter_mut().zip(stored_tables) {
+        for (table, stored_segments) in [Table::State, Table::Rows].into_iter().zip(stored_tables) {
             for (summary, masks) in stored_segments {
+                let segment_id = summary.id;
                 let (segment, condition) = Segment::open(directory, summary)?;
-                if condition != Condition::Intact {
-                    findings.push(Finding { segment_id: segment.summary.id, block: 0, condition });
+                // Lost state is discarded, which an error of the whole device must not cause.
+                if let Some(error) = condition.get_error().filter(|_| table == Table::State) {
+                    return Err(error.into());
                 }
-                table.push(TableSegment::new(Arc::new(segment), &masks));
+                if condition != Condition::Intact {
+                    findings.push(Finding { segment_id, block: segment.get_block_count() - 1, condition });
+                }
+                let mut next = TableSegment::new(Arc::new(segment), &masks);
+                // A rebuilt index may give the same number to a block with a larger region.
+                for (_, block, region, is_replaced) in losses.iter().filter(|loss| loss.0 == segment_id) {
+                    if *block >= next.segment.get_block_count() || next.segment.get_block_region(*block) != *region {
+                        continue;
+                    } else if *is_replaced {
+                        next.lost_blocks.push(loss_counters.create_lost_block(*block, true));
+                    }
+                    findings.push(Finding { segment_id, block: *block, condition: Condition::Lost });
+                }
+                manifest.tables[table as usize].push(next);
             }
         }
         Ok((manifest, findings))
@@ -178,7 +205,12 @@ impl ManifestFiles {
 fn encode_manifest(manifest: &Manifest, number: u64) -> Vec<u8> {
     let get_stored_segment = |next: &TableSegment| (next.segment.summary.clone(), next.masks.clone());
     let tables = manifest.tables.each_ref().map(|table| table.iter().map(get_stored_segment).collect());
-    let stored: StoredManifest = (Header { number, ..manifest.header.clone() }, tables);
+    let losses = manifest.tables[Table::Rows as usize].iter().flat_map(|next| {
+        let get_stored_loss =
+            |lost: &LostBlock| (next.get_id(), lost.block, next.segment.get_block_region(lost.block), lost.is_replaced);
+        next.lost_blocks.iter().map(get_stored_loss)
+    });
+    let stored: StoredManifest = (Header { number, ..manifest.header.clone() }, tables, losses.collect());
     let mut bytes = Vec::new();
     listcast_wire::encode_into(&(FORMAT_VERSION, stored), &mut bytes);
     seal(&mut bytes, 0, 0);
@@ -190,7 +222,9 @@ fn decode_manifest(mut bytes: Vec<u8>) -> Result<Option<(u64, StoredManifest)>, 
     let Some(unsealed) = unseal(&mut bytes, 0) else { return Ok(None) };
     match postcard::take_from_bytes(&bytes[..unsealed.data_bytes]).map_err(io::Error::other)? {
         (version, rest) if READABLE_VERSIONS.contains(&version) => {
-            Ok(Some((version, postcard::from_bytes(rest).map_err(io::Error::other)?)))
+            let ((header, tables), rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+            let losses = if rest.is_empty() { Ok(Vec::new()) } else { postcard::from_bytes(rest) };
+            Ok(Some((version, (header, tables, losses.map_err(io::Error::other)?))))
         }
         (version, _) => Err(ManifestError::UnsupportedVersion(version)),
     }

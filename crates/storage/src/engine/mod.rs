@@ -5,22 +5,26 @@
 
 mod checkpoint;
 mod compaction;
+mod losses;
 mod manifest;
 mod policy;
 mod read;
 mod scrub;
 
+pub(crate) use losses::LossId;
 pub(crate) use manifest::ManifestError;
 #[cfg(feature = "file")]
 pub(crate) use manifest::{FORMAT_VERSION, MANIFEST_NAMES, READABLE_VERSIONS};
 
 use crate::directory::Directory;
-use crate::segment::{BlockCache, Condition, FILE_PREFIX, Finding, SegmentId, SegmentWriter, get_file_name};
+use crate::segment::{BlockCache, FILE_PREFIX, SegmentId, SegmentWriter, get_file_name};
 use crate::{Liveness, MaintenanceRequest, Read, Region, Row, Space};
 use bytes::{Buf, BufMut, Bytes};
 use checkpoint::Checkpoint;
 use compaction::Compaction;
+use losses::LossCounters;
 use manifest::{Header, Manifest, ManifestFiles, TableSegment};
+use scrub::ScrubPass;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -62,10 +66,14 @@ pub enum Command {
     /// Only wakes the driver.
     Wake,
     Put(Batch),
+    /// Puts those of the sorted rows of the region that the storage lacks.
+    Merge(Region, Vec<Row>),
     Discard(Table, Region),
     Read(Read, usize),
     StartCheckpoint {
         holes: Vec<Region>,
+        /// The lost blocks whose rows the checkpoint has, or has in `holes`.
+        replaced_ids: Vec<LossId>,
         space: Space,
     },
     /// Lets the checkpoint run: the log is durable up to this frame, with which the log after the checkpoint starts.
@@ -81,8 +89,12 @@ pub enum Command {
 pub enum Event {
     /// Answers the oldest read with its rows, and the region that they cover.
     Rows(Vec<Row>, Region),
-    /// Precedes the answer to the read that found it.
-    Hole(Region),
+    /// A block with rows of these regions cannot be read. It precedes the answer to the read that found it.
+    Loss(LossId, Vec<Region>),
+    /// The storage has the block's rows again.
+    LossEnded(LossId),
+    /// The device has returned invalid bytes for the block for a long time.
+    LossPersists(LossId),
     Maintenance(MaintenanceRequest),
 }
 
@@ -124,8 +136,8 @@ pub(crate) struct Engine<D> {
     staged: [Layer; 2],
     checkpoint: Option<Box<Checkpoint>>,
     compaction: Compaction,
-    /// The next block to scrub.
-    scrub_position: (SegmentId, usize),
+    loss_counters: LossCounters,
+    scrub_pass: Option<ScrubPass>,
 }
 
 impl<D: Directory> Engine<D> {
@@ -143,7 +155,8 @@ impl<D: Directory> Engine<D> {
             staged: Default::default(),
             checkpoint: None,
             compaction: Compaction::default(),
-            scrub_position: (0, 0),
+            loss_counters: LossCounters::default(),
+            scrub_pass: None,
         };
         engine.manifest.header.storage_id = random_number;
         engine
@@ -152,11 +165,7 @@ impl<D: Directory> Engine<D> {
     /// Reads the manifest and the indexes. `events` then has the holes that damage to them has caused.
     pub fn load_manifest(&mut self) -> Result<(), ManifestError> {
         let findings;
-        (self.manifest, findings) = self.manifest_files.read_manifest(&self.directory)?;
-        // The earlier release must refuse the storage before it has a record that only this one can decode.
-        if self.manifest_files.has_earlier_version {
-            self.rewrite_manifest()?;
-        }
+        (self.manifest, findings) = self.manifest_files.read_manifest(&self.directory, &mut self.loss_counters)?;
         self.statistics.segment_bytes = self.iter_segments().map(|next| next.segment.get_file_bytes()).sum();
         self.report_findings(&findings);
         let used_names = self.get_segment_names();
@@ -164,6 +173,10 @@ impl<D: Directory> Engine<D> {
             if name.starts_with(FILE_PREFIX) && !used_names.contains(&name) {
                 self.directory.remove_file(&name);
             }
+        }
+        // The earlier release must refuse the storage before it has a record that only this one can decode.
+        if self.manifest_files.has_earlier_version {
+            self.rewrite_manifest()?;
         }
         Ok(())
     }
@@ -193,6 +206,12 @@ impl<D: Directory> Engine<D> {
             match command {
                 Command::Wake => {}
                 Command::Put(batch) => self.stage_batch(batch),
+                Command::Merge(region, rows) => {
+                    if let Err(error) = self.merge_rows(&region, &rows) {
+                        self.commands.push_front(Command::Merge(region, rows));
+                        return Err(error);
+                    }
+                }
                 Command::Discard(table, region) => {
                     let layer = &mut self.staged[table as usize];
                     layer.rows.retain(|(key, Reverse(index)), _| !region.contains(key, *index));
@@ -204,9 +223,10 @@ impl<D: Directory> Engine<D> {
                         return Err(error);
                     }
                 }
-                Command::StartCheckpoint { holes, space } => {
+                Command::StartCheckpoint { holes, replaced_ids, space } => {
                     let layers = std::mem::take(&mut self.staged);
-                    self.checkpoint = Some(Box::new(Checkpoint::new(layers, holes, self.create_writer(space))));
+                    self.checkpoint =
+                        Some(Box::new(Checkpoint::new(layers, holes, replaced_ids, self.create_writer(space))));
                 }
                 Command::SetFirstFrame(frame) => {
                     self.checkpoint.iter_mut().for_each(|next| next.first_frame = Some(frame))
@@ -253,37 +273,5 @@ impl<D: Directory> Engine<D> {
     /// Writes the manifest as it is.
     pub fn rewrite_manifest(&mut self) -> io::Result<()> {
         self.manifest_files.write_manifest(&mut self.directory, &self.manifest)
-    }
-
-    /// Reports each lost block once, and has the damaged segments rewritten.
-    fn report_findings(&mut self, findings: &[Finding]) {
-        for &Finding { segment_id, block, condition } in findings {
-            for (table, segments) in [Table::State, Table::Rows].into_iter().zip(&mut self.manifest.tables) {
-                let Some(found) = segments.iter_mut().find(|next| next.get_id() == segment_id) else { continue };
-                let is_first_damage = !std::mem::replace(&mut found.is_damaged, true);
-                self.compaction.is_requested |= is_first_damage;
-                if condition == Condition::Corrected && is_first_damage {
-                    tracing::warn!(
-                        file = get_file_name(segment_id),
-                        "a segment is damaged without loss, and is written again"
-                    );
-                    self.statistics.corrected_segment_count += 1;
-                } else if condition == Condition::Lost && !found.lost_blocks.contains(&block) {
-                    tracing::error!(
-                        file = get_file_name(segment_id),
-                        block,
-                        "a block is lost, and waits for its repair"
-                    );
-                    found.lost_blocks.push(block);
-                    self.statistics.lost_block_count += 1;
-                    match table {
-                        Table::State => self.events.push_back(Event::Maintenance(MaintenanceRequest::RewriteState)),
-                        Table::Rows => {
-                            self.events.extend(found.get_unmasked_regions(block).into_iter().map(Event::Hole))
-                        }
-                    }
-                }
-            }
-        }
     }
 }

@@ -1,11 +1,11 @@
 //! Reads through the layers in memory and the segments.
 
-use super::{Engine, Event, Layer, Table};
+use super::{Batch, Engine, Event, Layer, Table};
 use crate::directory::Directory;
 use crate::segment::{BlockCache, Cursor, hash_key_prefix};
 use crate::{KeyRange, Read, Region, Row, StateItem};
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 /// A scan narrows its indexes to those of about this many segments, because it reads a block of each.
@@ -57,7 +57,7 @@ impl<D: Directory> Engine<D> {
         }
         for next in &self.manifest.tables[Table::Rows as usize] {
             if prefix_hash.is_none_or(|hash| next.segment.may_contain_prefix(hash)) {
-                cursor.add_segment(&next.segment, [&masks[..], &next.masks].concat());
+                cursor.add_segment(&next.segment, [&masks[..], &next.masks].concat(), next.list_lost_blocks());
             }
         }
         cursor
@@ -86,6 +86,22 @@ impl<D: Directory> Engine<D> {
         Ok(())
     }
 
+    pub(super) fn merge_rows(&mut self, region: &Region, rows: &[Row]) -> io::Result<()> {
+        let mut cursor = self.create_cursor(region, None, usize::MAX);
+        let mut missing_rows: BTreeMap<_, _> =
+            rows.iter().map(|row| ((row.key.clone(), Reverse(row.index)), row.value.clone())).collect();
+        while let Some(row) = cursor.read_row(&self.directory)? {
+            missing_rows.remove(&(row.key, Reverse(row.index)));
+        }
+        self.report_findings(&cursor.findings);
+        let mut batch = Batch::default();
+        for ((key, Reverse(index)), value) in missing_rows {
+            batch.add_row(Table::Rows, &key, index, &value);
+        }
+        self.stage_batch(batch);
+        Ok(())
+    }
+
     fn narrow_scan(&self, region: &Region) -> Region {
         let segments = self.manifest.tables[Table::Rows as usize].iter().map(|next| &next.segment);
         let mut last_indexes: Vec<u64> = segments
@@ -101,16 +117,18 @@ impl<D: Directory> Engine<D> {
     pub fn load_state(&mut self, visit: &mut dyn FnMut(StateItem)) -> io::Result<()> {
         let mut cursor = Cursor::new(KeyRange::all().into());
         for next in self.manifest.tables[Table::State as usize].iter().rev() {
-            cursor.add_segment(&next.segment, next.masks.clone());
+            cursor.add_segment(&next.segment, next.masks.clone(), next.list_lost_blocks());
         }
         while let Some(row) = cursor.read_row(&self.directory)? {
             if !row.value.is_empty() {
                 visit(StateItem::Record(&row.key, &row.value));
             }
         }
+        // Lost state is discarded, which an error of the whole device must not cause.
+        cursor.findings.iter().find_map(|finding| finding.condition.get_error()).map_or(Ok(()), Err)?;
         self.report_findings(&cursor.findings);
         for next in &self.manifest.tables[Table::State as usize] {
-            let regions = next.lost_blocks.iter().flat_map(|&block| next.get_unmasked_regions(block));
+            let regions = next.lost_blocks.iter().flat_map(|lost| next.get_unmasked_regions(lost.block));
             regions.for_each(|region| visit(StateItem::Lost(region.keys)));
         }
         Ok(())

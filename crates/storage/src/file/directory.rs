@@ -10,9 +10,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 
-/// A read that fails this often with EIO has hit an unreadable sector.
-const READ_ATTEMPT_COUNT: usize = 3;
-
 /// A write of `bytes` at `offset` of the file `name`. Without a name, it is a sync of the directory.
 struct Write {
     name: String,
@@ -37,7 +34,6 @@ pub(super) struct FileDirectory {
     pub(super) path: PathBuf,
     pub(super) disk: Arc<dyn Disk>,
     /// Present while the engine thread runs. Each write then has a thread of its own, which calls this at its end.
-    /// Before that, EIO is no loss, because it may as well be the whole device's.
     pub(super) on_written: Option<Arc<dyn Fn() + Send + Sync>>,
     running_write: Option<Receiver<(Write, io::Result<()>)>>,
 }
@@ -91,15 +87,7 @@ impl Directory for FileDirectory {
             result => result?,
         };
         let mut bytes = vec![0; file.metadata()?.len().saturating_sub(offset).min(max_bytes as u64) as usize];
-        for _ in 0..READ_ATTEMPT_COUNT {
-            match file.read_exact_at(&mut bytes, offset) {
-                Err(error)
-                    if self.on_written.is_some()
-                        && error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => {}
-                result => return result.map(|()| bytes),
-            }
-        }
-        Ok(Vec::new())
+        file.read_exact_at(&mut bytes, offset).map(|()| bytes)
     }
 
     #[cfg(target_os = "linux")]

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
-/// The interval at which the thread checks that its files exist, and scrubs some blocks.
+/// The interval at which the thread checks that its files exist, reads lost blocks again, and scrubs some blocks.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The scrub reads this much per check, or more if a pass would take longer than `MAX_PASS_DURATION`.
 const MIN_SCRUB_BYTES: u64 = 512 << 10;
@@ -163,6 +163,9 @@ impl EngineThread {
             if !MANIFEST_NAMES.iter().all(|name| names.contains(*name)) {
                 self.blocked_task.get_or_insert(Task::RewriteManifest);
             }
+        }
+        if let Err(error) = self.engine.retry_lost_blocks() {
+            tracing::debug!(%error, "cannot read the lost blocks again");
         }
         if let Err(error) = resize_reserve_file(&self.shared) {
             tracing::debug!(%error, "cannot resize the reserve file");

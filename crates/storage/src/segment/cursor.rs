@@ -28,6 +28,7 @@ struct Source {
     /// The block that follows `rows`.
     next_block: Option<(Arc<Segment>, usize)>,
     masks: Vec<Region>,
+    skipped_blocks: Vec<usize>,
 }
 
 impl Source {
@@ -55,13 +56,18 @@ impl Cursor {
 
     /// Adds sorted rows of the cursor's region.
     pub fn add_rows(&mut self, rows: VecDeque<Row>) {
-        self.sources.push(Source { rows, next_block: None, masks: Vec::new() });
+        self.sources.push(Source { rows, next_block: None, masks: Vec::new(), skipped_blocks: Vec::new() });
     }
 
-    /// Adds the rows of `segment` that are in none of `masks`.
-    pub fn add_segment(&mut self, segment: &Arc<Segment>, masks: Vec<Region>) {
+    /// Adds the rows of `segment` that are in none of `masks` and `skipped_blocks`.
+    pub fn add_segment(&mut self, segment: &Arc<Segment>, masks: Vec<Region>, skipped_blocks: Vec<usize>) {
         if let Some(block) = segment.find_block(&self.region, 0) {
-            self.sources.push(Source { rows: VecDeque::new(), next_block: Some((segment.clone(), block)), masks });
+            self.sources.push(Source {
+                rows: VecDeque::new(),
+                next_block: Some((segment.clone(), block)),
+                masks,
+                skipped_blocks,
+            });
         }
     }
 
@@ -71,14 +77,16 @@ impl Cursor {
             let sort_keys =
                 self.sources.iter().zip(0..).filter_map(|(next, index)| Some((next.get_sort_key()?, index)));
             let Some((_, source_index)): Option<(_, usize)> = sort_keys.min() else { return Ok(None) };
-            let Source { rows, next_block, masks } = &mut self.sources[source_index];
+            let Source { rows, next_block, masks, skipped_blocks } = &mut self.sources[source_index];
             if let Some(row) = rows.pop_front() {
                 if self.previous.as_ref().is_none_or(|(key, index)| *index != row.index || *key != row.key) {
                     self.previous = Some((row.key.clone(), row.index));
                     return Ok(Some(row));
                 }
             } else if let Some((segment, block)) = next_block.clone() {
-                if !masks.iter().any(|mask| mask.covers(&segment.get_block_region(block))) {
+                if !skipped_blocks.contains(&block)
+                    && !masks.iter().any(|mask| mask.covers(&segment.get_block_region(block)))
+                {
                     let (mut reader, condition) = match self.cache.remove(&segment.summary.id) {
                         Some((cached_block, reader)) if cached_block == block => (reader, Condition::Intact),
                         _ => segment.read_block(directory, block)?,

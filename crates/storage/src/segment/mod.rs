@@ -3,12 +3,13 @@
 mod block;
 mod cursor;
 mod filter;
+mod rebuild;
 mod writer;
 
 pub(crate) use cursor::{BlockCache, Cursor, Finding};
 pub(crate) use writer::SegmentWriter;
 
-use crate::directory::Directory;
+use crate::directory::{Directory, is_resource_shortage};
 use crate::integrity::unseal;
 use crate::interface::get_key_prefix;
 use crate::{KeyRange, Region};
@@ -71,7 +72,20 @@ pub(crate) struct Segment {
 pub(crate) enum Condition {
     Intact,
     Corrected,
+    /// The bytes are invalid or absent.
     Lost,
+    /// The read has failed with this error number.
+    Unreadable(i32),
+}
+
+impl Condition {
+    pub fn is_lost(self) -> bool {
+        matches!(self, Self::Lost | Self::Unreadable(_))
+    }
+
+    pub fn get_error(self) -> Option<io::Error> {
+        if let Self::Unreadable(number) = self { Some(io::Error::from_raw_os_error(number)) } else { None }
+    }
 }
 
 pub(crate) fn get_file_name(id: SegmentId) -> String {
@@ -94,7 +108,11 @@ fn read_sealed<T: Default>(
     decode: impl FnOnce(Bytes) -> Option<T>,
 ) -> io::Result<(T, Condition)> {
     let byte_count = offsets.end.saturating_sub(offsets.start) as usize;
-    let mut bytes = directory.read_file(&get_file_name(id), offsets.start, byte_count)?;
+    let mut bytes = match directory.read_file(&get_file_name(id), offsets.start, byte_count) {
+        Ok(bytes) => bytes,
+        Err(error) if is_resource_shortage(&error) => return Err(error),
+        Err(error) => return Ok((T::default(), error.raw_os_error().map_or(Condition::Lost, Condition::Unreadable))),
+    };
     let decoded = unseal(&mut bytes, get_seed(id, offsets.start)).and_then(|unsealed| {
         bytes.truncate(unsealed.data_bytes);
         Some((decode(bytes.into())?, if unsealed.is_corrected { Condition::Corrected } else { Condition::Intact }))
@@ -103,24 +121,24 @@ fn read_sealed<T: Default>(
 }
 
 impl Segment {
-    /// Reads the index. If that is lost, the segment consists of one block that is lost.
+    /// Reads the index, or rebuilds it. If the condition is a loss, the last block is lost and is not indexed.
     pub fn open(directory: &dyn Directory, summary: Summary) -> io::Result<(Self, Condition)> {
+        let (segment, condition) = Self::read_index(directory, summary)?;
+        if !condition.is_lost() {
+            return Ok((segment, condition));
+        }
+        let (index, is_complete) = rebuild::rebuild_index(directory, &segment.summary);
+        Ok((Self { index, ..segment }, if is_complete { Condition::Corrected } else { condition }))
+    }
+
+    /// If the condition is a loss, the segment has no block.
+    pub fn read_index(directory: &dyn Directory, summary: Summary) -> io::Result<(Self, Condition)> {
         let is_valid = |index: &Index| {
             index.blocks.is_sorted_by_key(|block| block.key_end)
                 && index.blocks.last().is_some_and(|block| block.key_end as usize == index.last_keys.len())
         };
         let decode = |bytes: Bytes| postcard::from_bytes(&bytes).ok().filter(is_valid);
-        let (mut index, condition) = read_sealed(directory, summary.id, summary.index_offsets.clone(), decode)?;
-        if condition == Condition::Lost {
-            let (first_index, last_index) = summary.region.indexes.clone().into_inner();
-            index.last_keys = Bytes::copy_from_slice(get_key_prefix(&summary.region.keys.end));
-            index.blocks.push(BlockEntry {
-                end_offset: 0,
-                key_end: index.last_keys.len() as u32,
-                first_index,
-                last_index,
-            });
-        }
+        let (index, condition) = read_sealed(directory, summary.id, summary.index_offsets.clone(), decode)?;
         Ok((Self { summary, index }, condition))
     }
 
@@ -137,6 +155,11 @@ impl Segment {
 
     pub fn get_block_count(&self) -> usize {
         self.index.blocks.len()
+    }
+
+    /// Returns false for the block that stands for those whose index could not be rebuilt.
+    pub fn is_block_indexed(&self, block: usize) -> bool {
+        self.index.blocks[block].end_offset > 0
     }
 
     pub fn get_samples(&self) -> &[Sample] {
@@ -183,6 +206,15 @@ impl Segment {
         (start.max(first_block)..blocks.len())
             .find(|&block| !region.intersect_indexes(&self.get_block_indexes(block)).is_empty())
             .filter(|&block| *self.get_lower_bound(block) < *region.keys.end)
+    }
+
+    /// Verifies `block` without the page cache.
+    pub fn read_block_from_device(&self, directory: &dyn Directory, block: usize) -> io::Result<Condition> {
+        let offsets = self.get_block_offsets(block);
+        let byte_count = offsets.end.saturating_sub(offsets.start) as usize;
+        directory.evict_from_cache(&get_file_name(self.summary.id), offsets.start, byte_count);
+        let (mut reader, condition) = self.read_block(directory, block)?;
+        Ok(reader.decode_rows(&self.summary.region).map_or(Condition::Lost, |_| condition))
     }
 
     pub fn read_block(&self, directory: &dyn Directory, block: usize) -> io::Result<(Block, Condition)> {

@@ -17,7 +17,7 @@ const MAX_SAMPLE_COUNT: usize = 128;
 
 /// The segment that is being written.
 #[derive(Clone, Default)]
-struct OpenSegment {
+pub(super) struct OpenSegment {
     id: SegmentId,
     /// The bytes from `buffer_offset` on. Those from `block_start` on are the open block.
     buffer: Vec<u8>,
@@ -50,10 +50,8 @@ impl SegmentWriter {
 
     /// Adds a row that follows the previous one. A new segment takes its ID from `next_id`.
     pub fn add_row(&mut self, next_id: &mut SegmentId, key: &[u8], index: u64, value: &[u8]) {
-        let segment = self.open.get_or_insert_with(|| OpenSegment {
-            id: std::mem::replace(next_id, next_id.wrapping_add(1)),
-            ..OpenSegment::default()
-        });
+        let segment =
+            self.open.get_or_insert_with(|| OpenSegment::new(std::mem::replace(next_id, next_id.wrapping_add(1))));
         segment.add_row(key, index, value);
         if segment.buffer.len() - segment.block_start >= self.block_bytes {
             segment.close_block();
@@ -71,9 +69,7 @@ impl SegmentWriter {
         let first_index = open.blocks.iter().map(|block| block.first_index).fold(u64::MAX, u64::min);
         let last_index = open.blocks.iter().map(|block| block.last_index).fold(0, u64::max);
         let keys = KeyRange::from_inclusive(&open.samples[0].key, &open.last_key);
-        open.blocks.shrink_to_fit();
-        let (last_keys, filter) = (Bytes::copy_from_slice(&open.last_keys), Filter::from_hashes(&open.prefix_hashes));
-        let index = Index { blocks: open.blocks, last_keys, filter, samples: open.samples };
+        let index = open.take_index();
         encode_into(&index, &mut open.buffer);
         seal(&mut open.buffer, open.block_start, get_seed(id, index_start));
         let index_offsets = index_start..open.buffer_offset + open.buffer.len() as u64;
@@ -85,10 +81,7 @@ impl SegmentWriter {
     /// Writes and syncs the closed blocks.
     pub fn write_files(&mut self, directory: &mut dyn Directory) -> io::Result<()> {
         if let Some(open) = self.open.as_mut().filter(|open| open.block_start > 0) {
-            let mut rest = Vec::with_capacity(open.buffer.capacity());
-            rest.extend(open.buffer.drain(open.block_start..));
-            self.unwritten.push_back((open.id, open.buffer_offset, std::mem::replace(&mut open.buffer, rest)));
-            open.buffer_offset += std::mem::take(&mut open.block_start) as u64;
+            self.unwritten.push_back((open.id, open.buffer_offset, open.take_closed_blocks()));
         }
         while let Some((id, offset, bytes)) = self.unwritten.front() {
             directory.write_file(&get_file_name(*id), *offset, bytes)?;
@@ -108,11 +101,35 @@ impl SegmentWriter {
 }
 
 impl OpenSegment {
+    pub fn new(id: SegmentId) -> Self {
+        Self { id, ..Self::default() }
+    }
+
+    /// Returns the bytes of the blocks that were closed since the last call.
+    pub fn take_closed_blocks(&mut self) -> Vec<u8> {
+        let mut rest = Vec::with_capacity(self.buffer.capacity());
+        rest.extend(self.buffer.drain(self.block_start..));
+        self.buffer_offset += std::mem::take(&mut self.block_start) as u64;
+        std::mem::replace(&mut self.buffer, rest)
+    }
+
+    /// Must follow the last block.
+    pub fn take_index(&mut self) -> Index {
+        self.blocks.shrink_to_fit();
+        let (last_keys, filter) = (Bytes::copy_from_slice(&self.last_keys), Filter::from_hashes(&self.prefix_hashes));
+        Index {
+            blocks: std::mem::take(&mut self.blocks),
+            last_keys,
+            filter,
+            samples: std::mem::take(&mut self.samples),
+        }
+    }
+
     fn get_end_offset(&self) -> u64 {
         self.buffer_offset + self.buffer.len() as u64
     }
 
-    fn add_row(&mut self, key: &[u8], index: u64, value: &[u8]) {
+    pub fn add_row(&mut self, key: &[u8], index: u64, value: &[u8]) {
         if self.prefix_hashes.is_empty() || get_key_prefix(key) != get_key_prefix(&self.last_key) {
             self.prefix_hashes.push(hash_key_prefix(key));
         }
@@ -146,7 +163,7 @@ impl OpenSegment {
         }
     }
 
-    fn close_block(&mut self) {
+    pub fn close_block(&mut self) {
         let Some((first_index, last_index)) = self.block_indexes.take() else { return };
         seal(&mut self.buffer, self.block_start, get_seed(self.id, self.buffer_offset + self.block_start as u64));
         self.block_start = self.buffer.len();

@@ -87,8 +87,122 @@ fn replicas_with_different_damage_repair_each_other_and_fill_a_new_one() {
         }
     }
     for mut storage in storages {
-        while answer_request(&mut storage, |_, _| Liveness::Live) {}
         storage.start_checkpoint();
+        run_compaction(&mut storage, Liveness::Live);
         assert!(scan_rows(&mut restart_storage(&storage), usize::MAX) == expected);
     }
+}
+
+fn run_compaction(storage: &mut MemoryStorage, liveness: Liveness) {
+    storage.start_compaction();
+    while answer_request(storage, |_, _| liveness) {}
+}
+
+#[test]
+fn failed_reads_delete_nothing_and_their_holes_end_with_them() {
+    for is_restarted in [false, true] {
+        let mut storage = create_filled_storage(20);
+        let expected = scan_rows(&mut storage, usize::MAX);
+        storage.get_disk().set_reads_failing(true);
+        run_compaction(&mut storage, Liveness::Live);
+        storage.get_disk().scrub_files();
+        run_compaction(&mut storage, Liveness::Live);
+        storage.start_checkpoint();
+        assert!(scan_rows(&mut storage, usize::MAX).0.is_empty() && !storage.get_holes().is_empty());
+        if is_restarted {
+            storage = restart_storage(&storage);
+        }
+        storage.get_disk().set_reads_failing(false);
+        run_compaction(&mut storage, Liveness::Live);
+        assert_eq!(storage.get_holes(), []);
+        assert!(scan_rows(&mut storage, usize::MAX) == expected);
+    }
+}
+
+/// Returns a storage with a lost block of rows, whose segment has not been rewritten.
+fn create_damaged_storage(mut storage: MemoryStorage) -> MemoryStorage {
+    let mut random_numbers = iter_random_numbers();
+    while storage.poll_read().is_none() && storage.get_holes().is_empty() {
+        storage.get_disk().inject_fault(FileFault::LostWrite, random_numbers.next().unwrap());
+        storage.get_disk().scrub_files();
+    }
+    storage
+}
+
+fn fill_holes(receiver: &mut MemoryStorage, holder: &mut MemoryStorage) {
+    while let Some(hole) = receiver.get_holes().first().cloned() {
+        let result = run_read(holder, Read::Scan(hole), 1000);
+        receiver.supply_rows(&result.covered, result.rows, result.is_complete);
+    }
+}
+
+#[test]
+fn filled_hole_stays_filled_wherever_a_restart_follows_its_checkpoint() {
+    let (mut holder, mut storage) = (create_filled_storage(200), create_damaged_storage(create_filled_storage(200)));
+    let expected = scan_rows(&mut holder, usize::MAX);
+    fill_holes(&mut storage, &mut holder);
+    storage.start_checkpoint();
+    while {
+        assert!(scan_rows(&mut restart_storage(&storage), usize::MAX) == expected);
+        answer_request(&mut storage, |_, _| Liveness::Live)
+    } {}
+}
+
+#[test]
+fn hole_that_covers_rows_of_other_blocks_stores_none_of_them_again() {
+    let create_wide_storage = || {
+        let mut storage = create_storage();
+        (1..=ROW_COUNT)
+            .for_each(|number| storage.put_row(&[&[1], &number.to_be_bytes()[..]].concat(), number, &[1; 40]));
+        storage.start_checkpoint();
+        storage.put_row(&[0], 1, &[1]);
+        storage.put_row(&[2], ROW_COUNT, &[1]);
+        storage.start_checkpoint();
+        storage
+    };
+    let (mut holder, mut storage) = (create_wide_storage(), create_wide_storage());
+    let initial_bytes = storage.get_space().used_bytes;
+    storage.get_disk().set_reads_failing(true);
+    run_read(&mut storage, Read::from_key(vec![0]), 1);
+    let [hole] = &storage.get_holes().to_vec()[..] else { panic!("expected one hole") };
+    let rows = run_read(&mut holder, Read::Scan(hole.clone()), usize::MAX).rows;
+    assert_eq!(rows.len() as u64, ROW_COUNT + 2);
+    storage.get_disk().set_reads_deferred(true);
+    storage.supply_rows(hole, rows, true);
+    storage.get_disk().set_reads_failing(false);
+    storage.start_checkpoint();
+    assert!(storage.get_space().used_bytes < initial_bytes + 1000);
+}
+
+#[test]
+fn full_storage_gives_up_a_block_that_stays_invalid_and_keeps_its_hole() {
+    let mut storage = create_damaged_storage(create_filled_storage(200));
+    let holes = storage.get_holes().to_vec();
+    let mut run_rounds = |is_full| {
+        storage.get_disk().set_full(is_full);
+        (0..20).for_each(|_| storage.get_disk().scrub_files());
+        run_compaction(&mut storage, Liveness::Dead);
+        storage.start_checkpoint();
+        run_compaction(&mut storage, Liveness::Dead);
+        assert_eq!(restart_storage(&storage).get_holes(), holes);
+        scan_rows(&mut storage, usize::MAX).0.len()
+    };
+    assert!(run_rounds(false) > 0);
+    assert_eq!(run_rounds(true), 0);
+}
+
+#[test]
+fn discarded_row_replaces_no_older_row_in_a_compaction() {
+    let mut storage = create_storage();
+    storage.put_row(b"name", 1, b"saved");
+    storage.put_row(b"name", 2, b"uncommitted");
+    storage.put_row(b"unused", 1, &[1; 100]);
+    storage.start_checkpoint();
+    storage.discard_rows(Region { keys: KeyRange::all(), indexes: 2..=u64::MAX });
+    for _ in 0..2 {
+        storage.start_compaction();
+        while answer_request(&mut storage, |key, _| if key == b"name" { Liveness::Live } else { Liveness::Dead }) {}
+    }
+    assert!(storage.get_disk().get_statistics().compacted_bytes > 0);
+    assert_eq!(scan_rows(&mut storage, usize::MAX).0, Rows::from([((b"name".to_vec(), 1), b"saved".to_vec())]));
 }

@@ -101,7 +101,11 @@ fn missing_and_truncated_files_are_reported() {
             let is_needed = name.starts_with("segment") || *name == format!("log-{}", checkpoint_count % 2);
             for length in [0, 1, 63, 64, 4095, 4096, 4200, 8192, bytes.len() / 2, bytes.len() - 1] {
                 let is_reported = fixture.is_loss_reported(|files| files.get_mut(name).unwrap().truncate(length));
-                assert!(is_reported || length >= bytes.len() || !is_needed, "{name} at {length}");
+                if name.starts_with("segment") && length == bytes.len() - 1 {
+                    assert!(!is_reported, "the index of {name} was not rebuilt");
+                } else {
+                    assert!(is_reported || length >= bytes.len() || !is_needed, "{name} at {length}");
+                }
             }
         }
     }
@@ -182,9 +186,57 @@ fn the_scrub_finds_a_lost_block_that_nobody_reads() {
     let mut storage = open_storage(&fixture.directory);
     storage.replay_log(&mut |_, _| {}).unwrap();
     assert_eq!(storage.get_holes(), []);
+    compact_until(&mut storage, Liveness::Live, |storage| !storage.get_holes().is_empty());
+    run_checkpoint(&mut storage);
+    drop(storage);
+    let mut storage = open_storage(&fixture.directory);
+    let [hole] = &storage.get_holes().to_vec()[..] else { panic!("expected one hole") };
+    assert!(fixture.directory.join(name).exists());
+    storage.supply_rows(hole, fixture.contents.rows.clone(), true);
+    run_checkpoint(&mut storage);
     compact_until(&mut storage, Liveness::Live, |_| !fixture.directory.join(name).exists());
     drop(storage);
-    assert_eq!(open_storage(&fixture.directory).get_holes().len(), 1);
+    assert!(read_contents(&mut open_storage(&fixture.directory)).rows == fixture.contents.rows);
+}
+
+#[test]
+fn segment_that_cannot_be_opened_is_a_hole_until_it_can() {
+    let fixture = Fixture::create(2);
+    let (name, bytes) = fixture.files.iter().find(|(name, _)| name.starts_with("segment")).unwrap();
+    let path = fixture.directory.join(name);
+    let replace_with_link_loop = || fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(&path, &path));
+    for is_at_start in [false, true] {
+        fixture.write_files(|_| {});
+        is_at_start.then(replace_with_link_loop).transpose().unwrap();
+        let mut storage = open_storage(&fixture.directory);
+        (!is_at_start).then(replace_with_link_loop).transpose().unwrap();
+        assert_eq!((read_contents(&mut storage).rows.len(), storage.get_holes().len()), (40, 1));
+        run_checkpoint(&mut storage);
+        fs::write(path.with_extension("new"), bytes).unwrap();
+        fs::rename(path.with_extension("new"), &path).unwrap();
+        compact_until(&mut storage, Liveness::Live, |storage| storage.get_holes().is_empty());
+        assert!(scan_all_rows(&mut storage) == fixture.contents.rows);
+    }
+}
+
+#[test]
+fn lost_index_is_rebuilt_from_the_blocks() {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("storage");
+    let mut storage = open_storage(&directory);
+    (0..200).for_each(|index| storage.put_row(&[index, 0], index.into(), &[index; 1000]));
+    run_checkpoint(&mut storage);
+    drop(storage);
+    let (name, bytes) = read_files(&directory).into_iter().find(|(name, _)| name.starts_with("segment")).unwrap();
+    // The first length loses the end of the index, and the second also the blocks from the fourth on.
+    for (length, expected_count) in [(bytes.len() - 512, 200), (110_000, 99)] {
+        fs::write(directory.join(&name), &bytes[..length]).unwrap();
+        let mut storage = open_storage(&directory);
+        assert_eq!(read_contents(&mut storage).rows.len(), expected_count);
+        assert_eq!(storage.get_holes().len(), usize::from(expected_count < 200));
+        storage.start_read(Read::from_key(vec![50, 0]), 1);
+        wait_until(|| storage.poll_read().inspect(|(_, result)| assert_eq!(result.rows.len(), 1)).is_some());
+    }
 }
 
 #[test]

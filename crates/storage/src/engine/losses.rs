@@ -1,0 +1,122 @@
+//! Blocks that cannot be read. A failed read proves no loss, so their segments stay until the rows are stored elsewhere.
+//!
+//! A lost block of rows is a hole until it can be read again, or until a checkpoint has replaced it.
+
+use super::manifest::TableSegment;
+use super::{Engine, Event, Table};
+use crate::MaintenanceRequest;
+use crate::directory::Directory;
+use crate::segment::{Condition, Finding, Segment, get_file_name};
+use std::io;
+use std::sync::Arc;
+
+/// A round of retries ends once it has cost this much. An unreadable sector can take a device seconds.
+const RETRY_ROUND_COST: usize = 1024;
+const UNREADABLE_BLOCK_COST: usize = 256;
+/// Invalid bytes that the device still returns after this many rounds are not expected to change.
+const PERMANENT_ROUND_COUNT: u64 = 15;
+
+/// Identifies one loss of a block within a run. A block that is lost again gets another one.
+pub type LossId = u64;
+
+#[derive(Clone)]
+pub(crate) struct LostBlock {
+    pub block: usize,
+    pub id: LossId,
+    /// Whether a completed checkpoint has made the block unnecessary.
+    pub is_replaced: bool,
+    first_round: u64,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct LossCounters {
+    last_id: LossId,
+    round_count: u64,
+    /// The loss that was retried last.
+    retried_id: LossId,
+}
+
+impl LossCounters {
+    pub fn create_lost_block(&mut self, block: usize, is_replaced: bool) -> LostBlock {
+        self.last_id += 1;
+        LostBlock { block, id: self.last_id, is_replaced, first_round: self.round_count }
+    }
+}
+
+impl TableSegment {
+    pub fn list_lost_blocks(&self) -> Vec<usize> {
+        self.lost_blocks.iter().map(|lost| lost.block).collect()
+    }
+
+    /// Returns the lost blocks that may have rows which are nowhere else in the storage.
+    pub fn iter_unreplaced_blocks(&self) -> impl Iterator<Item = &LostBlock> {
+        self.lost_blocks.iter().filter(|lost| !lost.is_replaced)
+    }
+}
+
+impl<D: Directory> Engine<D> {
+    /// Reports each lost block once, and has the damaged segments rewritten.
+    pub(super) fn report_findings(&mut self, findings: &[Finding]) {
+        for &Finding { segment_id, block, condition } in findings {
+            for (table, segments) in [Table::State, Table::Rows].into_iter().zip(&mut self.manifest.tables) {
+                let Some(found) = segments.iter_mut().find(|next| next.get_id() == segment_id) else { continue };
+                let is_first_damage = !std::mem::replace(&mut found.is_damaged, true);
+                self.compaction.is_requested |= is_first_damage;
+                let file = get_file_name(segment_id);
+                if condition == Condition::Corrected && is_first_damage {
+                    tracing::warn!(file, "a segment is damaged without loss, and is written again");
+                    self.statistics.corrected_segment_count += 1;
+                } else if condition.is_lost() && found.lost_blocks.iter().all(|lost| lost.block != block) {
+                    let error = condition.get_error().map(tracing::field::display);
+                    tracing::error!(file, block, error, "a block is lost, and waits for its repair");
+                    let lost = self.loss_counters.create_lost_block(block, false);
+                    self.statistics.lost_block_count += 1;
+                    self.events.push_back(match table {
+                        Table::State => Event::Maintenance(MaintenanceRequest::RewriteState),
+                        Table::Rows => Event::Loss(lost.id, found.get_unmasked_regions(block)),
+                    });
+                    found.lost_blocks.push(lost);
+                }
+            }
+        }
+    }
+
+    /// Runs one round of reads of the lost blocks of rows. The next round continues where it ends.
+    pub fn retry_lost_blocks(&mut self) -> io::Result<()> {
+        self.loss_counters.round_count += 1;
+        let segments = self.manifest.tables[Table::Rows as usize].iter().enumerate();
+        let mut losses: Vec<_> = segments
+            .flat_map(|(index, next)| next.iter_unreplaced_blocks().map(move |lost| (index, lost.clone())))
+            .collect();
+        losses.sort_by_key(|(_, lost)| (lost.id <= self.loss_counters.retried_id, lost.id));
+        let mut cost = 0;
+        for (segment_index, LostBlock { block, id, first_round, .. }) in losses {
+            self.loss_counters.retried_id = id;
+            let next = &mut self.manifest.tables[Table::Rows as usize][segment_index];
+            let condition = if next.segment.is_block_indexed(block) {
+                next.segment.read_block_from_device(&self.directory, block)?
+            } else {
+                let (segment, condition) = Segment::read_index(&self.directory, next.segment.summary.clone())?;
+                if !condition.is_lost() {
+                    next.segment = Arc::new(segment);
+                }
+                condition
+            };
+            if !condition.is_lost() {
+                tracing::info!(file = get_file_name(next.get_id()), block, "a lost block is readable again");
+                next.lost_blocks.retain(|lost| lost.id != id);
+                self.events.push_back(Event::LossEnded(id));
+                self.compaction.is_requested = true;
+            } else if condition == Condition::Lost
+                && self.loss_counters.round_count >= first_round + PERMANENT_ROUND_COUNT
+            {
+                self.events.push_back(Event::LossPersists(id));
+            }
+            cost += if condition.get_error().is_some() { UNREADABLE_BLOCK_COST } else { 1 };
+            if cost >= RETRY_ROUND_COST {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
