@@ -184,6 +184,10 @@ pub enum OperatorCommand {
         /// From [`UnavailableShard::recoverable_epoch`].
         epoch: Epoch,
     },
+    /// Marks the sender as draining, unless too few hosts would remain without it and the other draining peers.
+    BeginDrain,
+    /// Stops counting the draining sender as a storage peer. It succeeds once no shard and no controller needs it.
+    FinishDrain,
 }
 
 /// Why an [`OperatorCommand`] was refused.
@@ -210,6 +214,20 @@ pub enum CommandError {
     /// The list of decommissioned peers is full.
     #[error("too many decommissioned peers are waiting to leave their groups; check for unavailable shards")]
     TooManyDecommissions,
+    /// A drain would leave the shards below their floor.
+    #[error(
+        "its shards need {required_count} other storage hosts that are neither down nor draining, and there are \
+         {available_count}: add a host, or decommission the peers that are gone for good"
+    )]
+    TooFewRemainingHosts {
+        /// The replica floor after the drain.
+        required_count: usize,
+        /// The other hosts with a storage peer that is up.
+        available_count: usize,
+    },
+    /// A draining peer is still a voter, or a member of a shard.
+    #[error("the controllers and the shards have yet to remove this peer from their configurations")]
+    RolesRemain,
 }
 
 impl ToController {

@@ -14,8 +14,24 @@ const MIN_CONTROLLER_COUNT: usize = 5;
 #[derive(Clone, Default)]
 pub(crate) struct StorageHosts(Vec<(HostId, PeerIndex)>);
 
-fn get_count_limit(settings: &ClusterSettings) -> usize {
-    usize::from(settings.replica_count).max(MIN_CONTROLLER_COUNT)
+impl ClusterSettings {
+    /// Returns the number of storage hosts beyond which no floor rises.
+    pub fn get_host_count_limit(&self) -> usize {
+        usize::from(self.replica_count).max(MIN_CONTROLLER_COUNT)
+    }
+
+    /// Returns [`Directory::get_replica_floor`] for `host_count` storage hosts.
+    pub fn get_replica_floor(&self, host_count: usize) -> usize {
+        let target = host_count.min(self.replica_count.into());
+        // With two replicas, a restart would block while one of them is absent.
+        let restart_floor = if host_count >= 4 { target.min(3) } else { 0 };
+        (target / 2 + 1).max(restart_floor).max(self.get_min_replica_count())
+    }
+
+    /// Returns [`Directory::get_controller_floor`] for `host_count` storage hosts.
+    pub fn get_controller_floor(&self, host_count: usize) -> usize {
+        host_count.clamp(2, MIN_CONTROLLER_COUNT)
+    }
 }
 
 fn get_storage_host(peers: &PeerTable, index: PeerIndex) -> Option<HostId> {
@@ -27,7 +43,7 @@ impl StorageHosts {
     pub fn scan_peers(peers: &PeerTable, settings: &ClusterSettings, is_counted: impl Fn(&PeerIndex) -> bool) -> Self {
         let mut hosts = Self::default();
         let mut indexes = (0..peers.index_limit).map(PeerIndex).filter(is_counted);
-        while hosts.0.len() < get_count_limit(settings)
+        while hosts.0.len() < settings.get_host_count_limit()
             && let Some(index) = indexes.next()
         {
             hosts.add_peer(peers, settings, index);
@@ -36,7 +52,7 @@ impl StorageHosts {
     }
 
     pub fn add_peer(&mut self, peers: &PeerTable, settings: &ClusterSettings, index: PeerIndex) {
-        if self.0.len() < get_count_limit(settings) {
+        if self.0.len() < settings.get_host_count_limit() {
             let host = get_storage_host(peers, index).filter(|host| self.0.iter().all(|(known, _)| known != host));
             self.0.extend(host.map(|host| (host, index)));
         }
@@ -72,15 +88,12 @@ impl Directory {
 
     /// Returns the size below which a shard's configuration does not shrink.
     pub fn get_replica_floor(&self) -> usize {
-        let target = self.get_replica_target();
-        // With two replicas, a restart would block while one of them is absent.
-        let restart_floor = if self.storage_host_count() >= 4 { target.min(3) } else { 0 };
-        (target / 2 + 1).max(restart_floor).max(self.settings().get_min_replica_count())
+        self.settings().get_replica_floor(self.storage_host_count())
     }
 
     /// Returns the number of members, dead ones included, below which the controller group does not shrink.
     pub fn get_controller_floor(&self) -> usize {
-        self.storage_host_count().clamp(2, MIN_CONTROLLER_COUNT)
+        self.settings().get_controller_floor(self.storage_host_count())
     }
 }
 

@@ -21,6 +21,8 @@ pub(crate) struct Callers {
     host_name_queries: FxHashMap<u64, Reply<HostNames>>,
     operator_commands: FxHashMap<u64, Reply<()>>,
     traces: FxHashMap<u64, Reply<Trace>>,
+    /// Whether a drain was requested. The peer reads the results of its commands among those of the operator's.
+    has_drain: bool,
 }
 
 impl Callers {
@@ -29,7 +31,7 @@ impl Callers {
     }
 
     pub(crate) fn forward_results(&mut self, peer: &mut Peer) {
-        if self.count_calls() == 0 {
+        if self.count_calls() == 0 && !self.has_drain {
             return;
         }
         while let Some((token, result)) = peer.poll_cluster_status() {
@@ -78,7 +80,10 @@ impl EventLoop<'_> {
                 peer.set_seeds(seed_addresses);
             }
             Command::CreateSession(reply) => drop(reply.send(peer.create_session(now))),
-            Command::Evacuate(reply) => drop(reply.send(Ok(peer.evacuate_roles(now)))),
+            Command::Evacuate(reply) => {
+                callers.has_drain = true;
+                drop(reply.send(peer.evacuate_roles(now).map_err(crate::drain::refuse_drain)));
+            }
             Command::GetStatus(reply) => drop(reply.send(Ok(self.get_status()))),
             Command::GetDirectory(reply) => {
                 let create_error = || OperationError::refused(ErrorCode::Unavailable, "this peer is not admitted yet");

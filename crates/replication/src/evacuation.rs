@@ -49,9 +49,7 @@ impl Evacuation {
                 break;
             }
         }
-        // Below the floor, the remaining copies could not serve until the absent hosts are decommissioned.
-        let floor = directory.get_replica_floor().min(directory.storage_host_count().saturating_sub(1));
-        let required_copy_count = hosts.len().max(floor).max(1);
+        let required_copy_count = hosts.len().max(directory.settings().get_min_replica_count());
         // The directory orders concurrent drains, so of two peers at least one does not count the other's copy.
         let is_announced = directory.get_state(local.index) == Some(PeerState::Draining);
         let is_staying = |holder: &Endpoint| directory.get_state(holder.index) == Some(PeerState::Up);

@@ -100,8 +100,9 @@ impl Simulation {
                 let process = self.cluster.get_active_process(peer).filter(|_| !drained_peers.contains(&peer));
                 let Some(process) = process else { continue };
                 match process.peer.evacuate_roles(process.read_clock(now)) {
-                    Some(progress) => tracing::trace!(peer, ?progress, "draining"),
-                    None => {
+                    Err(reason) => tracing::trace!(peer, reason, "the drain was refused"),
+                    Ok(Some(progress)) => tracing::trace!(peer, ?progress, "draining"),
+                    Ok(None) => {
                         // The shutdown that follows has a timeout, so nothing may depend on it.
                         let fault = if self.cluster.random.random() { Fault::Drain(peer) } else { Fault::Kill(peer) };
                         self.apply_fault(fault)?;

@@ -74,5 +74,15 @@ async fn drain_that_would_leave_the_controllers_no_majority_is_refused() {
     .await;
     parse_results(&run_on_node(&cluster, 2, &["peer", "drain"]).await);
     wait_until(async || cluster.get_json(1, "/v1/status").await.unwrap()["live_peer_count"] == 2).await;
-    assert_failure(&run_on_node(&cluster, 1, &["peer", "drain"]).await, 3, "no majority without it");
+    assert_failure(&run_on_node(&cluster, 1, &["peer", "drain"]).await, 3, "no live majority");
+}
+
+#[tokio::test]
+async fn drain_of_the_second_host_is_refused_although_the_first_has_a_majority_of_the_controllers() {
+    let cluster = LocalCluster::start(LocalClusterOptions { nodes_per_host: 2, ..create_options(3) }).await.unwrap();
+    assert_failure(&run_on_node(&cluster, 2, &["peer", "drain"]).await, 3, "need 2 other storage hosts");
+    assert_eq!(cluster.get_json(2, "/v1/status").await.unwrap()["roles"]["is_draining"], false);
+    parse_results(&run_on_node(&cluster, 1, &["peer", "drain"]).await);
+    let client = connect_client(&cluster, 2).await;
+    client.create_group(&"room".parse().unwrap(), vec![client.peer_id()], false).await.unwrap();
 }

@@ -252,7 +252,7 @@ impl Roster {
     }
 
     /// Returns whether the state changes.
-    fn mark_alive(&mut self, draft: &mut Draft, peer_id: PeerId, index: PeerIndex, is_draining: bool) -> bool {
+    pub fn mark_alive(&mut self, draft: &mut Draft, peer_id: PeerId, index: PeerIndex, is_draining: bool) -> bool {
         let old_state = draft.directory.get_state(index);
         let state =
             if is_draining || old_state == Some(PeerState::Draining) { PeerState::Draining } else { PeerState::Up };

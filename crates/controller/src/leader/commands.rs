@@ -46,6 +46,8 @@ impl Leader {
                 _ if self.draft.directory.is_revoked(&sender.peer_id) => Err(CommandError::SenderRevoked),
                 OperatorCommand::Revoke { peer_id } => self.revoke_peer(peer_id, voters),
                 OperatorCommand::Decommission { peer_id } => self.decommission_peer(peer_id, voters),
+                OperatorCommand::BeginDrain => self.begin_drain(&sender),
+                OperatorCommand::FinishDrain => self.finish_drain(&sender, voters),
                 OperatorCommand::SetRetention { retention, expected_retention } => {
                     let current_retention = self.draft.directory.settings().retention;
                     let is_expected = current_retention == expected_retention;
@@ -129,7 +131,7 @@ impl Leader {
     ///
     /// Only the live processes of a configuration count in its place. A peer that is down or has restarted may have lost
     /// its disk, and the next configuration shows whether it has.
-    fn check_other_copies(&self, index: PeerIndex) -> Result<(), CommandError> {
+    pub(super) fn check_other_copies(&self, index: PeerIndex) -> Result<(), CommandError> {
         let (directory, settings) = (&self.draft.directory, self.draft.directory.settings());
         for shard in self.shards.loads.iter_shards(index) {
             let Some(assignment) = self.shards.assignments.get(&shard).filter(|next| next.is_holder(index)) else {

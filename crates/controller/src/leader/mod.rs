@@ -8,6 +8,7 @@ mod blockage;
 mod commands;
 mod detector;
 mod draft;
+mod drains;
 mod grace;
 mod group;
 mod load_index;
@@ -45,7 +46,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use shard_table::ShardTable;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use survey::SiteSurvey;
 use sweep::SiteSweep;
@@ -85,6 +86,8 @@ pub(crate) struct Leader {
     /// The directory's restored version when `shards` was built. A restore changes every assignment.
     restored_version: DirectoryVersion,
     decommissions: DecommissionProgress,
+    /// The processes that are draining for good, as far as they have told this leader.
+    draining_peers: BTreeSet<Endpoint>,
     next_roster_time: Time,
     last_flush_time: Time,
     random: SmallRng,
@@ -121,6 +124,7 @@ impl Leader {
             is_restore_pending: false,
             restored_version: state.directory.restored_version(),
             decommissions: DecommissionProgress::default(),
+            draining_peers: BTreeSet::new(),
             next_roster_time: now,
             last_flush_time: now,
             random: SmallRng::seed_from_u64(options.random_seed ^ leadership.1),

@@ -1,10 +1,19 @@
 //! The first half of a drain: the peer keeps serving until its disk is no longer needed.
+//!
+//! The controllers accept or refuse a drain before it has any effect. An accepted one never fails, and waits instead.
 
 use super::Peer;
-use listcast_directory::{Context, HostId, PeerRecord, PeerState};
+use listcast_cluster::QueryError;
+use listcast_directory::control::{CommandError, OperatorCommand};
 use listcast_shard::EvacuationProgress;
-use listcast_wire::{PeerIndex, Time};
+use listcast_wire::Time;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The tokens of a drain's commands start here, above those of the driver's.
+const FIRST_TOKEN: u64 = 1 << 63;
+/// A drain repeats its command at this interval, which also tells a new leader of it.
+const COMMAND_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Why a draining peer cannot stop yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,76 +26,101 @@ pub struct DrainProgress {
     pub reason: String,
 }
 
+/// The exchange with the controllers.
+#[derive(Default)]
+pub(super) struct Evacuation {
+    pub is_accepted: bool,
+    is_finished: bool,
+    command_count: u64,
+    pending_command: Option<OperatorCommand>,
+    next_command_time: Time,
+    /// The error of the last command.
+    error: Option<QueryError>,
+}
+
+impl Evacuation {
+    /// Returns the error of the last command, if that says that too few hosts would remain.
+    fn get_shortage(&self) -> Option<QueryError> {
+        use CommandError::{ControllerQuorum, TooFewRemainingHosts};
+        self.error.filter(|error| matches!(error, QueryError::Refused(TooFewRemainingHosts { .. } | ControllerQuorum)))
+    }
+}
+
 impl Peer {
-    /// Starts moving this peer's replicas and its controller role to other peers, unless too few are left. Returns
-    /// `None` once its disk is no longer needed. The peer takes no new role until it restarts.
-    pub fn evacuate_roles(&mut self, now: Time) -> Option<DrainProgress> {
-        let progress = self.get_drain_progress();
-        if progress.as_ref().is_none_or(|progress| !progress.is_blocked) {
-            self.is_evacuating = true;
+    /// Moves this peer's replicas and its controller role to other peers, and must be called until it returns `None`:
+    /// the disk is then no longer needed. The peer takes no new role until it restarts.
+    ///
+    /// Fails with the reason, and without an effect, if too few hosts would remain. Another call asks again.
+    pub fn evacuate_roles(&mut self, now: Time) -> Result<Option<DrainProgress>, String> {
+        if let Some(error) = self.evacuation.get_shortage().filter(|_| !self.evacuation.is_accepted) {
+            self.evacuation.error = None;
+            return Err(error.to_string());
+        }
+        let Some(progress) = self.get_drain_progress() else { return Ok(None) };
+        let evacuation = &mut self.evacuation;
+        if evacuation.is_accepted {
             self.cluster.begin_drain();
             self.shards.begin_evacuation(now);
             // A leader never replaces itself, and keeps the other peers of its host out of the group.
             self.controller.begin_drain(now);
             (self.unflushed.shards, self.unflushed.controller) = (true, true);
         }
-        progress
+        if self.cluster.is_ready() && evacuation.pending_command.is_none() && evacuation.next_command_time <= now {
+            let is_evacuated = evacuation.is_accepted && progress.remaining_shard_count == 0;
+            let command = if is_evacuated { OperatorCommand::FinishDrain } else { OperatorCommand::BeginDrain };
+            (evacuation.pending_command, evacuation.next_command_time) = (Some(command), now + COMMAND_INTERVAL);
+            evacuation.command_count += 1;
+            self.cluster.submit_command(now, FIRST_TOKEN + evacuation.command_count, command);
+        }
+        Ok(Some(progress))
+    }
+
+    /// Returns the next result of a command of the driver. It consumes those of the drain's commands.
+    pub(super) fn poll_command_result(&mut self) -> Option<(u64, Result<(), QueryError>)> {
+        loop {
+            let (token, result) = self.cluster.poll_operator_result()?;
+            if token < FIRST_TOKEN {
+                return Some((token, result));
+            }
+            let evacuation = &mut self.evacuation;
+            let command = evacuation.pending_command.take();
+            evacuation.is_accepted |= result.is_ok();
+            evacuation.is_finished = result.is_ok() && command == Some(OperatorCommand::FinishDrain);
+            evacuation.error = result.err();
+        }
     }
 
     pub(super) fn get_drain_progress(&self) -> Option<DrainProgress> {
-        let create_progress =
-            |remaining_shard_count, is_blocked, reason| DrainProgress { remaining_shard_count, is_blocked, reason };
+        let is_storage = self.cluster.admission_request().is_storage;
         let Some(context) = self.cluster.get_context(Time::default()) else {
-            let shard_count = self.shards.statistics().replicas as usize;
-            return (shard_count > 0)
-                .then(|| create_progress(shard_count, false, "the peer is not admitted yet".into()));
+            let (remaining_shard_count, reason) =
+                (self.shards.statistics().replicas as usize, "the peer is not admitted yet");
+            let progress = DrainProgress { remaining_shard_count, is_blocked: false, reason: reason.into() };
+            return (is_storage || remaining_shard_count > 0).then_some(progress);
         };
         let EvacuationProgress { remaining_shard_count, required_copy_count, available_host_count } =
             self.shards.get_evacuation_progress(&context);
-        let Context { directory, local, .. } = context;
-        let is_controller = directory.controllers().contains(&local.index);
-        let may_get_role = is_controller || directory.get_peer(local.index).is_some_and(|record| record.is_storage);
-        let staying_count = list_staying_hosts(&context).len();
-        let lacks_majority = is_controller && 2 * staying_count <= directory.controllers().len();
-        let can_gain_majority = || 2 * staying_count > directory.get_controller_floor() || can_add_controller(&context);
-        let lacks_shard_hosts = remaining_shard_count > 0 && available_host_count < required_copy_count;
-        let is_blocked = lacks_shard_hosts || (lacks_majority && !can_gain_majority());
-        let reason = if lacks_shard_hosts {
-            format!(
-                "its shards need {required_copy_count} other storage hosts that are neither down nor draining, and there \
-                 are {available_host_count}: add a host, or decommission the peers that are gone for good"
-            )
-        } else if is_blocked {
-            "the controllers would have no majority without it: add a host, or decommission the peers that are gone for good".into()
-        } else if remaining_shard_count > 0 {
-            format!("shards with fewer than {required_copy_count} complete copies elsewhere: {remaining_shard_count}")
-        } else if lacks_majority {
-            "most controllers are draining or down, and have yet to be replaced".into()
-        } else if may_get_role && directory.get_state(local.index) != Some(PeerState::Draining) {
-            "the controllers have yet to record the drain".into()
-        } else {
+        let may_have_role = is_storage || context.directory.controllers().contains(&context.local.index);
+        if remaining_shard_count == 0 && (self.evacuation.is_finished || !may_have_role) {
             return None;
+        }
+        let mut shortage = self.evacuation.get_shortage();
+        if remaining_shard_count > 0 && available_host_count < required_copy_count {
+            let (required_count, available_count) = (required_copy_count, available_host_count);
+            shortage =
+                Some(QueryError::Refused(CommandError::TooFewRemainingHosts { required_count, available_count }));
+        }
+        let reason = match shortage.or(self.evacuation.error) {
+            _ if shortage.is_none() && remaining_shard_count > 0 => {
+                format!(
+                    "shards with fewer than {required_copy_count} complete copies elsewhere: {remaining_shard_count}"
+                )
+            }
+            None | Some(QueryError::Refused(CommandError::Conflict)) => {
+                "the controllers have yet to record the drain".into()
+            }
+            Some(error) => error.to_string(),
         };
-        Some(create_progress(remaining_shard_count, is_blocked, reason))
+        Some(DrainProgress { remaining_shard_count, is_blocked: shortage.is_some(), reason })
     }
-}
-
-fn is_staying(context: &Context, index: PeerIndex, record: &PeerRecord) -> bool {
-    index != context.local.index && record.is_storage && record.state == PeerState::Up
-}
-
-/// Returns the host of each other controller that is neither down nor draining.
-fn list_staying_hosts(context: &Context) -> Vec<HostId> {
-    let find_record = |&index| context.directory.get_peer(index).filter(|record| is_staying(context, index, record));
-    context.directory.controllers().iter().filter_map(find_record).map(|record| record.host).collect()
-}
-
-/// Returns whether another peer could become a controller. With fewer than three hosts, controllers share them.
-fn can_add_controller(context: &Context) -> bool {
-    let (directory, hosts) = (context.directory, list_staying_hosts(context));
-    directory.iter_peers().any(|(index, record)| {
-        is_staying(context, index, &record)
-            && !directory.controllers().contains(&index)
-            && (directory.storage_host_count() < 3 || !hosts.contains(&record.host))
-    })
 }

@@ -71,7 +71,7 @@ impl Peer {
                 .iter()
                 .flat_map(super::drain::iter_primary_shards)
                 .collect(),
-            drain: self.is_evacuating.then(|| self.get_drain_progress()).flatten(),
+            drain: self.evacuation.is_accepted.then(|| self.get_drain_progress()).flatten(),
             roles: self.get_roles(),
             counters: self.collect_counters(),
         }
@@ -84,7 +84,7 @@ impl Peer {
             is_controller: self.controller.is_controller(),
             is_controller_leader: self.controller.is_leader(),
             reports_cluster_status: self.controller.reports_status(),
-            is_draining: self.is_evacuating || self.drain_phase != DrainPhase::Serving,
+            is_draining: self.evacuation.is_accepted || self.drain_phase != DrainPhase::Serving,
         }
     }
 
@@ -131,7 +131,7 @@ impl Peer {
 
     /// Returns the result of a [`Self::submit_command`] call, with its token.
     pub fn poll_operator_result(&mut self) -> Option<(u64, Result<(), OperationError>)> {
-        let (token, result) = self.cluster.poll_operator_result()?;
+        let (token, result) = self.poll_command_result()?;
         let convert_error = |error: QueryError| match error {
             QueryError::TimedOut | QueryError::Refused(CommandError::Conflict) => {
                 OperationError::unknown(get_error_code(error), error.to_string())

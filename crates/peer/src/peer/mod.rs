@@ -65,7 +65,7 @@ pub struct Peer {
     shards_idle_until: Time,
     /// Set if the last flush stopped at its round limit.
     resume_time: Option<Time>,
-    is_evacuating: bool,
+    evacuation: evacuation::Evacuation,
     drain_phase: DrainPhase,
     /// Requests and acks that never reached the member.
     rejections: VecDeque<(u64, OperationError)>,
@@ -136,7 +136,7 @@ impl Peer {
             controller_timeout: None,
             shards_idle_until: Time::default(),
             resume_time: None,
-            is_evacuating: false,
+            evacuation: evacuation::Evacuation::default(),
             drain_phase: DrainPhase::Serving,
             rejections: VecDeque::new(),
             traces: Traces::default(),

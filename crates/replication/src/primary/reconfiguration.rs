@@ -167,7 +167,12 @@ impl Primary {
         let max_count = self.assignment.get_replica_count(directory.settings()).max(if is_leaving { 2 } else { 1 });
         let get_host = |endpoint: Endpoint| directory.get_peer(endpoint.index).map(|record| record.host);
         let mut members = vec![local];
-        for &endpoint in ready {
+        // A peer whose drain is ending stays only if the floor needs it.
+        let is_storage =
+            |endpoint: &&Endpoint| directory.get_peer(endpoint.index).is_some_and(|record| record.is_storage);
+        let min_count = max_count.min(directory.get_replica_floor());
+        let storage_peers = ready.iter().filter(is_storage).map(|&endpoint| (endpoint, max_count));
+        for (endpoint, max_count) in storage_peers.chain(ready.iter().map(|&endpoint| (endpoint, min_count))) {
             // A single replica promises no second host, and must be able to move within its own.
             let shares_host = directory.settings().replica_count > 1
                 && members.iter().any(|&member| get_host(member) == get_host(endpoint));
