@@ -26,8 +26,8 @@ pub(super) struct LatencyCheck {
     /// The duration of the latest local sync.
     pub sync_latency: Duration,
     comparison_time: Time,
-    /// The replica that every comparison has found slow since this time.
-    outlier: Option<(Endpoint, Time)>,
+    /// The replica that recent comparisons have found slow, and for how long, less a quarter of the time between.
+    outlier: Option<(Endpoint, Duration)>,
 }
 
 fn is_much_slower(latency: Duration, other_latency: Duration) -> bool {
@@ -53,23 +53,28 @@ impl Primary {
     fn compare_replicas(&mut self, environment: &mut Environment) {
         let (context, check) = (environment.context, &mut self.latency_check);
         let followers = self.followers.iter().filter(|follower| !follower.is_stalled && follower.durable_index > 0);
-        let mut latencies: Vec<_> = followers.map(|follower| (follower.last_latency, follower.endpoint)).collect();
+        // A sample comes only at the end of a slow sync, so the running one counts too.
+        let get_latency = |follower: &Follower| follower.last_latency.max(follower.get_waiting_time(context.now));
+        let mut latencies: Vec<_> = followers.map(|follower| (get_latency(follower), follower.endpoint)).collect();
         latencies.push((check.sync_latency, context.local));
         latencies.sort_unstable();
         // After an idle time, the latest samples may be those of the previous comparison.
-        let is_consecutive =
-            context.now - std::mem::replace(&mut check.comparison_time, context.now) < MEASUREMENT_INTERVAL;
-        let previous_outlier = check.outlier.take().filter(|_| is_consecutive);
+        let interval = context.now - std::mem::replace(&mut check.comparison_time, context.now);
+        let previous_outlier = check.outlier.take().filter(|_| interval < MEASUREMENT_INTERVAL);
         let [.., (other_latency, _), (latency, replica)] = latencies[..] else { return };
         let distance =
             if replica == context.local { Duration::ZERO } else { context.get_round_trip(replica).smoothed_time() };
         if is_much_slower(latency.saturating_sub(distance), other_latency) {
             match previous_outlier.filter(|(previous, _)| *previous == replica) {
-                Some((_, since)) if context.now - since >= SLOW_DURATION => {
+                Some((_, slow_time)) if slow_time + interval >= SLOW_DURATION => {
                     self.report_slow(environment, replica, latency)
                 }
-                outlier => check.outlier = outlier.or(Some((replica, context.now))),
+                outlier => check.outlier = Some((replica, outlier.map_or(Duration::ZERO, |(_, time)| time + interval))),
             }
+        } else {
+            // A failing disk also has fast syncs, so one of them does not clear it.
+            check.outlier =
+                previous_outlier.and_then(|(outlier, time)| Some((outlier, time.checked_sub(interval / 4)?)));
         }
     }
 
