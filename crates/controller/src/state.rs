@@ -53,7 +53,9 @@ pub(crate) fn create_restore_delta(
     known_version: DirectoryVersion,
     changes: Vec<Change>,
 ) -> Delta {
-    let version = directory.version().max(known_version).saturating_add(1 << 24);
+    let loss =
+        listcast_directory::AcceptedLoss { wall_time: Default::default(), random_value: directory.history_hash() };
+    let version = loss.choose_version(directory.version().max(known_version));
     Delta { version, ..directory.create_delta([vec![Change::Restore], changes].concat()) }
 }
 
@@ -89,7 +91,11 @@ impl State {
             // After a restore, replicas may hold epochs and revisions of the lost history.
             for assignment in tables.assignments.values_mut().take_while(|_| skipped_count > 0) {
                 let assignment = Arc::make_mut(assignment);
-                assignment.epoch = assignment.epoch.saturating_add(skipped_count);
+                assignment.epoch = match self.directory.get_index_floor() {
+                    // A restore that was stored before restores had an index floor must replay as it did.
+                    0 => assignment.epoch.saturating_add(skipped_count),
+                    _ => assignment.get_epoch_after_loss(&self.directory),
+                };
                 assignment.revision = assignment.revision.saturating_add(skipped_count);
                 assignment.directory_version = delta.version;
                 validate_assignment(assignment)?;

@@ -3,16 +3,14 @@
 //! The controllers decide who leads a shard and where its replicas should be. The primary moves the data and proposes
 //! each configuration. Every message may be lost, repeated or reordered; the replica side repeats its requests.
 
-use crate::{ClusterSettings, Directory, ShardId};
+use crate::loss::StoredConfiguration;
+use crate::{ClusterSettings, Directory, Epoch, ShardId};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerIndex};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The oldest former members are kept, because they have the oldest rows.
 const MAX_FORMER_MEMBER_COUNT: usize = 64;
-
-/// Counts the appointments of a shard's primary. The halves of a split shard continue from their parent's epoch.
-pub type Epoch = u64;
 
 /// The last entry of a log. Of two logs of one shard, the one with the greater position is the better one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,6 +23,7 @@ pub struct LogPosition {
 
 /// The in-sync replicas of a shard. Its write quorum is [`crate::ClusterSettings::get_write_quorum`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredConfiguration", into = "StoredConfiguration")]
 pub struct Configuration {
     /// Processes on different hosts.
     pub members: Vec<Endpoint>,
@@ -37,6 +36,8 @@ pub struct Configuration {
     pub former_members: Vec<Endpoint>,
     /// The epoch whose primary an operator has told to give up the rows or the entries that it lacks.
     pub accepted_loss_epoch: Option<Epoch>,
+    /// Set by the shard's last forced recovery, and kept by the controllers. See [`Assignment::get_index_floor`].
+    pub index_floor: u64,
 }
 
 impl Configuration {
@@ -243,6 +244,15 @@ pub enum ShardReport {
         shard: ShardId,
         /// The sender's epoch.
         epoch: Epoch,
+    },
+    /// A log of another history, as on an old or a foreign disk, rejects the sender's epoch, which must be raised.
+    Superseded {
+        /// The shard.
+        shard: ShardId,
+        /// The epoch in which the sender is appointed.
+        epoch: Epoch,
+        /// The epoch of that log.
+        promised_epoch: Epoch,
     },
     /// A backup has missed the heartbeats of its primary. Unlike other suspicions, this has no rate limit.
     Silent {

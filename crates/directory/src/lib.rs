@@ -13,8 +13,10 @@ mod context;
 pub mod control;
 mod delta;
 mod directory;
+mod epoch;
 mod import;
 mod lineage;
+mod loss;
 mod peer_table;
 mod record;
 mod retention_history;
@@ -27,13 +29,15 @@ mod storage_hosts;
 #[doc(hidden)]
 pub mod testing;
 
-pub use assignment::{Assignment, Configuration, Epoch, LogPosition, ShardDirective, ShardReport};
+pub use assignment::{Assignment, Configuration, LogPosition, ShardDirective, ShardReport};
 pub use cache::DirectoryCache;
 pub use context::{Context, NetworkConditions};
 pub use delta::{Change, Delta, DeltaError, DirectoryUpdate};
 pub use directory::Directory;
+pub use epoch::{Epoch, is_loss_between, is_same_era};
 pub use import::ImportedDirectory;
 pub use lineage::{DirectoryPosition, FinalId};
+pub use loss::AcceptedLoss;
 pub use record::{HostId, Location, PeerRecord, PeerState, SiteId};
 pub use settings::ClusterSettings;
 pub use shard_id::ShardId;

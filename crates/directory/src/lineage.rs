@@ -68,6 +68,11 @@ impl Directory {
         self.contents.lineage.generations.front().map(|&(_, generation_id)| generation_id)
     }
 
+    /// The random ID of the controllers' current generation.
+    pub fn last_generation_id(&self) -> Option<u64> {
+        self.contents.lineage.generations.back().map(|&(_, generation_id)| generation_id)
+    }
+
     /// The version of the last [`crate::Change::Restore`], or 0. It supersedes every history that ends before it.
     pub fn restored_version(&self) -> DirectoryVersion {
         self.contents.lineage.restored_version

@@ -143,7 +143,8 @@ impl<M: StateMachine> Backup<M> {
                     && log.get_bytes_between(start.index, u64::MAX) <= MAX_SUFFIX_BYTES
             });
             let batches = start.into_iter().flat_map(|start| log.iter_batches(start.index));
-            IntactLog { position: log.get_last_position(), suffix: batches.map(|(batch, _)| batch.clone()).collect() }
+            let suffix = batches.map(|(batch, _)| batch.clone()).collect();
+            IntactLog { position: log.get_last_position(), history: log.history.clone(), suffix }
         });
         let lane = if log.as_ref().is_none_or(|log| log.suffix.is_empty()) { Lane::Control } else { Lane::Data };
         self.send_message(environment, lane, ToPrimary::Log(log));

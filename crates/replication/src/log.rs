@@ -1,13 +1,15 @@
 //! A shard's log: batches of entries, of which the newest stay in memory until every follower has them.
 
 use bytes::Bytes;
-use listcast_directory::{Epoch, LogPosition};
+use listcast_directory::{Epoch, LogPosition, is_loss_between, is_same_era};
 use listcast_wire::take_decoded;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
-/// A replica that has missed more epochs than this cannot show that its log is a prefix.
-const MAX_HISTORY_LENGTH: usize = 64;
+/// A history has this many of the newest epochs. Of the older ones, it has the last of each era.
+const RECENT_EPOCH_COUNT: usize = 64;
+/// A replica whose era has been dropped from the history can keep and lend no row.
+const MAX_HISTORY_LENGTH: usize = 512;
 /// No log index reaches this, so no sum of indexes overflows.
 const MAX_INDEX: u64 = 1 << 62;
 
@@ -34,7 +36,7 @@ impl Batch {
     }
 }
 
-/// The last position of each recent epoch of a log, in order.
+/// The last position of each recent epoch, and of each earlier era, of a log, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LogHistory(Vec<LogPosition>);
 
@@ -44,11 +46,17 @@ impl LogHistory {
     }
 
     pub fn advance_to(&mut self, position: LogPosition) {
-        self.0.pop_if(|last| last.epoch == position.epoch);
-        if self.0.len() >= MAX_HISTORY_LENGTH {
-            self.0.remove(0);
+        if let Some(last) = self.0.last_mut().filter(|last| last.epoch == position.epoch) {
+            return *last = position;
         }
         self.0.push(position);
+        if let Some(index) = self.0.len().checked_sub(RECENT_EPOCH_COUNT + 1)
+            && is_same_era(self.0[index].epoch, self.0[index + 1].epoch)
+        {
+            self.0.remove(index);
+        } else if self.0.len() > MAX_HISTORY_LENGTH {
+            self.0.remove(0);
+        }
     }
 
     /// Returns an index up to which both logs are equal. An epoch has one primary, so its entries never differ.
@@ -61,12 +69,29 @@ impl LogHistory {
         Some(self.0.iter().find(|own| own.epoch == end.epoch)?.index.min(end.index))
     }
 
-    /// Like [`Self::get_common_index`]. If `other` has forgotten this log's epochs, it still has the committed entries.
+    /// Returns whether this log has the entries up to `position`, which every later primary of its era has adopted.
+    pub fn descends_from(&self, position: LogPosition) -> bool {
+        let is_descendant = |own: &LogPosition| {
+            is_same_era(own.epoch, position.epoch) && own.epoch >= position.epoch && own.index >= position.index
+        };
+        position.index == 0 || self.0.iter().any(is_descendant)
+    }
+
+    /// Like [`Self::get_common_index`], but also for the committed entries of epochs that `other` has forgotten. Returns 0
+    /// if `other` may have undone entries that are committed in this log, because those have discarded earlier rows.
     pub fn estimate_common_index(&self, other: &Self, commit_index: u64) -> u64 {
-        match self.get_common_index(other) {
-            0 if other.0.len() == MAX_HISTORY_LENGTH => commit_index.min(other.get_last_position().index),
-            common_index => common_index,
-        }
+        let first_recent = other.0.len().checked_sub(RECENT_EPOCH_COUNT).map(|index| other.0[index]);
+        let find_common_position = |own: &LogPosition| {
+            let committed = LogPosition { index: own.index.min(commit_index), ..*own };
+            let is_forgotten = first_recent.is_some_and(|first| own.epoch < first.epoch);
+            (other.find_common_index(*own).map(|index| LogPosition { index, ..*own }))
+                .or_else(|| (is_forgotten && other.descends_from(committed)).then_some(committed))
+        };
+        let Some(common) = self.0.iter().rev().find_map(find_common_position) else { return 0 };
+        let (own_end, other_end) = (self.get_last_position(), other.get_last_position());
+        // The stored commit index lags, so after a loss every later entry counts as committed.
+        let may_be_committed = commit_index > common.index || is_loss_between(common.epoch, other_end.epoch);
+        if common.index < own_end.index.min(other_end.index) && may_be_committed { 0 } else { common.index }
     }
 
     pub fn is_valid(&self) -> bool {
@@ -176,7 +201,46 @@ mod tests {
     fn committed_rows_stay_valid_after_more_epochs_than_a_history_holds() {
         let (old, forked) = (create_log(&[1, 1]).history, create_log(&[1, 2]).history);
         assert_eq!(old.estimate_common_index(&create_log(&Vec::from_iter(1..100)).history, 4), 4);
-        assert_eq!(old.estimate_common_index(&forked, 4), 2);
+        assert_eq!(old.estimate_common_index(&forked, 2), 2);
+    }
+
+    /// Returns the epoch of the appointment `count` in `era`.
+    fn create_epoch(era: u64, count: u64) -> Epoch {
+        ((1000 + count) << 32) | era
+    }
+
+    #[test]
+    fn log_with_undone_commits_has_no_reusable_row() {
+        let (first, after_loss) = (create_epoch(1, 1), create_epoch(2, 1 << 16));
+        let undone = create_log(&[first, first]).history;
+        assert_eq!(undone.estimate_common_index(&create_log(&[first]).history, 4), 2);
+        assert_eq!(undone.estimate_common_index(&create_log(&[first, create_epoch(2, 2)]).history, 4), 0);
+        assert_eq!(undone.estimate_common_index(&create_log(&[first, after_loss]).history, 2), 0);
+        assert_eq!(undone.estimate_common_index(&create_log(&[first, first, after_loss]).history, 4), 4);
+    }
+
+    #[test]
+    fn forgotten_epoch_counts_only_if_a_later_one_of_its_era_is_in_the_history() {
+        let era = |era, counts: std::ops::Range<u64>| Vec::from_iter(counts.map(|count| create_epoch(era, count)));
+        let current = create_log(&[era(1, 0..100), era(2, 100..200)].concat()).history;
+        assert_eq!(current.0.len(), RECENT_EPOCH_COUNT + 1);
+        for (epochs, expected_index) in [
+            (era(1, 0..50), 100),
+            (era(1, 0..102), 0),
+            ([era(1, 0..100), era(2, 100..110)].concat(), 220),
+            ([era(1, 0..100), era(3, 100..110)].concat(), 0),
+            (era(4, 0..50), 0),
+        ] {
+            let old = create_log(&epochs).history;
+            assert_eq!(old.estimate_common_index(&current, old.get_last_position().index), expected_index);
+            assert_eq!(current.descends_from(old.get_last_position()), expected_index > 0);
+        }
+    }
+
+    #[test]
+    fn history_stays_bounded() {
+        let history = create_log(&Vec::from_iter((0..2000).map(|count| create_epoch(count, count)))).history;
+        assert!(history.is_valid() && history.0.len() == MAX_HISTORY_LENGTH);
     }
 
     #[test]

@@ -101,6 +101,7 @@ pub(crate) struct RequiredSpace {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct IntactLog {
     pub position: LogPosition,
+    pub history: LogHistory,
     /// All batches after the position in the probe, or none if they are too large or do not continue it.
     pub suffix: Vec<Batch>,
 }

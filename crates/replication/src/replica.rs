@@ -6,7 +6,7 @@ use crate::environment::Environment;
 use crate::message::Body;
 use crate::primary::Primary;
 use crate::{Event, StateMachine};
-use listcast_directory::{Assignment, DirectoryUpdate, Epoch, ShardId};
+use listcast_directory::{Assignment, DirectoryUpdate, Epoch, ShardId, ShardReport};
 use listcast_wire::{Endpoint, Lane, PeerIndex, Time};
 use std::time::Duration;
 
@@ -97,6 +97,11 @@ impl<M: StateMachine> Replica<M> {
         if assignment.epoch > self.get_promised_epoch() {
             self.enter_epoch(environment, assignment.epoch, Some(assignment.primary));
         } else if assignment.epoch < self.get_promised_epoch() {
+            // The controllers ignore this unless `assignment` is current, so that the promise is to another history.
+            if assignment.primary == environment.context.local {
+                let (shard, epoch, promised_epoch) = (self.shard, assignment.epoch, self.get_promised_epoch());
+                environment.send_report(ShardReport::Superseded { shard, epoch, promised_epoch });
+            }
             return;
         } else if let Role::Primary(primary) = &mut self.role {
             return primary.handle_assignment(environment, assignment);
@@ -133,6 +138,7 @@ impl<M: StateMachine> Replica<M> {
             }
             (Body::Superseded(epoch), Role::Primary(_)) if epoch > promised_epoch => {
                 self.enter_epoch(environment, epoch, None);
+                environment.send_report(ShardReport::Query { shards: vec![self.shard] });
             }
             (Body::Inquire, Role::Primary(primary)) => primary.release_if_unneeded(environment, from),
             (Body::Pong(token), Role::Backup(backup)) => backup.handle_pong(environment, from, token),
@@ -183,7 +189,9 @@ impl<M: StateMachine> Replica<M> {
             return;
         }
         let primary = environment.context.directory.get_primary(self.shard);
-        if let Some(primary) = primary {
+        if primary == Some(environment.context.local) {
+            environment.send_report(ShardReport::Query { shards: vec![self.shard] });
+        } else if let Some(primary) = primary {
             environment.send_message(primary, Lane::Data, self.shard, Body::Inquire);
         }
         // A primary answers only to release the copy, so its own backup asks once.

@@ -146,6 +146,7 @@ fn convert_assignment(assignment: frozen::Assignment) -> Result<Arc<Assignment>>
         start: LogPosition { epoch: active.start_epoch, index: active.start_index },
         incomplete_members: Vec::new(),
         accepted_loss_epoch: None,
+        index_floor: 0,
         former_members: Vec::new(),
     };
     Ok(Arc::new(Assignment {

@@ -47,9 +47,9 @@ impl ShardTable {
         let previous = assignment.active.take()?;
         let mut active = previous.clone();
         active.members.retain(|member| !missing_replicas.contains(member));
-        if active.members.iter().all(|member| member.index != primary.index) {
-            // The best log is a former member's, or has been rolled back or truncated.
-            active.accepted_loss_epoch = Some(epoch + 1);
+        // The best log may be a former member's, or have been rolled back or truncated.
+        let is_fallback = active.members.iter().all(|member| member.index != primary.index);
+        if is_fallback {
             (active.members, active.start) = (vec![primary], LogPosition::default());
         }
         active.incomplete_members.retain(|member| active.members.contains(member));
@@ -60,7 +60,11 @@ impl ShardTable {
         let dropped_peers: Vec<_> = records.map(|record| record.peer_id).collect();
         tracing::error!(%shard, epoch, ?dropped_peers, "forcing a recovery: acknowledged operations may be lost");
         assignment.activation_count += 1;
-        appoint_primary(&mut assignment, primary, true);
+        assignment.epoch = assignment.get_epoch_after_loss(&draft.directory);
+        appoint_primary(&draft.directory, &mut assignment, primary, true);
+        if is_fallback {
+            assignment.active.as_mut()?.accepted_loss_epoch = Some(assignment.epoch);
+        }
         self.store_assignment(draft.now, assignment, true);
         Some(())
     }

@@ -261,7 +261,7 @@ impl ShardTable {
             self.schedule.moving_shards.insert(child);
             self.store_assignment(
                 draft.now,
-                Assignment { shard: child, epoch: parent.epoch + 1, ..parent.clone() },
+                Assignment { shard: child, epoch: parent.get_next_epoch(&draft.directory), ..parent.clone() },
                 true,
             );
         }

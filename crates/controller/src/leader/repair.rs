@@ -8,8 +8,13 @@ use listcast_directory::{Assignment, Change, Configuration, Directory, Location,
 use listcast_wire::{Endpoint, PeerIndex};
 
 /// Gives `primary` a new epoch. With `is_preferred`, it also keeps the role if it is a target.
-pub(super) fn appoint_primary(assignment: &mut Assignment, primary: Endpoint, is_preferred: bool) {
-    (assignment.epoch, assignment.primary) = (assignment.epoch + 1, primary);
+pub(super) fn appoint_primary(
+    directory: &Directory,
+    assignment: &mut Assignment,
+    primary: Endpoint,
+    is_preferred: bool,
+) {
+    (assignment.epoch, assignment.primary) = (assignment.get_next_epoch(directory), primary);
     if let Some(position) = assignment.target.iter().position(|&target| target == primary).filter(|_| is_preferred) {
         assignment.target[..=position].rotate_right(1);
     }
@@ -50,7 +55,7 @@ impl ShardTable {
         if !directory.is_live(assignment.primary)
             && let Some(&primary) = self.rank_primary_candidates(directory, &assignment).first()
         {
-            appoint_primary(&mut assignment, primary, true);
+            appoint_primary(directory, &mut assignment, primary, true);
             // The senders then reach the successor while it recovers. Without enough members, they must keep their calls,
             // which would otherwise end as unknown instead of refused.
             let live_members = assignment.get_members().iter().filter(|&&member| directory.is_live(member));
@@ -64,12 +69,11 @@ impl ShardTable {
     /// Returns a first record, whose primary is not live, if there is a peer to hold the shard.
     fn create_assignment(&self, directory: &Directory, shard: ShardId) -> Option<Assignment> {
         // After a restore, replicas may hold epochs and revisions of the lost history.
-        let (epoch, revision) = (directory.restored_version(), directory.restored_version());
-        (directory.has_shard(shard) && self.loads.candidate_count() > 0).then(|| Assignment {
-            epoch,
-            revision,
-            ..Assignment::new(shard)
-        })
+        let mut assignment = Assignment { revision: directory.restored_version(), ..Assignment::new(shard) };
+        if directory.restored_version() > 0 {
+            assignment.epoch = assignment.get_epoch_after_loss(directory);
+        }
+        (directory.has_shard(shard) && self.loads.candidate_count() > 0).then_some(assignment)
     }
 
     /// Keeps as much of the current target as possible.
@@ -212,7 +216,12 @@ impl ShardTable {
             let mut candidates = self.rank_primary_candidates(&draft.directory, &assignment);
             candidates.retain(|&candidate| candidate != assignment.primary);
             if !assignment.is_activated() && !is_blocked && has_enough_targets && !candidates.is_empty() {
-                appoint_primary(&mut assignment, candidates[(attempt_count - 1) % candidates.len()], true);
+                appoint_primary(
+                    &draft.directory,
+                    &mut assignment,
+                    candidates[(attempt_count - 1) % candidates.len()],
+                    true,
+                );
                 self.store_assignment(draft.now, assignment, true);
             }
         }

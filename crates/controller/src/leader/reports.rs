@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// The limit on the endpoints kept from one report. A longer configuration is refused.
 const MAX_ENDPOINT_COUNT: usize = 512;
+/// No appointment reaches this epoch, and the limit of a stored one is far above it.
+const MAX_PROMISED_EPOCH: u64 = 1 << 62;
 /// The time without a finished sync after which a primary resigns.
 const STALLED_DISK_LATENCY: Duration = Duration::from_millis(1500);
 
@@ -33,6 +35,7 @@ impl ShardTable {
             | ShardReport::Backlog { shard, epoch, .. }
             | ShardReport::BacklogMissing { shard, epoch }
             | ShardReport::Copying { shard, epoch }
+            | ShardReport::Superseded { shard, epoch, .. }
             | ShardReport::Oversized { shard, epoch } => (shard, epoch),
         };
         let Some(assignment) =
@@ -48,6 +51,11 @@ impl ShardTable {
                 }
             }
             ShardReport::Resign { successor, .. } => self.replace_primary(draft, assignment, successor),
+            ShardReport::Superseded { promised_epoch, .. } if (epoch..MAX_PROMISED_EPOCH).contains(&promised_epoch) => {
+                tracing::warn!(%shard, epoch, promised_epoch, "a replica has a log of another history, which is replaced");
+                let epoch = assignment.get_epoch_after(&draft.directory, promised_epoch);
+                self.store_assignment(draft.now, Assignment { epoch, ..assignment }, true);
+            }
             ShardReport::Blocked { mut missing_replicas, best_holder, .. } if !assignment.is_activated() => {
                 missing_replicas.truncate(MAX_ENDPOINT_COUNT);
                 if let Some(watch) = self.watches.get_mut(&shard) {
@@ -101,7 +109,8 @@ impl ShardTable {
         if !assignment.is_activated() {
             draft.changes.push(Change::SetPrimary { shard: assignment.shard, primary: Some(assignment.primary.index) });
         }
-        assignment.active = Some(configuration);
+        let index_floor = assignment.active.as_ref().map_or(0, |active| active.index_floor);
+        assignment.active = Some(Configuration { index_floor, ..configuration });
         assignment.activation_count += 1;
         self.schedule.add_review(assignment.shard);
         self.store_assignment(draft.now, assignment, false);
@@ -119,7 +128,7 @@ impl ShardTable {
         // A resignation is final for its epoch. If the only successor has failed, the sender needs a new epoch to serve.
         match named_successor.or(other_candidate).or(successor.map(|_| assignment.primary)) {
             Some(primary) => {
-                appoint_primary(&mut assignment, primary, is_stalled || successor.is_none());
+                appoint_primary(&draft.directory, &mut assignment, primary, is_stalled || successor.is_none());
                 self.store_assignment(draft.now, assignment, true);
             }
             None => self.send_assignment(assignment.primary.index, assignment.shard),

@@ -209,10 +209,10 @@ fn a_primary_that_does_not_activate_is_rotated_unless_it_is_blocked() {
         primary,
         ToController::Shards(vec![ShardReport::Resign { shard, epoch, successor: Some(target[1]) }]),
     );
+    let epoch = cluster.assignments[&shard].get_epoch_after(&cluster.directory, epoch);
     for _ in 0..10 {
         cluster.run_for(Duration::from_secs(1));
-        let report =
-            ShardReport::Blocked { shard, epoch: epoch + 1, missing_replicas: vec![target[2]], best_holder: None };
+        let report = ShardReport::Blocked { shard, epoch, missing_replicas: vec![target[2]], best_holder: None };
         cluster.send_request(successor, ToController::Shards(vec![report]));
     }
     assert_eq!(cluster.assignments[&shard].primary, target[1]);
@@ -256,7 +256,8 @@ fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
 
     let recovered = send_request(primary, request.clone());
     assert_eq!(send_request(primary, request), recovered);
-    assert_eq!((recovered.epoch, recovered.primary), (epoch + 1, target[2]));
+    assert!(recovered.epoch > epoch && listcast_directory::is_loss_between(epoch, recovered.epoch));
+    assert_eq!(recovered.primary, target[2]);
     let members = recovered.active.unwrap().members;
     assert!(members.len() == 2 && members.contains(&target[2]) && members.contains(&target[3]), "{members:?}");
 }
@@ -338,7 +339,8 @@ fn hosts_that_grow_together_get_one_primary_at_most_and_few_failovers_cause_a_mo
     assert_eq!(cluster.directory.shard_count(), 30);
     let counts = count_host_roles(&cluster);
     assert!(counts.values().all(|counts| matches!(counts, (1, 0..=2) | (0, 0..=5))), "{counts:?}");
-    let sum_epochs = |cluster: &Cluster| cluster.iter_assignments().map(|assignment| assignment.epoch).sum::<u64>();
+    // The high half of an epoch counts the appointments.
+    let sum_epochs = |cluster: &Cluster| cluster.iter_assignments().map(|next| next.epoch >> 32).sum::<u64>();
     let initial_sum = sum_epochs(&cluster);
     for ordinal in 0..10 {
         let primary = cluster.iter_assignments().nth(ordinal).unwrap().primary;

@@ -21,6 +21,7 @@ struct Candidate<'a> {
     /// The process that holds it now.
     holder: Endpoint,
     position: LogPosition,
+    history: &'a LogHistory,
     suffix: &'a [Batch],
 }
 
@@ -49,7 +50,7 @@ impl Primary {
         }
         let own_position = copy.as_ref().and_then(ShardCopy::get_intact_position);
         self.followers.iter_mut().for_each(|follower| follower.send_probe(environment, own_position));
-        let Some(active) = &self.assignment.active else { return self.adopt_log(environment, copy, Vec::new()) };
+        let Some(active) = &self.assignment.active else { return self.start_first_log(environment, copy) };
         let is_member = |endpoint: Endpoint| active.members.iter().any(|member| member.index == endpoint.index);
         let straggler_deadline = self.phase_start + self.get_answer_timeout(MIN_STRAGGLER_TIMEOUT);
         if context.now < straggler_deadline
@@ -59,12 +60,24 @@ impl Primary {
         }
         // The local log is last, so it wins a tie.
         let answers = self.followers.iter().filter_map(|next| Some((next.endpoint, next.get_probed_log()??)));
+        let history = copy.as_ref().map(|copy| &copy.log.history);
+        let own_log = own_position.zip(history);
         let all_logs = answers
-            .map(|(holder, log)| Candidate { holder, position: log.position, suffix: &log.suffix })
-            .chain(own_position.map(|position| Candidate { holder: context.local, position, suffix: &[] }));
-        // A member's log that ends before the start of its configuration has been rolled back.
-        let logs: Vec<_> =
-            all_logs.clone().filter(|log| is_member(log.holder) && log.position >= active.start).collect();
+            .map(|(holder, log)| Candidate {
+                holder,
+                position: log.position,
+                history: &log.history,
+                suffix: &log.suffix,
+            })
+            .chain(own_log.map(|(position, history)| Candidate {
+                holder: context.local,
+                position,
+                history,
+                suffix: &[],
+            }));
+        // A member's log without the start of its configuration has been rolled back, or is of another history.
+        let is_current = |log: &Candidate| log.history.descends_from(active.start);
+        let logs: Vec<_> = all_logs.clone().filter(|log| is_member(log.holder) && is_current(log)).collect();
         let best = logs.iter().max_by_key(|log| log.position).copied();
         let Some(best) = best.filter(|_| is_recovery_safe(context.directory, active, &logs)) else {
             let is_missing = |member: &&Endpoint| logs.iter().all(|log| log.holder.index != member.index);
@@ -77,14 +90,13 @@ impl Primary {
                 epoch: self.assignment.epoch,
                 missing_replicas: active.members.iter().filter(is_missing).copied().collect(),
                 best_holder: best
-                    .or_else(|| all_logs.max_by_key(|log| log.position))
+                    .or_else(|| all_logs.max_by_key(|log| (is_current(log), log.position < active.start, log.position)))
                     .map(|log| log.holder)
                     .or(truncated_holder),
             };
             return self.repeat_report(environment, BLOCKED_REPORT_INTERVAL, report);
         };
         self.next_report_time = context.now;
-        let history = copy.as_ref().map(|copy| &copy.log.history);
         let other_logs = logs.iter().filter(|log| log.holder != context.local);
         let shared_indexes = other_logs.filter_map(|log| match log.suffix {
             [] => history?.find_common_index(log.position),
@@ -96,6 +108,19 @@ impl Primary {
         } else {
             self.resignation = Some(Resignation { successor: Some(best.holder), deadline: context.now });
         }
+    }
+
+    /// Starts a shard that has never served. An old image of the first node is in that state too, so no log is touched
+    /// before enough hosts exist to activate it.
+    fn start_first_log<M: StateMachine>(&mut self, environment: &mut Environment, copy: &mut Option<ShardCopy<M>>) {
+        let directory = environment.context.directory;
+        if self.assignment.target.len() < directory.get_replica_floor() {
+            return;
+        }
+        // Entries that are committed here are another cluster's, unless the controllers may have lost the activation.
+        let may_have_served = directory.restored_version() > 0 || directory.settings().get_min_replica_count() == 1;
+        copy.take_if(|copy| copy.commit_index > 0 && !may_have_served);
+        self.adopt_log(environment, copy, Vec::new());
     }
 
     /// Resigns if the disk has lost rows of entries that no other member is known to have. A snapshot would pass those

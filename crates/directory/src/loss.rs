@@ -1,0 +1,147 @@
+//! The numbers from which a cluster continues after an accepted loss.
+//!
+//! The lost history has given out directory versions, log indexes and sequences of which no disk may know. Only the wall
+//! clock outlasts a restore, so the cluster continues from numbers that grow with it, faster than any history uses them.
+
+use crate::{Assignment, Configuration, Directory, Epoch, LogPosition};
+use listcast_wire::{DirectoryVersion, Endpoint};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::time::Duration;
+
+/// The start of 2020, as a Unix time.
+const CLOCK_ORIGIN: Duration = Duration::from_secs(1_577_836_800);
+const VERSIONS_PER_MILLISECOND: u128 = 2;
+/// A million per second. Versions are below 2^44, so indexes and sequences stay exact in JavaScript.
+const INDEXES_PER_VERSION: u64 = 1 << 9;
+/// The years 2021 to 2159. A lower restored version was stored before restores had an index floor.
+const CLOCK_VERSIONS: Range<DirectoryVersion> = 1 << 36..1 << 43;
+/// What is skipped, at least, without a usable clock. It exceeds three days of the reference fleet's changes.
+const FALLBACK_VERSION_COUNT: u64 = 1 << 24;
+
+/// An operator's acceptance of a loss.
+#[derive(Clone, Copy, Debug)]
+pub struct AcceptedLoss {
+    /// The Unix time of the command.
+    pub wall_time: Duration,
+    /// Separates two restores of one backup if the clock is wrong.
+    pub random_value: u64,
+}
+
+impl AcceptedLoss {
+    /// Returns a version above those of a lost history that has reached at least `known_version`.
+    pub fn choose_version(&self, known_version: DirectoryVersion) -> DirectoryVersion {
+        let elapsed_time = self.wall_time.saturating_sub(CLOCK_ORIGIN);
+        let clock_version = u64::try_from(elapsed_time.as_millis() * VERSIONS_PER_MILLISECOND).ok();
+        clock_version.filter(|version| CLOCK_VERSIONS.contains(version) && *version > known_version + 1).unwrap_or_else(
+            || {
+                let skipped_count = FALLBACK_VERSION_COUNT + self.random_value % FALLBACK_VERSION_COUNT;
+                known_version.max(CLOCK_VERSIONS.start).saturating_add(skipped_count)
+            },
+        )
+    }
+
+    /// Returns the index floor for a forced recovery of the shard of `assignment`.
+    pub fn choose_index_floor(&self, directory: &Directory, assignment: &Assignment) -> u64 {
+        self.choose_version(assignment.get_floor_version().max(directory.version())) * INDEXES_PER_VERSION
+    }
+}
+
+impl Directory {
+    /// Returns the index floor that the last restore has given to every shard, or 0.
+    pub fn get_index_floor(&self) -> u64 {
+        if self.restored_version() < CLOCK_VERSIONS.start { 0 } else { self.restored_version() * INDEXES_PER_VERSION }
+    }
+}
+
+impl Assignment {
+    /// Returns the index to which a primary must skip before it serves. No lost history has reached it, and so none has
+    /// given out a higher sequence or event ID.
+    pub fn get_index_floor(&self, directory: &Directory) -> u64 {
+        self.active.as_ref().map_or(0, |active| active.index_floor).max(directory.get_index_floor())
+    }
+
+    /// Returns the version that a restore must exceed to raise the index floor of this shard.
+    pub fn get_floor_version(&self) -> DirectoryVersion {
+        self.active.as_ref().map_or(0, |active| active.index_floor / INDEXES_PER_VERSION)
+    }
+}
+
+/// The encoding of a [`Configuration`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredConfiguration(Vec<Endpoint>, LogPosition, Vec<Endpoint>, Vec<Endpoint>, StoredLoss);
+
+/// The first two variants are encoded like the `Option<Epoch>` of a configuration without an index floor.
+#[derive(Serialize, Deserialize)]
+enum StoredLoss {
+    None,
+    Epoch(Epoch),
+    IndexFloor(Option<Epoch>, u64),
+}
+
+impl From<Configuration> for StoredConfiguration {
+    fn from(configuration: Configuration) -> Self {
+        let Configuration { members, start, incomplete_members, former_members, accepted_loss_epoch, index_floor } =
+            configuration;
+        let loss = match index_floor {
+            0 => accepted_loss_epoch.map_or(StoredLoss::None, StoredLoss::Epoch),
+            _ => StoredLoss::IndexFloor(accepted_loss_epoch, index_floor),
+        };
+        Self(members, start, incomplete_members, former_members, loss)
+    }
+}
+
+impl From<StoredConfiguration> for Configuration {
+    fn from(
+        StoredConfiguration(members, start, incomplete_members, former_members, loss): StoredConfiguration,
+    ) -> Self {
+        let (accepted_loss_epoch, index_floor) = match loss {
+            StoredLoss::None => (None, 0),
+            StoredLoss::Epoch(epoch) => (Some(epoch), 0),
+            StoredLoss::IndexFloor(epoch, index_floor) => (epoch, index_floor),
+        };
+        Self { members, start, incomplete_members, former_members, accepted_loss_epoch, index_floor }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_wire::{decode, encode};
+
+    const START_OF_2027: Duration = Duration::from_secs(1_798_761_600);
+
+    #[test]
+    fn later_restore_of_one_backup_continues_above_the_earlier_one() {
+        let choose_version = |elapsed_seconds, known_version| {
+            let wall_time = START_OF_2027 + Duration::from_secs(elapsed_seconds);
+            AcceptedLoss { wall_time, random_value: 0 }.choose_version(known_version)
+        };
+        let repeated_version = choose_version(2, choose_version(0, 100) + 50);
+        assert!(choose_version(3, 100) > repeated_version + 1000);
+    }
+
+    #[test]
+    fn wrong_clock_still_skips_and_keeps_indexes_exact_in_javascript() {
+        let known_version = AcceptedLoss { wall_time: START_OF_2027, random_value: 0 }.choose_version(0);
+        for wall_time in [Duration::ZERO, START_OF_2027 - Duration::from_secs(1), 10 * START_OF_2027, Duration::MAX] {
+            let versions =
+                [1, 2].map(|random_value| AcceptedLoss { wall_time, random_value }.choose_version(known_version));
+            assert!(versions[0] != versions[1] && versions[0] >= known_version + FALLBACK_VERSION_COUNT);
+            assert!(versions[1] * INDEXES_PER_VERSION < 1 << 53);
+        }
+    }
+
+    #[test]
+    fn configuration_without_an_index_floor_keeps_its_encoding() {
+        let members = vec![Endpoint::default()];
+        for accepted_loss_epoch in [None, Some(7)] {
+            let start = LogPosition { epoch: 3, index: 4 };
+            let old = Configuration { members: members.clone(), start, accepted_loss_epoch, ..Default::default() };
+            let bytes = encode(&(&members, start, &members[..0], &members[..0], accepted_loss_epoch));
+            assert_eq!(decode::<Configuration>(&bytes).unwrap(), old);
+            let new = Configuration { index_floor: 1 << 50, ..old };
+            assert_eq!(decode::<Configuration>(&encode(&new)).unwrap(), new);
+        }
+    }
+}
