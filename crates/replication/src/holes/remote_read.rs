@@ -23,6 +23,8 @@ struct RemoteRead {
     failure_count: usize,
     /// Selects the holder. It stays with one that answers.
     holder_ordinal: usize,
+    /// The requests for the first missing region that have timed out. On a slow link, their rows still come first.
+    late_requests: Vec<(u64, Endpoint)>,
 }
 
 #[derive(Default)]
@@ -49,8 +51,14 @@ impl RemoteReads {
         result: ReadResult,
     ) {
         let missing_regions = result.holes.clone();
-        let read =
-            RemoteRead { read_id, result, missing_regions, failure_count: 0, holder_ordinal: self.holder_ordinal };
+        let read = RemoteRead {
+            read_id,
+            result,
+            missing_regions,
+            failure_count: 0,
+            holder_ordinal: self.holder_ordinal,
+            late_requests: Vec::new(),
+        };
         self.continue_read(environment, table, read);
     }
 
@@ -62,7 +70,10 @@ impl RemoteReads {
         request: (u64, Endpoint),
         rows: Option<RegionRows>,
     ) -> Option<Option<RegionRows>> {
-        let Some((mut read, ..)) = self.reads.extract_if(.., |next| next.1 == request).next() else {
+        let is_answered = |(read, current, _): &mut (RemoteRead, _, _)| {
+            *current == request || (rows.is_some() && read.late_requests.contains(&request))
+        };
+        let Some((mut read, current, _)) = self.reads.extract_if(.., is_answered).next() else {
             return Some(rows);
         };
         match rows.filter(|(covered, _)| read.missing_regions[0].covers(covered) && covered.overlaps(covered)) {
@@ -71,7 +82,8 @@ impl RemoteReads {
                 read.missing_regions =
                     read.missing_regions.iter().flat_map(|region| region.subtract(&covered)).collect();
                 (read.failure_count, self.holder_ordinal) = (0, read.holder_ordinal);
-                self.timeout_count = self.timeout_count.saturating_sub(1);
+                self.timeout_count = self.timeout_count.saturating_sub((current == request).into());
+                read.late_requests.clear();
                 if get_row_bytes(&read.result.rows) >= RESPONSE_BYTES {
                     read.result.covered.keys.end = covered.keys.end;
                 }
@@ -84,8 +96,9 @@ impl RemoteReads {
 
     pub fn run_timers<M: StateMachine>(&mut self, environment: &mut Environment, table: &mut ReplicaTable<M>) {
         let now = environment.context.now;
-        for (mut read, ..) in self.reads.extract_if(.., |(.., deadline)| *deadline <= now).collect::<Vec<_>>() {
+        for (mut read, request, _) in self.reads.extract_if(.., |(.., deadline)| *deadline <= now).collect::<Vec<_>>() {
             self.timeout_count = (self.timeout_count + 1).min(5);
+            read.late_requests.push(request);
             read.record_failure();
             self.continue_read(environment, table, read);
         }
