@@ -1,11 +1,11 @@
-//! Pinging peers: the ring neighbors periodically, and any peer when the controllers ask for a witness.
+//! Pinging peers: the ring neighbors, the anchor and down peers periodically, and any peer when the controllers ask for a witness.
 
 use crate::outbox::{Outbox, find_recipient};
-use crate::ring::get_watched_peers;
+use crate::ring::{find_anchor, get_watched_peers};
 use crate::spreader::get_spread_interval;
 use listcast_directory::control::{Recipient, ToController};
 use listcast_directory::{Context, Directory};
-use listcast_wire::{Endpoint, Time};
+use listcast_wire::{Endpoint, PeerIndex, Time};
 use rand::RngExt;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -30,7 +30,12 @@ const MAX_PING_TIMEOUT: Duration = Duration::from_millis(300);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
     Watch,
-    Witness { probe_id: u64, controller: Recipient },
+    /// Its failure casts doubt on this process, and not on the target.
+    Anchor,
+    Witness {
+        probe_id: u64,
+        controller: Recipient,
+    },
 }
 
 impl Purpose {
@@ -38,7 +43,7 @@ impl Purpose {
     /// not wait for one ping's answer before the next, because a failover waits for its result.
     fn get_wait_time(self, ping_count: u32, timeout: Duration) -> Duration {
         match self {
-            Self::Watch => Duration::from_millis(200) + timeout,
+            Self::Watch | Self::Anchor => Duration::from_millis(200) + timeout,
             Self::Witness { .. } if ping_count < PING_COUNT => Duration::from_millis(50),
             Self::Witness { .. } => Duration::from_millis(50) + timeout,
         }
@@ -71,6 +76,8 @@ pub(crate) struct Prober {
     /// The watched peers that answered last, and how much later than their sites.
     watch_delays: [(Endpoint, Duration); 2],
     next_round_time: Option<Time>,
+    /// Whether a batch of deltas or a reply has arrived since the last round, which then needs no anchor.
+    pub is_heard: bool,
 }
 
 impl Prober {
@@ -83,7 +90,15 @@ impl Prober {
         self.probes.iter_mut().for_each(|probe| (probe.ping_count, probe.deadline) = (0, now));
     }
 
-    pub fn handle_pong(&mut self, context: &Context, from: Endpoint, round_trip: Duration, outbox: &mut Outbox) {
+    /// Returns whether `from` was probed as the anchor.
+    pub fn handle_pong(
+        &mut self,
+        context: &Context,
+        from: Endpoint,
+        round_trip: Duration,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let is_anchor = self.probes.iter().any(|probe| probe.target == from && probe.purpose == Purpose::Anchor);
         let failed_probe = self.failed_probes.iter().rfind(|probe| probe.target == from).copied();
         self.failed_probes.retain(|probe| probe.target != from);
         for probe in self.probes.extract_if(.., |probe| probe.target == from).chain(failed_probe) {
@@ -93,6 +108,7 @@ impl Prober {
                 self.watch_delays = [(from, delay), self.watch_delays[usize::from(self.watch_delays[0].0 == from)]];
             }
         }
+        is_anchor
     }
 
     /// Returns how late the watched `peer` last answered, with a margin of one half.
@@ -103,10 +119,10 @@ impl Prober {
             .map_or(Duration::ZERO, |(_, delay)| *delay * 3 / 2)
     }
 
-    /// Sends the pings that are due, and returns the watched peers that have answered none.
-    pub fn flush(&mut self, context: &Context, outbox: &mut Outbox) -> Vec<Endpoint> {
+    /// Sends the pings that are due, and returns the watched peers that have answered none, and whether the anchor is silent.
+    pub fn flush(&mut self, context: &Context, outbox: &mut Outbox) -> (Vec<Endpoint>, bool) {
         let &Context { now, directory, .. } = context;
-        let mut silent_peers = Vec::new();
+        let (mut silent_peers, mut is_anchor_silent) = (Vec::new(), false);
         let mut probes = std::mem::take(&mut self.probes);
         probes.retain_mut(|probe| {
             if now < probe.deadline {
@@ -122,6 +138,7 @@ impl Prober {
                 );
                 match probe.purpose {
                     Purpose::Watch => silent_peers.push(probe.target),
+                    Purpose::Anchor => is_anchor_silent = true,
                     Purpose::Witness { .. } => self.failed_probes.push_back(*probe),
                 }
                 return false;
@@ -143,7 +160,7 @@ impl Prober {
             self.next_round_time = self.next_round_time.min(Some(now + MIN_RING_INTERVAL));
         }
         self.failed_probes.drain(..self.failed_probes.len().saturating_sub(MAX_PROBE_COUNT));
-        silent_peers
+        (silent_peers, is_anchor_silent)
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -171,9 +188,24 @@ impl Prober {
                 .into_iter()
                 .flatten()
                 .for_each(|peer| self.start_probe(now, peer, Purpose::Watch));
+            if !std::mem::take(&mut self.is_heard)
+                && let Some(anchor) = find_anchor(directory, local)
+            {
+                self.start_probe(now, anchor, Purpose::Anchor);
+            }
+            ping_down_peer(now, directory, local, outbox);
         }
         let interval = interval.clamp(MIN_RING_INTERVAL, MAX_RING_INTERVAL);
         self.next_round_time = Some(now + interval.mul_f64(outbox.random.random_range(0.9..1.1)));
         true
+    }
+}
+
+/// Pings a random peer if it is marked down. It gets no deltas, and every peer that it knows may be gone.
+fn ping_down_peer(now: Time, directory: &Directory, local: Endpoint, outbox: &mut Outbox) {
+    let index = PeerIndex(outbox.random.random_range(0..directory.index_limit().max(1)));
+    if let Some(record) = directory.get_peer(index).filter(|record| !record.is_live() && index != local.index) {
+        let recipient = Recipient { address: record.address, endpoint: Some(record.get_endpoint(index)) };
+        outbox.send_ping(now, recipient, directory, false);
     }
 }

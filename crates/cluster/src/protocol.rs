@@ -30,6 +30,8 @@ pub enum ClusterMessage {
         is_listed: bool,
         /// Whether no primary or controller answers the sender, which may be true of the receiver too.
         is_isolated: bool,
+        /// Whether the sender is a controller with a leader, or a primary with a write quorum.
+        has_quorum: bool,
     },
     /// Answered by `Deltas` if the receiver's history reaches back to `version`, else by chunk 0 of a snapshot.
     RequestDirectory {

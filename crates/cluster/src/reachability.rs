@@ -1,7 +1,7 @@
 //! Whether this process can exchange packets with the peers that serve its calls.
 //!
 //! A silent neighbor may be dead, or this process may be the one that is cut off: by the network, a changed address or
-//! a rotated secret. So a suspicion starts a check, which the first primary or controller that answers ends.
+//! a rotated secret. So a suspicion starts a check, which the first primary or controller with a quorum ends.
 
 use crate::outbox::{Outbox, find_recipient};
 use crate::retry::Retry;
@@ -12,6 +12,8 @@ use std::time::Duration;
 
 /// A check that has this many unanswered attempts, after about 1.5 s, shows isolation.
 const ISOLATION_ATTEMPT_COUNT: u32 = 4;
+/// The same while primaries or controllers answer without a quorum: about 12 s, which outlasts an election or a restart.
+const NO_QUORUM_ATTEMPT_COUNT: u32 = 14;
 /// The time between two checks, and the longest between two attempts.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of random shards that are examined for a live primary.
@@ -25,6 +27,8 @@ pub(crate) struct Reachability {
     /// The latest peers that the running check has pinged, the newest first.
     targets: Vec<Endpoint>,
     is_isolated: bool,
+    /// The attempts since the start of the check, or since a target has answered without a quorum.
+    unanswered_attempt_count: u32,
     /// The attempts since any peer has last answered a ping.
     silent_attempt_count: u32,
     /// Whether nobody is known to have reached this process at its advertised address.
@@ -63,15 +67,18 @@ impl Reachability {
     /// Forgets the unanswered attempts, because this process was not running.
     pub fn restart_check(&mut self, now: Time) {
         if self.retry.attempt_count() > 1 {
-            self.retry = Retry::new(now);
+            (self.retry, self.unanswered_attempt_count) = (Retry::new(now), 0);
         }
     }
 
-    /// Records that `from` has answered a ping at the address that the directory lists for this process.
-    pub fn handle_pong(&mut self, now: Time, from: Endpoint) {
+    /// Records that `from` has answered a ping at the address that the directory lists for this process. `has_quorum` is
+    /// true if either of the two is part of a quorum.
+    pub fn handle_pong(&mut self, now: Time, from: Endpoint, has_quorum: bool) {
         (self.silent_attempt_count, self.is_address_unconfirmed) = (0, false);
-        if self.targets.contains(&from) {
-            self.finish_check(now);
+        match self.targets.contains(&from) {
+            true if has_quorum => self.finish_check(now),
+            true => self.unanswered_attempt_count = 0,
+            false => {}
         }
     }
 
@@ -117,7 +124,9 @@ impl Reachability {
                 outbox.send_ping(now, recipient, directory, attempt == 2 && !self.is_isolated);
             }
         }
-        if attempt >= ISOLATION_ATTEMPT_COUNT && !std::mem::replace(&mut self.is_isolated, true) {
+        self.unanswered_attempt_count = self.unanswered_attempt_count.saturating_add(1);
+        let has_failed = self.unanswered_attempt_count > ISOLATION_ATTEMPT_COUNT || attempt >= NO_QUORUM_ATTEMPT_COUNT;
+        if has_failed && !std::mem::replace(&mut self.is_isolated, true) {
             tracing::warn!("{ISOLATION_REASON}");
         }
     }
@@ -127,8 +136,8 @@ impl Reachability {
     }
 }
 
-pub(crate) const ISOLATION_REASON: &str = "no primary or controller answers this node: they are stopped, the network is \
-    cut, its advertised address is unreachable, or it has missed a rotation of the cluster secret";
+pub(crate) const ISOLATION_REASON: &str = "no primary or controller with a quorum answers this node: they are stopped, the \
+    network is cut, its advertised address is unreachable, or it has missed a rotation of the cluster secret";
 
 #[cfg(test)]
 mod tests {

@@ -20,3 +20,12 @@ pub(crate) fn get_watched_peers(directory: &Directory, local: Endpoint) -> [Opti
     let remote_peer = iter_candidates().find(|&candidate| get_host(candidate) != get_host(local));
     [successor, remote_peer.or_else(|| iter_candidates().next())]
 }
+
+/// Returns the primary, or else the controller, whose answers show `local` that the cluster hears it. Its ring neighbors
+/// cannot show that, because they may be cut off with it.
+pub(crate) fn find_anchor(directory: &Directory, local: Endpoint) -> Option<Endpoint> {
+    // Multiplying by 2^64 divided by the golden ratio spreads consecutive indexes evenly.
+    let hash = u64::from(local.index.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let controllers = directory.controllers().iter().rev().filter_map(|&index| directory.get_live_endpoint(index));
+    directory.get_primary(directory.find_shard(hash)).into_iter().chain(controllers).find(|&peer| peer != local)
+}

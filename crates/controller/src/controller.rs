@@ -344,6 +344,11 @@ impl Controller {
         self.leader.is_some()
     }
 
+    /// Returns whether this peer is the leader, or is a controller that follows one.
+    pub fn has_leader(&self) -> bool {
+        self.is_leader() || self.consensus.get_leader_address().is_some()
+    }
+
     /// Returns whether this peer answers status queries.
     pub fn reports_status(&self) -> bool {
         self.is_leader() || self.consensus.get_outage(self.last_flush_time).is_some()

@@ -1,4 +1,4 @@
-//! The messages between members and shard primaries. Each may be lost, repeated or reordered.
+//! The messages between members and shard primaries. Each may be lost or reordered, and repeated by its sender.
 
 use crate::credit::Credit;
 use crate::delivery::{FanOut, Fetch, FetchAnswer, GroupStatus, Report};
@@ -45,6 +45,8 @@ pub enum ToShard {
         /// The group.
         group: GroupName,
     },
+    /// Asks whether the group's shard can commit. Answered by [`ToMember::Serving`] if it can.
+    Probe(GroupName),
 }
 
 /// One period of membership: the peer is owed `first_sequence..=last_sequence`, which may be empty.
@@ -151,5 +153,12 @@ pub enum ToMember {
         token: u64,
         /// The live members.
         result: Result<DestinationSet, Refusal>,
+    },
+    /// The group's shard has committed an entry since it received [`ToShard::Probe`].
+    Serving(GroupName),
+    /// The primary cannot commit, and has dropped one transmission of a call. Any other may still take effect.
+    NoQuorum {
+        /// The call's counter.
+        counter: u64,
     },
 }

@@ -164,6 +164,8 @@ impl Member {
                 self.inbox.handle_redirect(context, &group);
             }
             ToMember::Busy { group, credit } => self.calls.handle_busy(context, &mut self.outbox, &group, credit),
+            ToMember::Serving(group) => self.calls.handle_serving(context, &mut self.outbox, &group),
+            ToMember::NoQuorum { counter } => self.calls.handle_no_quorum(context, &mut self.outbox, counter),
             ToMember::Statuses(statuses) => {
                 statuses.into_iter().for_each(|status| self.inbox.handle_status(context, status))
             }

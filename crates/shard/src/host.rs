@@ -20,6 +20,11 @@ const ACTIVITY_DURATION: Duration = Duration::from_millis(50);
 /// Past this size of calls that wait for recoveries, further ones are redirected.
 const MAX_EARLY_CALL_BYTES: usize = 2 << 20;
 
+/// A host that is asked for its quorum causes a commit if it has had none for this time.
+const QUORUM_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a commit shows a quorum. Ring neighbors ask at least every 9 s.
+const QUORUM_LIFETIME: Duration = Duration::from_secs(15);
+
 /// The role in which a [`ShardHost`] has recently received messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ShardActivity {
@@ -89,6 +94,9 @@ pub struct ShardHost {
     /// Until when this host counts as an active primary, and as an active replica of any kind.
     primary_active_until: Time,
     replica_active_until: Time,
+    /// Until when the last commit shows a quorum, and from when a further one is needed.
+    quorum_until: Time,
+    quorum_check_time: Time,
 }
 
 fn get_first_hash(shard: ShardId) -> u64 {
@@ -117,6 +125,8 @@ impl ShardHost {
             timers: Timers::default(),
             primary_active_until: Time::default(),
             replica_active_until: Time::default(),
+            quorum_until: Time::default(),
+            quorum_check_time: Time::default(),
         })
     }
 
@@ -211,6 +221,8 @@ impl ShardHost {
                     self.replay_early_calls(context);
                 }
                 Event::Committed(shard, index) => {
+                    self.quorum_until = context.now + QUORUM_LIFETIME;
+                    self.quorum_check_time = context.now + QUORUM_CHECK_INTERVAL;
                     if let Some(service) = self.services.get_mut(&get_first_hash(shard)) {
                         service.handle_commit(context.now, &mut self.environment, index);
                     }
@@ -281,6 +293,29 @@ impl ShardHost {
     /// Returns when [`ShardHost::flush`] must run next.
     pub fn poll_timeout(&self) -> Option<Time> {
         self.timers.get_earliest().into_iter().chain(self.replicas.poll_timeout()).min()
+    }
+
+    /// Returns whether this host has recently committed as a primary.
+    pub fn has_quorum(&self, now: Time) -> bool {
+        now < self.quorum_until
+    }
+
+    /// Keeps [`ShardHost::has_quorum`] true for an idle primary that can commit. Returns whether a flush must follow.
+    pub fn refresh_quorum(&mut self, context: &Context) -> bool {
+        if context.now < self.quorum_check_time {
+            return false;
+        }
+        self.quorum_check_time = context.now + QUORUM_CHECK_INTERVAL;
+        // A shard that has not committed its last entries needs no further one.
+        for hash in self.services.keys().copied().collect::<Vec<_>>() {
+            if let Some(mut server) = self.open_server(context, hash)
+                && server.log.get_commit_index() == server.log.get_last_index()
+            {
+                server.confirm_quorum();
+                break;
+            }
+        }
+        !self.services.is_empty()
     }
 
     /// Returns whether progress of the storage can give [`ShardHost::flush`] work.
@@ -354,7 +389,9 @@ impl ShardHost {
 fn get_routing_group(message: &ToShard) -> Option<&GroupName> {
     match message {
         ToShard::Call(call) => Some(&call.group),
-        ToShard::GetDestinations { group, .. } | ToShard::ConfirmFanOut(group, _) => Some(group),
+        ToShard::GetDestinations { group, .. } | ToShard::ConfirmFanOut(group, _) | ToShard::Probe(group) => {
+            Some(group)
+        }
         ToShard::Reports(reports) => reports.first().map(|report| &report.group),
         ToShard::Fetches(fetches) => fetches.first().map(|fetch| &fetch.report.group),
     }

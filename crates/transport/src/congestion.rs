@@ -1,6 +1,7 @@
 //! An additive-increase, multiplicative-decrease congestion window that tolerates random loss on a long path.
 //! See `journal/loss-redundancy.md`.
 
+use listcast_wire::Time;
 use std::time::Duration;
 
 /// Holds a 4 KB message with a destination set of 40,000 peers, so that it needs one flight on a new link.
@@ -10,6 +11,8 @@ const MAX_WINDOW: usize = 1 << 20;
 const INCREASE_PER_ROUND_TRIP: usize = 2800;
 /// A round trip shows a queue if it exceeds the shortest by this fraction.
 const QUEUEING_DIVISOR: u32 = 8;
+/// A link that has delivered nothing for this long has no queue of its own, so its shortest round trip is measured again.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Without a queue, this fraction of the acknowledged bytes may be lost, and at once a quarter of the window.
 const TOLERATED_LOSS_DIVISOR: usize = 8;
 
@@ -18,6 +21,7 @@ pub(crate) struct CongestionWindow {
     size: usize,
     slow_start_threshold: usize,
     min_round_trip_time: Duration,
+    last_delivery_time: Time,
     has_queue: bool,
     /// The bytes that may be lost before the window shrinks.
     tolerated_bytes: usize,
@@ -29,6 +33,7 @@ impl Default for CongestionWindow {
             size: INITIAL_WINDOW,
             slow_start_threshold: MAX_WINDOW,
             min_round_trip_time: Duration::MAX,
+            last_delivery_time: Time::default(),
             has_queue: false,
             tolerated_bytes: 0,
         }
@@ -40,7 +45,10 @@ impl CongestionWindow {
         self.size
     }
 
-    pub fn record_delivery(&mut self, acked_bytes: usize, round_trip_time: Duration) {
+    pub fn record_delivery(&mut self, now: Time, acked_bytes: usize, round_trip_time: Duration) {
+        if now - std::mem::replace(&mut self.last_delivery_time, now) >= IDLE_TIMEOUT {
+            self.min_round_trip_time = Duration::MAX;
+        }
         self.min_round_trip_time = self.min_round_trip_time.min(round_trip_time);
         self.has_queue = round_trip_time - self.min_round_trip_time >= self.min_round_trip_time / QUEUEING_DIVISOR;
         self.tolerated_bytes = (self.tolerated_bytes + acked_bytes / TOLERATED_LOSS_DIVISOR).min(self.size / 4);
@@ -79,8 +87,8 @@ mod tests {
     fn loss_is_tolerated_only_if_it_is_rare_and_comes_without_a_queue() {
         let results = [(100, 1000), (100, 3000), (120, 1000)].map(|(round_trip_millis, lost_bytes)| {
             let mut window = CongestionWindow::default();
-            window.record_delivery(10_000, Duration::from_millis(100));
-            window.record_delivery(10_000, Duration::from_millis(round_trip_millis));
+            window.record_delivery(Time(0), 10_000, Duration::from_millis(100));
+            window.record_delivery(Time(0), 10_000, Duration::from_millis(round_trip_millis));
             window.try_tolerate_loss(lost_bytes)
         });
         assert_eq!(results, [true, false, false]);

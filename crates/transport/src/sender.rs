@@ -202,7 +202,7 @@ impl Sender {
         if acked_bytes == 0 && acked_count == 0 {
             return false;
         }
-        self.window.record_delivery(acked_bytes, round_trip_time);
+        self.window.record_delivery(now, acked_bytes, round_trip_time);
         if was_window_limited && newest_transmission_number > self.recovery_transmission_number {
             self.window.handle_ack(acked_bytes);
         }

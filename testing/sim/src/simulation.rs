@@ -111,6 +111,11 @@ impl Simulation {
         &self.history
     }
 
+    /// Returns whether the process of `peer` runs and reports that it is ready.
+    pub fn is_ready(&self, peer: PeerNumber) -> bool {
+        self.cluster.machines[peer].process.as_ref().is_some_and(|process| process.peer.is_ready())
+    }
+
     /// Returns the newest directory that a running peer has.
     pub fn find_newest_directory(&self) -> Option<&Directory> {
         let processes = self.cluster.machines.iter().filter_map(|machine| machine.process.as_ref());

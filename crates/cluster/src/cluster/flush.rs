@@ -81,7 +81,10 @@ impl Cluster {
         let Some((local, directory)) = self.local.zip(self.follower.directory()) else { return };
         let is_new_round = self.prober.start_round(now, directory, local, &mut self.outbox);
         let context = Context { now, directory, local, local_id: self.peer_id, network: &self.network };
-        let silent_peers = self.prober.flush(&context, &mut self.outbox);
+        let (silent_peers, is_anchor_silent) = self.prober.flush(&context, &mut self.outbox);
+        if is_anchor_silent {
+            self.reachability.start_check(now);
+        }
         let is_search_due = (is_new_round && self.leader.is_search_due(directory, local, &mut self.outbox.random))
             || silent_peers.iter().any(|peer| directory.controllers().contains(&peer.index));
         self.is_searching = is_search_due || (self.is_searching && !is_new_round);

@@ -30,15 +30,16 @@ impl Cluster {
                     is_reliable,
                     is_listed,
                     is_isolated,
+                    has_quorum: self.has_quorum,
                 };
                 self.outbox.send_to_peer(source, pong);
                 self.expect_spread_version(now, version, Some(source));
             }
-            ClusterMessage::Pong { timestamp, version, is_listed, is_isolated, .. } => {
+            ClusterMessage::Pong { timestamp, version, is_listed, is_isolated, has_quorum, .. } => {
                 if is_isolated && self.local.is_some() {
                     self.reachability.start_check(now);
                 }
-                self.handle_pong(now, from, now - Time(timestamp), is_listed);
+                self.handle_pong(now, from, now - Time(timestamp), is_listed, has_quorum || self.has_quorum);
                 self.expect_spread_version(now, version, Some(source));
             }
             ClusterMessage::RequestDirectory { cluster_id, version, is_repeated } => {
@@ -154,6 +155,7 @@ impl Cluster {
     /// Handles a batch that the leader has multicast.
     pub fn handle_spread_deltas(&mut self, now: Time, deltas: Vec<Delta>) {
         self.standby_deltas.handle_batch(&deltas);
+        self.prober.is_heard = true;
         let last_version = deltas.last().map_or(0, |delta| delta.version);
         if let Some(directory) = self.follower.directory() {
             directory.prefetch_deltas(&deltas);
@@ -232,6 +234,7 @@ impl Cluster {
 
     /// Records that another process has answered a call of this one.
     pub fn record_reply(&mut self, now: Time) {
+        self.prober.is_heard = true;
         self.reachability.handle_reply(now);
     }
 
@@ -246,7 +249,7 @@ impl Cluster {
         }
     }
 
-    fn handle_pong(&mut self, now: Time, from: Sender, round_trip: Duration, is_listed: bool) {
+    fn handle_pong(&mut self, now: Time, from: Sender, round_trip: Duration, is_listed: bool, has_quorum: bool) {
         let Some((local, directory)) = self.local.zip(self.follower.directory()) else { return };
         // A peer that has this one marked down answers by address, so only its key identifies the process.
         let endpoint = from.endpoint.or_else(|| {
@@ -256,10 +259,13 @@ impl Cluster {
         });
         if let Some(endpoint) = endpoint {
             let context = Context { now, directory, local, local_id: self.peer_id, network: &self.network };
-            self.prober.handle_pong(&context, endpoint, round_trip, &mut self.outbox);
+            let is_anchor = self.prober.handle_pong(&context, endpoint, round_trip, &mut self.outbox);
             self.suspicions.clear_suspicion(endpoint);
             if is_listed {
-                self.reachability.handle_pong(now, endpoint);
+                self.reachability.handle_pong(now, endpoint, has_quorum);
+            }
+            if is_anchor && !(is_listed && has_quorum) {
+                self.reachability.start_check(now);
             }
         }
     }

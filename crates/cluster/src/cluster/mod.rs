@@ -71,6 +71,8 @@ pub struct Cluster {
     suspicions: Suspicions,
     /// Answers [`listcast_directory::control::FromController::CheckPort`].
     pub port_checker: Option<fn(std::net::SocketAddr) -> Option<bool>>,
+    /// Whether this process is a controller with a leader, or a primary with a write quorum.
+    pub has_quorum: bool,
     shard_relay: ShardRelay,
     status_queries: Queries<ClusterStatus>,
     host_name_queries: Queries<HostNames>,
@@ -105,6 +107,7 @@ impl Cluster {
             reachability: Reachability::default(),
             suspicions: Suspicions::default(),
             port_checker: None,
+            has_quorum: false,
             shard_relay: ShardRelay::default(),
             status_queries: Queries::new(),
             host_name_queries: Queries::new(),

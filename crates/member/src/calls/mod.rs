@@ -1,6 +1,7 @@
 //! The calls in flight: numbering, transmission within each shard's credit, retries, timeouts and the sender's fan-out.
 
 mod errors;
+mod silence;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -14,6 +15,7 @@ use listcast_group::protocol::{Call, ToShard};
 use listcast_group::{ErrorCode, GroupName, MAX_PAGE_BYTES, Operation, OperationError, Refusal, Request, Response};
 use listcast_wire::{Backoff, Endpoint, Lane, RoundTripEstimator, Time, Timers};
 use rustc_hash::FxHashMap;
+use silence::{MIN_SILENCE_TIMEOUT, Silence};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use window::{MAX_BURST_BYTES, ShardWindow};
@@ -35,6 +37,8 @@ struct PendingCall {
     submission_time: Time,
     /// The first transmission to the present primary.
     transmit_time: Option<Time>,
+    /// Whether more than one of its transmissions may reach a primary.
+    is_repeated: bool,
 }
 
 /// The unresolved calls of one group.
@@ -84,6 +88,7 @@ pub(crate) struct Calls {
     deadlines: BTreeSet<(Time, u64)>,
     retries: Timers<GroupName>,
     pauses: Timers<ShardId>,
+    probes: Timers<ShardId>,
     reply_latency: RoundTripEstimator,
     sample_time: Time,
     /// Whether the last reply reported overload. A late reply is then queued, and repeating its call would add load.
@@ -107,7 +112,15 @@ impl Calls {
         let page_bytes = estimate_page_size(context, &request);
         let has_reserve =
             window.has_reserve(context.now, is_new_load(&request)) && (window.has_room_for_page() || page_bytes == 0);
-        let call = PendingCall { token, request, page_bytes, submission_time: context.now, transmit_time: None };
+        let call = PendingCall {
+            token,
+            request,
+            page_bytes,
+            submission_time: context.now,
+            transmit_time: None,
+            is_repeated: false,
+        };
+        let is_held = call.is_held(context.now, window.silence.as_ref());
         self.pending.insert(self.last_counter, call);
         let queue = self
             .queues
@@ -115,7 +128,7 @@ impl Calls {
             .or_insert_with(|| GroupQueue::new(shard, outbox.find_primary(context, &group)));
         queue.counters.push_back(self.last_counter);
         queue.pending_bytes += size;
-        if queue.counters.len() == 1 && has_reserve {
+        if queue.counters.len() == 1 && has_reserve && !is_held {
             return self.transmit_next_call(context, outbox, &group);
         }
         self.schedule_group(&group);
@@ -143,7 +156,7 @@ impl Calls {
         if context.network.is_isolated && is_new_load(request) && !may_commit_locally() {
             return Err(OperationError::refused(
                 ErrorCode::Unavailable,
-                "this peer is cut off: no primary or controller answers it",
+                "this peer is cut off: no primary or controller with a quorum answers it",
             ));
         }
         Ok(())
@@ -166,7 +179,9 @@ impl Calls {
             let pause_end = window.get_pause_end(context.now);
             match pause_end {
                 Some(time) => self.pauses.set(shard, time),
-                None if window.pending_bytes == 0 => return drop(self.windows.remove(&shard)),
+                None if window.pending_bytes == 0 && window.silence.is_none() => {
+                    return drop(self.windows.remove(&shard));
+                }
                 None => {}
             }
             let Some(group) = window.pop_next_group() else { return };
@@ -182,6 +197,10 @@ impl Calls {
                 None if is_excess => self.fail_call(counter, ErrorCode::Overloaded, describe_overload(request)),
                 None if is_too_late => {
                     self.fail_call(counter, ErrorCode::Unavailable, describe_timeout(context, request))
+                }
+                _ if self.pending[&counter].is_held(context.now, window.silence.as_ref()) => {
+                    self.hold_group(context, outbox, group);
+                    continue;
                 }
                 _ if !window.has_room_for_page() && page_bytes > 0 => {
                     queue.is_waiting = true;
@@ -202,7 +221,12 @@ impl Calls {
         let Some(queue) = self.queues.get_mut(group).filter(|queue| queue.primary.is_some()) else { return };
         let window = self.windows.entry(queue.shard).or_default();
         let call = self.pending.get_mut(&queue.counters[queue.sent_count]).expect("a queued call is pending");
-        outbox.statistics.call_retry_count += u64::from(call.transmit_time.replace(context.now).is_some());
+        call.is_repeated = call.transmit_time.replace(context.now).is_some();
+        outbox.statistics.call_retry_count += u64::from(call.is_repeated);
+        // A read may wait at its shard for as long as its caller has asked.
+        if !call.request.operation.is_read() {
+            window.silence.get_or_insert_with(|| Silence::new(context.now + reply_timeout.max(MIN_SILENCE_TIMEOUT)));
+        }
         let size = get_request_size(&call.request);
         window.in_flight_bytes += size;
         window.page_bytes += call.page_bytes;
@@ -252,6 +276,7 @@ impl Calls {
         }
         let window_bytes = credit.get_usable_bytes(self.reply_latency.smoothed_time());
         self.windows.entry(shard).or_default().set_credit(context.now, Credit { window_bytes, ..credit });
+        self.end_silence(context, outbox, shard);
         self.fill_window(context, outbox, shard);
         let result = result.map_err(|refusal| refusal.into_error(&group));
         if let (&Ok(Response::Sent { sequence }), Some(send), Some(fan_out)) = (&result, operation.as_send(), fan_out) {
@@ -282,8 +307,10 @@ impl Calls {
     /// Repeats the calls of `group`, which its primary has shed, once `credit` allows it.
     pub fn handle_busy(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName, credit: Credit) {
         if let Some(queue) = self.queues.get(group) {
-            self.windows.entry(queue.shard).or_default().set_credit(context.now, credit);
+            let shard = queue.shard;
+            self.windows.entry(shard).or_default().set_credit(context.now, credit);
             self.has_seen_overload = true;
+            self.end_silence(context, outbox, shard);
             self.restart_queue(context, outbox, group);
         }
     }
@@ -296,6 +323,8 @@ impl Calls {
         };
         let groups: Vec<GroupName> = self.queues.iter().filter(is_moved).map(|(group, _)| group.clone()).collect();
         groups.iter().for_each(|group| self.restart_queue(context, outbox, group));
+        // No answer ends the silence of a shard that has been split.
+        self.windows.retain(|shard, _| context.directory.find_shard(*shard.get_hash_range().start()) == *shard);
     }
 
     /// Sends the unresolved calls of `group` to its current shard and primary, from the first one on.
@@ -328,7 +357,10 @@ impl Calls {
         let sample_interval = (context.directory.live_peer_count() as u64 / 128).clamp(1, 16);
         let is_sampled = (self.last_counter + u64::from(context.local.index.0)).is_multiple_of(sample_interval);
         let lane = if is_sampled || queue.backoff.attempt_count() >= 3 { Lane::Data } else { Lane::Recoverable };
-        (0..queue.repeated_count).for_each(|index| send_call(&self.pending, outbox, (queue, index), lane));
+        for index in 0..queue.repeated_count {
+            self.pending.entry(queue.counters[index]).and_modify(|call| call.is_repeated = true);
+            send_call(&self.pending, outbox, (queue, index), lane);
+        }
         outbox.statistics.call_retry_count += queue.repeated_count as u64;
         if queue.repeated_count > 0 {
             let delay = queue.backoff.next_delay(4 * reply_timeout.min(MAX_REPLY_TIMEOUT / 4), MAX_REPLY_TIMEOUT);
@@ -352,6 +384,9 @@ impl Calls {
         }
         while let Some(shard) = self.pauses.pop_due(context.now) {
             self.fill_window(context, outbox, shard);
+        }
+        while let Some(shard) = self.probes.pop_due(context.now) {
+            self.repeat_probe(context, outbox, shard);
         }
     }
 
@@ -397,7 +432,10 @@ impl Calls {
         // An emptied set keeps its root node, which would be a cache miss.
         let deadline =
             if self.deadlines.is_empty() { None } else { self.deadlines.first().map(|(deadline, _)| *deadline) };
-        [deadline, self.retries.get_earliest(), self.pauses.get_earliest()].into_iter().flatten().min()
+        [deadline, self.retries.get_earliest(), self.pauses.get_earliest(), self.probes.get_earliest()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }
 

@@ -32,6 +32,7 @@ fn create_send(group_number: usize, payload_bytes: usize) -> Request {
 struct Sender {
     calls: Calls,
     outbox: Outbox,
+    probe_count: usize,
 }
 
 impl Sender {
@@ -50,10 +51,14 @@ impl Sender {
             self.calls.run_timers(&create_context(time_ms), &mut self.outbox);
         }
         let get_call = |output| match output {
-            MemberOutput::ToShard { message: ToShard::Call(call), .. } => call,
+            MemberOutput::ToShard { message: ToShard::Call(call), .. } => Some(call),
+            MemberOutput::ToShard { message: ToShard::Probe(_), .. } => {
+                self.probe_count += 1;
+                None
+            }
             other => panic!("unexpected output {other:?}"),
         };
-        self.outbox.outputs.drain(..).map(get_call).collect()
+        self.outbox.outputs.drain(..).filter_map(get_call).collect()
     }
 }
 
@@ -209,7 +214,24 @@ fn timeouts_do_not_release_more_calls_to_a_silent_shard() {
         let calls = sender.take_calls(time_ms);
         transmitted_counters.extend(calls.iter().filter(|_| time_ms >= 10_000).map(|call| call.counter));
     }
-    assert!((1..100).contains(&transmitted_counters.len()), "{} of 1,000 calls", transmitted_counters.len());
+    assert_eq!(transmitted_counters, BTreeSet::new());
+    assert!((1..100).contains(&sender.probe_count), "{} probes", sender.probe_count);
+    let outcomes = sender.calls.completions.iter().filter(|(time_ms, _)| *time_ms >= 1000);
+    assert!(outcomes.map(|(_, result)| result.as_ref().unwrap_err().outcome).eq([Outcome::Refused; 1700]));
+    sender.calls.handle_serving(&create_context(20_000), &mut sender.outbox, &create_send(0, 8).group);
+    assert!(!sender.take_calls(20_000).is_empty());
+}
+
+#[test]
+fn call_that_a_primary_without_a_quorum_drops_is_refused_unless_it_was_repeated() {
+    for (answer_time_ms, expected_outcome) in [(10, Outcome::Refused), (5000, Outcome::Unknown)] {
+        let mut sender = Sender::default();
+        sender.submit_request(0, create_send(0, 8));
+        sender.take_calls(answer_time_ms);
+        sender.calls.handle_no_quorum(&create_context(answer_time_ms), &mut sender.outbox, 1);
+        sender.take_calls(20_000);
+        assert_eq!(sender.calls.completions.pop_front().unwrap().1.unwrap_err().outcome, expected_outcome);
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The sender's use of one shard's credit.
 
+use super::silence::Silence;
 use listcast_group::GroupName;
 use listcast_group::credit::Credit;
 use listcast_wire::Time;
@@ -13,7 +14,7 @@ pub(super) const MAX_BURST_BYTES: usize = 8 << 10;
 /// A quarter of what a transport queues for a neighbor. More would be dropped, or be so late that its calls are repeated.
 const MAX_PAGE_BYTES_IN_FLIGHT: usize = 4 << 20;
 
-/// The unresolved calls to one shard. It exists while there are any, or until the end of a pause.
+/// The unresolved calls to one shard. It exists while there are any, or until the end of a pause or a silence.
 pub(super) struct ShardWindow {
     window_bytes: usize,
     /// The end of the pause, if the shard's last answer reported overload.
@@ -29,6 +30,7 @@ pub(super) struct ShardWindow {
     pub page_bytes: usize,
     /// The groups whose next call waits for `page_bytes` to fall. They do not delay `waiting_groups`.
     pub reading_groups: VecDeque<GroupName>,
+    pub silence: Option<Silence>,
 }
 
 impl Default for ShardWindow {
@@ -43,6 +45,7 @@ impl Default for ShardWindow {
             waiting_groups: VecDeque::new(),
             page_bytes: 0,
             reading_groups: VecDeque::new(),
+            silence: None,
         }
     }
 }

@@ -160,11 +160,23 @@ impl Peer {
         }
     }
 
+    /// Tells the cluster role whether this process is part of a quorum, which its pongs report.
+    fn update_quorum(&mut self, now: Time) {
+        let has_leader = self.controller.has_leader();
+        if let Some(context) = self.cluster.get_context(now).filter(|_| !has_leader) {
+            self.unflushed.shards |= self.shards.refresh_quorum(&context);
+        }
+        self.cluster.has_quorum = has_leader || self.shards.has_quorum(now);
+    }
+
     /// Dispatches the messages that need no admission on either side, and drops the others.
     fn dispatch_control_message(&mut self, now: Time, source: Source, message: Message) {
         let Some(sender) = self.network.resolve_sender(self.cluster.get_context(now), source) else { return };
         match message {
-            Message::Cluster(message) => self.cluster.handle_peer_message(now, sender, message),
+            Message::Cluster(message) => {
+                self.update_quorum(now);
+                self.cluster.handle_peer_message(now, sender, message);
+            }
             Message::FromController(message) => self.cluster.handle_controller_message(now, sender, message),
             Message::ToController(message) => {
                 self.controller.handle_request(now, self.cluster.get_latest_directory(), sender, message);

@@ -6,6 +6,7 @@ mod decommissions;
 mod expiry;
 mod load;
 mod outputs;
+mod quorum;
 mod reconciler;
 mod restores;
 mod scans;
@@ -35,6 +36,8 @@ pub(crate) struct Service {
     held_message_bytes: usize,
     /// The number of destinations in `held_outputs`.
     held_destination_count: usize,
+    /// Since when `held_outputs` has waited without progress.
+    commit_wait_start: Option<Time>,
     credit: CreditController,
     reconciler: reconciler::Reconciler,
     calls: calls::Calls,
@@ -86,6 +89,8 @@ impl Server<'_> {
 
     pub fn handle_member_message(&mut self, (from, from_id): (Endpoint, PeerId), message: ToShard) {
         match message {
+            ToShard::Call(call) if self.service.is_stalled(self.context.now) => self.reject_call(from, &call),
+            ToShard::Probe(group) => self.handle_probe(from, group),
             ToShard::Call(call) => self.handle_call(from, from_id, call),
             ToShard::Fetches(fetches) => self.queue_fetches((from, from_id), fetches),
             ToShard::Reports(reports) => {

@@ -29,6 +29,7 @@ impl Service {
     pub fn handle_commit(&mut self, now: Time, environment: &mut Environment, commit_index: u64) {
         self.credit.handle_commit(now, commit_index);
         while let Some((_, mut output, _)) = self.held_outputs.pop_front_if(|held| held.0 <= commit_index) {
+            self.commit_wait_start = (!self.held_outputs.is_empty()).then_some(now);
             self.held_message_bytes -= get_fetched_bytes(&output);
             self.held_destination_count -= output.count_destinations();
             if let ShardOutput::ToMember { message: ToMember::Reply { credit, .. }, .. } = &mut output {
@@ -88,6 +89,7 @@ impl Server<'_> {
         if let ShardOutput::ToMember { to, message: ToMember::Reply { .. }, .. } = output {
             self.service.credit.record_call(self.context.now, to.index, self.log.get_last_index());
         }
+        self.service.commit_wait_start.get_or_insert(self.context.now);
         self.service.held_message_bytes += get_fetched_bytes(&output);
         self.service.held_destination_count += output.count_destinations();
         self.service.held_outputs.push_back((self.log.get_last_index(), output, redirected_group));

@@ -8,6 +8,7 @@ mod load;
 mod lost_blocks;
 mod membership_events;
 mod network;
+mod partitions;
 mod protocol_hazards;
 mod public_failures;
 mod replication;

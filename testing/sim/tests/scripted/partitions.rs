@@ -1,0 +1,112 @@
+//! What the peers on the smaller side of a partition report, and how they return.
+
+use std::collections::BTreeSet;
+
+use listcast_group::ErrorCode;
+use listcast_sim::history::{Action, CallResult, PeerNumber};
+use listcast_sim::{Fault, Partition, Simulation};
+
+use crate::support::*;
+
+fn create_partition(side: impl IntoIterator<Item = PeerNumber>, peer_count: usize) -> Partition {
+    let sources = BTreeSet::from_iter(side);
+    let destinations = (0..peer_count).filter(|peer| !sources.contains(peer)).collect();
+    Partition { sources, destinations, is_symmetric: true }
+}
+
+fn count_live_peers(simulation: &Simulation) -> usize {
+    simulation.find_newest_directory().unwrap().live_peer_count()
+}
+
+#[test]
+fn idle_members_that_fill_most_of_the_ring_notice_a_partition_and_its_end() -> TestResult {
+    const PEER_COUNT: usize = 205;
+    let mut simulation = start_cluster(1, PEER_COUNT - STORAGE_PEERS.len(), |_| {})?;
+    let directory = simulation.find_newest_directory().unwrap();
+    assert_eq!(directory.live_peer_count(), PEER_COUNT);
+    let partition = create_partition(RECEIVER..PEER_COUNT, PEER_COUNT);
+    simulation.apply_fault(Fault::AddPartition(partition.clone()))?;
+    simulation.advance_time(SECOND * 12)?;
+    assert_eq!((RECEIVER..PEER_COUNT).filter(|&peer| simulation.is_ready(peer)).count(), 0);
+    simulation.advance_time(SECOND * 20)?;
+    simulation.apply_fault(Fault::RemovePartition(partition))?;
+    save_message(&mut simulation)?;
+    simulation.advance_time(SECOND * 10)?;
+    assert_eq!((RECEIVER..PEER_COUNT).filter(|&peer| count_messages(&simulation, peer) == 0).count(), 0);
+    simulation.check_convergence()
+}
+
+#[test]
+fn member_returns_although_every_peer_that_it_knew_is_gone() -> TestResult {
+    let mut simulation = start_cluster(1, 1, |_| {})?;
+    let partition = create_partition([SENDER], 11);
+    simulation.apply_fault(Fault::AddPartition(partition.clone()))?;
+    for _ in STORAGE_PEERS {
+        simulation.add_peer(true)?;
+    }
+    for peer in STORAGE_PEERS {
+        simulation.advance_time(SECOND * 20)?;
+        simulation.apply_fault(Fault::Retire(peer))?;
+    }
+    simulation.advance_time(SECOND * 20)?;
+    assert_eq!(count_live_peers(&simulation), 5);
+    simulation.apply_fault(Fault::RemovePartition(partition))?;
+    simulation.advance_time(SECOND * 15)?;
+    save_message(&mut simulation)
+}
+
+#[test]
+fn minority_side_refuses_new_calls_and_is_not_ready() -> TestResult {
+    for minority_indexes in [0..1, 0..2, 3..5] {
+        let mut simulation = start_cluster(1, 2, |_| {})?;
+        let minority = [&list_replicas(&simulation)[minority_indexes.clone()], &[SENDER, RECEIVER]].concat();
+        simulation.apply_fault(Fault::AddPartition(create_partition(minority.clone(), 7)))?;
+        let send = simulation.create_send(SENDER, 100, false);
+        simulation.start_call(SENDER, GROUP, send, SECOND).unwrap();
+        simulation.advance_time(SECOND * 3)?;
+        // A primary without a quorum says so, also to a peer that has not called it before.
+        let callers = if minority_indexes.start == 0 { vec![RECEIVER, SENDER] } else { vec![SENDER] };
+        for peer in callers {
+            for action in [simulation.create_send(peer, 100, false), Action::Leave { peer }] {
+                assert_eq!(simulation.complete_call(peer, GROUP, action)?, CallResult::Refused(ErrorCode::Unavailable));
+            }
+        }
+        simulation.advance_time(SECOND * 20)?;
+        assert!(minority.iter().all(|&peer| !simulation.is_ready(peer)), "{minority_indexes:?}");
+        simulation.heal_faults()?;
+        simulation.advance_time(SECOND * 5)?;
+        save_message(&mut simulation)?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn call_that_is_held_during_a_short_outage_is_only_delayed() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    let backups = list_replicas(&simulation).split_off(2);
+    for backup in backups {
+        simulation.apply_fault(Fault::Pause(backup))?;
+        simulation.schedule_fault(SECOND * 7, Fault::Resume(backup));
+    }
+    start_sends(&mut simulation, 1);
+    simulation.advance_time(SECOND * 4)?;
+    start_sends(&mut simulation, 1);
+    let send = simulation.create_send(RECEIVER, 100, false);
+    acknowledge_call(&mut simulation, RECEIVER, send)?;
+    assert!(simulation.wait_until(SECOND * 3, |simulation| count_messages(simulation, RECEIVER) == 3)?);
+    simulation.check_convergence()
+}
+
+#[test]
+fn idle_peers_stay_ready_without_a_controller_leader_while_a_shard_has_its_quorum() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (2, 2);
+    })?;
+    save_message(&mut simulation)?;
+    let idle_peers = Vec::from_iter(STORAGE_PEERS.filter(|&peer| simulation.get_counter(peer, "shard_replicas") == 0));
+    assert_eq!(idle_peers.len(), 3);
+    apply_faults(&mut simulation, idle_peers.into_iter().map(Fault::Kill))?;
+    assert!(!simulation.wait_until(SECOND * 90, |simulation| !simulation.is_ready(SENDER))?);
+    save_message(&mut simulation)
+}
