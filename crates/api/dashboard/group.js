@@ -48,7 +48,9 @@ export function describeGroups({ groups }) {
     group.name,
     formatInteger(group.member_count),
     formatInteger(group.retained_bytes),
+    formatInteger(group.history_bytes),
+    formatInteger(group.idempotency_key_bytes),
     group.send_rate === undefined ? "–" : formatInteger(group.send_rate),
   ]);
-  return createTable(["group", "members", "retained bytes", "sends/s"], rows);
+  return createTable(["group", "members", "retained bytes", "history bytes", "key bytes", "sends/s"], rows);
 }

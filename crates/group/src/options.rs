@@ -69,7 +69,7 @@ pub enum GroupOrder {
     /// By name.
     #[default]
     Name,
-    /// The most retained bytes first.
+    /// The most bytes besides the history first: owed messages, a compact group's values and idempotency keys.
     Backlog,
     /// The most sends per second first. The rate is measured while the request waits, for about a second.
     Rate,

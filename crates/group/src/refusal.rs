@@ -32,6 +32,8 @@ pub enum RefusalReason {
     DiskFull,
     DiskShareReached,
     MaxBytesReached,
+    PredecessorKey,
+    SequenceBeforeFirst,
 }
 
 /// A shard's refusal of a call.
@@ -85,6 +87,10 @@ impl Refusal {
                 Code::InvalidRequest,
                 format!("group {group:?} has no message with that sequence; its last sequence is {value}"),
             ),
+            SequenceBeforeFirst => (
+                Code::InvalidRequest,
+                format!("group {group:?} has no message with that sequence; its first sequence is {value}"),
+            ),
             SequenceConflict => (
                 Code::SequenceConflict,
                 format!("expected_sequence does not follow the last sequence of group {group:?}, which is {value}"),
@@ -94,7 +100,14 @@ impl Refusal {
             }
             IdempotencyConflict => (
                 Code::IdempotencyConflict,
-                format!("the idempotency key was used for another payload, at sequence {value} of group {group:?}"),
+                format!("the idempotency key was used for another request, at sequence {value} of group {group:?}"),
+            ),
+            PredecessorKey => (
+                Code::IdempotencyConflict,
+                format!(
+                    "this send was saved with its idempotency key as sequence {value} of a deleted group {group:?}; \
+                     use another key to send it to a later group of that name"
+                ),
             ),
             CounterReused => (Code::InvalidRequest, "the session counter was used for another request".into()),
             Superseded => {
@@ -108,7 +121,10 @@ impl Refusal {
             }
             DiskShareReached => (
                 Code::StorageFull,
-                format!("group {group:?} retains {value} bytes, which is its share of its shard's disk or quota"),
+                format!(
+                    "group {group:?} stores {value} bytes of messages and idempotency keys, which is its share of its \
+                     shard's disk or quota"
+                ),
             ),
             MaxBytesReached => (Code::StorageFull, format!("group {group:?} has reached its max_bytes of {value}")),
         };

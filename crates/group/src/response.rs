@@ -144,7 +144,8 @@ pub struct MessageInfo {
 pub struct MessagePage {
     /// The messages in sequence order.
     pub messages: Vec<MessageInfo>,
-    /// The oldest message that the caller can read or, if there is none, the sequence of the group's next message.
+    /// The caller cannot read the messages between `after` and this one. Unless the group is compact, none is missing
+    /// from this one to the end of the page.
     pub first_available_sequence: Sequence,
     /// The `after` of the next page, if there is one.
     pub next_after: Option<Sequence>,
@@ -187,18 +188,27 @@ pub struct GroupSummary {
     pub retained_message_count: u64,
     /// See [`GroupInfo::retained_bytes`].
     pub retained_bytes: u64,
-    /// Whether the group is deleted, and retains messages for former members. Only [`GroupOrder::Backlog`] lists those.
+    /// The part of `retained_bytes` that only the history retains.
+    pub history_bytes: u64,
+    /// The size of the name's idempotency keys, which count toward its share of the disk.
+    pub idempotency_key_bytes: u64,
+    /// Whether the group is deleted, and retains messages or idempotency keys. Only [`GroupOrder::Backlog`] lists those.
     pub is_deleted: bool,
     /// The sends per second, rounded up. Only [`GroupOrder::Rate`] measures it.
     pub send_rate: Option<u64>,
 }
 
 impl GroupSummary {
+    /// Returns what the name stores besides its history: owed messages, a compact group's values and idempotency keys.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.retained_bytes.saturating_sub(self.history_bytes).saturating_add(self.idempotency_key_bytes)
+    }
+
     /// Returns the key that ascends in `order`.
     pub fn get_sort_key(&self, order: GroupOrder) -> GroupSortKey<'_> {
         let value = match order {
             GroupOrder::Name => 0,
-            GroupOrder::Backlog => self.retained_bytes,
+            GroupOrder::Backlog => self.get_backlog_bytes(),
             GroupOrder::Rate => self.send_rate.unwrap_or(0),
         };
         (Reverse(value), self.name.as_str())

@@ -225,6 +225,8 @@ mod tests {
             last_sequence: 0,
             retained_message_count: 0,
             retained_bytes: 0,
+            history_bytes: 0,
+            idempotency_key_bytes: 0,
             is_deleted: false,
             send_rate: None,
         };

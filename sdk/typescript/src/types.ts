@@ -108,6 +108,10 @@ export interface Receipts {
 export interface GroupSummary
   extends Pick<GroupInfo, "memberCount" | "lastSequence" | "retainedMessageCount" | "retainedBytes"> {
   readonly name: string;
+  /** The part of `retainedBytes` that only the history retains. */
+  readonly historyBytes: number;
+  /** The size of the name's idempotency keys, which count toward its share of the disk. */
+  readonly idempotencyKeyBytes: number;
   readonly deleted: boolean;
   /** The sends per second, if the list is sorted by rate. */
   readonly sendRate?: number;

@@ -152,14 +152,21 @@ impl Simulation {
             15..16 => self.draw_creation(),
             16..22 => Action::Describe,
             22..24 => Action::ListMembers,
-            88..99 if is_admin && changes_settings => self.draw_admin_action(),
-            99 if changes_settings => self.draw_admin_action(),
+            88..99 if is_admin && changes_settings => self.draw_admin_action(group),
+            99 if changes_settings => self.draw_admin_action(group),
             24..60 if !is_member && !is_admin => Action::Join { peer: caller },
             _ => self.draw_send(caller),
         }
     }
 
-    fn draw_admin_action(&mut self) -> Action {
+    /// Returns whether a retry with an idempotency key may still take effect on `group`.
+    fn has_open_retry(&self, group: GroupNumber) -> bool {
+        let mut messages = BTreeSet::new();
+        let mut sends = self.history.calls.iter().filter(|call| call.group == group && call.get_message().is_some());
+        sends.any(|call| !messages.insert(call.get_message()) && call.get_end().is_none())
+    }
+
+    fn draw_admin_action(&mut self, group: GroupNumber) -> Action {
         let random = &mut self.cluster.random;
         let retention = match random.random_bool(0.8) {
             true => draw_duration(random, Duration::from_millis(300), Duration::from_secs(20)),
@@ -171,7 +178,7 @@ impl Simulation {
             4..7 => {
                 Action::Update { retention_ms: None, max_bytes: Some(is_set.then(|| 1 << random.random_range(6..16))) }
             }
-            _ => Action::Purge { is_operator: random.random_bool(0.3) },
+            _ => Action::Purge { is_operator: random.random_bool(0.3) && !self.has_open_retry(group) },
         }
     }
 
@@ -193,6 +200,13 @@ impl Simulation {
     fn repeat_keyed_send(&mut self) {
         let Some(index) = self.workload.keyed_calls.pop_front() else { return };
         let Call { peer, group, action, .. } = self.history.calls[index].clone();
+        // The operator's purge ends the keys of a deleted group.
+        let calls = || self.history.calls.iter().filter(|call| call.group == group);
+        let first_start = calls().find(|call| call.action == action).map(Call::get_start);
+        let mut purges = calls().filter(|call| call.action == Action::Purge { is_operator: true });
+        if purges.any(|purge| purge.get_end().is_none_or(|end| first_start < Some(end))) {
+            return;
+        }
         let timeout = self.draw_timeout();
         self.start_call(peer, group, action, timeout);
     }

@@ -27,7 +27,8 @@ pub struct MessageBody {
 pub struct MessagePageBody {
     /// The messages in sequence order.
     pub messages: Vec<MessageBody>,
-    /// The oldest message that the caller can read or, if there is none, the sequence of the group's next message.
+    /// The caller cannot read the messages between `after` and this one. Unless the group is compact, none is missing
+    /// from this one to the end of the page.
     pub first_available_sequence: u64,
     /// The `after` of the next page, or null on the last page.
     pub next_after: Option<u64>,
@@ -75,7 +76,11 @@ pub struct GroupSummaryBody {
     pub retained_message_count: u64,
     /// Their size.
     pub retained_bytes: u64,
-    /// Whether the group is deleted, and retains messages for former members. Only `sort=backlog` lists those.
+    /// The part of `retained_bytes` that only the history retains.
+    pub history_bytes: u64,
+    /// The size of the name's idempotency keys, which count toward its share of the disk.
+    pub idempotency_key_bytes: u64,
+    /// Whether the group is deleted, and retains messages or idempotency keys. Only `sort=backlog` lists those.
     pub deleted: bool,
     /// The sends per second, rounded up, only with `sort=rate`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -128,6 +133,8 @@ impl From<GroupPage> for GroupPageBody {
             last_sequence: group.last_sequence,
             retained_message_count: group.retained_message_count,
             retained_bytes: group.retained_bytes,
+            history_bytes: group.history_bytes,
+            idempotency_key_bytes: group.idempotency_key_bytes,
             deleted: group.is_deleted,
             send_rate: group.send_rate,
         };

@@ -95,6 +95,7 @@ impl Server<'_> {
         self.service.clock.deadline = None;
         if self.service.reviews.get_next_clock().is_none()
             && !self.state.header.generations.has_expiring_rows()
+            && self.state.sizes.key_bytes == 0
             && !self.has_extra_replica()
         {
             return;
@@ -102,6 +103,7 @@ impl Server<'_> {
         if !self.is_backlogged() && self.is_tick_committed() {
             self.append_tick();
             self.request_scan(Scan::RunReviews);
+            self.request_key_scan();
             self.free_obsolete_entries();
             if self.state.header.clock >= self.service.clock.next_caller_scan {
                 self.service.clock.next_caller_scan = self.state.header.clock + CALLER_LIFETIME_MILLIS / 8;

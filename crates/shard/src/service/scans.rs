@@ -24,6 +24,7 @@ pub(super) enum Scan {
     RunReviews,
     RestoreLivePeers,
     ForgetCallers,
+    ExpireKeys,
     /// Has the maximum of each size so far.
     FindLargestGroup(Sizes),
     ShrinkHistories(HistoryScan),
@@ -88,6 +89,7 @@ impl Server<'_> {
             Scan::RunReviews => next_cursor = if self.run_reviews() { 0 } else { END_PREFIX },
             Scan::RestoreLivePeers => next_cursor = self.restore_live_peers(cursor).unwrap_or(END_PREFIX),
             Scan::ForgetCallers => next_cursor = self.forget_departed_callers(cursor),
+            Scan::ExpireKeys => self.expire_keys(range),
             Scan::FindLargestGroup(largest) => self.find_largest_group(range, largest),
             Scan::ShrinkHistories(scan) => next_cursor = self.shrink_histories(range, scan),
             Scan::RemovePeers(removal) => self.remove_peers(range, removal),

@@ -3,6 +3,7 @@
 use super::archive::{ArchivedRecipient, Locator};
 use super::entry::{CallEntry, ClockMillis, Effect, Entry, GroupProgress, MAX_COUNTER};
 use super::group::{Group, Lifecycle, StoredMessage};
+use super::hash_ordered_map::END_PREFIX;
 use super::member_page::{MAX_PAGE_MEMBER_COUNT, encode_page};
 use super::{Header, RecordKey, ShardState, rows};
 use itertools::Itertools;
@@ -57,12 +58,24 @@ impl ShardState {
             }
             Entry::FoldNames => self.header.generations.fold_names(index),
             Entry::DropLocators(locators) => locators.into_iter().for_each(|locator| _ = self.archive.remove(locator)),
-            Entry::Upgrade => self.apply_upgrade(index),
+            Entry::Upgrade => self.apply_upgrade((storage, index)),
+            Entry::ExpireKeys(names) => {
+                names.iter().for_each(|name| self.update_group((storage, index), name, Group::expire_keys));
+            }
+            Entry::PurgeKeys(name) => self.update_group((storage, index), &name, |group, _| group.purge_keys()),
         }
     }
 
-    fn apply_upgrade(&mut self, index: u64) {
+    fn apply_upgrade(&mut self, (storage, index): Target) {
         self.header.upgrade_index.get_or_insert(index);
+        // No group knows its earlier keys, which expire with their generation. One with a longer period may have any.
+        if let Some(key_indexes) = self.header.generations.get_key_indexes() {
+            let is_long = |group: &Group| group.get_settings().retention_ms > Some(self.header.retention_millis);
+            let groups = self.groups.iter_range(0..END_PREFIX).filter(|(_, group)| is_long(group));
+            for name in groups.map(|(name, _)| name.clone()).collect_vec() {
+                self.update_group((storage, index), &name, |group, header| group.record_key(key_indexes, header));
+            }
+        }
     }
 
     /// Changes the group `name` if it is in memory. A deleted group that is left empty becomes a row.
@@ -84,7 +97,8 @@ impl ShardState {
         }
     }
 
-    /// Puts the row that lets `name` continue after `last_sequence`, unless the sequence floor does that.
+    /// Puts the row that lets `name` continue after `last_sequence`. The sequence floor must not decide that, because it
+    /// differs among the replicas after a split, and a copy combines the header of one with the rows of another.
     pub fn put_deleted_name(
         &mut self,
         storage: &mut dyn Storage,
@@ -92,7 +106,7 @@ impl ShardState {
         name: &GroupName,
         last_sequence: Sequence,
     ) {
-        if last_sequence > self.header.generations.sequence_floor {
+        if last_sequence > 0 {
             let (key, value) = (rows::get_deleted_name_key(name), encode(&last_sequence));
             storage.put_row(&key, index, &value);
             self.header.generations.record_name(index, last_sequence, key.len() + value.len());
@@ -113,7 +127,9 @@ impl ShardState {
             Effect::Send { payload, key, idempotency_key: Some(idempotency_key) } => {
                 let value = rows::KeyedSend { sequence, digest: Some(rows::hash_message(key.as_deref(), payload)) };
                 storage.put_row(&rows::get_idempotency_key(&name, caller, idempotency_key), index, &encode(&value));
-                self.header.generations.record_key(index);
+                if !self.header.is_upgraded() {
+                    self.header.generations.record_key(index);
+                }
             }
             _ => {}
         }
@@ -195,7 +211,10 @@ fn apply_effect(
 ) {
     let is_live = group.lifecycle == Lifecycle::Live;
     match effect {
-        Effect::Send { payload, key, .. } if is_live && sequence == group.last_sequence + 1 => {
+        Effect::Send { payload, key, idempotency_key } if is_live && sequence == group.last_sequence + 1 => {
+            if idempotency_key.is_some() && header.is_upgraded() {
+                group.record_key((index, index), header);
+            }
             let message = Message { sequence, sender: caller, key, payload };
             group.add_message(StoredMessage { log_index: index, message }, header);
         }

@@ -60,6 +60,10 @@ pub(crate) enum Entry {
     DropLocators(Vec<Locator>),
     /// Ends the rules of format version 2. See [`Header::is_upgraded`](super::Header::is_upgraded).
     Upgrade,
+    /// Drops the idempotency keys of these names that are older than their period.
+    ExpireKeys(Vec<GroupName>),
+    /// Drops the idempotency keys of the deleted groups of a name early, to make room.
+    PurgeKeys(GroupName),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

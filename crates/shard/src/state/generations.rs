@@ -69,6 +69,12 @@ impl Generations {
         self.key_end_index > self.first_key_index || self.notice_end_index > self.get_first_notice_index()
     }
 
+    /// Returns the first and last index of the live rows of the keys that [`Self::record_key`] has seen.
+    pub fn get_key_indexes(&self) -> Option<(u64, u64)> {
+        (self.key_end_index > self.first_key_index).then(|| (self.first_key_index, self.key_end_index - 1))
+    }
+
+    /// Records a key from before the upgrade. Each group records its later ones.
     pub fn record_key(&mut self, index: u64) {
         self.key_end_index = index + 1;
     }

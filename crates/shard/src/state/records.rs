@@ -228,7 +228,7 @@ impl StateMachine for ShardState {
     }
 
     fn estimate_stored_bytes(&self) -> u64 {
-        self.sizes.retained_bytes.saturating_add(
+        self.sizes.get_stored_bytes().saturating_add(
             self.sizes.estimate_record_bytes(self.groups.len())
                 + CALLER_BYTES * self.history.callers.len() as u64
                 + ARCHIVED_BYTES * self.archive.len() as u64

@@ -4,6 +4,7 @@
 
 use super::ShardState;
 use super::archive::{ArchivedRecipient, Locator};
+use super::hash_ordered_map::get_hash_prefix;
 use super::member_page::decode_page;
 use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Sequence};
@@ -135,6 +136,13 @@ impl ShardState {
             && self.groups.get(name).is_some_and(|group| group.is_retained(sequence))
     }
 
+    /// Names with the same hash can only keep each other's rows for longer.
+    fn is_key_row_live(&self, name_hash: u64, index: u64) -> bool {
+        let mut groups = self.groups.iter_prefix(get_hash_prefix(name_hash));
+        self.header.generations.get_key_indexes().is_some_and(|(first, last)| (first..=last).contains(&index))
+            || groups.any(|(name, group)| group.has_key_row(index) && name.get_hash() == name_hash)
+    }
+
     /// Returns whether the row with `key`, which the entry at `index` put, can still be needed.
     pub fn is_row_live(&self, key: &[u8], index: u64) -> bool {
         let is_retained = |suffix: &[u8]| {
@@ -143,7 +151,7 @@ impl ShardState {
         };
         parse_key(key).is_some_and(|(hash, kind, suffix)| match kind {
             kind::MESSAGE => is_retained(suffix) == Some(true),
-            kind::IDEMPOTENCY_KEY => index >= self.header.generations.first_key_index,
+            kind::IDEMPOTENCY_KEY => self.is_key_row_live(hash, index),
             kind::DELETED_NAME => index >= self.header.generations.first_name_index,
             kind::MEMBER_PAGE => self.archive.get_page_length(hash) > 0,
             kind::FORMER_MEMBER => parse_locator(hash, suffix).is_some_and(|locator| self.archive.contains(locator)),

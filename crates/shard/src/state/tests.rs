@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 type Step = (u8, u8, u8);
 
 fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
-    prop::collection::vec((0..20u8, 0..4u8, 0..3u8), 0..200)
+    prop::collection::vec((0..23u8, 0..4u8, 0..3u8), 0..200)
 }
 
 fn read_archived(state: &ShardState, storage: &mut dyn Storage, peer: PeerId) -> Vec<(Locator, ArchivedRecipient)> {
@@ -43,6 +43,9 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, (acti
             let recipients = vec![(peer, Position { sequence: last_sequence, event_id: index })];
             return Entry::Progress(vec![GroupProgress { group, recipients }]);
         }
+        20 => return Entry::Upgrade,
+        21 => return Entry::ExpireKeys(vec![group]),
+        22 => return Entry::PurgeKeys(group),
         _ if state.find_live_group(&group).is_none() => {
             let options = CreateOptions { is_compact: number % 2 == 1, settings, ..CreateOptions::default() };
             Effect::Create { members: peers, options: options.into() }
@@ -53,7 +56,7 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, (acti
         12 | 13 => Effect::Join(peer),
         _ => {
             let (payload, key) = (vec![0; index as usize % 3].into(), (number % 2 == 1).then(|| action.to_string()));
-            Effect::Send { payload, key, idempotency_key: None }
+            Effect::Send { payload, key, idempotency_key: (action == 19).then(|| index.to_string()) }
         }
     };
     let (verdict, effect) = (Ok(last_sequence + 1), Some(effect));
@@ -86,6 +89,64 @@ fn run_checkpoint(state: &mut ShardState, storage: &mut dyn Storage, records: &m
         records.insert(key.clone(), state.encode_record(&key));
     }
     records.retain(|_, value| !value.is_empty());
+}
+
+/// Applies a call of one peer at `index`, whose verdict is `sequence`.
+fn apply_effect(
+    state: &mut ShardState,
+    storage: &mut dyn Storage,
+    index: u64,
+    name: &str,
+    sequence: u64,
+    effect: Effect,
+) {
+    let (caller, group, verdict, effect) = (PeerId([1; 16]), name.parse().unwrap(), Ok(sequence), Some(effect));
+    let call =
+        CallEntry { caller, incarnation: 1, counter: index, floor: index, session: None, group, verdict, effect };
+    state.apply_entry(storage, index, Entry::Call(call));
+}
+
+#[test]
+fn row_of_a_deleted_name_does_not_depend_on_the_sequence_floor_of_the_replica() {
+    for sequence_floor in [0, 100] {
+        let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
+        state.header.generations.sequence_floor = sequence_floor;
+        let create = Effect::Create { members: Vec::new(), options: Default::default() };
+        apply_effect(&mut state, storage, 1, "room", 6, create);
+        apply_effect(&mut state, storage, 2, "room", 5, Effect::Delete);
+        storage.start_read(Read::from_key(rows::get_deleted_name_key(&"room".parse().unwrap())), 1);
+        assert_eq!(storage.poll_read().unwrap().1.rows.pop().map(|row| row.value), Some(encode(&5u64)));
+    }
+}
+
+#[test]
+fn key_from_before_the_upgrade_lasts_for_the_longer_period_of_its_group() {
+    let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
+    state.apply_entry(storage, 1, Entry::Tick { clock: 0, retention_millis: 1000 });
+    let sends = [("short", None, 3), ("long", Some(9000), 5)];
+    for (name, retention_ms, index) in sends {
+        let options =
+            CreateOptions { settings: GroupSettings { retention_ms, ..Default::default() }, ..Default::default() };
+        apply_effect(
+            &mut state,
+            storage,
+            index - 1,
+            name,
+            1,
+            Effect::Create { members: Vec::new(), options: options.into() },
+        );
+        let send = Effect::Send { payload: Bytes::new(), key: None, idempotency_key: Some("a".into()) };
+        apply_effect(&mut state, storage, index, name, 1, send);
+    }
+    state.apply_entry(storage, 6, Entry::Upgrade);
+    for (index, (clock, expected)) in
+        (10..).step_by(2).zip([(900, [true, true]), (9000, [false, true]), (9200, [false, false])])
+    {
+        state.apply_entry(storage, index, Entry::Tick { clock, retention_millis: 1000 });
+        state.apply_entry(storage, index + 1, Entry::ExpireKeys(vec!["long".parse().unwrap()]));
+        let get_key = |name: &str| rows::get_idempotency_key(&name.parse().unwrap(), PeerId([1; 16]), "a");
+        assert_eq!(sends.map(|(name, _, index)| state.is_row_live(&get_key(name), index)), expected);
+    }
 }
 
 proptest! {

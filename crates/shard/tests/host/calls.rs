@@ -1,7 +1,7 @@
 //! Repeated requests, conditions, admins, and calls that wait for the disk.
 
 use crate::harness::{CALLER, DAY, Harness};
-use crate::operations::{CALLER_ID, create_absent_peer, create_ack, create_text_send};
+use crate::operations::{CALLER_ID, PERIOD, create_absent_peer, create_ack, create_text_send};
 use listcast_group::protocol::{Call, ToShard};
 use listcast_group::{CreateOptions, ErrorCode, Operation, Response, SendOptions, SessionId, SessionTag};
 use listcast_wire::PeerId;
@@ -33,19 +33,6 @@ fn repeated_session_counter_gets_the_earlier_answer_only_for_the_same_request() 
         harness.restart_intact_host();
     }
     assert_eq!(["room", "other"].map(|name| harness.describe_group(name).last_sequence), [1, 0]);
-}
-
-#[test]
-fn idempotency_key_with_another_payload_is_refused_also_after_the_group_is_created_again() {
-    let mut harness = Harness::new(DAY);
-    for _ in 0..2 {
-        assert_eq!(harness.call_group("room", create_keyed_send("first", "key")), Ok(Response::Sent { sequence: 1 }));
-        assert_eq!(harness.call_group("room", create_keyed_send("second", "key")), Err(ErrorCode::IdempotencyConflict));
-        harness.call_group("room", Operation::Delete).unwrap();
-        harness.call_group("room", create_ack(1)).unwrap();
-        harness.restart_intact_host();
-        assert_eq!(harness.create_group("room", &[CALLER_ID], Default::default()), 2);
-    }
 }
 
 #[test]
@@ -110,6 +97,29 @@ fn create_does_not_use_a_deleted_name_that_has_changed_since_its_read() {
     harness.call_host(|_, _| {});
     harness.advance_time(Duration::from_millis(50));
     assert_eq!(harness.create_group("match", &[], Default::default()), 4);
+}
+
+#[test]
+fn create_does_not_use_a_read_that_another_create_of_the_name_has_overtaken() {
+    let mut harness = Harness::new(PERIOD);
+    harness.admit_peer(2);
+    let create = Operation::Create { members: Vec::new(), is_open: false };
+    let operations = [create.clone(), create_text_send("x", SendOptions::default()), Operation::Delete];
+    operations.iter().for_each(|operation| _ = harness.call_group("other", operation.clone()).unwrap());
+    harness.disk.set_reads_deferred(true);
+    let call = harness.create_call("match", create);
+    harness.send_as_peer(2, ToShard::Call(call));
+    // Once the last deleted name is folded into the floor, a creation needs no row.
+    harness.advance_time(8 * PERIOD);
+    operations.into_iter().for_each(|operation| _ = harness.call_group("match", operation));
+    while harness.disk.has_pending_reads() {
+        harness.disk.complete_reads();
+        harness.call_host(|_, _| {});
+    }
+    harness.disk.set_reads_deferred(false);
+    harness.advance_time(Duration::from_millis(50));
+    assert!(!harness.take_results().contains(&Ok(Response::Created { first_sequence: 2 })));
+    assert_eq!(harness.create_group("match", &[], Default::default()), 3);
 }
 
 #[test]

@@ -42,13 +42,12 @@ pub fn create_send() -> Operation {
 impl Harness {
     /// Creates a serving shard with one open group, whose admin and member is `CALLER`.
     pub fn new(retention: Duration) -> Self {
-        let settings = ClusterSettings {
-            replica_count: 1,
-            write_quorum: 1,
-            initial_shard_count: 1,
-            retention,
-            ..Default::default()
-        };
+        Self::with_settings(ClusterSettings { retention, ..Default::default() })
+    }
+
+    /// Like [`Self::new`], with the other fields of `settings` too.
+    pub fn with_settings(settings: ClusterSettings) -> Self {
+        let settings = ClusterSettings { replica_count: 1, write_quorum: 1, initial_shard_count: 1, ..settings };
         let storage = MemoryStorage::new();
         let mut harness = Self {
             disk: storage.get_disk(),

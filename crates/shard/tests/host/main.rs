@@ -2,6 +2,7 @@
 
 mod calls;
 mod harness;
+mod keys;
 mod lifetime;
 mod memberships;
 mod operations;

@@ -1,8 +1,8 @@
 //! The shares of the disk, `max_bytes` and purging.
 
 use crate::harness::{DAY, Harness, OFFLINE_PEER, create_send};
-use crate::operations::{SECOND, create_ack};
-use listcast_group::{ErrorCode, GroupSettings, Operation};
+use crate::operations::{SECOND, create_absent_peer, create_ack, create_text_send};
+use listcast_group::{CreateOptions, ErrorCode, GroupOrder, GroupSettings, Operation, SendOptions};
 
 const QUOTA_BYTES: u64 = 8 << 20;
 
@@ -63,4 +63,78 @@ fn histories_and_deleted_names_do_not_fill_the_disk() {
     }
     assert!(harness.describe_group("chat-0").retained_message_count > 10);
     assert!(harness.create_group(&format!("{:0200}", 0), &[], GroupSettings::default()) > 1);
+}
+
+#[test]
+fn history_after_an_owed_message_gives_way() {
+    let mut harness = Harness::new(DAY);
+    let settings = GroupSettings { max_bytes: Some(1000), history_ms: 3_600_000, ..GroupSettings::default() };
+    harness.create_group("chat", &[OFFLINE_PEER], settings);
+    harness.send_text("chat", &"x".repeat(68));
+    harness.call_group("chat", Operation::Leave { peer: Some(OFFLINE_PEER) }).unwrap();
+    (0..30).for_each(|_| _ = harness.send_text("chat", &"x".repeat(68)));
+    assert!(harness.describe_group("chat").retained_bytes <= 1000);
+    harness.announce_arrival(OFFLINE_PEER.0[0]);
+    assert_eq!(harness.fetch_backlog(OFFLINE_PEER.0[0], "chat").1, [1]);
+}
+
+#[test]
+fn replaced_value_counts_exactly_while_a_former_member_is_owed_it() {
+    for max_bytes in [Some(10 * 4033), None] {
+        let mut harness = Harness::new(DAY);
+        harness.disk.set_quota(Some(QUOTA_BYTES));
+        let settings = GroupSettings { max_bytes, ..GroupSettings::default() };
+        let options = CreateOptions { is_compact: true, settings, ..CreateOptions::default() }.into();
+        harness.call_group("list", Operation::CreateWithOptions { members: vec![OFFLINE_PEER], options }).unwrap();
+        let create_update = |key: &str| {
+            create_text_send(&"x".repeat(4000), SendOptions { key: Some(key.into()), ..Default::default() })
+        };
+        harness.call_group("list", create_update("a")).unwrap();
+        let is_saved = |&number: &u64| {
+            let peer = Some(create_absent_peer(number));
+            harness.call_group("list", Operation::Join { peer }).unwrap();
+            let is_saved = harness.call_group("list", create_update("b")).is_ok();
+            harness.call_group("list", Operation::Leave { peer }).unwrap();
+            is_saved
+        };
+        let saved_count = (0..3000).take_while(is_saved).count() as u64;
+        // Nobody who has left is owed this value, so its replacement needs no room.
+        for _ in 0..3 {
+            harness.call_group("list", create_update("a")).unwrap();
+            assert!(max_bytes.is_none_or(|max_bytes| harness.host.statistics().retained_bytes == max_bytes));
+        }
+        assert!(max_bytes.map_or(saved_count * 4033 < QUOTA_BYTES * 4 / 5, |_| saved_count == 9), "{saved_count}");
+        harness.send_text("room", "x");
+    }
+}
+
+#[test]
+fn messages_of_a_predecessor_change_nothing_about_max_bytes() {
+    for (old_bytes, new_bytes, expected_count) in [(4000, 68, 500), (0, 468, 100)] {
+        let mut harness = Harness::new(DAY);
+        harness.create_group("chat", &[OFFLINE_PEER], GroupSettings::default());
+        (0..1000).for_each(|_| _ = harness.send_text("chat", &"x".repeat(old_bytes)));
+        harness.call_group("chat", Operation::Delete).unwrap();
+        let settings = GroupSettings { max_bytes: Some(50_000), ..GroupSettings::default() };
+        harness.create_group("chat", &[create_absent_peer(0)], settings);
+        let is_saved = |_: &u64| {
+            // Each update trims.
+            let update = listcast_group::GroupUpdate { history_ms: Some(harness.call_count), ..Default::default() };
+            harness.call_group("chat", Operation::Update(update)).unwrap();
+            harness.call_group("chat", create_text_send(&"x".repeat(new_bytes), SendOptions::default())).is_ok()
+        };
+        assert_eq!((0..1000).take_while(is_saved).count(), expected_count);
+    }
+}
+
+#[test]
+fn list_by_backlog_ignores_acknowledged_history() {
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
+    for name in ["chat", "chat", "room"] {
+        harness.send_text(name, &"x".repeat(68));
+    }
+    let groups = harness.list_groups(GroupOrder::Backlog);
+    let sizes = groups.iter().map(|group| (group.name.as_str(), group.retained_bytes, group.history_bytes));
+    assert_eq!(sizes.collect::<Vec<_>>(), [("room", 100, 0), ("chat", 200, 200)]);
 }

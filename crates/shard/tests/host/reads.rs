@@ -3,7 +3,7 @@
 use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER};
 use crate::operations::{CALLER_ID, PERIOD, SECOND, create_ack, create_text_send};
 use listcast_group::protocol::ToMember;
-use listcast_group::{CreateOptions, ErrorCode, GroupSettings, Operation, Response, SendOptions, Sequence};
+use listcast_group::{CreateOptions, ErrorCode, GroupOrder, GroupSettings, Operation, Response, SendOptions, Sequence};
 use listcast_shard::ShardOutput;
 use listcast_wire::PeerId;
 use std::collections::BTreeSet;
@@ -162,4 +162,99 @@ fn concurrent_pages_wait_for_the_disk_instead_of_being_repeated() {
         _ => None,
     });
     assert_eq!(sequences.collect::<BTreeSet<_>>(), BTreeSet::from_iter(1..=100));
+}
+
+/// Returns the `first_available_sequence`, the sequences and the `next_after` of a page.
+fn read_page(harness: &mut Harness, number: u8, name: &str, after: u64) -> (u64, Vec<u64>, Option<u64>) {
+    let result = harness.call_as_peer(number, name, Operation::ReadMessages { after, limit: 100 });
+    let Ok(Response::Messages(page)) = result else { panic!("{result:?}") };
+    (page.first_available_sequence, page.messages.iter().map(|message| message.sequence).collect(), page.next_after)
+}
+
+fn create_compact_group(harness: &mut Harness, members: &[PeerId], settings: GroupSettings) {
+    let options = CreateOptions { is_compact: true, settings, ..CreateOptions::default() }.into();
+    harness.call_group("list", Operation::CreateWithOptions { members: members.to_vec(), options }).unwrap();
+}
+
+fn set_value(harness: &mut Harness, key: &str, text: &str) {
+    let options = SendOptions { key: Some(key.into()), ..SendOptions::default() };
+    harness.call_group("list", create_text_send(text, options)).unwrap();
+}
+
+#[test]
+fn pages_show_every_hole_after_their_cursor() {
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &[], GroupSettings::default());
+    let peer = Some(OFFLINE_PEER);
+    for operation in [Operation::Join { peer }, Operation::Leave { peer }].iter().cycle().take(4) {
+        harness.call_group("chat", operation.clone()).unwrap();
+        (0..2).for_each(|_| _ = harness.send_text("chat", "x"));
+    }
+    for (after, expected) in [
+        (0, (1, vec![1, 2], Some(2))),
+        (1, (1, vec![2], Some(2))),
+        (2, (5, vec![5, 6], Some(6))),
+        (6, (9, vec![], None)),
+        (8, (9, vec![], None)),
+        (u64::MAX, (9, vec![], None)),
+    ] {
+        assert_eq!(read_page(&mut harness, CALLER, "chat", after), expected, "after {after}");
+    }
+}
+
+#[test]
+fn new_member_of_a_compact_group_reads_no_value_that_was_replaced_before_its_join() {
+    for (history_ms, expected) in [(0, vec![3, 5, 6]), (60_000, vec![3, 4, 5, 6])] {
+        let mut harness = Harness::new(DAY);
+        harness.admit_peer(2);
+        let settings = GroupSettings { history_ms, ..GroupSettings::default() };
+        create_compact_group(&mut harness, &[CALLER_ID, OFFLINE_PEER], settings);
+        ["removed", "replaced", "kept"].into_iter().for_each(|key| set_value(&mut harness, key, "secret"));
+        harness.call_group("list", Operation::Leave { peer: Some(OFFLINE_PEER) }).unwrap();
+        set_value(&mut harness, "removed", "");
+        set_value(&mut harness, "replaced", "public");
+        harness.call_group("list", Operation::Join { peer: Some(PeerId([2; 16])) }).unwrap();
+        set_value(&mut harness, "other", "");
+        assert_eq!(read_page(&mut harness, 2, "list", 0), (3, expected, None));
+        assert_eq!(read_page(&mut harness, CALLER, "list", 0), (1, Vec::from_iter(1..=6), None));
+    }
+}
+
+#[test]
+fn state_page_starts_with_the_last_of_a_run_of_large_values() {
+    let mut harness = Harness::with_settings(listcast_directory::ClusterSettings {
+        max_payload_bytes: 64 << 10,
+        ..Default::default()
+    });
+    create_compact_group(&mut harness, &[], GroupSettings::default());
+    (0..64).rev().for_each(|number| set_value(&mut harness, &format!("{number:02}"), &"x".repeat(64 << 10)));
+    harness.restart_intact_host();
+    let result = harness.call_group("list", Operation::ReadState { after: None, limit: 100 });
+    let Ok(Response::State(page)) = result else { panic!("{result:?}") };
+    assert_eq!(Vec::from_iter(page.entries.iter().map(|entry| entry.sequence)), Vec::from_iter((49..=64).rev()));
+}
+
+#[test]
+fn receipts_are_refused_for_a_message_of_a_predecessor() {
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &[OFFLINE_PEER], GroupSettings::default());
+    harness.send_text("chat", "x");
+    [Operation::Delete, Operation::Purge].into_iter().for_each(|next| _ = harness.call_group("chat", next).unwrap());
+    harness.advance_time(PERIOD);
+    harness.create_group("chat", &[], GroupSettings::default());
+    let read = Operation::GetReceipts { sequence: 1, after: None, limit: 1, wait: Duration::ZERO };
+    assert_eq!(harness.call_group("chat", read), Err(ErrorCode::InvalidRequest));
+}
+
+#[test]
+fn list_by_rate_counts_the_sends_since_the_previous_list() {
+    let mut harness = Harness::new(DAY);
+    harness.send_text("room", "x");
+    harness.list_groups(GroupOrder::Rate);
+    harness.create_group("new", &[], GroupSettings::default());
+    (0..30).for_each(|number| _ = harness.send_text(if number < 10 { "new" } else { "room" }, "x"));
+    harness.advance_time(2 * SECOND);
+    let groups = harness.list_groups(GroupOrder::Rate);
+    let rates = groups.iter().map(|group| (group.name.as_str(), group.send_rate));
+    assert_eq!(rates.collect::<Vec<_>>(), [("room", Some(10)), ("new", Some(5))]);
 }

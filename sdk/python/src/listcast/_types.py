@@ -110,7 +110,7 @@ class MessageInfo(Struct, frozen=True, gc=False, omit_defaults=True):
 
 
 class MessagePage(Struct, frozen=True):
-    """One page of a group's retained messages. `first_available_sequence` is the oldest that this peer can read."""
+    """One page of a group's retained messages. Those between `after` and `first_available_sequence` are gone."""
 
     messages: list[MessageInfo]
     first_available_sequence: int
@@ -142,6 +142,8 @@ class GroupSummary(Struct, frozen=True, omit_defaults=True, rename={"is_deleted"
     last_sequence: int
     retained_message_count: int
     retained_bytes: int
+    history_bytes: int
+    idempotency_key_bytes: int
     is_deleted: bool
     send_rate: int | None = None
 

@@ -38,9 +38,11 @@ pub(super) struct GroupModel {
     /// The last creator, unless that peer is decommissioned.
     admin: Option<PeerNumber>,
     /// The last sequence of the deleted groups of this name, whose messages may still be retained.
-    inherited_sequence: Sequence,
+    pub inherited_sequence: Sequence,
     /// No message up to this one is retained.
     purged_sequence: Sequence,
+    /// Whether the name may have idempotency keys, which the operator can purge once its group is deleted.
+    may_have_keys: bool,
     retention_ms: Option<u64>,
     max_bytes: Option<u64>,
     /// The `max_bytes` under which the last message was saved, unless the name has had an earlier group.
@@ -59,9 +61,9 @@ impl GroupModel {
         match call.action {
             _ if self.exists => {}
             Action::Create { .. } | Action::Decommission => return None,
-            // A deleted group can be purged while it retains a message, which only the result shows.
-            Action::Purge { .. }
-                if self.last_sequence > self.purged_sequence
+            // A deleted group can be purged while it retains a message or a key, which only the result shows.
+            Action::Purge { is_operator }
+                if (self.last_sequence > self.purged_sequence || (is_operator && self.may_have_keys))
                     && *call.get_result() != CallResult::Refused(ErrorCode::GroupNotFound) => {}
             _ => return Some(ErrorCode::GroupNotFound),
         }
@@ -109,7 +111,8 @@ impl GroupModel {
                 }
                 Response::Left { last_sequence: self.former_members.get(peer).copied().unwrap_or(0) }
             }
-            Action::Send { .. } => {
+            Action::Send { is_keyed, .. } => {
+                self.may_have_keys |= is_keyed;
                 self.last_sequence = first_sequence;
                 self.enforced_max_bytes = self.max_bytes.filter(|_| self.inherited_sequence <= self.purged_sequence);
                 Response::Sent { sequence: first_sequence }
@@ -130,6 +133,7 @@ impl GroupModel {
                 if is_operator || self.inherited_sequence <= self.purged_sequence {
                     self.purged_sequence = last_sequence;
                 }
+                self.may_have_keys &= self.exists || !is_operator;
                 Response::Purged { last_sequence }
             }
             Action::Decommission => {

@@ -159,8 +159,23 @@ impl Search<'_> {
         if let (Action::Send { is_keyed: true, .. }, Some(sequence)) = (&step.call.action, step.sequence)
             && sequence <= model.last_sequence
         {
-            let is_original = *result == CallResult::Acknowledged(Response::Sent { sequence });
-            return if is_original { Ok(model.clone()) } else { Err(format!("its key has sequence {sequence}")) };
+            let expected = match sequence <= model.inherited_sequence {
+                true => CallResult::Refused(ErrorCode::IdempotencyConflict),
+                false => CallResult::Acknowledged(Response::Sent { sequence }),
+            };
+            return if *result == expected {
+                Ok(model.clone())
+            } else {
+                Err(format!("its key has sequence {sequence}"))
+            };
+        }
+        // An earlier attempt that was saved in a deleted group may have a sequence that no application has learned.
+        if *result == CallResult::Refused(ErrorCode::IdempotencyConflict)
+            && step.sequence.is_none()
+            && self.steps.iter().any(|other| other.call.action == step.call.action && other.call.get_end().is_none())
+            && (1..=model.inherited_sequence).any(|sequence| !self.log.messages.contains_key(&sequence))
+        {
+            return Ok(model.clone());
         }
         match (model.find_denial(step.call), result) {
             (Some(expected), CallResult::Refused(code)) if expected == *code => return Ok(model.clone()),

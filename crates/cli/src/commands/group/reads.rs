@@ -70,16 +70,18 @@ pub async fn print_groups(arguments: ListArguments, output: Output) -> anyhow::R
     let member = arguments.member.map(|peer| peer.resolve(&client));
     let mut query = GroupQuery { prefix: arguments.prefix, member, order: arguments.sort, ..GroupQuery::default() };
     let mut remaining_count = arguments.limit.unwrap_or(usize::MAX);
-    output.print_progress("MEMBERS  LAST SEQUENCE  RETAINED BYTES  SENDS/S  NAME")?;
+    output.print_progress("MEMBERS  LAST SEQUENCE  RETAINED BYTES  HISTORY BYTES   KEY BYTES  SENDS/S  NAME")?;
     while remaining_count > 0 {
         query.limit = get_page_limit(remaining_count);
         let (page, mut lines) = (GroupPageBody::from(client.list_groups(query.clone()).await?), Vec::new());
         for group in &page.groups {
-            let GroupSummaryBody { name, member_count, last_sequence, retained_bytes, .. } = group;
+            let GroupSummaryBody { name, member_count, last_sequence, retained_bytes, history_bytes, .. } = group;
+            let key_bytes = group.idempotency_key_bytes;
             let rate = group.send_rate.map_or("-".into(), |rate| rate.to_string());
             let suffix = if group.deleted { " (deleted)" } else { "" };
             let text = format_args!(
-                "{member_count:>7}  {last_sequence:>13}  {retained_bytes:>14}  {rate:>7}  {name:?}{suffix}"
+                "{member_count:>7}  {last_sequence:>13}  {retained_bytes:>14}  {history_bytes:>13}  {key_bytes:>10}  \
+                 {rate:>7}  {name:?}{suffix}"
             );
             output.write_result(&mut lines, group, text)?;
         }

@@ -3,7 +3,7 @@
 use super::require;
 use super::waiting::StoredRow;
 use crate::service::Server;
-use crate::state::entry::Effect;
+use crate::state::entry::{Effect, Entry};
 use crate::state::group::{Admins, Group, Lifecycle, Recipient};
 use crate::state::rows::hash_message;
 use listcast_group::RefusalReason::*;
@@ -41,21 +41,32 @@ impl Server<'_> {
             }
             &Operation::Ack { sequence, event_id } => self.decide_ack(name, caller, (sequence, event_id), row),
             operation => {
-                let is_target = |group: &&Group| match group.lifecycle {
-                    Lifecycle::Live => true,
-                    _ => *operation == Operation::Purge && group.get_sizes().message_count > 0,
-                };
-                self.decide_change(caller, call, self.state.groups.get(name).filter(is_target).ok_or(GroupNotFound)?)
+                let group = self.state.groups.get(name).ok_or(GroupNotFound)?;
+                let is_purge = *operation == Operation::Purge;
+                let purges_keys = is_purge && call.is_operator && group.has_purgeable_keys();
+                let has_data = purges_keys || (is_purge && group.get_sizes().message_count > 0);
+                require(group.lifecycle == Lifecycle::Live || has_data, GroupNotFound)?;
+                let decision = self.decide_change(caller, call, group)?;
+                if purges_keys {
+                    self.append_lazy_entry(Entry::PurgeKeys(name.clone()));
+                }
+                Ok(decision)
             }
         }
     }
 
     fn decide_send(&mut self, caller: PeerId, call: &Call, send: SendRef, row: StoredRow) -> Decision {
         if let StoredRow::KeyedSend(earlier) = row {
-            return match earlier.digest.is_none_or(|digest| digest == hash_message(send.key, send.payload)) {
-                true => Ok((earlier.sequence, None)),
-                false => Err(Refusal { reason: IdempotencyConflict, value: earlier.sequence }),
-            };
+            let is_equal = earlier.digest.is_none_or(|digest| digest == hash_message(send.key, send.payload))
+                && send.expected_sequence.is_none_or(|expected| expected == earlier.sequence);
+            let inherited_sequence = self.state.groups.get(&call.group).map_or(0, Group::get_inherited_sequence);
+            match (earlier.sequence <= inherited_sequence, is_equal) {
+                (false, true) => return Ok((earlier.sequence, None)),
+                (false, false) => return Err(Refusal { reason: IdempotencyConflict, value: earlier.sequence }),
+                // A retry must not be saved again, and a new send must not be acknowledged unless it is saved.
+                (true, true) => return Err(Refusal { reason: PredecessorKey, value: earlier.sequence }),
+                (true, false) => {}
+            }
         }
         let group = self.state.find_live_group(&call.group).ok_or(GroupNotFound)?;
         require(is_admin(group, caller, call) || group.find_member(caller).is_some(), NotMember)?;

@@ -21,8 +21,8 @@ const MAX_SAMPLE_AGE: Duration = Duration::from_secs(4);
 /// Further callers are told to try again.
 const MAX_LISTING_COUNT: usize = 8;
 
-/// The groups' last sequences by hash.
-type RateSample = FxHashMap<u64, Sequence>;
+/// The groups' last sequences.
+type RateSample = FxHashMap<GroupName, Sequence>;
 /// The samples of the latest lists by rate, with the start times of their scans. Oldest first.
 pub(super) type RateSamples = VecDeque<(Time, RateSample)>;
 
@@ -81,7 +81,8 @@ impl Server<'_> {
     fn measure_send_rate(&self, now: Time, name: &GroupName, group: &Group) -> Option<u64> {
         let samples = &self.service.calls.rate_samples;
         let (time, sequences) = samples.iter().rfind(|(time, _)| now - *time >= MIN_SAMPLE_AGE).or(samples.front())?;
-        let send_count = group.last_sequence.saturating_sub(*sequences.get(&name.get_hash())?);
+        let sampled_sequence = sequences.get(name).copied().unwrap_or(0).max(group.get_inherited_sequence());
+        let send_count = group.last_sequence.saturating_sub(sampled_sequence);
         Some(send_count.saturating_mul(1000).div_ceil(((now - *time).as_millis() as u64).max(1)))
     }
 
@@ -90,11 +91,12 @@ impl Server<'_> {
         let Listing { query, summaries, sample, start_time, .. } = listing;
         let (order, after, limit) = (query.order, query.parse_after(), query.limit as usize);
         for (name, group) in self.state.groups.iter_range(range.clone()) {
-            sample.iter_mut().for_each(|sample| _ = sample.insert(name.get_hash(), group.last_sequence));
+            sample.iter_mut().for_each(|sample| _ = sample.insert(name.clone(), group.last_sequence));
             let sizes = group.get_sizes();
             let is_selected = name.as_str().starts_with(&query.prefix)
                 && query.member.is_none_or(|peer| group.find_member(peer).is_some())
-                && (group.lifecycle == Lifecycle::Live || (order == GroupOrder::Backlog && sizes.message_count > 0));
+                && (group.lifecycle == Lifecycle::Live
+                    || (order == GroupOrder::Backlog && sizes.get_stored_bytes() > 0));
             if !is_selected {
                 continue;
             }
@@ -104,6 +106,8 @@ impl Server<'_> {
                 last_sequence: group.last_sequence,
                 retained_message_count: sizes.message_count,
                 retained_bytes: sizes.retained_bytes,
+                history_bytes: group.compute_history_bytes().min(sizes.retained_bytes),
+                idempotency_key_bytes: sizes.key_bytes,
                 is_deleted: group.lifecycle != Lifecycle::Live,
                 send_rate: (order == GroupOrder::Rate)
                     .then(|| self.measure_send_rate(*start_time, name, group).unwrap_or(0)),
@@ -115,6 +119,7 @@ impl Server<'_> {
             }
         }
         if range.end == END_PREFIX {
+            self.service.calls.rate_samples.extend(sample.take().map(|sample| (*start_time, sample)));
             let (groups, has_more) = take_page(summaries.drain(..), limit);
             let next_after =
                 groups.last().filter(|_| has_more).map(|last| query.format_after(last.get_sort_key(order)));

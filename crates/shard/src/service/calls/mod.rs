@@ -1,6 +1,7 @@
 //! Executes each call of a member once and in order, logs its verdict and answers it.
 
 mod decisions;
+mod keys;
 mod listing;
 mod pages;
 mod queries;
@@ -13,7 +14,8 @@ pub(super) use quota::HistoryScan;
 use super::Server;
 use crate::outbox::{MulticastSource, ShardOutput};
 use crate::state::call_history::{CallStatus, RequestDigest};
-use crate::state::entry::{CallEntry, Effect, Entry, Verdict};
+use crate::state::entry::{CallEntry, ClockMillis, Effect, Entry, Verdict};
+use crate::state::rows;
 use listcast_group::credit::Credit;
 use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToMember};
@@ -28,6 +30,8 @@ pub(super) struct Calls {
     rate_samples: listing::RateSamples,
     /// When history and deleted names may next be dropped to make room.
     next_reclaim_time: Time,
+    /// When the last scan for expired idempotency keys started.
+    key_scan_clock: Option<ClockMillis>,
 }
 
 /// A call that has yet to be answered.
@@ -111,6 +115,9 @@ impl Server<'_> {
         let &ReceivedCall { from, caller, ref call, digest, .. } = received;
         let name = &call.group;
         let is_effective = effect.is_some();
+        if let Some(Effect::Create { .. }) = effect {
+            self.discard_row(&rows::get_deleted_name_key(name));
+        }
         let changed_recipients = match effect {
             Some(Effect::Create { .. } | Effect::Delete | Effect::Purge { .. }) => Some(None),
             Some(Effect::Join(peer) | Effect::Leave(peer)) => Some(Some(peer)),
@@ -153,6 +160,7 @@ impl Server<'_> {
     ) -> Option<FanOut> {
         self.environment.statistics.send_count += 1;
         self.schedule_expiry(name);
+        self.trim_above_max_bytes(name);
         let fan_out = self.begin_fan_out(name, sequence)?;
         if self.choose_multicast_source(from, &fan_out) == MulticastSource::Sender {
             return Some(fan_out);

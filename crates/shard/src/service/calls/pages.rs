@@ -45,12 +45,46 @@ pub(super) struct PageRead {
     reads: FxHashMap<ReadId, RangeInclusive<Sequence>>,
 }
 
+/// Returns up to `limit` readable sequences after `after`, and whether there are more. Unless the group is compact, they
+/// end before the first one that is missing, so that the `first_available_sequence` of the next page shows it.
+fn plan_messages(
+    group: &Group,
+    joined_after: Sequence,
+    after: Sequence,
+    limit: usize,
+) -> (PageKind, (Vec<Sequence>, bool)) {
+    let last_read = after.min(group.last_sequence.saturating_sub(1));
+    let ranges = group.iter_readable(if group.is_compact { last_read } else { 0 }, joined_after);
+    let mut ranges = ranges.skip_while(|range| range.1 <= last_read).peekable();
+    let (first_available_sequence, last) = ranges.peek().copied().unwrap_or((group.last_sequence + 1, Sequence::MAX));
+    let ranges = ranges.take(if group.is_compact { usize::MAX } else { 1 });
+    let sequences = ranges.flat_map(|(first, last)| first.max(after.saturating_add(1))..=last);
+    let (sequences, has_more) = take_page(sequences, limit);
+    let precedes_hole = !group.is_compact && last < group.last_sequence;
+    (PageKind::Messages { first_available_sequence }, (sequences, has_more || precedes_hole))
+}
+
 impl PageRead {
+    /// Makes a page of messages start after the lost ones that it starts with, and end before any other.
+    fn omit_lost_messages(&mut self) {
+        let is_lost = |sequence: &Sequence| self.lost_sequences.contains(sequence);
+        if let PageKind::Messages { first_available_sequence } = &mut self.kind {
+            let lost_count = self.sequences.iter().take_while(|next| is_lost(next)).count();
+            *first_available_sequence =
+                self.sequences.drain(..lost_count).next_back().map_or(*first_available_sequence, |last| last + 1);
+            if let Some(index) = self.sequences.iter().position(is_lost) {
+                self.sequences.truncate(index);
+                self.has_more = true;
+            }
+        }
+        self.sequences.retain(|sequence| !is_lost(sequence));
+    }
+
     /// Returns the first messages that were found, unless the very first was dropped meanwhile or is on another replica.
     fn create_response(&mut self, group: Option<&Group>) -> Option<Response> {
         let mut byte_count = 0;
         let last_planned = self.sequences.last().copied();
-        self.sequences.retain(|sequence| !self.lost_sequences.contains(sequence));
+        self.omit_lost_messages();
         let found = self.sequences.iter().map_while(|sequence| self.messages.remove(sequence));
         let messages = found.take_while_inclusive(|message| {
             byte_count += message.payload.len();
@@ -93,16 +127,9 @@ impl Server<'_> {
                 )
             }
             Operation::ReadMessages { after, limit } => {
-                // What is retained only for earlier members is not history.
-                let restricted = interval.filter(|_| !is_admin && !group.is_compact);
-                let joined_after = restricted.map_or(0, |interval| interval.first_sequence.saturating_sub(1));
-                let start = joined_after.min(group.get_history_start().unwrap_or(Sequence::MAX));
-                let start = start.max(group.get_predecessor().map_or(0, |predecessor| predecessor.last_sequence));
-                let first_range = group.iter_retained(start, Sequence::MAX).next();
-                let first_available_sequence = first_range.map_or(group.last_sequence + 1, |(first, _)| first);
-                let sequences =
-                    group.iter_retained(after.max(start), Sequence::MAX).flat_map(|(first, last)| first..=last);
-                (PageKind::Messages { first_available_sequence }, take_page(sequences, max_count.min(limit as usize)))
+                let joined_after =
+                    interval.filter(|_| !is_admin).map_or(0, |next| next.first_sequence.saturating_sub(1));
+                plan_messages(group, joined_after, after, max_count.min(limit as usize))
             }
             _ => unreachable!("answer_call passes only reads of messages"),
         };
@@ -152,10 +179,14 @@ impl Server<'_> {
             let can_merge = later.0 == earlier.1 + 1 && later.0 <= rows::get_last_readable(earlier.0);
             if can_merge { Ok((earlier.0, later.1)) } else { Err((earlier, later)) }
         });
-        for (first, last) in ranges {
-            let id = self.start_read(rows::get_message_read(&page.name, first, last), 2 * MAX_PAGE_BYTES);
-            page.reads.insert(id, first..=last);
+        for (first, last) in ranges.collect_vec() {
+            self.read_range(page, first..=last);
         }
+    }
+
+    fn read_range(&mut self, page: &mut PageRead, range: RangeInclusive<Sequence>) {
+        let id = self.start_read(rows::get_message_read(&page.name, *range.start(), *range.end()), 2 * MAX_PAGE_BYTES);
+        page.reads.insert(id, range);
     }
 
     /// Returns `result` unless it belongs to a page.
@@ -164,14 +195,23 @@ impl Server<'_> {
         let found = pages.iter_mut().enumerate().find_map(|(index, page)| Some((index, page.reads.remove(&id)?)));
         let Some((index, sequences)) = found else { return Some(result) };
         let messages = result.rows.iter().filter_map(rows::decode_message);
-        let page = &mut pages[index];
+        let mut page = pages.remove(index);
         page.messages.extend(messages.map(|message| (message.sequence, message)));
-        let missing = sequences.filter(|sequence| !page.messages.contains_key(sequence));
+        let missing = sequences.clone().filter(|sequence| !page.messages.contains_key(sequence));
         page.lost_sequences.extend(missing.filter(|&sequence| self.state.is_row_lost(&page.name, sequence, &result)));
+        // A read stops at its size limit, but a page of values, which is in key order, may start with any message.
+        let is_unread =
+            |&sequence: &Sequence| !result.covered.keys.contains(&rows::get_message_key(&page.name, sequence));
+        if matches!(page.kind, PageKind::State { .. })
+            && let Some(first) = sequences.clone().find(is_unread).filter(|first| first > sequences.start())
+        {
+            self.read_range(&mut page, first..=*sequences.end());
+        }
         if page.reads.is_empty() {
-            let page = pages.remove(index);
             self.answer_page(page);
             self.read_waiting_pages();
+        } else {
+            self.service.calls.pages.insert(index, page);
         }
         None
     }

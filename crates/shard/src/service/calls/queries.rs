@@ -4,7 +4,7 @@ use crate::service::Server;
 use crate::state::entry::Entry;
 use crate::state::group::{Group, Recipient};
 use itertools::Itertools;
-use listcast_group::RefusalReason::{GroupNotFound, SequenceNotFound, TooManyAbsentPeers};
+use listcast_group::RefusalReason::{GroupNotFound, SequenceBeforeFirst, SequenceNotFound, TooManyAbsentPeers};
 use listcast_group::{
     BacklogHolder, GroupInfo, GroupName, MemberInfo, MemberPage, Receipts, Refusal, Response, Sequence,
 };
@@ -80,7 +80,10 @@ impl Server<'_> {
         limit: u32,
     ) -> Result<Response, Refusal> {
         let group = self.find_existing_group(name)?;
-        if !(1..=group.last_sequence).contains(&sequence) {
+        if sequence <= group.get_inherited_sequence() {
+            return Err(Refusal { reason: SequenceBeforeFirst, value: group.get_inherited_sequence() + 1 });
+        }
+        if sequence > group.last_sequence {
             return Err(Refusal { reason: SequenceNotFound, value: group.last_sequence });
         }
         if let value @ 1.. = self.state.list_archived(name, sequence).len() as u64 {

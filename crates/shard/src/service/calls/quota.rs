@@ -5,7 +5,7 @@ use super::require;
 use crate::service::Server;
 use crate::service::scans::Scan;
 use crate::state::entry::Entry;
-use crate::state::group::{Group, get_retained_size};
+use crate::state::group::{Group, KEY_ROW_BYTES, get_retained_size};
 use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
 use listcast_group::RefusalReason::{DiskFull, DiskShareReached, MaxBytesReached, TooManyKeys};
 use listcast_group::{GroupName, MAX_GROUP_KEYS, Refusal, SendRef};
@@ -26,6 +26,24 @@ pub(in crate::service) struct HistoryScan {
     is_shrinking: bool,
 }
 
+/// Returns what counts toward `max_bytes`.
+fn get_own_bytes(group: &Group) -> u64 {
+    group.get_sizes().retained_bytes.saturating_sub(group.get_predecessor().map_or(0, |next| next.retained_bytes))
+}
+
+/// Returns by how much a send that adds these bytes of messages and of idempotency keys would exceed the group's
+/// `max_bytes`, and its `share` of the disk. An empty group takes a message of any size.
+fn compute_excess(group: &Group, share: u64, (message_bytes, key_bytes): (u64, u64)) -> [u64; 2] {
+    let get_excess = |used_bytes: u64, limit: u64, added_bytes| match added_bytes {
+        0 => 0,
+        _ => used_bytes.saturating_sub(limit.saturating_sub(added_bytes)),
+    };
+    [
+        get_excess(get_own_bytes(group), group.get_settings().max_bytes.unwrap_or(u64::MAX), message_bytes),
+        get_excess(group.get_sizes().get_stored_bytes(), share, message_bytes + key_bytes),
+    ]
+}
+
 impl Server<'_> {
     pub(super) fn get_free_bytes(&self) -> u64 {
         let space = self.environment.storage.get_space();
@@ -35,8 +53,9 @@ impl Server<'_> {
     /// Returns true only if [`Self::make_room`] would accept `send` and do nothing.
     pub(super) fn has_ample_room(&self, group: &Group, send: SendRef) -> bool {
         let space = self.environment.storage.get_space();
-        let retained_bytes = group.get_sizes().retained_bytes + get_retained_size(send.key, send.payload);
-        space.used_bytes.max(retained_bytes) < space.capacity_bytes / 2
+        let sizes = group.get_sizes();
+        let retained_bytes = sizes.retained_bytes + get_retained_size(send.key, send.payload);
+        space.used_bytes.max(retained_bytes + sizes.key_bytes + KEY_ROW_BYTES) < space.capacity_bytes / 2
             && group.get_settings().max_bytes.is_none_or(|max_bytes| retained_bytes <= max_bytes)
             && send.key.is_none()
     }
@@ -47,30 +66,45 @@ impl Server<'_> {
         let (group, share) = (&self.state.groups[name], self.get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE));
         require(share > 0, DiskFull)?;
         let mut added_bytes = get_retained_size(send.key, send.payload);
+        let mut replaced = None;
         if let Some((compaction, key)) = group.get_compaction().zip(send.key) {
-            let replaced_bytes = compaction.get_latest_size(key);
-            require(replaced_bytes.is_some() || compaction.get_key_count() < MAX_GROUP_KEYS, TooManyKeys)?;
-            added_bytes = added_bytes.saturating_sub(replaced_bytes.unwrap_or(0));
+            replaced = compaction.find_latest(key);
+            require(replaced.is_some() || compaction.get_key_count() < MAX_GROUP_KEYS, TooManyKeys)?;
         }
-        let inherited_bytes = group.get_predecessor().map_or(0, |predecessor| predecessor.retained_bytes);
-        let max_bytes = group.get_settings().max_bytes.filter(|&limit| limit < share.saturating_sub(inherited_bytes));
-        // An empty group takes a message of any size.
-        let allowed_bytes = match max_bytes {
-            Some(limit) => limit.saturating_sub(added_bytes) + inherited_bytes,
-            None => share.saturating_sub(added_bytes),
-        };
-        let excess_bytes = group.get_sizes().retained_bytes.saturating_sub(allowed_bytes);
-        if added_bytes == 0 || excess_bytes == 0 {
+        let key_bytes = if send.idempotency_key.is_some() { KEY_ROW_BYTES } else { 0 };
+        // The replaced message stays if an ended membership is owed it, which is only worth a scan near a limit.
+        if let Some((sequence, replaced_bytes)) = replaced
+            && compute_excess(group, share, (added_bytes, key_bytes)) != [0; 2]
+            && !(group.get_compaction().is_some_and(|next| next.precedes_leave(sequence))
+                && group.is_owed_after_leave(sequence))
+        {
+            added_bytes = added_bytes.saturating_sub(replaced_bytes);
+        }
+        let get_excess = |server: &Self| compute_excess(&server.state.groups[name], share, (added_bytes, key_bytes));
+        if get_excess(self) == [0; 2] {
             return Ok(());
         }
-        self.release_history(name, excess_bytes);
-        match (self.state.groups[name].get_sizes().retained_bytes, max_bytes) {
-            (retained_bytes, _) if retained_bytes <= allowed_bytes => Ok(()),
-            (_, Some(value)) => Err(Refusal { reason: MaxBytesReached, value }),
-            (value, None) => {
+        if self.state.groups[name].needs_trim() {
+            self.release_history(name, 0);
+        }
+        let [own_excess, share_excess] = get_excess(self);
+        self.release_history(name, own_excess.max(share_excess));
+        let group = &self.state.groups[name];
+        match (get_excess(self), group.get_settings().max_bytes) {
+            ([0, 0], _) => Ok(()),
+            ([_, 0], Some(value)) => Err(Refusal { reason: MaxBytesReached, value }),
+            _ => {
                 self.environment.has_refused_share = true;
-                Err(Refusal { reason: DiskShareReached, value })
+                Err(Refusal { reason: DiskShareReached, value: group.get_sizes().get_stored_bytes() })
             }
+        }
+    }
+
+    /// Drops the message that a send has replaced, if [`Self::make_room`] may have counted on that.
+    pub(super) fn trim_above_max_bytes(&mut self, name: &GroupName) {
+        let is_above = |group: &Group| group.get_settings().max_bytes.is_some_and(|max| get_own_bytes(group) > max);
+        if self.state.groups.get(name).is_some_and(|group| group.needs_trim() && is_above(group)) {
+            self.release_history(name, 0);
         }
     }
 
@@ -109,7 +143,7 @@ impl Server<'_> {
         scan: &mut HistoryScan,
     ) -> HashPrefix {
         let histories = self.state.groups.iter_range(range.clone()).filter_map(|(name, group)| {
-            let byte_count: u64 = group.iter_releasable_history().map(|(_, span_bytes)| span_bytes).sum();
+            let byte_count = group.compute_history_bytes();
             (byte_count > 0).then(|| (name.clone(), byte_count))
         });
         let (histories, free_bytes): (Vec<_>, _) = (histories.collect(), self.get_free_bytes());

@@ -40,8 +40,8 @@ pub(super) struct Prerequisites {
     locators: Vec<Locator>,
 }
 
-/// A read of one row, which all calls that need it share. Only such a call can change the row, so the end of each one
-/// discards the result.
+/// A read of one row, which all calls that need it share. The end of each one discards the result, and so does the end
+/// of a call that makes the row out of date.
 struct Lookup {
     id: ReadId,
     result: Option<ReadResult>,
@@ -188,8 +188,13 @@ impl Server<'_> {
     }
 
     fn discard_lookup(&mut self, received: &mut ReceivedCall) {
+        received.prerequisites.row_key.take().into_iter().for_each(|row_key| self.discard_row(&row_key));
+    }
+
+    /// Discards what has been read of `row_key`. The calls that still need it start another read.
+    pub(super) fn discard_row(&mut self, row_key: &[u8]) {
         let waiting = &mut self.service.calls.waiting;
-        if let Some(lookup) = received.prerequisites.row_key.take().and_then(|key| waiting.lookups.remove(&key)) {
+        if let Some(lookup) = waiting.lookups.remove(row_key) {
             waiting.row_keys.remove(&lookup.id);
             waiting.ready_keys.extend(lookup.queue_keys);
         }

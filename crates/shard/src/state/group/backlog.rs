@@ -75,9 +75,16 @@ impl Backlog {
         &self.spans[self.spans.partition_point(|span| span.last <= after)..]
     }
 
+    /// Appends a message that shares no span with the earlier ones, so no interpolation mixes their sizes.
+    pub(super) fn push_first_message(&mut self, sequence: Sequence, byte_count: u64, clock: ClockMillis) {
+        let span = Span { first: sequence, last: sequence, clock, byte_count };
+        self.spans.push(span);
+        self.byte_count += byte_count;
+        self.message_count += span.count_messages();
+    }
+
     /// Appends a message. The clocks within a span differ by less than `max_span_millis`.
     pub fn push_message(&mut self, sequence: Sequence, byte_count: u64, clock: ClockMillis, max_span_millis: u64) {
-        let next = Span { first: sequence, last: sequence, clock, byte_count };
         match self.spans.last_mut() {
             Some(span)
                 if span.last + 1 == sequence
@@ -85,21 +92,23 @@ impl Backlog {
                     && (span.byte_count == 0) == (byte_count == 0)
                     && span.byte_count + byte_count <= MIN_SPAN_BYTES.max(self.byte_count / 8) =>
             {
-                *span = Span { first: span.first, byte_count: span.byte_count + byte_count, ..next };
+                (span.last, span.clock, span.byte_count) = (sequence, clock, span.byte_count + byte_count);
+                self.byte_count += byte_count;
+                self.message_count += u64::from(byte_count > 0);
             }
-            _ => self.spans.push(next),
+            _ => self.push_first_message(sequence, byte_count, clock),
         }
-        self.byte_count += byte_count;
-        self.message_count += next.count_messages();
     }
 
     /// Drops the messages outside the disjoint ascending `ranges`.
     pub(super) fn retain_ranges(&mut self, ranges: &[SequenceRange]) {
-        let parts = ranges.iter().flat_map(|&range| {
-            let spans = self.get_spans_after(range.0 - 1).iter().take_while(move |span| span.first <= range.1);
-            spans.map(move |span| span.intersect_range(range))
-        });
-        *self = Self::from_spans(parts.collect());
+        *self = Self::from_spans(ranges.iter().flat_map(|&range| self.iter_parts(range)).collect());
+    }
+
+    /// Returns the parts of the spans that are within `range`.
+    pub(super) fn iter_parts(&self, range: SequenceRange) -> impl Iterator<Item = Span> {
+        let spans = self.get_spans_after(range.0 - 1).iter().take_while(move |span| span.first <= range.1);
+        spans.map(move |span| span.intersect_range(range))
     }
 
     /// Returns a clock at or after which the first retained message after `after` was saved.

@@ -24,9 +24,25 @@ impl Compaction {
         self.latest.len()
     }
 
-    /// Returns the size of the latest message of `key`.
-    pub fn get_latest_size(&self, key: &str) -> Option<u64> {
-        self.sizes.get(self.latest.get(key)?).map(|&size| size.into())
+    /// Returns the sequence and the size of the latest message of `key`.
+    pub fn find_latest(&self, key: &str) -> Option<(Sequence, u64)> {
+        self.sizes.get_key_value(self.latest.get(key)?).map(|(&sequence, &size)| (sequence, size.into()))
+    }
+
+    /// Returns whether a send that replaces the message `sequence` leaves it to a trim to drop it.
+    pub fn precedes_leave(&self, sequence: Sequence) -> bool {
+        sequence <= self.last_leave_sequence
+    }
+
+    /// Returns whether the message `sequence` is a key's value or, if it is after `history_start`, its removal.
+    pub(super) fn is_public(&self, sequence: Sequence, history_start: Sequence) -> bool {
+        self.transient.get(&sequence).is_none_or(|removed_key| removed_key.is_some() && sequence > history_start)
+    }
+
+    /// Returns the sequences and the sizes of the removals in `range`.
+    pub(super) fn iter_removals(&self, (first, last): SequenceRange) -> impl Iterator<Item = (Sequence, u64)> {
+        let removals = self.transient.range(first..=last).filter(|(_, removed_key)| removed_key.is_some());
+        removals.filter_map(|(sequence, _)| Some((*sequence, (*self.sizes.get(sequence)?).into())))
     }
 
     /// Returns the sequences of the values whose key is greater than `after`, in key order.

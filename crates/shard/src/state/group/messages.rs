@@ -1,6 +1,6 @@
 //! Adds, finds and drops a group's messages.
 
-use super::backlog::SequenceRange;
+use super::backlog::{SequenceRange, contains_sequence};
 use super::{Group, Recipient};
 use crate::state::Header;
 use crate::state::entry::ClockMillis;
@@ -47,9 +47,15 @@ impl Group {
         let mut size = get_retained_size(key.as_deref(), payload);
         if let Some(key) = key {
             let compaction = self.extras.get_or_insert_default().compaction.get_or_insert_default();
+            let needs_trim = compaction.find_latest(key).is_some_and(|(latest, _)| compaction.precedes_leave(latest));
+            self.untrimmed_count = self.untrimmed_count.max((needs_trim && header.is_upgraded()).into());
             compaction.add_message(key, sequence, std::mem::take(&mut size) as u32, payload.is_empty());
         }
-        self.backlog.push_message(sequence, size, header.clock, self.get_shortest_period(header) / 16);
+        if sequence - 1 == self.get_inherited_sequence() && header.is_upgraded() {
+            self.backlog.push_first_message(sequence, size, header.clock);
+        } else {
+            self.backlog.push_message(sequence, size, header.clock, self.get_shortest_period(header) / 16);
+        }
         self.unstored_bytes += stored.message.get_size() as u64;
         if self.unstored.capacity() == 0 {
             self.unstored.reserve_exact(1);
@@ -72,6 +78,22 @@ impl Group {
         (ranges.merge(keyed.map(|(&sequence, _)| (sequence, sequence))))
             .take_while(move |range| range.0 <= through)
             .map(move |(first, last)| (first, last.min(through)))
+    }
+
+    /// Returns the ranges of the messages after `after` that a member may read whose membership starts after
+    /// `joined_after`. What is retained only for earlier members or for a predecessor is not among them.
+    pub fn iter_readable(&self, after: Sequence, joined_after: Sequence) -> impl Iterator<Item = SequenceRange> {
+        let history_start = self.get_history_start().unwrap_or(Sequence::MAX);
+        let start = if self.is_compact { 0 } else { joined_after.min(history_start) };
+        let ranges = self.iter_retained(after.max(start).max(self.get_inherited_sequence()), Sequence::MAX);
+        merge_ranges(ranges.filter(move |&(first, _)| {
+            first > joined_after || self.get_compaction().is_none_or(|next| next.is_public(first, history_start))
+        }))
+    }
+
+    /// Returns whether a recipient in memory is owed `sequence` for an ended membership. It scans the recipients.
+    pub fn is_owed_after_leave(&self, sequence: Sequence) -> bool {
+        contains_sequence(&self.compute_owed_ranges().1, sequence)
     }
 
     pub fn is_retained(&self, sequence: Sequence) -> bool {
@@ -157,16 +179,23 @@ impl Group {
         self.untrimmed_count > 0
     }
 
-    /// Returns the oldest part of the history that nobody is owed: the last sequence and the size of each span.
+    /// Returns the parts of the history that nobody is owed, oldest first: the last sequence and the size of each.
     pub fn iter_releasable_history(&self) -> impl Iterator<Item = (Sequence, u64)> {
         self.get_history_start().into_iter().flat_map(|after| {
-            let (owed, _) = self.compute_owed_ranges();
-            self.backlog.get_spans_after(after).iter().filter_map(move |span| {
-                let next_owed = owed.get(owed.partition_point(|range| range.1 < span.first));
-                let last = next_owed.map_or(span.last, |range| span.last.min(range.0 - 1));
-                (span.first <= last).then(|| (last, span.intersect_range((span.first, last)).byte_count))
+            let owed = self.compute_owed_ranges().0.into_iter();
+            let bounds = [(0, 0)].into_iter().chain(owed).chain([(Sequence::MAX, Sequence::MAX)]).tuple_windows();
+            let unowed = bounds.map(move |(earlier, later)| (earlier.1.max(after).saturating_add(1), later.0 - 1));
+            unowed.filter(|(first, last)| first <= last).flat_map(|range| {
+                let parts = self.backlog.iter_parts(range).filter(|part| part.byte_count > 0);
+                let removals = self.get_compaction().into_iter().flat_map(move |next| next.iter_removals(range));
+                parts.map(|part| (part.last, part.byte_count)).merge(removals)
             })
         })
+    }
+
+    /// Returns the size of [`Self::iter_releasable_history`].
+    pub fn compute_history_bytes(&self) -> u64 {
+        self.iter_releasable_history().map(|(_, byte_count)| byte_count).sum()
     }
 
     pub(in crate::state) fn release_history(&mut self, through: Sequence) {

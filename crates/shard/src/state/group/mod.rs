@@ -4,6 +4,7 @@ mod admins;
 pub(crate) mod backlog;
 mod compaction;
 mod expiry;
+mod keys;
 mod messages;
 mod predecessor;
 mod recipient;
@@ -12,6 +13,7 @@ mod tests;
 
 pub(crate) use admins::Admins;
 pub(crate) use expiry::{CLOCK_PRECISION_MILLIS, get_tick_millis};
+pub(crate) use keys::KEY_ROW_BYTES;
 pub(crate) use messages::{StoredMessage, get_retained_size};
 pub(crate) use recipient::Recipient;
 
@@ -73,17 +75,25 @@ pub(crate) struct Sizes {
     pub recipient_count: u64,
     pub message_count: u64,
     pub retained_bytes: u64,
+    /// The size of the rows of idempotency keys.
+    pub key_bytes: u64,
     /// The memory of the messages that have no row yet.
     pub unstored_bytes: u64,
 }
 
 impl Sizes {
+    /// Returns what counts toward a name's share of the disk.
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.retained_bytes.saturating_add(self.key_bytes)
+    }
+
     /// Updates a total after one of its parts has changed.
     pub(super) fn replace_part(&mut self, old: Self, new: Self) {
         let replace = |total: &mut u64, old: u64, new: u64| *total = total.wrapping_sub(old).wrapping_add(new);
         replace(&mut self.recipient_count, old.recipient_count, new.recipient_count);
         replace(&mut self.message_count, old.message_count, new.message_count);
         replace(&mut self.retained_bytes, old.retained_bytes, new.retained_bytes);
+        replace(&mut self.key_bytes, old.key_bytes, new.key_bytes);
         replace(&mut self.unstored_bytes, old.unstored_bytes, new.unstored_bytes);
     }
 }
@@ -102,6 +112,9 @@ pub(crate) struct Group {
     /// The acks since the last trim.
     untrimmed_count: u32,
     extras: Option<Box<Extras>>,
+    /// The first sequence of the name's last group, or 0 if format version 2 has stored its creation.
+    first_sequence: Sequence,
+    keys: keys::KeySpans,
     /// The messages that have no row yet. They are newer than those that have one. The first is retained.
     #[serde(skip)]
     unstored: VecDeque<StoredMessage>,
@@ -134,8 +147,14 @@ impl Group {
             recipient_count: (self.members.len() + self.get_former_member_count()) as u64,
             message_count: self.backlog.message_count + compaction.map_or(0, |next| next.sizes.len() as u64),
             retained_bytes: self.backlog.byte_count.saturating_add(compaction.map_or(0, |next| next.byte_count)),
+            key_bytes: self.keys.get_byte_count(),
             unstored_bytes: self.unstored_bytes,
         }
+    }
+
+    /// Returns the last sequence of the earlier groups of the name.
+    pub fn get_inherited_sequence(&self) -> Sequence {
+        self.first_sequence.saturating_sub(1).max(self.get_predecessor().map_or(0, |next| next.last_sequence))
     }
 
     pub fn get_settings(&self) -> GroupSettings {
@@ -226,6 +245,8 @@ impl Group {
     /// Starts the group, or starts it again while its former members are still owed something.
     pub(super) fn create(&mut self, mut peers: Vec<PeerId>, options: &CreateOptions, index: u64, clock: ClockMillis) {
         (self.lifecycle, self.is_open, self.is_compact) = (Lifecycle::Live, options.is_open, options.is_compact);
+        self.first_sequence = self.last_sequence + 1;
+        self.record_predecessor_keys();
         self.set_settings(options.settings);
         peers.sort_unstable();
         peers.dedup();

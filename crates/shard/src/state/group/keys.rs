@@ -1,0 +1,128 @@
+//! Which rows of idempotency keys a name has, and their age and size, in memory that does not grow with their number.
+
+use super::{CLOCK_PRECISION_MILLIS, Group, Lifecycle};
+use crate::state::Header;
+use crate::state::entry::ClockMillis;
+use serde::{Deserialize, Serialize};
+
+/// What an idempotency key adds to its name's share of the disk.
+pub(crate) const KEY_ROW_BYTES: u64 = 40;
+/// Past it, the two that are closest in time are merged, so the keys of the earlier one expire later.
+const MAX_SPAN_COUNT: usize = 16;
+
+/// The keys that a range of entries has saved, within about a quarter of their period.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct KeySpan {
+    first_index: u64,
+    last_index: u64,
+    first_clock: ClockMillis,
+    last_clock: ClockMillis,
+    key_count: u64,
+    /// Present once the name has a later group: the `retention_ms` of the keys' own group, or 0.
+    predecessor_millis: Option<u64>,
+}
+
+/// Oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct KeySpans(Box<[KeySpan]>);
+
+impl KeySpans {
+    fn update_spans(&mut self, change: impl FnOnce(&mut Vec<KeySpan>)) {
+        let mut spans = std::mem::take(&mut self.0).into_vec();
+        change(&mut spans);
+        self.0 = spans.into();
+    }
+
+    fn push_span(&mut self, span: KeySpan) {
+        self.update_spans(|spans| {
+            spans.push(span);
+            let can_merge = |&index: &usize| {
+                spans[index - 1].predecessor_millis.is_some() == spans[index].predecessor_millis.is_some()
+            };
+            let get_duration = |&index: &usize| spans[index].last_clock.saturating_sub(spans[index - 1].first_clock);
+            if spans.len() > MAX_SPAN_COUNT
+                && let Some(index) = (1..spans.len()).filter(can_merge).min_by_key(get_duration)
+            {
+                let (later, earlier) = (spans.remove(index), &mut spans[index - 1]);
+                (earlier.last_index, earlier.last_clock) = (later.last_index, later.last_clock);
+                earlier.key_count = earlier.key_count.saturating_add(later.key_count);
+                earlier.predecessor_millis = earlier.predecessor_millis.max(later.predecessor_millis);
+            }
+        });
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.0.iter().map(|span| span.key_count).fold(0, u64::saturating_add).saturating_mul(KEY_ROW_BYTES)
+    }
+}
+
+impl KeySpan {
+    /// Returns the longer of the cluster's period and that of the keys' group. `group_millis` is that of the last group.
+    fn get_period_millis(&self, group_millis: u64, header: &Header) -> u64 {
+        self.predecessor_millis.unwrap_or(group_millis).max(header.retention_millis)
+    }
+
+    fn is_expired(&self, group_millis: u64, header: &Header) -> bool {
+        let age_millis = header.clock.saturating_sub(self.last_clock).saturating_sub(CLOCK_PRECISION_MILLIS);
+        age_millis > self.get_period_millis(group_millis, header)
+    }
+}
+
+impl Group {
+    fn get_own_retention_millis(&self) -> u64 {
+        self.get_settings().retention_ms.unwrap_or(0)
+    }
+
+    /// Returns whether the row of a key of this name, which the entry at `index` put, is live.
+    pub(in crate::state) fn has_key_row(&self, index: u64) -> bool {
+        self.keys.0.iter().any(|span| (span.first_index..=span.last_index).contains(&index))
+    }
+
+    /// Records a key whose row has an index from `first_index` to `last_index`.
+    pub(in crate::state) fn record_key(&mut self, (first_index, last_index): (u64, u64), header: &Header) {
+        let (clock, group_millis) = (header.clock, self.get_own_retention_millis());
+        match self.keys.0.last_mut() {
+            Some(span)
+                if span.predecessor_millis.is_none()
+                    && clock.saturating_sub(span.first_clock) <= span.get_period_millis(group_millis, header) / 4 =>
+            {
+                (span.last_index, span.last_clock) = (last_index, clock);
+                span.key_count = span.key_count.saturating_add(1);
+            }
+            _ => self.keys.push_span(KeySpan {
+                first_index,
+                last_index,
+                first_clock: clock,
+                last_clock: clock,
+                key_count: 1,
+                predecessor_millis: None,
+            }),
+        }
+    }
+
+    /// Gives the keys the period of the deleted group for good. Must precede the settings of its successor.
+    pub(super) fn record_predecessor_keys(&mut self) {
+        let group_millis = self.get_own_retention_millis();
+        self.keys.0.iter_mut().for_each(|span| _ = span.predecessor_millis.get_or_insert(group_millis));
+    }
+
+    pub fn has_expired_keys(&self, header: &Header) -> bool {
+        self.keys.0.iter().any(|span| span.is_expired(self.get_own_retention_millis(), header))
+    }
+
+    pub(in crate::state) fn expire_keys(&mut self, header: &Header) {
+        let group_millis = self.get_own_retention_millis();
+        self.keys.update_spans(|spans| spans.retain(|span| !span.is_expired(group_millis, header)));
+    }
+
+    /// Returns whether [`Self::purge_keys`] would drop a key.
+    pub fn has_purgeable_keys(&self) -> bool {
+        self.keys.0.iter().any(|span| self.lifecycle != Lifecycle::Live || span.predecessor_millis.is_some())
+    }
+
+    /// Drops the keys of the name's deleted groups. Those of a live group stay, or it would save a retry again.
+    pub(in crate::state) fn purge_keys(&mut self) {
+        let is_live = self.lifecycle == Lifecycle::Live;
+        self.keys.update_spans(|spans| spans.retain(|span| is_live && span.predecessor_millis.is_none()));
+    }
+}
