@@ -1,11 +1,11 @@
 //! Pinging peers: the ring neighbors, the anchor and down peers periodically, and any peer when the controllers ask for a witness.
 
 use crate::outbox::{Outbox, find_recipient};
-use crate::ring::{find_anchor, get_watched_peers};
+use crate::ring::{find_anchor, get_watched_peers, sample_down_peer};
 use crate::spreader::get_spread_interval;
 use listcast_directory::control::{Recipient, ToController};
 use listcast_directory::{Context, Directory};
-use listcast_wire::{Endpoint, PeerIndex, Time};
+use listcast_wire::{Endpoint, Time};
 use rand::RngExt;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -193,19 +193,12 @@ impl Prober {
             {
                 self.start_probe(now, anchor, Purpose::Anchor);
             }
-            ping_down_peer(now, directory, local, outbox);
+            if let Some(recipient) = sample_down_peer(now, directory, local) {
+                outbox.send_ping(now, recipient, directory, false);
+            }
         }
         let interval = interval.clamp(MIN_RING_INTERVAL, MAX_RING_INTERVAL);
         self.next_round_time = Some(now + interval.mul_f64(outbox.random.random_range(0.9..1.1)));
         true
-    }
-}
-
-/// Pings a random peer if it is marked down. It gets no deltas, and every peer that it knows may be gone.
-fn ping_down_peer(now: Time, directory: &Directory, local: Endpoint, outbox: &mut Outbox) {
-    let index = PeerIndex(outbox.random.random_range(0..directory.index_limit().max(1)));
-    if let Some(record) = directory.get_peer(index).filter(|record| !record.is_live() && index != local.index) {
-        let recipient = Recipient { address: record.address, endpoint: Some(record.get_endpoint(index)) };
-        outbox.send_ping(now, recipient, directory, false);
     }
 }

@@ -10,7 +10,8 @@ use rustc_hash::FxHashSet;
 use std::time::Duration;
 
 /// A shard is silent once it has answered nothing for this long, or for the reply timeout, after a transmission.
-pub(super) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The queue of an overloaded primary can take almost as long.
+pub(super) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// From this attempt on, probes are reliable, so that the transport finds a detour or reports a dead primary.

@@ -216,8 +216,8 @@ fn timeouts_do_not_release_more_calls_to_a_silent_shard() {
     }
     assert_eq!(transmitted_counters, BTreeSet::new());
     assert!((1..100).contains(&sender.probe_count), "{} probes", sender.probe_count);
-    let outcomes = sender.calls.completions.iter().filter(|(time_ms, _)| *time_ms >= 1000);
-    assert!(outcomes.map(|(_, result)| result.as_ref().unwrap_err().outcome).eq([Outcome::Refused; 1700]));
+    let outcomes = sender.calls.completions.iter().filter(|(time_ms, _)| (2000..17_000).contains(time_ms));
+    assert!(outcomes.map(|(_, result)| result.as_ref().unwrap_err().outcome).eq([Outcome::Refused; 1500]));
     sender.calls.handle_serving(&create_context(20_000), &mut sender.outbox, &create_send(0, 8).group);
     assert!(!sender.take_calls(20_000).is_empty());
 }
