@@ -6,7 +6,7 @@ use crate::StateMachine;
 use crate::copy::ShardCopy;
 use crate::environment::Environment;
 use crate::message::{Body, ToBackup};
-use listcast_directory::{Assignment, Configuration, Context, LogPosition, ShardReport};
+use listcast_directory::{Assignment, Configuration, Context, Directory, LogPosition, ShardReport};
 use listcast_wire::{Endpoint, Lane};
 use std::time::Duration;
 
@@ -21,6 +21,11 @@ const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 /// machines, each would otherwise be replaced before its snapshot is durable.
 const MAX_REPLACEMENT_BACKOFF_COUNT: u32 = 2;
 const SLOW_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A member stops being one when its drain ends.
+fn is_storage_peer(directory: &Directory, endpoint: Endpoint) -> bool {
+    directory.get_peer(endpoint.index).is_some_and(|record| record.is_storage)
+}
 
 impl Primary {
     fn iter_named_replicas(&self) -> impl Iterator<Item = Endpoint> {
@@ -129,7 +134,10 @@ impl Primary {
         } else {
             let members = self.assignment.get_members();
             let is_settled = |next: &Follower| {
-                next.is_complete && members.contains(&next.endpoint) && ready.contains(&next.endpoint)
+                next.is_complete
+                    && members.contains(&next.endpoint)
+                    && ready.contains(&next.endpoint)
+                    && is_storage_peer(context.directory, next.endpoint)
             };
             self.is_settled = self.is_activated()
                 && is_complete
@@ -168,10 +176,9 @@ impl Primary {
         let get_host = |endpoint: Endpoint| directory.get_peer(endpoint.index).map(|record| record.host);
         let mut members = vec![local];
         // A peer whose drain is ending stays only if the floor needs it.
-        let is_storage =
-            |endpoint: &&Endpoint| directory.get_peer(endpoint.index).is_some_and(|record| record.is_storage);
         let min_count = max_count.min(directory.get_replica_floor());
-        let storage_peers = ready.iter().filter(is_storage).map(|&endpoint| (endpoint, max_count));
+        let storage_peers =
+            ready.iter().filter(|&&next| is_storage_peer(directory, next)).map(|&endpoint| (endpoint, max_count));
         for (endpoint, max_count) in storage_peers.chain(ready.iter().map(|&endpoint| (endpoint, min_count))) {
             // A single replica promises no second host, and must be able to move within its own.
             let shares_host = directory.settings().replica_count > 1
