@@ -2,7 +2,7 @@
 
 use super::format::{self as old, ErrorCode};
 use crate::state::ShardState;
-use crate::state::call_history::{Caller, LoggedCall, Session, Window};
+use crate::state::call_history::{Caller, ForgottenSessions, GroupDigest, LoggedCall, Session, Window};
 use crate::state::entry::MAX_COUNTER;
 use crate::state::group::{Group, Lifecycle, Recipient};
 use listcast_directory::ShardId;
@@ -39,13 +39,19 @@ fn convert_caller(caller: &old::Caller) -> Caller {
         last_call_seconds: u32::try_from(caller.last_call_clock / 1000).unwrap_or(u32::MAX),
         window: convert_window(&caller.window),
         sessions: caller.sessions.iter().map(convert_session).collect(),
-        highest_forgotten_session: highest_forgotten.map(|id| convert_id(id).into()),
+        forgotten_sessions: highest_forgotten
+            .map(|id| ForgottenSessions { highest_id: convert_id(id), end_counter: 0 }.into()),
+        first_incarnation: caller.incarnation,
     }
 }
 
 fn convert_window(window: &old::Window) -> Window {
     let convert_call = |call: &old::LoggedCall| {
-        LoggedCall::new(call.counter, call.group_hash, call.verdict.map_err(|code| convert_error_code(code).into()))
+        LoggedCall::new(
+            call.counter,
+            GroupDigest::from_hash(call.group_hash),
+            call.verdict.map_err(|code| convert_error_code(code).into()),
+        )
     };
     Window { floor: window.floor, calls: window.calls.iter().map(convert_call).collect() }
 }

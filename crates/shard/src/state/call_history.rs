@@ -1,11 +1,15 @@
 //! Duplicate detection: the verdicts of the calls that their senders may still repeat.
 
+mod version_2;
+
 use super::entry::{CallEntry, ClockMillis, Verdict};
 use super::hash_ordered_map::{HashOrderedMap, HashPrefix};
+use bytes::Bytes;
 use listcast_group::protocol::Call;
-use listcast_group::{Operation, Refusal, RefusalReason, SessionId, SessionTag};
-use listcast_wire::{Incarnation, PeerId, encode};
+use listcast_group::{GroupName, Operation, Refusal, RefusalReason, SessionId, SessionTag};
+use listcast_wire::{DecodeError, Incarnation, PeerId, decode, encode};
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::ops::Range;
@@ -18,7 +22,9 @@ const MAX_SESSION_COUNT: usize = 64;
 /// and a repetition of the oldest call ends as unknown.
 const MAX_WINDOW_CALL_COUNT: usize = 1 << 17;
 /// Fits a caller with one session and no pipeline.
-const MAX_ENCODED_BYTES: usize = 62;
+const MAX_ENCODED_BYTES: usize = 78;
+/// The first byte of a caller's record. One of format version 2 starts with an incarnation, which is never 0.
+const RECORD_MARKER: u8 = 0;
 
 /// Tells a retry from another operation that reuses its session counter. The default, which is the digest of a call that
 /// release 0.1.0 logged, matches every operation.
@@ -41,32 +47,51 @@ impl RequestDigest {
     }
 }
 
-/// Takes 24 bytes, because a shard keeps two for every peer that has called it.
+/// Stands for a group's name, with 96 bits of two unrelated hashes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct GroupDigest {
+    /// The first bits of the name's hash are the same throughout a shard, so these are the last.
+    short_hash: [u8; 4],
+    /// Zeros, which match every name, if an earlier format version has stored the call.
+    long_hash: [u8; 8],
+}
+
+impl GroupDigest {
+    fn new(name: &GroupName) -> Self {
+        let long_hash = SipHasher13::new().hash(name.as_str().as_bytes()).max(1).to_le_bytes();
+        Self { long_hash, ..Self::from_hash(name.get_hash()) }
+    }
+
+    pub fn from_hash(group_hash: u64) -> Self {
+        Self { short_hash: (group_hash as u32).to_le_bytes(), long_hash: [0; 8] }
+    }
+
+    fn matches_group(self, group: Self) -> bool {
+        self.short_hash == group.short_hash && [group.long_hash, [0; 8]].contains(&self.long_hash)
+    }
+}
+
+/// Takes 32 bytes, because a shard keeps two for every peer that has called it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct LoggedCall {
     counter: u64,
-    group_hash: [u8; 4],
+    group: GroupDigest,
     digest: RequestDigest,
     refusal_reason: Option<RefusalReason>,
     /// The sequence, or the refusal's value.
     value: [u8; 7],
 }
 
-/// The first bits of a hash are the same throughout a shard, so this keeps the last.
-fn truncate_hash(group_hash: u64) -> [u8; 4] {
-    (group_hash as u32).to_le_bytes()
-}
-
 impl LoggedCall {
-    pub fn new(counter: u64, group_hash: u64, verdict: Verdict) -> Self {
+    pub fn new(counter: u64, group: GroupDigest, verdict: Verdict) -> Self {
         let [value @ .., _] = verdict.unwrap_or_else(|refusal| refusal.value).to_le_bytes();
         let refusal_reason = verdict.err().map(|refusal| refusal.reason);
-        Self { counter, group_hash: truncate_hash(group_hash), digest: RequestDigest::default(), refusal_reason, value }
+        Self { counter, group, digest: RequestDigest::default(), refusal_reason, value }
     }
 
     /// Returns the verdict for a repetition of this call's counter, which is a refusal unless it is the same request.
-    fn get_verdict(&self, group_hash: u64, digest: RequestDigest) -> Verdict {
-        if self.group_hash != truncate_hash(group_hash) || ![digest, RequestDigest::default()].contains(&self.digest) {
+    fn get_verdict(&self, group: GroupDigest, digest: RequestDigest) -> Verdict {
+        if !self.group.matches_group(group) || ![digest, RequestDigest::default()].contains(&self.digest) {
             return Err(RefusalReason::CounterReused.into());
         }
         let value = self.value.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte));
@@ -84,20 +109,26 @@ pub(crate) struct Window {
 enum Lookup<'a> {
     BelowFloor,
     Logged(&'a LoggedCall),
-    /// Not logged, but a later call for the same group is.
-    Overtaken,
+    /// Not logged, but a later call for the same group is. `is_superseded` unless all of those were refused.
+    Overtaken {
+        is_superseded: bool,
+    },
     New,
 }
 
 impl Window {
-    fn look_up(&self, counter: u64, group_hash: u64) -> Lookup<'_> {
+    fn look_up(&self, counter: u64, group: GroupDigest) -> Lookup<'_> {
         if counter < self.floor {
             return Lookup::BelowFloor;
         }
-        let is_same_group = |call: &LoggedCall| call.group_hash == truncate_hash(group_hash);
+        let is_same_group = |call: &LoggedCall| call.group.matches_group(group);
         match self.calls.binary_search_by_key(&counter, |call| call.counter) {
             Ok(index) => Lookup::Logged(&self.calls[index]),
-            Err(index) if self.calls[index..].iter().any(is_same_group) => Lookup::Overtaken,
+            Err(index) if self.calls[index..].iter().any(is_same_group) => Lookup::Overtaken {
+                is_superseded: self.calls[index..]
+                    .iter()
+                    .any(|call| is_same_group(call) && call.refusal_reason.is_none()),
+            },
             Err(_) => Lookup::New,
         }
     }
@@ -120,7 +151,7 @@ impl Window {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Session {
     pub id: SessionId,
-    /// The counter with which this record began. An earlier record of the session may have been forgotten.
+    /// A call with a lower counter may have been in an earlier record of the session, which was forgotten.
     pub first_counter: u64,
     pub window: Window,
 }
@@ -133,7 +164,17 @@ pub(crate) struct Caller {
     pub window: Window,
     /// Least recently used first.
     pub sessions: SmallVec<[Session; 1]>,
-    pub highest_forgotten_session: Option<Box<SessionId>>,
+    pub forgotten_sessions: Option<Box<ForgottenSessions>>,
+    /// The record has existed since a call of this incarnation.
+    pub first_incarnation: Incarnation,
+}
+
+/// Upper bounds of the sessions that a caller's record has dropped.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ForgottenSessions {
+    pub highest_id: SessionId,
+    /// Greater than the counter of each of their calls, or 0 if an earlier format version has dropped them.
+    pub end_counter: u64,
 }
 
 /// A [`Caller`] in half of its memory, because a shard keeps one for most peers of the cluster.
@@ -193,16 +234,36 @@ impl StoredCaller {
 }
 
 impl Caller {
+    pub(super) fn encode_record(&self) -> Bytes {
+        encode(&(RECORD_MARKER, self))
+    }
+
+    pub(super) fn decode_record(value: &[u8]) -> Result<Self, DecodeError> {
+        match value {
+            [RECORD_MARKER, rest @ ..] => decode(rest),
+            _ => version_2::decode_caller(value),
+        }
+    }
+
+    fn find_forgotten(&self, id: SessionId) -> Option<&ForgottenSessions> {
+        self.forgotten_sessions.as_deref().filter(|forgotten| id <= forgotten.highest_id)
+    }
+
     fn use_session(&mut self, tag: SessionTag) -> &mut Window {
         match self.sessions.iter().rposition(|session| session.id == tag.id) {
             Some(index) => self.sessions[index..].rotate_left(1),
             None => {
+                // Calls for different groups arrive in any order, so a forgotten one may have a higher counter than this.
+                let first_counter = tag.counter.max(self.find_forgotten(tag.id).map_or(0, |next| next.end_counter));
                 if self.sessions.len() >= MAX_SESSION_COUNT {
-                    let highest = self.highest_forgotten_session.get_or_insert_default();
-                    **highest = self.sessions.remove(0).id.max(**highest);
+                    let (Session { id, window, .. }, forgotten) =
+                        (self.sessions.remove(0), self.forgotten_sessions.get_or_insert_default());
+                    let end_counter = window.calls.last().map_or(0, |last| last.counter.saturating_add(1));
+                    forgotten.highest_id = forgotten.highest_id.max(id);
+                    forgotten.end_counter = forgotten.end_counter.max(end_counter).max(window.floor);
                 }
                 self.sessions.reserve_exact(1);
-                self.sessions.push(Session { id: tag.id, first_counter: tag.counter, window: Window::default() });
+                self.sessions.push(Session { id: tag.id, first_counter, window: Window::default() });
             }
         }
         let last_index = self.sessions.len() - 1;
@@ -240,18 +301,24 @@ impl CallHistory {
         forgotten_incarnation: Incarnation,
     ) -> CallStatus {
         let caller = self.callers.get(&peer).map(StoredCaller::load_caller);
-        let (group_hash, caller) = (call.group.get_hash(), caller.as_deref());
+        let (group, caller) = (GroupDigest::new(&call.group), caller.as_deref());
         if caller.is_some_and(|caller| caller.incarnation > incarnation) {
             return CallStatus::Abandoned;
         }
         let window = caller.filter(|caller| caller.incarnation == incarnation).map(|caller| &caller.window);
-        let look_up = |counter: u64| window.map_or(Lookup::New, |window| window.look_up(counter, group_hash));
+        let look_up = |counter: u64| window.map_or(Lookup::New, |window| window.look_up(counter, group));
         match look_up(call.counter) {
-            Lookup::BelowFloor | Lookup::Overtaken => CallStatus::Abandoned,
-            Lookup::Logged(logged) => CallStatus::Duplicate(logged.get_verdict(group_hash, digest)),
+            Lookup::BelowFloor | Lookup::Overtaken { .. } => CallStatus::Abandoned,
+            Lookup::Logged(logged) => CallStatus::Duplicate(logged.get_verdict(group, digest)),
             Lookup::New if matches!(call.previous.map(look_up), Some(Lookup::New)) => CallStatus::OutOfOrder,
             Lookup::New => (call.session)
-                .and_then(|tag| Self::find_session_verdict(caller, tag, group_hash, digest, forgotten_incarnation))
+                .and_then(|tag| {
+                    // A caller is forgotten only while it is not in the directory, so between two of its incarnations.
+                    let first_incarnation = caller.map_or(incarnation, |caller| caller.first_incarnation);
+                    let is_older_than_record = tag.id.incarnation < first_incarnation;
+                    let may_be_forgotten = is_older_than_record && tag.id.incarnation <= forgotten_incarnation;
+                    Self::find_session_verdict(caller, tag, group, digest, may_be_forgotten)
+                })
                 .map_or(CallStatus::New, CallStatus::Retry),
         }
     }
@@ -259,31 +326,33 @@ impl CallHistory {
     fn find_session_verdict(
         caller: Option<&Caller>,
         tag: SessionTag,
-        group_hash: u64,
+        group: GroupDigest,
         digest: RequestDigest,
-        forgotten_incarnation: Incarnation,
+        may_have_forgotten_caller: bool,
     ) -> Option<Verdict> {
         let session = caller.and_then(|caller| caller.sessions.iter().rev().find(|session| session.id == tag.id));
-        let highest_forgotten = caller.and_then(|caller| caller.highest_forgotten_session.as_deref());
         let may_be_forgotten = session.is_none_or(|session| tag.counter < session.first_counter)
-            && (tag.id.incarnation <= forgotten_incarnation || Some(&tag.id) <= highest_forgotten);
-        match session.map_or(Lookup::New, |session| session.window.look_up(tag.counter, group_hash)) {
-            Lookup::Logged(logged) => Some(logged.get_verdict(group_hash, digest)),
+            && (may_have_forgotten_caller || caller.is_some_and(|caller| caller.find_forgotten(tag.id).is_some()));
+        match session.map_or(Lookup::New, |session| session.window.look_up(tag.counter, group)) {
+            Lookup::Logged(logged) => Some(logged.get_verdict(group, digest)),
             Lookup::BelowFloor => Some(Err(RefusalReason::SessionExpired.into())),
             _ if tag.is_retry && may_be_forgotten => Some(Err(RefusalReason::SessionExpired.into())),
-            Lookup::Overtaken => Some(Err(RefusalReason::Superseded.into())),
-            Lookup::New => None,
+            Lookup::Overtaken { is_superseded: true } => Some(Err(RefusalReason::Superseded.into())),
+            Lookup::Overtaken { is_superseded: false } | Lookup::New => None,
         }
     }
 
     /// Returns whether the caller's record has become dirty.
-    pub(super) fn record_call(&mut self, entry: &CallEntry, group_hash: u64, clock: ClockMillis) -> bool {
+    pub(super) fn record_call(&mut self, entry: &CallEntry, clock: ClockMillis) -> bool {
         self.callers.get_or_insert_default(&entry.caller).update_caller(|caller| {
+            if caller.first_incarnation == 0 {
+                caller.first_incarnation = entry.incarnation;
+            }
             if caller.incarnation != entry.incarnation {
                 (caller.incarnation, caller.window) = (entry.incarnation, Window::default());
             }
             caller.last_call_seconds = u32::try_from(clock / 1000).unwrap_or(u32::MAX);
-            let call = LoggedCall::new(entry.counter, group_hash, entry.verdict);
+            let call = LoggedCall::new(entry.counter, GroupDigest::new(&entry.group), entry.verdict);
             caller.window.insert_call(entry.floor, call);
             if let Some((tag, digest)) = entry.session {
                 caller.use_session(tag).insert_call(tag.floor, LoggedCall { counter: tag.counter, digest, ..call });
@@ -310,7 +379,7 @@ impl CallHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use RefusalReason::{SessionExpired, Superseded};
+    use RefusalReason::{CounterReused, SessionExpired, Superseded};
 
     const PEER: PeerId = PeerId([7; 16]);
 
@@ -329,7 +398,7 @@ mod tests {
         let Call { counter, floor, session, group, operation, .. } = call;
         let session = session.map(|tag| (tag, RequestDigest::new(&operation)));
         let entry = CallEntry { caller: PEER, incarnation, counter, floor, session, group, verdict, effect: None };
-        history.record_call(&entry, entry.group.get_hash(), 0);
+        history.record_call(&entry, 0);
     }
 
     fn classify_call(history: &CallHistory, incarnation: Incarnation, call: Call) -> CallStatus {
@@ -389,6 +458,70 @@ mod tests {
     }
 
     #[test]
+    fn delayed_call_that_starts_a_new_record_of_its_session_does_not_hide_a_forgotten_one() {
+        let mut history = CallHistory::default();
+        record_call(&mut history, 1, create_call(1, None, Some((1, 2, false))), Ok(1));
+        for number in 2..=MAX_SESSION_COUNT as u64 + 1 {
+            record_call(&mut history, 1, create_call(number, None, Some((number, 1, false))), Ok(number));
+        }
+        record_call(&mut history, 1, create_call(100, None, Some((1, 1, false))), Ok(100));
+        let statuses = [1, 2, 3].map(|next| classify_call(&history, 1, create_call(101, None, Some((1, next, true)))));
+        assert_eq!(
+            statuses,
+            [CallStatus::Retry(Ok(100)), CallStatus::Retry(Err(SessionExpired.into())), CallStatus::New]
+        );
+    }
+
+    #[test]
+    fn session_does_not_expire_because_another_caller_was_forgotten() {
+        let mut history = CallHistory::default();
+        let retry = create_call(2, None, Some((1, 1, true)));
+        let classify_retry = |history: &CallHistory, incarnation| {
+            history.classify_call(PEER, incarnation, &retry, RequestDigest::new(&retry.operation), 5)
+        };
+        assert_eq!(classify_retry(&history, 1), CallStatus::New);
+        assert_eq!(classify_retry(&history, 9), CallStatus::Retry(Err(SessionExpired.into())));
+        record_call(&mut history, 1, create_call(1, None, None), Ok(1));
+        assert_eq!(classify_retry(&history, 9), CallStatus::New);
+    }
+
+    #[test]
+    fn refused_call_supersedes_no_retry() {
+        let mut history = CallHistory::default();
+        let refusal = Err(RefusalReason::SequenceConflict.into());
+        record_call(&mut history, 1, create_call(1, None, Some((1, 2, false))), refusal);
+        assert_eq!(classify_call(&history, 1, create_call(2, None, Some((1, 1, true)))), CallStatus::New);
+    }
+
+    #[test]
+    fn call_for_a_group_with_a_similar_hash_neither_overtakes_nor_answers_another() {
+        let [first, second] = ["g79982", "g80301"].map(|name| name.parse::<GroupName>().unwrap());
+        assert_eq!(first.get_hash() as u32, second.get_hash() as u32);
+        let mut history = CallHistory::default();
+        record_call(&mut history, 1, Call { group: second, ..create_call(2, None, Some((1, 2, false))) }, Ok(1));
+        for (counter, session_counter, expected) in
+            [(1, 1, CallStatus::New), (3, 1, CallStatus::New), (3, 2, CallStatus::Retry(Err(CounterReused.into())))]
+        {
+            let call = Call { group: first.clone(), ..create_call(counter, None, Some((1, session_counter, true))) };
+            assert_eq!(classify_call(&history, 1, call), expected);
+        }
+    }
+
+    #[test]
+    fn record_of_format_version_2_still_answers_a_retry() {
+        let retry = create_call(1, None, Some((1, 4, true)));
+        let short_hash = (retry.group.get_hash() as u32).to_le_bytes();
+        let call = [&[4][..], &short_hash, &RequestDigest::new(&retry.operation).0, &[0, 9, 0, 0, 0, 0, 0, 0]].concat();
+        let value = [&[1, 0, 1, 0, 1, 1, 1, 4, 1, 1][..], &call, &[1, 1, 7]].concat();
+        let caller = Caller::decode_record(&Caller::decode_record(&value).unwrap().encode_record()).unwrap();
+        let mut history = CallHistory::default();
+        *history.callers.get_or_insert_default(&PEER) = caller.into();
+        assert_eq!(classify_call(&history, 2, retry), CallStatus::Retry(Ok(9)));
+        let forgotten = create_call(1, None, Some((7, 1, true)));
+        assert_eq!(classify_call(&history, 2, forgotten), CallStatus::Retry(Err(SessionExpired.into())));
+    }
+
+    #[test]
     fn caller_without_a_pipeline_has_a_small_record_and_no_allocation() {
         let mut history = CallHistory::default();
         for counter in 1..100 {
@@ -399,6 +532,6 @@ mod tests {
         assert!(matches!(history.callers[&PEER], StoredCaller::Encoded { is_dirty: true, .. }));
         let caller = &*history.callers[&PEER].load_caller();
         assert!(!caller.window.calls.spilled() && !caller.sessions.spilled());
-        assert!(size_of::<StoredCaller>() <= 64 && encode(caller).len() <= 48);
+        assert!(size_of::<StoredCaller>() <= 80 && encode(caller).len() <= 65);
     }
 }

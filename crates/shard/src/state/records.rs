@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 /// The usual stored sizes of a group without its recipients, of a recipient, of a caller and of an archived recipient.
 const GROUP_BYTES: u64 = 64;
 const RECIPIENT_BYTES: u64 = 30;
-const CALLER_BYTES: u64 = 80;
+const CALLER_BYTES: u64 = 96;
 const ARCHIVED_BYTES: u64 = 64;
 /// At least the size of the defaults of the fields that a value of format version 2 lacks.
 const MAX_PADDING_BYTES: usize = 32;
@@ -155,7 +155,9 @@ impl StateMachine for ShardState {
     fn encode_record(&self, key: &[u8]) -> Bytes {
         let value = self.decode_key(key).and_then(|key| match key {
             RecordKey::Group(name) => self.groups.get(&name).map(encode),
-            RecordKey::Caller(peer) => self.history.callers.get(&peer).map(|stored| encode(&*stored.load_caller())),
+            RecordKey::Caller(peer) => {
+                self.history.callers.get(&peer).map(|stored| stored.load_caller().encode_record())
+            }
             RecordKey::Locators(bucket) => self.archive.get_record(bucket).as_ref().map(encode),
         });
         value.unwrap_or_default()
@@ -169,9 +171,12 @@ impl StateMachine for ShardState {
                 }
                 group => self.replace_group(name, group),
             },
-            RecordKey::Caller(peer) => match decode_record(value)? {
-                Some(caller) => *self.history.callers.get_or_insert_default(&peer) = Caller::into(caller),
-                None => _ = self.history.callers.remove(&peer),
+            RecordKey::Caller(peer) => match value {
+                [] => _ = self.history.callers.remove(&peer),
+                _ => {
+                    *self.history.callers.get_or_insert_default(&peer) =
+                        Caller::decode_record(value).map_err(convert_error)?.into();
+                }
             },
             RecordKey::Locators(bucket) => (self
                 .archive
