@@ -65,6 +65,8 @@ pub(crate) struct Admission {
     endpoint: Option<Endpoint>,
     /// Whether the local directory shows that the admitted process was removed.
     is_removed: bool,
+    /// The generation of a directory without a final ID, which may be that of an old image of the founder.
+    provisional_generation_id: Option<u64>,
     identity_refusal_count: u32,
     needs_restart: bool,
     fatal_error: Option<FatalError>,
@@ -80,6 +82,7 @@ impl Admission {
             is_leader_known: false,
             endpoint: None,
             is_removed: false,
+            provisional_generation_id: None,
             identity_refusal_count: 0,
             needs_restart: false,
             fatal_error: is_name_too_long.then_some(FatalError::NameTooLong),
@@ -178,8 +181,15 @@ impl Admission {
 
     /// Checks the entry of `local_id`, in a `directory` that has reached the local incarnation.
     pub fn check_entry(&mut self, directory: &Directory, local: Endpoint, local_id: PeerId) {
+        let is_other_history = |generation_id| !directory.has_generation(generation_id);
         match directory.find_index(&local_id).and_then(|index| directory.get_peer(index)) {
-            Some(record) if record.incarnation == local.incarnation => {}
+            _ if directory.final_id().is_some() && self.provisional_generation_id.is_some_and(is_other_history) => {
+                self.needs_restart = true;
+            }
+            Some(record) if record.incarnation == local.incarnation => {
+                self.provisional_generation_id =
+                    directory.last_generation_id().filter(|_| directory.final_id().is_none());
+            }
             // The restored directory may have lost this process's admission.
             record
                 if record.map_or(0, |record| record.incarnation).max(local.incarnation)

@@ -122,7 +122,7 @@ pub struct Consensus<M: StateMachine> {
     pub(crate) incoming_snapshot: IncomingSnapshot,
     /// The highest version that a peer has seen published, before and after the final ID.
     pub(crate) announced_versions: [u64; 2],
-    has_forked: bool,
+    pub(crate) has_forked: bool,
 }
 
 impl<M: StateMachine> Consensus<M> {
@@ -225,9 +225,7 @@ impl<M: StateMachine> Consensus<M> {
         if final_id.is_some() && self.get_log().filter(lacks_final_id).is_some() {
             tracing::warn!("this controller's log is from before the cluster's second voter, and is not used");
             self.has_forked |= self.environment.view.final_id.is_none() && self.is_trusted;
-            self.end_instance();
-            self.idle_log.iter_mut().for_each(|log| log.superseding_id = final_id);
-            self.environment.disk.write_image(self.idle_log.as_deref());
+            self.supersede_log(final_id);
         }
     }
 
@@ -237,7 +235,8 @@ impl<M: StateMachine> Consensus<M> {
             [(message.cluster_id, self.environment.view.cluster_id), (message.final_id, self.environment.final_id)];
         let is_foreign =
             ids.iter().any(|(remote_id, local_id)| remote_id.and(*local_id).is_some() && remote_id != local_id);
-        if is_foreign || origin.peer_id == self.environment.options.peer_id {
+        // The next process must find the superseded log, which shows that the stored directory is of the fork too.
+        if is_foreign || origin.peer_id == self.environment.options.peer_id || self.has_forked {
             return;
         }
         self.observe_published_state(message.final_id, 0);
@@ -251,6 +250,7 @@ impl<M: StateMachine> Consensus<M> {
             Body::Query { round, fence, report } => {
                 // A sender that knows its log to be superseded fences only on an operator's command.
                 let fence = fence.filter(|_| message.final_id.is_some() || !self.is_provisional(&report));
+                let fence = fence.filter(|_| self.find_undone_position(&report).is_none());
                 self.handle_query(now, origin, round, fence, *report);
             }
             Body::Report { round, report, member_addresses } => {
@@ -261,6 +261,7 @@ impl<M: StateMachine> Consensus<M> {
                 self.handle_dismissal(dismissal);
             }
             Body::Dismissal(_) => {}
+            Body::Undone(position) => self.handle_undone_position(position),
         }
     }
 
@@ -316,8 +317,8 @@ impl<M: StateMachine> Consensus<M> {
         deadlines.into_iter().flatten().min()
     }
 
-    /// Returns whether this process has published from a log that the group's final ID has made obsolete. What it has
-    /// published is not the group's state.
+    /// Returns whether this process has published from an old log on which it was the only voter. What it has published
+    /// is not the group's state.
     pub fn has_forked(&self) -> bool {
         self.has_forked && self.environment.disk.get_durable_count() >= self.environment.disk.synced_count
     }

@@ -9,11 +9,13 @@
 //! - A Raft ID runs at most one Raft instance, once. Terms and votes are therefore never stored.
 //! - A log is replaced only by a snapshot that names the process's current Raft ID, and so is newer than that ID.
 //! - With any number of empty disks and one rolled-back disk, no committed entry is lost, unless an operator accepts it.
+//! - A leader replaces or erases no log whose committed state its own neither descends from nor has undone.
 //! - Nothing of a generation is published before its first entry commits.
 
 mod configuration;
 mod consensus;
 mod contacts;
+mod descent;
 mod disk;
 mod instance;
 mod joining;
@@ -32,5 +34,5 @@ pub use disk::create_group;
 pub use instance::{Member, MemberHealth};
 pub use message::ConsensusMessage;
 pub use recovery::RecoveryMode;
-pub use state_machine::{ConsensusError, ImportedLog, StateMachine};
+pub use state_machine::{ConsensusError, Descent, HistoryPosition, ImportedLog, StateMachine};
 pub use survey::{MemberSurvey, Outage};

@@ -27,7 +27,7 @@ pub(crate) struct Log<M: StateMachine> {
     pub configuration: Configuration,
     pub applied_index: u64,
     pub commit_index: u64,
-    /// The group's final ID, if this log is known to be from before it (rule 12).
+    /// The group's final ID, if this log is known not to be of its history (rules 12, 15 and 16).
     pub superseding_id: Option<FinalId>,
     /// The outputs of the applied entries that have not been published.
     pub outputs: Vec<M::Output>,
@@ -132,6 +132,7 @@ impl<M: StateMachine> Log<M> {
         self.configuration = Configuration { start_index: index + 1, ..configuration };
         (self.applied_index, self.commit_index, self.base) = (index + 1, index + 1, (index + 1, term));
         self.entries.clear();
+        self.superseding_id = None;
         Ok(())
     }
 

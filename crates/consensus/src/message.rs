@@ -3,7 +3,7 @@
 use crate::configuration::RaftId;
 use crate::log::LogPosition;
 use crate::raft_message::RaftMessage;
-use crate::{FinalId, Generation};
+use crate::{FinalId, Generation, HistoryPosition};
 use listcast_wire::{Lane, PeerId};
 use raft::eraftpb::MessageType;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,8 @@ pub(crate) enum Body {
         member_addresses: Vec<SocketAddr>,
     },
     Dismissal(Dismissal),
+    /// The sender's log has a committed restore that has undone this position of the receiver's (rule 16).
+    Undone(HistoryPosition),
 }
 
 /// Asks a member to end its Raft instance and to promise `generation` (rule 5).
@@ -93,6 +95,16 @@ pub(crate) struct LogSummary {
     pub is_trusted: bool,
     /// Whether the node would coordinate a recovery if its log were the best.
     pub is_candidate: bool,
+    /// The position of its committed state, unless that is unknown or superseded.
+    pub history_position: Option<HistoryPosition>,
+    /// Whether the configuration of that state has one voter.
+    pub has_sole_voter: bool,
+}
+
+impl Report {
+    pub fn get_history_position(&self) -> Option<HistoryPosition> {
+        self.log?.history_position
+    }
 }
 
 impl Body {

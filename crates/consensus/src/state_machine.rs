@@ -2,6 +2,7 @@
 
 use crate::FinalId;
 use listcast_wire::{DecodeError, PeerId};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
@@ -39,6 +40,26 @@ pub struct ImportedLog<M> {
     pub final_id: FinalId,
 }
 
+/// One version of one history of the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryPosition {
+    /// The ID of the last generation that has started.
+    pub generation_id: u64,
+    /// The version.
+    pub version: u64,
+}
+
+/// What a [`HistoryPosition`] is to a state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Descent {
+    /// The state is at that position, or descends from it.
+    Ancestor,
+    /// It is in another history, whose loss an operator has accepted.
+    Undone,
+    /// It is later than the state, or in another history.
+    Unrelated,
+}
+
 /// A deterministic function of a sequence of commands.
 pub trait StateMachine: Sized {
     /// What applying a command publishes.
@@ -58,6 +79,12 @@ pub trait StateMachine: Sized {
 
     /// Returns the version that would be published after `commands`. It never decreases.
     fn get_version_after<'a>(&self, commands: impl Iterator<Item = &'a [u8]>) -> u64;
+
+    /// Returns the position of this state, once it has the final ID.
+    fn get_history_position(&self) -> Option<HistoryPosition>;
+
+    /// Compares this state with a `position` of the same group.
+    fn check_descent(&self, position: HistoryPosition) -> Descent;
 
     /// Returns the last recorded address of `peer_id`.
     fn find_address(&self, peer_id: &PeerId) -> Option<SocketAddr>;

@@ -68,8 +68,10 @@ impl<M: StateMachine> Consensus<M> {
         let summarize_log = |log: &Log<M>| LogSummary {
             log_id: log.get_last_configuration().log_id,
             position: if log.superseding_id.is_some() { LogPosition::default() } else { log.get_position() },
-            is_trusted: self.is_trusted,
+            is_trusted: self.is_trusted && log.superseding_id.is_none(),
             is_candidate: log.list_members().contains(&environment.options.peer_id),
+            history_position: log.get_history_position(),
+            has_sole_voter: log.configuration.voters.len() == 1,
         };
         Report {
             raft_id: self.raft_id,
@@ -153,8 +155,10 @@ impl<M: StateMachine> Consensus<M> {
         if !self.environment.contacts.record_origin(now, origin, Some(report.raft_id)) {
             return;
         }
-        if self.is_provisional(&report) {
-            // An image from before the final ID is never the best log. It counts as the one rolled-back disk (rule 12).
+        self.detect_sole_voter_rollback(&report);
+        self.correct_reporter(now, origin, &report);
+        if self.is_provisional(&report) || self.find_undone_position(&report).is_some() {
+            // Such a log is never the best one. It counts as the one rolled-back disk (rules 12 and 16).
             report.log = report.log.map(|log| LogSummary { is_candidate: log.is_candidate, ..LogSummary::default() });
             report.has_leader = false;
         }

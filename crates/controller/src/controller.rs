@@ -328,10 +328,15 @@ impl Controller {
         has_timed_out || !(can_hand_over || can_replace_member(directory, &local_id))
     }
 
-    /// Returns whether this process has led from an image of the founder alone, and has since heard from the real
+    /// Returns whether this process has led from an image of a sole voter, and has since heard from the real
     /// cluster. Its directory is then not the cluster's, so the process must restart.
     pub fn has_forked(&self) -> bool {
         self.consensus.has_forked()
+    }
+
+    /// Returns whether the controller's log, and so the rest of its disk, is known to be of another history.
+    pub fn is_log_superseded(&self) -> bool {
+        self.consensus.is_log_superseded()
     }
 
     /// Returns whether this peer holds a controller's log.

@@ -1,7 +1,7 @@
 //! The replicated state and the commands that change it. Both are stored: see `docs/disk-format.md`.
 
 use compact_str::CompactString;
-use listcast_consensus::{ConsensusError, ImportedLog, StateMachine};
+use listcast_consensus::{ConsensusError, Descent, HistoryPosition, ImportedLog, StateMachine};
 use listcast_directory::control::{HostNames, MAX_HOST_QUERY_PEERS};
 use listcast_directory::{Assignment, Change, Delta, Directory, PeerRecord, ShardId, SiteId};
 use listcast_wire::{DirectoryVersion, PeerId, PeerIndex, decode, encode_into};
@@ -152,6 +152,21 @@ impl StateMachine for State {
     fn get_version_after<'a>(&self, commands: impl Iterator<Item = &'a [u8]>) -> u64 {
         let deltas = commands.filter_map(|command| decode::<Batch>(command).ok()).flat_map(|batch| batch.deltas);
         deltas.last().map_or(self.directory.version(), |delta| delta.version)
+    }
+
+    fn get_history_position(&self) -> Option<HistoryPosition> {
+        let position = self.directory.get_position()?;
+        Some(HistoryPosition { generation_id: position.generation_id, version: position.version })
+    }
+
+    fn check_descent(&self, HistoryPosition { generation_id, version }: HistoryPosition) -> Descent {
+        if self.directory.has_ancestor(generation_id, version) {
+            Descent::Ancestor
+        } else if version < self.directory.restored_version() {
+            Descent::Undone
+        } else {
+            Descent::Unrelated
+        }
     }
 
     fn find_address(&self, peer_id: &PeerId) -> Option<SocketAddr> {

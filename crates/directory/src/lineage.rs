@@ -73,6 +73,11 @@ impl Directory {
         self.contents.lineage.generations.back().map(|&(_, generation_id)| generation_id)
     }
 
+    /// Returns whether `generation_id` is among the retained generations.
+    pub fn has_generation(&self, generation_id: u64) -> bool {
+        self.contents.lineage.generations.iter().any(|&(_, id)| id == generation_id)
+    }
+
     /// The version of the last [`crate::Change::Restore`], or 0. It supersedes every history that ends before it.
     pub fn restored_version(&self) -> DirectoryVersion {
         self.contents.lineage.restored_version
@@ -88,9 +93,14 @@ impl Directory {
     /// an operator has accepted its loss.
     pub fn contains_position(&self, position: &DirectoryPosition) -> bool {
         let lineage = &self.contents.lineage;
-        let is_ancestor = position.version <= self.version()
-            && lineage.find_generation_id(position.version).is_none_or(|id| id == position.generation_id);
+        let is_ancestor = self.has_ancestor(position.generation_id, position.version);
         lineage.final_id == Some(position.final_id) && (is_ancestor || position.version < lineage.restored_version)
+    }
+
+    /// Returns whether this directory is at `version` of the generation `generation_id`, or descends from it.
+    pub fn has_ancestor(&self, generation_id: u64, version: DirectoryVersion) -> bool {
+        version <= self.version()
+            && self.contents.lineage.find_generation_id(version).is_none_or(|id| id == generation_id)
     }
 
     /// Returns whether an operator has asserted that the disk of the process `endpoint` was not rolled back.

@@ -48,6 +48,13 @@ impl DirectoryFile {
         self.version
     }
 
+    /// Durably deletes the file, which must exist.
+    pub(crate) fn delete_directory(&mut self) -> io::Result<()> {
+        self.version = None;
+        fs::remove_file(&self.path)?;
+        File::open(get_parent(&self.path))?.sync_all()
+    }
+
     fn read_records(&mut self, directory: &mut Option<Directory>) -> io::Result<()> {
         let (mut reader, mut decoder) = (BufReader::new(File::open(&self.path)?), SnapshotDecoder::new());
         let length = reader.get_ref().metadata()?.len();

@@ -245,9 +245,11 @@ fn recover_peer(
     let monitors = [shards.create_monitor(), controller.create_monitor()];
     let mut peer = Peer::new(now, peer_options, Box::new(shards), Box::new(controller))
         .map_err(|error| NodeError::Storage(format!("cannot recover {:?}: {error}", data_directory.path)))?;
-    let (directory_file, directory) = DirectoryFile::open(&data_directory.path);
-    if let Some(directory) = directory {
-        peer.restore_directory(now, &directory);
+    let (mut directory_file, directory) = DirectoryFile::open(&data_directory.path);
+    if directory.is_some_and(|directory| !peer.restore_directory(now, &directory)) {
+        let describe_error =
+            |error| format!("cannot delete the stored directory in {:?}: {error}", data_directory.path);
+        directory_file.delete_directory().map_err(|error| NodeError::Storage(describe_error(error)))?;
     }
     Ok(PeerInstance { peer: Box::new(peer), directory_file: Arc::new(directory_file.into()), monitors })
 }

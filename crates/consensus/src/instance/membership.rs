@@ -167,6 +167,9 @@ impl<M: StateMachine> Instance<M> {
         if !self.is_leader() || !self.log().is_state_committed() || configuration.find_peer(report.raft_id).is_some() {
             return;
         }
+        if !self.log().can_replace_log(report) {
+            return;
+        }
         let may_erase = self.is_configuration_confirmed()
             && configuration.find_newest_process(origin.peer_id).is_none()
             && !self.leadership.desired_members.contains(&origin.peer_id);
@@ -225,6 +228,7 @@ impl<M: StateMachine> Instance<M> {
                 let is_new = current.find_peer(report.raft_id).is_none() && next.find_peer(report.raft_id).is_none();
                 is_new
                     && !report.is_running
+                    && self.log().can_replace_log(report)
                     && report.raft_id != raft::INVALID_ID
                     && !contacts.has_process_ended(peer_id, report.raft_id)
             });

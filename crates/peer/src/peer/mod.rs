@@ -215,11 +215,17 @@ impl Peer {
     }
 
     /// Starts from the `directory` that an earlier run has stored. Only its descendants are followed from then on.
-    pub fn restore_directory(&mut self, now: Time, directory: &Directory) {
+    /// Returns false if the controller knows this disk to be of another history. The driver must then delete `directory`.
+    #[must_use]
+    pub fn restore_directory(&mut self, now: Time, directory: &Directory) -> bool {
+        if self.controller.is_log_superseded() {
+            return false;
+        }
         self.cluster.restore_directory(now, directory);
         if let Some(directory) = self.cluster.get_latest_directory() {
             self.network.transport.set_cluster_ids(directory.cluster_id(), directory.final_id());
         }
+        true
     }
 
     /// Returns the concatenated encodings of the deltas from `version` to the directory, if all are retained.

@@ -43,9 +43,8 @@ impl Driver<'_> {
             state_machine.set_directory_cache(shared.cache.clone());
             state_machine.set_directory_offered(shared.is_offered);
         }
-        if let Some(directory) = &machine.cluster_file.directory {
-            state_machine.restore_directory(self.now + clock_offset, directory);
-        }
+        let stored_directory = &mut machine.cluster_file.directory;
+        stored_directory.take_if(|directory| !state_machine.restore_directory(self.now + clock_offset, directory));
         machine.run_count += 1;
         let absence = AbsenceDetector::new(machine.caught_up_mark);
         machine.process = Some(Box::new(Process::new(state_machine, absence, clock_offset)));

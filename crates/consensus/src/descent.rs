@@ -1,0 +1,78 @@
+//! What becomes of a log that is not of the group's history (rules 12, 15 and 16).
+//!
+//! Generation numbers order the logs of one history only. A sole voter's old disk starts generations by itself, and a
+//! restore goes back to earlier ones. So the published states are compared, and the log that loses is *superseded*: it
+//! ranks last, and any leader may replace it.
+
+use crate::log::Log;
+use crate::message::{Body, Report};
+use crate::{Consensus, Descent, FinalId, HistoryPosition, Origin, StateMachine};
+use listcast_wire::Time;
+
+impl<M: StateMachine> Log<M> {
+    /// Returns the position of the applied state, if that is committed and may be of the group's history.
+    pub fn get_history_position(&self) -> Option<HistoryPosition> {
+        self.state.get_history_position().filter(|_| self.is_state_committed() && self.superseding_id.is_none())
+    }
+
+    /// Returns whether this log may replace the one of `report`, or have it erased.
+    pub fn can_replace_log(&self, report: &Report) -> bool {
+        report.get_history_position().is_none_or(|position| self.state.check_descent(position) != Descent::Unrelated)
+    }
+}
+
+impl<M: StateMachine> Consensus<M> {
+    /// Ends the use of the local log, for good.
+    pub(crate) fn supersede_log(&mut self, final_id: Option<FinalId>) {
+        self.end_instance();
+        self.idle_log.iter_mut().for_each(|log| log.superseding_id = final_id);
+        self.environment.disk.write_image(self.idle_log.as_deref());
+    }
+
+    /// Returns the position of the log of `report`, if the local log has a committed restore that has undone it.
+    pub(crate) fn find_undone_position(&self, report: &Report) -> Option<HistoryPosition> {
+        let log = self.get_log().filter(|log| log.get_history_position().is_some())?;
+        report.get_history_position().filter(|&position| log.state.check_descent(position) == Descent::Undone)
+    }
+
+    pub(crate) fn handle_undone_position(&mut self, undone: HistoryPosition) {
+        let position = self.get_log().and_then(Log::get_history_position);
+        if position.is_some_and(|own| own.generation_id == undone.generation_id && own.version >= undone.version) {
+            tracing::warn!("a restore has undone this controller's log, which is not used");
+            self.supersede_log(self.environment.final_id);
+        }
+    }
+
+    /// Supersedes a sole voter's log that lacks what a group of several voters has committed. Its disk is an old one.
+    pub(crate) fn detect_sole_voter_rollback(&mut self, report: &Report) {
+        let is_rolled_back = |log: &Log<M>| {
+            let version = log.state.get_history_position().map(|position| position.version);
+            report.log.is_some_and(|other| !other.has_sole_voter)
+                && log.superseding_id.is_none()
+                // An unapplied entry may be a restore.
+                && version == Some(log.get_last_version())
+                && !log.can_replace_log(report)
+                && log.list_members().into_iter().eq([self.environment.options.peer_id])
+        };
+        if self.get_log().is_some_and(is_rolled_back) {
+            tracing::warn!("this controller's log is from when it was the only one, and is not used");
+            self.has_forked = true;
+            self.supersede_log(self.environment.final_id);
+        }
+    }
+
+    /// Tells the sender of `report` what it needs to give up a log of another history.
+    pub(crate) fn correct_reporter(&mut self, now: Time, origin: Origin, report: &Report) {
+        let is_other_history = |log: &Log<M>| log.configuration.voters.len() > 1 && !log.can_replace_log(report);
+        if let Some(position) = self.find_undone_position(report) {
+            self.environment.send_body(origin.address, Body::Undone(position));
+        } else if report.log.is_some_and(|log| log.has_sole_voter) && self.get_log().is_some_and(is_other_history) {
+            self.send_report(now, origin.address, 0);
+        }
+    }
+
+    /// Returns whether the local log is known not to be of the group's history.
+    pub fn is_log_superseded(&self) -> bool {
+        self.get_log().is_some_and(|log| log.superseding_id.is_some())
+    }
+}
