@@ -6,13 +6,16 @@ mod convert;
 mod format;
 mod replay;
 mod source;
+#[cfg(test)]
+mod tests;
 
 use crate::state::group::get_retained_size;
 use crate::state::{ShardState, rows};
 use format::{MESSAGE_TABLE, StoredMessage, TOMBSTONE_TABLE, get_key_table};
+use itertools::Itertools;
 use listcast_directory::LogPosition;
-use listcast_group::GroupName;
 use listcast_group::protocol::Message;
+use listcast_group::{GroupName, Sequence};
 use listcast_storage::{ImportTarget, StorageError, Version1Storage};
 use listcast_wire::{PeerId, encode};
 use replay::OldCopy;
@@ -22,6 +25,9 @@ use std::collections::BTreeMap;
 /// Messages whose clocks differ by less may expire together, at the later time.
 const MAX_SPAN_MILLIS: u64 = 1 << 22;
 
+/// The digests of each group's retained messages, by ascending sequence.
+type MessageDigests = BTreeMap<GroupName, Vec<(Sequence, u64)>>;
+
 /// The [`Conversion`](listcast_storage::Conversion) of a node's shards.
 ///
 /// The old rows have no log index, so each gets its copy's last one. A replica that was behind thus finds every row in
@@ -30,9 +36,9 @@ pub fn import_shards(source: &dyn Version1Storage, target: &mut dyn ImportTarget
     for mut copy in source::load_copies(source)? {
         copy.groups.values_mut().for_each(format::Group::trim_messages);
         let mut state = convert::convert_summary(copy.shard, &copy.summary);
-        import_groups(source, &copy, &mut state, target)?;
+        let digests = import_groups(source, &copy, &mut state, target)?;
         import_deleted_names(source, &copy, &mut state, target)?;
-        import_idempotency_keys(source, &copy, &mut state, target)?;
+        import_idempotency_keys(source, &copy, &digests, &mut state, target)?;
         let position = LogPosition { epoch: copy.summary.epoch, index: copy.summary.index };
         listcast_replication::import_copy(target.get_storage()?, copy.shard, state, position);
     }
@@ -44,18 +50,19 @@ fn import_groups(
     copy: &OldCopy,
     state: &mut ShardState,
     target: &mut dyn ImportTarget,
-) -> Result<(), StorageError> {
+) -> Result<MessageDigests, StorageError> {
     let mut groups: BTreeMap<_, _> =
-        copy.groups.iter().map(|(name, old)| (name, (old, convert::convert_group(old)))).collect();
+        copy.groups.iter().map(|(name, old)| (name, (old, convert::convert_group(old), Vec::new()))).collect();
     let mut import_message =
         |name: &GroupName, &StoredMessage { clock, sequence, sender, ref payload }: &StoredMessage| {
-            if let Some((old, group)) = groups.get_mut(name)
+            if let Some((old, group, digests)) = groups.get_mut(name)
                 && old
                     .retained
                     .get(old.retained.partition_point(|range| range.1 < sequence))
                     .is_some_and(|range| range.0 <= sequence)
             {
                 group.backlog.push_message(sequence, get_retained_size(None, payload), clock, MAX_SPAN_MILLIS);
+                digests.push((sequence, rows::hash_message(None, payload)));
                 let message = Message { sequence, sender: PeerId(sender), key: None, payload: payload.clone() };
                 rows::put_message(target.get_storage()?, name, copy.summary.index, &message);
             }
@@ -70,7 +77,8 @@ fn import_groups(
     for (name, logged) in &copy.logged_rows {
         logged.messages.iter().try_for_each(|message| import_message(name, message))?;
     }
-    for (name, (old, group)) in groups {
+    let mut all_digests = MessageDigests::new();
+    for (name, (old, mut group, digests)) in groups {
         let owed_count: u64 = old.retained.iter().map(|(first, last)| last - first + 1).sum();
         if group.backlog.message_count != owed_count || !group.is_valid() {
             let found_count = group.backlog.message_count;
@@ -78,9 +86,29 @@ fn import_groups(
                 "group {name:?} is inconsistent: it has {found_count} of {owed_count} messages"
             )));
         }
+        if let Some(last_sequence) = find_possible_deletion(old) {
+            group.import_predecessor(last_sequence);
+        }
         state.replace_group(name.clone(), Some(group));
+        all_digests.insert(name.clone(), digests);
     }
-    Ok(())
+    Ok(all_digests)
+}
+
+/// Returns the last sequence at which an earlier group of the name may have been deleted. Release 0.1.0 kept no record of
+/// that, but a deletion ends every membership, so it is the last leave that no other membership spans.
+fn find_possible_deletion(group: &format::Group) -> Option<Sequence> {
+    let get_end_index =
+        |interval: &format::Interval| if interval.leave_index == 0 { u64::MAX } else { interval.leave_index };
+    let intervals = group.recipients.values().flat_map(|recipient| &recipient.intervals).filter(|_| group.exists);
+    let mut first_join_index = u64::MAX;
+    for interval in intervals.sorted_unstable_by_key(|interval| get_end_index(interval)).rev() {
+        if get_end_index(interval) < first_join_index {
+            return Some(interval.last_sequence);
+        }
+        first_join_index = first_join_index.min(interval.join_index);
+    }
+    None
 }
 
 fn import_deleted_names(
@@ -104,13 +132,17 @@ fn import_deleted_names(
 fn import_idempotency_keys(
     source: &dyn Version1Storage,
     copy: &OldCopy,
+    digests: &MessageDigests,
     state: &mut ShardState,
     target: &mut dyn ImportTarget,
 ) -> Result<(), StorageError> {
     let (index, first_generation) = (copy.summary.index, copy.summary.key_generation.saturating_sub(1));
     let mut import_key = |name: &GroupName, sender, key: &str, sequence| {
         state.header.generations.record_key(index);
-        let value = encode(&rows::KeyedSend { sequence, digest: None });
+        let digest = digests.get(name).and_then(|digests| {
+            digests.binary_search_by_key(&sequence, |next| next.0).ok().map(|position| digests[position].1)
+        });
+        let value = encode(&rows::KeyedSend { sequence, digest });
         target
             .get_storage()
             .map(|storage| storage.put_row(&rows::get_idempotency_key(name, PeerId(sender), key), index, &value))

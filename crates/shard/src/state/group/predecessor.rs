@@ -37,6 +37,16 @@ impl Group {
         }
     }
 
+    /// Treats the retained messages up to `last_sequence` as those of a deleted group with no admin and no own settings.
+    pub fn import_predecessor(&mut self, last_sequence: Sequence) {
+        if self.backlog.get_spans_after(0).first().is_some_and(|span| span.first <= last_sequence) {
+            let predecessor =
+                Predecessor { last_sequence, retained_bytes: 0, retention_millis: 0, admins: Admins::default() };
+            self.extras.get_or_insert_default().predecessor = Some(predecessor.into());
+            self.update_predecessor();
+        }
+    }
+
     /// Must follow a trim.
     pub(super) fn update_predecessor(&mut self) {
         let Some(extras) = &mut self.extras else { return };
