@@ -73,6 +73,30 @@ async def test_node_follows_a_change_of_its_address(cluster: Cluster, role: str)
     await send_to_all_groups(cluster.nodes, 5)
 
 
+async def test_nodes_keep_their_addresses_through_a_link_flap(cluster: Cluster) -> None:
+    """The address of the API is the only one that is left meanwhile, like that of a container bridge."""
+    await create_groups(cluster)
+    for node in cluster.nodes:
+        node.run_shell(f"ip address delete {node.ip}/24 dev eth0")
+    await wait_until("no node is ready", 15, lambda: not any(node.get_field("is_ready") for node in cluster.nodes))
+    await asyncio.sleep(8)
+    for node in cluster.nodes:
+        node.run_shell(f"ip address add {node.ip}/24 dev eth0")
+    await wait_until("the cluster has settled", 60, cluster.is_settled)
+    assert [node.get_field("address") for node in cluster.nodes] == [f"{node.ip}:{PORT}" for node in cluster.nodes]
+    await send_to_all_groups(cluster.nodes, 5)
+
+
+async def test_node_corrects_the_address_that_it_chose_before_its_network_was_up(cluster: Cluster) -> None:
+    node = cluster.add_node()
+    node.run_shell(f"ip address delete {node.ip}/24 dev eth0")
+    node.start_process(cluster.nodes[0], "--no-storage")
+    await wait_until("it has chosen the other address", 15, lambda: node.get_field("address") == node.api_address)
+    node.run_shell(f"ip address add {node.ip}/24 dev eth0")
+    await wait_until("it is ready", 30, lambda: node.get_field("is_ready"))
+    assert node.get_field("address") == f"{node.ip}:{PORT}"
+
+
 async def test_advertised_address_and_seed_need_not_be_the_source_address(cluster: Cluster) -> None:
     node = cluster.add_node()
     node.run_shell("ip address add 192.0.2.100/24 dev eth0; ip address add 192.0.2.101/24 dev eth0")

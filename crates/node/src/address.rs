@@ -89,7 +89,8 @@ pub(crate) async fn choose_advertised_address(
         return Ok(local_address);
     }
     let find_ip = || async {
-        match seed_addresses.iter().find_map(|seed| find_source_ip(local_address, *seed)) {
+        let remote_addresses = list_remote_addresses(seed_addresses, &list_local_ips());
+        match remote_addresses.iter().chain(seed_addresses).find_map(|seed| find_source_ip(local_address, *seed)) {
             Some(ip) => Ok(Some(ip)),
             None => choose_interface_ip(local_address).await.map_err(create_error),
         }
@@ -107,23 +108,50 @@ pub(crate) async fn choose_advertised_address(
     Ok(SocketAddr::new(ip, local_address.port()))
 }
 
-/// Returns the address to advertise instead of `current`, if that is no longer this machine's and another one is.
+/// Returns the address to advertise instead of `current`, at which the cluster does not answer. `peer_addresses` has the
+/// seeds and the peers of the directory.
 pub(crate) async fn find_replacement_address(
     advertise: Option<&str>,
     seeds: &Seeds,
-    seed_addresses: &[SocketAddr],
+    peer_addresses: &[SocketAddr],
     current: SocketAddr,
 ) -> Option<SocketAddr> {
     let is_valid = match advertise {
         Some(name) => resolve_name(name.trim(), seeds.local_address).await.ok()?.contains(&current),
-        None => if_addrs::get_if_addrs().ok()?.iter().any(|interface| interface.ip() == current.ip()),
+        None => {
+            let local_ips = list_local_ips();
+            let find_route = |remote| find_source_ip(seeds.local_address, remote);
+            let remote_addresses = list_remote_addresses(peer_addresses, &local_ips);
+            let is_unresolved = peer_addresses.is_empty() && !seeds.names.is_empty();
+            match remote_addresses.is_empty() && !is_unresolved {
+                true => local_ips.contains(&current.ip()),
+                false => is_source_or_unrouted(current.ip(), remote_addresses.into_iter().filter_map(find_route)),
+            }
+        }
     };
     if is_valid {
         return None;
     }
-    let address = choose_advertised_address(advertise, seeds, seed_addresses).await.ok()?;
+    let address = choose_advertised_address(advertise, seeds, peer_addresses).await.ok()?;
     // Without a network, the choice falls back to loopback.
     (address != current && (current.ip().is_loopback() || !address.ip().is_loopback())).then_some(address)
+}
+
+/// Returns whether `ip` is one of `source_ips`, or there is none. An interface without a route to a peer, such as a
+/// container bridge, is no better than an address that may return.
+fn is_source_or_unrouted(ip: IpAddr, source_ips: impl Iterator<Item = IpAddr>) -> bool {
+    let source_ips = Vec::from_iter(source_ips);
+    source_ips.is_empty() || source_ips.contains(&ip.to_canonical())
+}
+
+fn list_local_ips() -> Vec<IpAddr> {
+    if_addrs::get_if_addrs().unwrap_or_default().iter().map(if_addrs::Interface::ip).collect()
+}
+
+/// Returns those of `addresses` that are on other machines. The route to any other says nothing about the network.
+fn list_remote_addresses(addresses: &[SocketAddr], local_ips: &[IpAddr]) -> Vec<SocketAddr> {
+    let is_remote = |ip: IpAddr| !ip.is_loopback() && !ip.is_unspecified() && !local_ips.contains(&ip);
+    addresses.iter().copied().filter(|address| is_remote(address.ip().to_canonical())).collect()
 }
 
 /// Returns the non-loopback source address of the route to `remote`. Connecting a UDP socket sends nothing.
@@ -196,6 +224,24 @@ mod tests {
         for (address, expected) in [(current, None), (stale, Some(current)), (remote, None)] {
             assert_eq!(find_replacement_address(Some("localhost:9"), &create_seeds(&[]), &[], address).await, expected);
         }
+    }
+
+    #[tokio::test]
+    async fn address_that_no_interface_has_is_kept_while_no_peer_has_a_route() {
+        // A socket of IPv4 has no route to this address, whatever the machine's interfaces are.
+        let [peer, current] = ["[2001:db8::1]:7", "192.0.2.1:7"].map(|text| text.parse().unwrap());
+        assert_eq!(find_replacement_address(None, &create_seeds(&[]), &[peer], current).await, None);
+    }
+
+    #[test]
+    fn bridge_address_is_valid_only_until_another_has_a_route_to_a_peer() {
+        let [bridge, interface, peer]: [IpAddr; 3] =
+            ["172.17.0.1", "192.0.2.1", "192.0.2.2"].map(|text| text.parse().unwrap());
+        let addresses = [bridge, peer, Ipv4Addr::LOCALHOST.into()].map(|ip| SocketAddr::new(ip, 7));
+        assert_eq!(list_remote_addresses(&addresses, &[bridge, interface]), [addresses[1]]);
+        assert!(is_source_or_unrouted(bridge, [].into_iter()));
+        assert!(!is_source_or_unrouted(bridge, [interface].into_iter()));
+        assert!(is_source_or_unrouted(interface, [bridge, interface].into_iter()));
     }
 
     #[tokio::test]

@@ -75,8 +75,8 @@ impl EventLoop<'_> {
             Command::CompleteQuery(token, result) => dispatcher.complete_command(now, token, result),
             Command::SetAddresses { seed_addresses, new_address } => {
                 self.is_resolving_seeds = false;
-                self.new_address =
-                    new_address.filter(|&address| address != self.supervisor.peer_options.advertised_address);
+                let current_address = self.supervisor.peer_options.advertised_address;
+                self.new_address = new_address.filter(|&address| address != current_address && !peer.is_ready());
                 peer.set_seeds(seed_addresses);
             }
             Command::CreateSession(reply) => drop(reply.send(peer.create_session(now))),

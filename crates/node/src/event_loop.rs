@@ -255,11 +255,13 @@ impl<'a> EventLoop<'a> {
             let (seeds, inbox) = (self.supervisor.seeds.clone(), self.supervisor.inbox.clone());
             let (advertise, address) =
                 (self.supervisor.advertise.clone(), self.supervisor.peer_options.advertised_address);
+            let known_addresses = self.instance.peer.get_remembered_addresses();
             tokio::spawn(async move {
                 tokio::time::sleep(SEED_RESOLVE_INTERVAL).await;
                 let seed_addresses = seeds.clone().resolve().await;
+                let peer_addresses = [&seed_addresses[..], &known_addresses].concat();
                 let new_address =
-                    find_replacement_address(advertise.as_deref(), &seeds, &seed_addresses, address).await;
+                    find_replacement_address(advertise.as_deref(), &seeds, &peer_addresses, address).await;
                 inbox.push_command(Command::SetAddresses { seed_addresses, new_address });
             });
         }
