@@ -96,4 +96,3 @@ received them again, because a move could fill 87%. A host is now full only from
 
 - A million groups cost more CPU per send than a thousand: see [many-groups.md](many-groups.md).
 - An ended membership that a live peer does not acknowledge stays in memory.
-- Idempotency keys do not count toward a group's share of the disk.
