@@ -34,5 +34,5 @@ pub use disk::create_group;
 pub use instance::{Member, MemberHealth};
 pub use message::ConsensusMessage;
 pub use recovery::RecoveryMode;
-pub use state_machine::{ConsensusError, Descent, HistoryPosition, ImportedLog, StateMachine};
+pub use state_machine::{ConsensusError, Descent, HistoryPosition, ImportedLog, Loss, StateMachine};
 pub use survey::{MemberSurvey, Outage};

@@ -2,7 +2,7 @@
 
 use crate::configuration::{Configuration, Processes, RaftId};
 use crate::raft_message::get_payload;
-use crate::{ConsensusError, FinalId, Generation, ImportedLog, StateMachine};
+use crate::{ConsensusError, FinalId, Generation, ImportedLog, Loss, StateMachine};
 use bytes::Bytes;
 use listcast_wire::PeerId;
 use raft::eraftpb::{Entry, EntryType, HardState, Snapshot};
@@ -124,11 +124,11 @@ impl<M: StateMachine> Log<M> {
     pub fn append_start_entry(
         &mut self,
         configuration: Configuration,
-        lost_version: Option<u64>,
+        loss: Option<Loss>,
     ) -> Result<(), ConsensusError> {
         let LogPosition { term, index, .. } = self.get_position();
         self.apply_entries_through(index)?;
-        self.state.start_generation(configuration.generation.id, lost_version, &mut self.outputs)?;
+        self.state.start_generation(configuration.generation.id, loss, &mut self.outputs)?;
         self.configuration = Configuration { start_index: index + 1, ..configuration };
         (self.applied_index, self.commit_index, self.base) = (index + 1, index + 1, (index + 1, term));
         self.entries.clear();

@@ -7,7 +7,7 @@ use crate::log::Log;
 use crate::message::{Fence, FenceState, Report};
 use crate::quorum::{Reports, has_read_quorum, has_running_majority};
 use crate::survey::find_coordinator;
-use crate::{Consensus, ConsensusError, Generation, StateMachine};
+use crate::{Consensus, ConsensusError, Generation, Loss, StateMachine};
 use listcast_wire::{PeerId, Time};
 use rand::RngExt;
 use std::collections::BTreeSet;
@@ -42,6 +42,8 @@ pub(crate) struct Fenced {
 pub(crate) struct Recovery {
     generation: Generation,
     mode: RecoveryMode,
+    /// The Unix time of the operator's command.
+    wall_time: Duration,
     /// The processes whose fence replies have arrived.
     fenced_processes: Processes,
     /// Queries with this number are sent after all those replies arrived.
@@ -116,8 +118,8 @@ impl<M: StateMachine> Consensus<M> {
     }
 
     /// Starts a recovery in `mode`, unless one is running. Returns false if that mode does not suffice, or if this node
-    /// is not the one that [`Self::get_outage`] answers on.
-    pub fn start_recovery(&mut self, now: Time, mode: RecoveryMode) -> bool {
+    /// is not the one that [`Self::get_outage`] answers on. Only an accepted loss uses `wall_time`, a Unix time.
+    pub fn start_recovery(&mut self, now: Time, mode: RecoveryMode, wall_time: Duration) -> bool {
         let reports = self.collect_reports(now);
         if !self.can_coordinate(&reports, mode) {
             return false;
@@ -131,6 +133,7 @@ impl<M: StateMachine> Consensus<M> {
             self.recovery = Some(Box::new(Recovery {
                 generation,
                 mode,
+                wall_time,
                 fenced_processes: Processes::new(),
                 read_round: 1,
                 queried_members: BTreeSet::new(),
@@ -168,7 +171,7 @@ impl<M: StateMachine> Consensus<M> {
         let (is_new, reports) = (self.recovery.is_none(), self.collect_reports(now));
         self.update_election_start_time(now, &reports);
         if is_new && self.is_recovery_due(now, &reports, is_round_over) {
-            self.start_recovery(now, RecoveryMode::Automatic);
+            self.start_recovery(now, RecoveryMode::Automatic, Duration::ZERO);
         }
         let (Some(mut recovery), Some(log)) = (self.recovery.take(), self.get_log()) else { return Ok(()) };
         let (local_id, reports, mut members) =
@@ -236,15 +239,17 @@ impl<M: StateMachine> Consensus<M> {
             ..previous
         };
         // With that mode the operator has not asserted that no disk was rolled back.
-        let lost_version = (recovery.mode == RecoveryMode::AcceptDataLoss)
-            .then(|| self.find_lost_version(&log).unwrap_or(log.get_last_version()));
-        if lost_version.is_some() {
+        let loss = (recovery.mode == RecoveryMode::AcceptDataLoss).then(|| Loss {
+            known_version: self.find_lost_version(&log).unwrap_or(log.get_last_version()),
+            wall_time: recovery.wall_time,
+        });
+        if loss.is_some() {
             tracing::error!(
                 version = log.get_last_version(),
                 "the controllers continue from a log that may be incomplete"
             );
         }
-        log.append_start_entry(configuration, lost_version)?;
+        log.append_start_entry(configuration, loss)?;
         self.start_instance(now, log)?.assume_leadership(now);
         self.survey = None;
         Ok(())

@@ -5,6 +5,7 @@ use listcast_wire::{DecodeError, PeerId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// Replicated or stored bytes are unusable.
 #[derive(Debug, thiserror::Error)]
@@ -60,6 +61,15 @@ pub enum Descent {
     Unrelated,
 }
 
+/// What is known of the history that a recovery may lose.
+#[derive(Clone, Copy, Debug)]
+pub struct Loss {
+    /// The highest version that is known to have existed.
+    pub known_version: u64,
+    /// The Unix time at which an operator has accepted the loss.
+    pub wall_time: Duration,
+}
+
 /// A deterministic function of a sequence of commands.
 pub trait StateMachine: Sized {
     /// What applying a command publishes.
@@ -68,12 +78,11 @@ pub trait StateMachine: Sized {
     /// Applies a non-empty `command`.
     fn apply_command(&mut self, command: &[u8], outputs: &mut Vec<Self::Output>) -> Result<(), ConsensusError>;
 
-    /// Records the start of a generation. In a recovery that may lose commands, `lost_version` is the highest version
-    /// that is known to have existed.
+    /// Records the start of a generation. A recovery that may lose commands has a `loss`.
     fn start_generation(
         &mut self,
         generation_id: u64,
-        lost_version: Option<u64>,
+        loss: Option<Loss>,
         outputs: &mut Vec<Self::Output>,
     ) -> Result<(), ConsensusError>;
 

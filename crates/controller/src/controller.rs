@@ -200,12 +200,12 @@ impl Controller {
             }
             ToController::Command {
                 token,
-                command: command @ OperatorCommand::RecoverControllers { accepts_data_loss, version },
+                command: command @ OperatorCommand::RecoverControllers { accepts_data_loss, version, wall_time },
             } => {
                 self.consensus.get_outage(now)?;
                 let mode = if accepts_data_loss { RecoveryMode::AcceptDataLoss } else { RecoveryMode::TrustDisks };
                 let is_current = self.consensus.get_stored_state()?.directory.version() == version;
-                let has_started = is_current && self.consensus.start_recovery(now, mode);
+                let has_started = is_current && self.consensus.start_recovery(now, mode, wall_time);
                 let result = has_started.then_some(()).ok_or(CommandError::Conflict);
                 Some(FromController::CommandResult { token, command, result })
             }

@@ -1,9 +1,9 @@
 //! The replicated state and the commands that change it. Both are stored: see `docs/disk-format.md`.
 
 use compact_str::CompactString;
-use listcast_consensus::{ConsensusError, Descent, HistoryPosition, ImportedLog, StateMachine};
+use listcast_consensus::{ConsensusError, Descent, HistoryPosition, ImportedLog, Loss, StateMachine};
 use listcast_directory::control::{HostNames, MAX_HOST_QUERY_PEERS};
-use listcast_directory::{Assignment, Change, Delta, Directory, PeerRecord, ShardId, SiteId};
+use listcast_directory::{AcceptedLoss, Assignment, Change, Delta, Directory, PeerRecord, ShardId, SiteId};
 use listcast_wire::{DirectoryVersion, PeerId, PeerIndex, decode, encode_into};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,19 +46,6 @@ pub(crate) struct State {
     pub tables: Tables,
 }
 
-/// Returns a delta that supersedes every history up to `known_version`, and then applies `changes`. The versions that it
-/// skips exceed three days of the reference fleet's changes, and cover lost ones that no peer has reported.
-pub(crate) fn create_restore_delta(
-    directory: &Directory,
-    known_version: DirectoryVersion,
-    changes: Vec<Change>,
-) -> Delta {
-    let loss =
-        listcast_directory::AcceptedLoss { wall_time: Default::default(), random_value: directory.history_hash() };
-    let version = loss.choose_version(directory.version().max(known_version));
-    Delta { version, ..directory.create_delta([vec![Change::Restore], changes].concat()) }
-}
-
 fn validate_assignment(assignment: &Assignment) -> Result<(), ConsensusError> {
     let &Assignment { shard, epoch, revision, activation_count, .. } = assignment;
     match epoch.max(revision).max(activation_count) {
@@ -70,6 +57,19 @@ fn validate_assignment(assignment: &Assignment) -> Result<(), ConsensusError> {
 }
 
 impl State {
+    /// Returns a delta that supersedes the lost history, which has reached at least `known_version`, and then applies
+    /// `changes`. It raises the index floor of every shard.
+    pub(crate) fn create_restore_delta(
+        &self,
+        loss: AcceptedLoss,
+        known_version: DirectoryVersion,
+        changes: Vec<Change>,
+    ) -> Delta {
+        let floor_versions = self.tables.assignments.values().map(|assignment| assignment.get_floor_version());
+        let version = loss.choose_version(floor_versions.fold(known_version.max(self.directory.version()), u64::max));
+        Delta { version, ..self.directory.create_delta([vec![Change::Restore], changes].concat()) }
+    }
+
     /// Omits the peers that are not in the directory.
     pub(crate) fn list_host_names(&self, peer_ids: &[PeerId]) -> HostNames {
         let find_name = |peer_id: &PeerId| {
@@ -138,12 +138,16 @@ impl StateMachine for State {
     fn start_generation(
         &mut self,
         generation_id: u64,
-        lost_version: Option<u64>,
+        loss: Option<Loss>,
         outputs: &mut Vec<Delta>,
     ) -> Result<(), ConsensusError> {
         let changes = vec![Change::StartGeneration { generation_id }];
-        let delta = match lost_version {
-            Some(version) => create_restore_delta(&self.directory, version, changes),
+        let delta = match loss {
+            Some(Loss { known_version, wall_time }) => self.create_restore_delta(
+                AcceptedLoss { wall_time, random_value: generation_id },
+                known_version,
+                changes,
+            ),
             None => self.directory.create_delta(changes),
         };
         self.publish_batch(Batch { deltas: vec![delta], ..Batch::default() }, outputs)

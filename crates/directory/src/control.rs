@@ -166,6 +166,8 @@ pub enum OperatorCommand {
         accepts_data_loss: bool,
         /// [`ClusterStatus::directory_version`] during the outage.
         version: DirectoryVersion,
+        /// The Unix time of the command: see [`crate::AcceptedLoss`].
+        wall_time: Duration,
     },
     /// Makes the same assertion for the shards: see [`crate::Change::TrustLogs`].
     TrustLogs {
@@ -176,6 +178,8 @@ pub enum OperatorCommand {
     Restore {
         /// A recent [`ClusterStatus::directory_version`].
         version: DirectoryVersion,
+        /// The Unix time of the command: see [`crate::AcceptedLoss`].
+        wall_time: Duration,
     },
     /// Makes a blocked shard continue from the intact logs that its primary has seen, at the risk of data loss.
     RecoverShard {
@@ -183,6 +187,8 @@ pub enum OperatorCommand {
         shard: ShardId,
         /// From [`UnavailableShard::recoverable_epoch`].
         epoch: Epoch,
+        /// The Unix time of the command: see [`crate::AcceptedLoss`].
+        wall_time: Duration,
     },
     /// Marks the sender as draining, unless too few hosts would remain without it and the other draining peers.
     BeginDrain,

@@ -6,7 +6,7 @@ use listcast_directory::ShardId;
 use listcast_directory::control::{ClusterStatus, OperatorCommand};
 use listcast_group::{ErrorCode, OperationError};
 use listcast_wire::PeerId;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -18,6 +18,10 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
 fn refuse_invalid(message: impl Into<String>) -> OperationError {
     OperationError::refused(ErrorCode::InvalidRequest, message)
+}
+
+fn read_wall_time() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 impl Node {
@@ -58,7 +62,7 @@ impl Node {
                 outage.reason
             ))
         })?;
-        self.submit_command(OperatorCommand::RecoverShard { shard, epoch }).await
+        self.submit_command(OperatorCommand::RecoverShard { shard, epoch, wall_time: read_wall_time() }).await
     }
 
     /// Makes the controllers and all shards continue from the running nodes' disks, on the assertion that none of those
@@ -127,20 +131,23 @@ fn plan_commands(
     needs_restore: bool,
 ) -> Vec<OperatorCommand> {
     let (version, may_lose_data) = (status.directory_version, accepts_data_loss && is_stable);
+    let wall_time = read_wall_time();
     if status.outage.is_some() {
         let is_allowed = may_lose_data || !accepts_data_loss;
-        return Vec::from_iter(
-            is_allowed.then_some(OperatorCommand::RecoverControllers { accepts_data_loss, version }),
-        );
+        return Vec::from_iter(is_allowed.then_some(OperatorCommand::RecoverControllers {
+            accepts_data_loss,
+            version,
+            wall_time,
+        }));
     }
     if may_lose_data && (needs_restore || !status.diverged_peers.is_empty() || status.can_lower_replica_target()) {
-        return vec![OperatorCommand::Restore { version }];
+        return vec![OperatorCommand::Restore { version, wall_time }];
     }
     let mut commands = Vec::new();
     for outage in &status.unavailable_shards {
         let command = match outage.recoverable_epoch {
             Some(epoch) if may_lose_data && outage.may_lose_data => {
-                OperatorCommand::RecoverShard { shard: outage.shard, epoch }
+                OperatorCommand::RecoverShard { shard: outage.shard, epoch, wall_time }
             }
             Some(_) => OperatorCommand::TrustLogs { version },
             None => continue,

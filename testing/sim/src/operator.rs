@@ -13,7 +13,15 @@ use crate::{Fault, Simulation};
 /// The interval at which a node polls its drain, and at which a refused command is repeated.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// The Unix time at which every simulation starts.
+const START_WALL_TIME: Duration = Duration::from_secs(1_800_000_000);
+
 impl Simulation {
+    /// Returns the Unix time for an operator's command.
+    pub fn get_wall_time(&self) -> Duration {
+        START_WALL_TIME + (self.cluster.now - listcast_wire::Time(0))
+    }
+
     /// Sends an operator's `command` through `peer`, and does not wait for its result.
     pub fn submit_command(&mut self, peer: PeerNumber, command: OperatorCommand) {
         let now = self.cluster.now;

@@ -3,7 +3,7 @@
 use super::draft::Draft;
 use super::repair::appoint_primary;
 use super::shard_table::ShardTable;
-use listcast_directory::{Directory, Epoch, LogPosition, ShardId};
+use listcast_directory::{AcceptedLoss, Configuration, Directory, Epoch, LogPosition, ShardId};
 use listcast_wire::{Endpoint, Time};
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ impl ShardTable {
     /// Removes the members without an intact log from the active configuration, and appoints the holder of the best
     /// log. Entries that only the removed members had are lost. A shard that serves gives up its missing backlog instead.
     /// Returns `None` unless `shard` is recoverable in `epoch`.
-    pub fn force_recovery(&mut self, draft: &Draft, shard: ShardId, epoch: Epoch) -> Option<()> {
+    pub fn force_recovery(&mut self, draft: &Draft, shard: ShardId, epoch: Epoch, loss: AcceptedLoss) -> Option<()> {
         self.find_recoverable_epoch(draft.now, &draft.directory, shard).filter(|&current| current == epoch)?;
         let Blockage { missing_replicas, best_holder, .. } = self.find_blockage(draft.now, shard)?;
         let primary = (*best_holder)?;
@@ -44,8 +44,9 @@ impl ShardTable {
             self.store_assignment(draft.now, assignment, false);
             return Some(());
         }
+        let index_floor = loss.choose_index_floor(&draft.directory, &assignment);
         let previous = assignment.active.take()?;
-        let mut active = previous.clone();
+        let mut active = Configuration { index_floor, ..previous.clone() };
         active.members.retain(|member| !missing_replicas.contains(member));
         // The best log may be a former member's, or have been rolled back or truncated.
         let is_fallback = active.members.iter().all(|member| member.index != primary.index);

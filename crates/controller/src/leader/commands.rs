@@ -1,10 +1,11 @@
 //! The operators' commands.
 
 use super::{Leader, take_batch};
-use crate::state::{create_restore_delta, find_peer};
+use crate::state::{State, find_peer};
 use listcast_directory::control::{CommandError, FromController, OperatorCommand};
-use listcast_directory::{Change, DeltaError, Directory, PeerState, ShardId};
+use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, PeerState, ShardId};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
+use rand::RngExt;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The limit on decommissioned peers that some shard has yet to remove from its groups. Every peer holds that list.
@@ -59,17 +60,20 @@ impl Leader {
                     self.draft.changes.push(Change::TrustLogs { version: version.min(self.draft.directory.version()) });
                     Ok(())
                 }
-                OperatorCommand::Restore { version } if version > self.draft.directory.version() => {
+                OperatorCommand::Restore { version, .. } if version > self.draft.directory.version() => {
                     Err(CommandError::Conflict)
                 }
-                OperatorCommand::Restore { version } if version >= self.draft.directory.restored_version() => {
-                    self.is_restore_pending = true;
+                OperatorCommand::Restore { version, wall_time }
+                    if version >= self.draft.directory.restored_version() =>
+                {
+                    self.pending_restore = Some(AcceptedLoss { wall_time, random_value: self.random.random() });
                     self.commands.push_back((sender, token, command));
                     continue;
                 }
                 OperatorCommand::Restore { .. } => Ok(()),
-                OperatorCommand::RecoverShard { shard, epoch } => {
-                    self.shards.force_recovery(&self.draft, shard, epoch).ok_or(CommandError::Conflict)
+                OperatorCommand::RecoverShard { shard, epoch, wall_time } => {
+                    let loss = AcceptedLoss { wall_time, random_value: self.random.random() };
+                    self.shards.force_recovery(&self.draft, shard, epoch, loss).ok_or(CommandError::Conflict)
                 }
             };
             self.draft.send_message(sender, FromController::CommandResult { token, command, result });
@@ -79,10 +83,8 @@ impl Leader {
     }
 
     /// Plans a batch with only the restore, if one is pending. Returns whether it did.
-    pub(super) fn plan_restore(&mut self) -> Result<bool, DeltaError> {
-        if !std::mem::take(&mut self.is_restore_pending) {
-            return Ok(false);
-        }
+    pub(super) fn plan_restore(&mut self, state: &State) -> Result<bool, DeltaError> {
+        let Some(loss) = self.pending_restore.take() else { return Ok(false) };
         let directory = &mut self.draft.directory;
         tracing::error!(version = directory.version(), "restoring the directory: later histories are discarded");
         let storage_peers = || directory.iter_peers().filter(|(_, record)| record.is_storage);
@@ -93,7 +95,7 @@ impl Leader {
             let down_peers = storage_peers().filter(|(_, record)| !record.is_live());
             changes.extend(down_peers.map(|(index, _)| Change::StopStorage { index }));
         }
-        let delta = create_restore_delta(directory, self.roster.get_diverged_version(), changes);
+        let delta = state.create_restore_delta(loss, self.roster.get_diverged_version(), changes);
         self.roster.diverged_peers.clear();
         directory.apply_delta(&delta)?;
         self.draft.batch.deltas.push(delta);

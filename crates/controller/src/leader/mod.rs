@@ -40,7 +40,7 @@ use draft::Draft;
 use group::GroupPlanner;
 use listcast_consensus::{Consensus, FinalId, Generation, Member};
 use listcast_directory::control::{FromController, OperatorCommand, Sender, ToController};
-use listcast_directory::{Change, DeltaError, ShardReport};
+use listcast_directory::{AcceptedLoss, Change, DeltaError, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -82,7 +82,7 @@ pub(crate) struct Leader {
     shard_reports: VecDeque<(Sender, Endpoint, ShardReport)>,
     status_queries: VecDeque<(Sender, u64)>,
     commands: VecDeque<(Sender, u64, OperatorCommand)>,
-    is_restore_pending: bool,
+    pending_restore: Option<AcceptedLoss>,
     /// The directory's restored version when `shards` was built. A restore changes every assignment.
     restored_version: DirectoryVersion,
     decommissions: DecommissionProgress,
@@ -121,7 +121,7 @@ impl Leader {
             shard_reports: VecDeque::new(),
             status_queries: VecDeque::new(),
             commands: VecDeque::new(),
-            is_restore_pending: false,
+            pending_restore: None,
             restored_version: state.directory.restored_version(),
             decommissions: DecommissionProgress::default(),
             draining_peers: BTreeSet::new(),
@@ -290,7 +290,7 @@ impl Leader {
         final_id: Option<FinalId>,
         is_configuration_confirmed: bool,
     ) -> Result<Batch, DeltaError> {
-        if self.plan_restore()? {
+        if self.plan_restore(state)? {
             return Ok(std::mem::take(&mut self.draft.batch));
         }
         if self.restored_version != state.directory.restored_version() {

@@ -34,7 +34,7 @@ impl Cluster {
             self.is_data_loss_accepted = true;
             self.monitor.committed_terms.clear();
         }
-        let command = OperatorCommand::RecoverControllers { accepts_data_loss, version };
+        let command = OperatorCommand::RecoverControllers { accepts_data_loss, version, wall_time: Duration::ZERO };
         self.send_request_to_all(&ToController::Command { token: 0, command });
     }
 }

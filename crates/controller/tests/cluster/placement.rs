@@ -241,7 +241,10 @@ fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
         let missing_replicas = vec![target[0], target[1], target[4]];
         ToController::Shards(vec![ShardReport::Blocked { shard, epoch, missing_replicas, best_holder }])
     };
-    let request = ToController::Command { token: 0, command: OperatorCommand::RecoverShard { shard, epoch } };
+    let request = ToController::Command {
+        token: 0,
+        command: OperatorCommand::RecoverShard { shard, epoch, wall_time: Duration::ZERO },
+    };
     assert_eq!(send_request(primary, request.clone()), blocked);
     send_request(successor, create_report(None));
     assert_eq!(send_request(primary, request.clone()), blocked);
@@ -249,7 +252,10 @@ fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
     assert_eq!(
         send_request(
             primary,
-            ToController::Command { token: 0, command: OperatorCommand::RecoverShard { shard, epoch: epoch - 1 } }
+            ToController::Command {
+                token: 0,
+                command: OperatorCommand::RecoverShard { shard, epoch: epoch - 1, wall_time: Duration::ZERO }
+            }
         ),
         blocked
     );

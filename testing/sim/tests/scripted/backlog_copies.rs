@@ -141,7 +141,10 @@ fn backlog_that_no_live_peer_has_is_reported_until_an_operator_gives_it_up() -> 
     let outage = simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards.remove(0);
     assert!(outage.may_lose_data && outage.awaited_peers.len() == 5, "{outage:?}");
     let epoch = outage.recoverable_epoch.unwrap();
-    simulation.submit_command(SENDER, OperatorCommand::RecoverShard { shard: outage.shard, epoch });
+    simulation.submit_command(
+        SENDER,
+        OperatorCommand::RecoverShard { shard: outage.shard, epoch, wall_time: simulation.get_wall_time() },
+    );
     simulation.advance_time(SECOND * 20)?;
     let status = simulation.query_cluster_status(SENDER)?.unwrap();
     assert_eq!((status.unavailable_shard_count, status.under_replicated_shard_count), (0, 0));
@@ -209,7 +212,11 @@ fn accepted_loss_spares_the_backlog_of_a_holder_that_has_just_returned() -> Test
     let (mut simulation, holder) = stop_all_holders()?;
     simulation.advance_time(SECOND * 100)?;
     let outage = simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards.remove(0);
-    let command = OperatorCommand::RecoverShard { shard: outage.shard, epoch: outage.recoverable_epoch.unwrap() };
+    let command = OperatorCommand::RecoverShard {
+        shard: outage.shard,
+        epoch: outage.recoverable_epoch.unwrap(),
+        wall_time: simulation.get_wall_time(),
+    };
     simulation.apply_fault(Fault::Start(holder))?;
     simulation.submit_command(SENDER, command);
     simulation.advance_time(SECOND * 3)?;

@@ -124,7 +124,10 @@ fn history_and_state_pages_omit_the_messages_that_an_operator_gave_up() -> TestR
     simulation.advance_time(SECOND * 30)?;
     let outage = simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards.remove(0);
     let epoch = outage.recoverable_epoch.unwrap();
-    simulation.submit_command(SENDER, OperatorCommand::RecoverShard { shard: outage.shard, epoch });
+    simulation.submit_command(
+        SENDER,
+        OperatorCommand::RecoverShard { shard: outage.shard, epoch, wall_time: simulation.get_wall_time() },
+    );
     simulation.advance_time(SECOND)?;
 
     let mut results = Vec::new();
