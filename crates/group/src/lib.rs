@@ -19,7 +19,7 @@ pub use error::{ErrorCode, OperationError, Outcome};
 pub use event::{Event, GapReason, SubscribeOptions};
 pub use limits::{
     MAX_GROUP_KEYS, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_KEY_BYTES, MAX_PAGE_BYTES, MAX_PAGE_LENGTH,
-    MAX_PAGE_MEMBERS, MAX_UNCONFIRMED_MEMBERSHIPS, MESSAGE_OVERHEAD_BYTES,
+    MAX_PAGE_MEMBERS, MAX_SESSION_CALL_COUNT, MAX_SESSION_COUNT, MAX_UNCONFIRMED_MEMBERSHIPS, MESSAGE_OVERHEAD_BYTES,
 };
 pub use methods::{OperationFuture, extract_value};
 pub use name::GroupName;

@@ -8,6 +8,11 @@ use std::ops::RangeInclusive;
 pub const MAX_GROUP_MEMBERS: usize = 200_000;
 /// The largest number of one peer's past memberships of one group whose messages it has yet to acknowledge.
 pub const MAX_UNCONFIRMED_MEMBERSHIPS: usize = 1024;
+/// The sessions of one peer that its node and each shard remember. Past it, the one that has been idle longest is
+/// forgotten, and its retries end as unknown.
+pub const MAX_SESSION_COUNT: usize = 64;
+/// The calls of one session that are remembered, which is as many as a peer can have unresolved.
+pub const MAX_SESSION_CALL_COUNT: usize = 1 << 17;
 /// The length limit of an idempotency key.
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 /// The length limit of a key in a compact group.

@@ -1,6 +1,7 @@
 //! The calls in flight: numbering, transmission within each shard's credit, retries, timeouts and the sender's fan-out.
 
 mod errors;
+mod session_counters;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -93,6 +94,7 @@ pub(crate) struct Calls {
     sample_time: Time,
     /// Whether the last reply reported overload. A late reply is then queued, and repeating its call would add load.
     has_seen_overload: bool,
+    session_counters: session_counters::SessionCounters,
     pub completions: VecDeque<(u64, Result<Response, OperationError>)>,
 }
 
@@ -101,7 +103,8 @@ impl Calls {
         let (group, size) = (request.group.clone(), get_request_size(&request));
         let find_shard = || context.directory.find_shard(group.get_hash());
         let shard = self.queues.get(&group).map_or_else(find_shard, |queue| queue.shard);
-        if let Err(error) = self.check_request(context, shard, &request) {
+        let result = self.check_request(context, shard, &request);
+        if let Err(error) = result.and_then(|()| self.session_counters.record_request(&request)) {
             return self.completions.push_back((token, Err(error)));
         }
         self.last_counter += 1;

@@ -6,7 +6,9 @@ use super::entry::{CallEntry, ClockMillis, Verdict};
 use super::hash_ordered_map::{HashOrderedMap, HashPrefix};
 use bytes::Bytes;
 use listcast_group::protocol::Call;
-use listcast_group::{GroupName, Operation, Refusal, RefusalReason, SessionId, SessionTag};
+use listcast_group::{
+    GroupName, MAX_SESSION_CALL_COUNT, MAX_SESSION_COUNT, Operation, Refusal, RefusalReason, SessionId, SessionTag,
+};
 use listcast_wire::{DecodeError, Incarnation, PeerId, decode, encode};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -15,12 +17,8 @@ use std::borrow::Cow;
 use std::ops::Range;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// The sessions of one peer that a shard remembers. Past it, the one that has been idle longest is forgotten, and its
-/// retries end as unknown.
-const MAX_SESSION_COUNT: usize = 64;
-/// The results that one window keeps, which is as many calls as a peer can have unresolved. Past it, the floor rises,
-/// and a repetition of the oldest call ends as unknown.
-const MAX_WINDOW_CALL_COUNT: usize = 1 << 17;
+/// The results that one window keeps. Past it, the floor rises, and a repetition of the oldest call ends as unknown.
+const MAX_WINDOW_CALL_COUNT: usize = MAX_SESSION_CALL_COUNT;
 /// Fits a caller with one session and no pipeline.
 const MAX_ENCODED_BYTES: usize = 78;
 /// The first byte of a caller's record. One of format version 2 starts with an incarnation, which is never 0.

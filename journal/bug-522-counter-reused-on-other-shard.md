@@ -1,0 +1,14 @@
+# Bug 522: A reused session counter was executed on another shard
+
+**Found by.** A model that followed up the leads of the other tests.
+
+**How it showed.** A session used counter 1 for two groups. Both sends were saved unless the groups shared a shard.
+
+**Cause.** Only the shards compared requests, and each sees only its own.
+
+**Fix.** The caller's node remembers the group's hash for each counter from the session's floor on, and refuses another.
+
+**Cost.** 16 bytes per unanswered request, within the shards' limits of 64 sessions and 131,072 results. The node stores nothing on disk, so a counter
+that is reused after its restart is still refused only within one shard. Each of the two requests then takes effect once, with its own answer.
+
+**Test.** `session_counter_is_refused_for_a_second_group` in crates/member.
