@@ -254,6 +254,11 @@ pub enum ShardReport {
         /// The epoch of that log.
         promised_epoch: Epoch,
     },
+    /// The sender's disk is from a history in which the shard was split. Halves cannot be joined, so it must split again.
+    AlreadySplit {
+        /// The shard.
+        shard: ShardId,
+    },
     /// A backup has missed the heartbeats of its primary. Unlike other suspicions, this has no rate limit.
     Silent {
         /// The primary.

@@ -1,11 +1,13 @@
 //! The controllers' report on the cluster, for operators.
 
+use crate::control::OperatorCommand;
 use crate::{ClusterSettings, Epoch, ShardId};
 use listcast_wire::{DirectoryVersion, PeerId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// The view of the controllers' leader or, during an outage, of the controller with the best log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,11 +90,46 @@ impl ClusterStatus {
         }
     }
 
+    /// Returns the next step of a recovery. The steps that lose nothing come first, and the others only if this status
+    /// `is_stable`. With `needs_restore`, a restore is due even if nothing shows that a history was lost.
+    pub fn plan_recovery(
+        &self,
+        accepts_data_loss: bool,
+        is_stable: bool,
+        needs_restore: bool,
+        wall_time: Duration,
+    ) -> Vec<OperatorCommand> {
+        let (version, may_lose_data) = (self.directory_version, accepts_data_loss && is_stable);
+        if self.outage.is_some() {
+            let is_allowed = may_lose_data || !accepts_data_loss;
+            return Vec::from_iter(is_allowed.then_some(OperatorCommand::RecoverControllers {
+                accepts_data_loss,
+                version,
+                wall_time,
+            }));
+        }
+        if may_lose_data && (needs_restore || !self.diverged_peers.is_empty() || self.can_lower_replica_target()) {
+            return vec![OperatorCommand::Restore { version, wall_time }];
+        }
+        let mut commands = Vec::new();
+        for outage in &self.unavailable_shards {
+            let command = match outage.recoverable_epoch {
+                Some(epoch) if may_lose_data && outage.may_lose_data => {
+                    OperatorCommand::RecoverShard { shard: outage.shard, epoch, wall_time }
+                }
+                Some(_) => OperatorCommand::TrustLogs { version },
+                None => continue,
+            };
+            commands.extend((!commands.contains(&command)).then_some(command));
+        }
+        commands
+    }
+
     /// Says what a recovery risks.
     pub fn describe_recovery_risk(accepts_data_loss: bool) -> &'static str {
         if accepts_data_loss {
-            "operations that are on none of the running nodes' disks are undone without a gap notice, and their \
-             sequences are assigned again"
+            "operations that are on none of the running nodes' disks are undone, and every group skips a range of \
+             sequences, for which its members get a `lost` gap"
         } else {
             "nothing is lost, unless a running node was restored from an old copy of its disk"
         }

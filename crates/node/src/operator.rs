@@ -98,7 +98,7 @@ impl Node {
                         (status.describe_waits().join("; "), ClusterStatus::describe_recovery_risk(true));
                     return Err(refuse_invalid(format!("{waits}; going on needs --accept-data-loss: {risk}")));
                 }
-                for command in plan_commands(&status, accepts_data_loss, is_stable, needs_restore) {
+                for command in status.plan_recovery(accepts_data_loss, is_stable, needs_restore, read_wall_time()) {
                     // The next status shows whether a command is still needed.
                     if self.submit_command(command).await.is_ok() && matches!(command, OperatorCommand::Restore { .. })
                     {
@@ -121,38 +121,4 @@ fn summarize_status(status: &ClusterStatus) -> [usize; 6] {
         status.unavailable_shard_count,
         blocked_shards.count(),
     ]
-}
-
-/// Returns the next step of a recovery. The steps that lose nothing come first.
-fn plan_commands(
-    status: &ClusterStatus,
-    accepts_data_loss: bool,
-    is_stable: bool,
-    needs_restore: bool,
-) -> Vec<OperatorCommand> {
-    let (version, may_lose_data) = (status.directory_version, accepts_data_loss && is_stable);
-    let wall_time = read_wall_time();
-    if status.outage.is_some() {
-        let is_allowed = may_lose_data || !accepts_data_loss;
-        return Vec::from_iter(is_allowed.then_some(OperatorCommand::RecoverControllers {
-            accepts_data_loss,
-            version,
-            wall_time,
-        }));
-    }
-    if may_lose_data && (needs_restore || !status.diverged_peers.is_empty() || status.can_lower_replica_target()) {
-        return vec![OperatorCommand::Restore { version, wall_time }];
-    }
-    let mut commands = Vec::new();
-    for outage in &status.unavailable_shards {
-        let command = match outage.recoverable_epoch {
-            Some(epoch) if may_lose_data && outage.may_lose_data => {
-                OperatorCommand::RecoverShard { shard: outage.shard, epoch, wall_time }
-            }
-            Some(_) => OperatorCommand::TrustLogs { version },
-            None => continue,
-        };
-        commands.extend((!commands.contains(&command)).then_some(command));
-    }
-    commands
 }

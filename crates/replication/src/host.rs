@@ -5,7 +5,7 @@ use crate::evacuation::{Evacuation, EvacuationProgress};
 use crate::holes::{HoleFiller, RemoteReads, RowServer};
 use crate::message::{Body, ToBackup};
 use crate::persistence::load_replicas;
-use crate::replica::Role;
+use crate::replica::{Role, report_undone_split};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_key_hash, get_replica_key};
 use crate::{Event, LogHandle, Output, ReplicaMessage, ReplicationStatistics, StateMachine};
 use listcast_directory::{Assignment, Context, DirectoryUpdate, ShardId};
@@ -125,7 +125,9 @@ impl<M: StateMachine> ReplicaHost<M> {
                 );
                 if starts_role && table.find_by_shard(shard).is_none() {
                     split_ancestor(environment, table, &mut self.touched, shard);
-                    table.get_or_create(shard);
+                    if table.get_or_create(shard).is_none() {
+                        report_undone_split(environment, shard);
+                    }
                 }
                 if let Some(replica) = table.find_by_shard(shard) {
                     self.touched.push(get_replica_key(shard));
@@ -146,6 +148,8 @@ impl<M: StateMachine> ReplicaHost<M> {
         if let Some(replica) = self.table.get_or_create(assignment.shard) {
             self.touched.push(get_replica_key(assignment.shard));
             replica.handle_assignment(environment, assignment);
+        } else {
+            report_undone_split(environment, assignment.shard);
         }
         self.handle_layout_change();
     }

@@ -188,6 +188,10 @@ impl<M: StateMachine> Replica<M> {
         if matches!(self.role, Role::Primary(_)) || self.is_empty() {
             return;
         }
+        let leaf = environment.context.directory.find_shard(*self.shard.get_hash_range().start());
+        if leaf.depth() < self.shard.depth() {
+            report_undone_split(environment, leaf);
+        }
         let primary = environment.context.directory.get_primary(self.shard);
         if primary == Some(environment.context.local) {
             environment.send_report(ShardReport::Query { shards: vec![self.shard] });
@@ -207,5 +211,12 @@ impl<M: StateMachine> Replica<M> {
             Role::Primary(primary) => primary.poll_timeout(),
         };
         role_timeout.into_iter().chain(self.inquiry_deadline).min()
+    }
+}
+
+/// Reports that this host has replicas of the halves of `shard`, unless the directory shows that split.
+pub(crate) fn report_undone_split(environment: &mut Environment, shard: ShardId) {
+    if environment.context.directory.has_shard(shard) {
+        environment.send_report(ShardReport::AlreadySplit { shard });
     }
 }

@@ -35,6 +35,14 @@ impl Simulation {
     /// Sends `command` through a random peer, lets time pass until its result, and returns whether it succeeded.
     fn complete_command(&mut self, command: OperatorCommand) -> Result<bool, Violation> {
         let peer = self.choose_peer();
+        self.complete_command_through(peer, command)
+    }
+
+    pub(crate) fn complete_command_through(
+        &mut self,
+        peer: PeerNumber,
+        command: OperatorCommand,
+    ) -> Result<bool, Violation> {
         self.submit_command(peer, command);
         self.wait_until(STATUS_TIMEOUT, |simulation| simulation.operator_command.1.is_some())?;
         tracing::info!(peer, ?command, result = ?self.operator_command.1, "operator command");

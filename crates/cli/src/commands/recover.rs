@@ -13,7 +13,7 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct RecoverArguments {
-    /// Continue even if acknowledged operations may be lost, and their sequences assigned again
+    /// Continue even if acknowledged operations may be lost. Every member gets a `lost` gap
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]

@@ -245,6 +245,13 @@ impl ShardTable {
         }
     }
 
+    /// Splits `shard` for a replica that has its halves, unless that is what this history has done too.
+    pub fn repeat_split(&mut self, draft: &mut Draft, shard: ShardId) {
+        if self.assignments.len() < MAX_SHARD_COUNT && self.split_shard(draft, shard).is_some() {
+            tracing::warn!(%shard, "splitting a shard whose halves a peer has from another history");
+        }
+    }
+
     /// Returns the halves, unless the shard cannot split now.
     fn split_shard(&mut self, draft: &mut Draft, shard: ShardId) -> Option<[ShardId; 2]> {
         // A primary must see its activation before the split that builds on it.

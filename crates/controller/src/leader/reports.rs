@@ -26,6 +26,7 @@ impl ShardTable {
             ShardReport::Query { shards } => {
                 return shards.into_iter().for_each(|shard| self.send_assignment(from.index, shard));
             }
+            ShardReport::AlreadySplit { shard } => return self.repeat_split(draft, shard),
             ShardReport::Decommissioned { .. } | ShardReport::Silent { .. } => return,
             ShardReport::Activate { shard, epoch, .. }
             | ShardReport::Resign { shard, epoch, .. }
