@@ -124,11 +124,14 @@ impl<S: Stream> Dispatcher<S> {
         if self.check_time.is_some_and(|time| time <= now) {
             self.check_connections(peer, now);
         }
+        self.update_absence_notice(peer, now);
         self.resume_subscribers(peer);
         if self.subscribers.sharing.is_some() {
             self.advance_sharing(peer, now);
         }
         peer.flush(now, self);
+        // A local shard's notice arrives in the flush.
+        self.update_absence_notice(peer, now);
         self.collect_results(peer, now);
     }
 

@@ -94,17 +94,26 @@ impl<S: Stream> Dispatcher<S> {
         self.subscribe(peer, now, subscriber, options, false)
     }
 
-    /// Sets since when subscribers get [`Event::LongAbsence`]: the current ones at once, and later ones as their first event.
-    pub fn set_long_absence(&mut self, notice_time: Option<Time>) {
-        if self.subscribers.absence_notice.as_ref().map(|notice| notice.time) != notice_time {
-            self.subscribers.absence_notice = notice_time.map(|time| AbsenceNotice { time, later_acks: Vec::new() });
-            (0..self.subscribers.list.len()).for_each(|index| self.write_absence_notice(index));
+    /// Gives the subscribers [`Event::LongAbsence`] if it has become due since they last got it.
+    #[inline]
+    pub(crate) fn update_absence_notice(&mut self, peer: &mut Peer, now: Time) {
+        if !peer.is_absence_notice_due() {
+            self.subscribers.absence_notice = None;
+        } else if let Some(retention) = peer.get_directory().map(|directory| directory.settings().retention)
+            && !self.subscribers.list.is_empty()
+            && peer.get_absence_state().needs_event(now, retention)
+        {
+            self.start_absence_notice(peer, now);
         }
     }
 
+    fn start_absence_notice(&mut self, peer: &mut Peer, now: Time) {
+        peer.get_absence_state().record_event(now);
+        self.subscribers.absence_notice = Some(AbsenceNotice::default());
+        (0..self.subscribers.list.len()).for_each(|index| self.write_absence_notice(index));
+    }
+
     fn write_absence_notice(&mut self, index: usize) {
-        let Some(notice) = &mut self.subscribers.absence_notice else { return };
-        notice.later_acks.clear();
         let Subscriber { id, ref mut queue, ref mut credit, .. } = self.subscribers.list[index];
         *credit -= get_event_cost(&Event::LongAbsence) as i64;
         if let Some(queue) = queue {
@@ -155,7 +164,11 @@ impl<S: Stream> Dispatcher<S> {
             connection.writer.push_answer(subscriber.command_id.clone(), Ok(Reply::Done));
         }
         self.subscribers.list.push(subscriber);
-        self.write_absence_notice(self.subscribers.list.len() - 1);
+        match self.subscribers.list.len() {
+            _ if !peer.is_absence_notice_due() => {}
+            1 => self.start_absence_notice(peer, now),
+            length => self.write_absence_notice(length - 1),
+        }
         Ok(())
     }
 

@@ -47,6 +47,17 @@ pub enum ToShard {
     },
     /// Asks whether the group's shard can commit. Answered by [`ToMember::Serving`] if it can.
     Probe(GroupName),
+    /// Says that the application has read `long_absence` since the drop. Answered by [`ToMember::AbsenceAckSaved`].
+    AckAbsence(NoticeId),
+}
+
+/// Names the `long_absence` that a shard owes a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoticeId {
+    /// The group hash whose shard has the record.
+    pub hash: u64,
+    /// The shard log index at which a membership was last dropped.
+    pub log_index: u64,
 }
 
 /// One period of membership: the peer is owed `first_sequence..=last_sequence`, which may be empty.
@@ -161,4 +172,14 @@ pub enum ToMember {
         /// The call's counter.
         counter: u64,
     },
+    /// The shard has dropped an ended membership that the receiver had not acknowledged. It is repeated until
+    /// [`ToShard::AckAbsence`].
+    AbsenceNotice {
+        /// The record.
+        id: NoticeId,
+        /// A lower bound of the time since the drop.
+        age_millis: u64,
+    },
+    /// The answer to [`ToShard::AckAbsence`].
+    AbsenceAckSaved(NoticeId),
 }

@@ -14,6 +14,6 @@ mod member;
 mod outbox;
 mod queries;
 
-pub use inbox::Notice;
+pub use inbox::{AbsenceState, Notice};
 pub use member::{Member, MemberStatistics};
 pub use outbox::MemberOutput;

@@ -1,7 +1,7 @@
 //! The member state machine's inputs and outputs.
 
 use crate::calls::Calls;
-use crate::inbox::{Inbox, Notice};
+use crate::inbox::{AbsenceState, Inbox, Notice};
 use crate::outbox::{MemberOutput, Outbox};
 use crate::queries::Queries;
 use documented::DocumentedFields;
@@ -166,6 +166,8 @@ impl Member {
             ToMember::Busy { group, credit } => self.calls.handle_busy(context, &mut self.outbox, &group, credit),
             ToMember::Serving(group) => self.calls.handle_serving(context, &mut self.outbox, &group),
             ToMember::NoQuorum { counter } => self.calls.handle_no_quorum(context, &mut self.outbox, counter),
+            ToMember::AbsenceNotice { id, age_millis } => self.inbox.absence.handle_notice(context, id, age_millis),
+            ToMember::AbsenceAckSaved(id) => self.inbox.absence.handle_saved_ack(id),
             ToMember::Statuses(statuses) => {
                 statuses.into_iter().for_each(|status| self.inbox.handle_status(context, status))
             }
@@ -251,20 +253,14 @@ impl Member {
         self.inbox.has_unsaved_acks()
     }
 
-    /// Returns whether a subscriber has been given every event that this process knows of, and has acknowledged every
-    /// ended membership.
-    pub fn is_caught_up(&self) -> bool {
-        self.inbox.is_caught_up()
+    /// Returns the state of `long_absence`, which the driver writes to the subscribers.
+    pub fn get_absence_state(&mut self) -> &mut AbsenceState {
+        &mut self.inbox.absence
     }
 
-    /// Returns whether the current subscription has acknowledged `long_absence` since `notice_time`.
-    pub fn is_absence_confirmed(&self, notice_time: Time) -> bool {
-        self.inbox.absence_ack_time >= Some(notice_time)
-    }
-
-    /// Records that the current subscription has read the `long_absence` of `notice_time`.
-    pub fn confirm_absence(&mut self, notice_time: Time) {
-        self.inbox.absence_ack_time = Some(notice_time);
+    /// See [`AbsenceState::is_due`].
+    pub fn is_absence_notice_due(&self) -> bool {
+        self.inbox.absence.is_due()
     }
 
     /// Returns whether an operation has yet to end.

@@ -9,7 +9,8 @@ use std::time::SystemTime;
 use tokio::task::JoinHandle;
 
 pub(crate) struct AbsenceTracker {
-    pub(crate) check_time: Option<Time>,
+    /// The mark that was read or last written.
+    stored_mark: Option<CaughtUpMark>,
     detector: AbsenceDetector,
     data_directory: Arc<DataDirectory>,
     write_task: Option<JoinHandle<()>>,
@@ -18,18 +19,15 @@ pub(crate) struct AbsenceTracker {
 impl AbsenceTracker {
     pub(crate) fn new(data_directory: Arc<DataDirectory>) -> Self {
         let detector = AbsenceDetector::new(data_directory.read_caught_up_mark());
-        Self { check_time: None, detector, data_directory, write_task: None }
+        Self { stored_mark: detector.get_mark(), detector, data_directory, write_task: None }
     }
 
-    /// If a check is due, returns since when the notice has been due.
-    pub(crate) fn check_if_due(&mut self, peer: &Peer, now: Time) -> Option<Option<Time>> {
-        let previous_mark = self.detector.get_mark();
-        let notice_time = self.detector.check_if_due(peer, now, SystemTime::now)?;
-        self.check_time = self.detector.poll_timeout();
-        if let Some(mark) = self.detector.get_mark().filter(|&mark| Some(mark) != previous_mark) {
+    #[inline]
+    pub(crate) fn update_mark(&mut self, peer: &mut Peer, now: Time) {
+        self.detector.update_mark(peer, now, SystemTime::now);
+        if let Some(mark) = self.detector.get_mark().filter(|&mark| Some(mark) != self.stored_mark) {
             self.save_mark(mark);
         }
-        Some(notice_time)
     }
 
     /// Returns when no write is running.
@@ -41,10 +39,11 @@ impl AbsenceTracker {
 
     fn save_mark(&mut self, mark: CaughtUpMark) {
         if self.write_task.as_ref().is_none_or(JoinHandle::is_finished) {
+            self.stored_mark = Some(mark);
             let data_directory = self.data_directory.clone();
             self.write_task = Some(tokio::task::spawn_blocking(move || {
                 if let Err(error) = data_directory.write_caught_up_mark(mark) {
-                    tracing::warn!(%error, "cannot save the mark at which the application was caught up");
+                    tracing::warn!(%error, "cannot save that the node owes no long_absence");
                 }
             }));
         }

@@ -16,7 +16,9 @@ pub(crate) const SHARD_STORE: &str = "shards";
 pub(crate) const CONTROLLER_STORE: &str = "controller";
 const IDENTITY_FILE: &str = "identity.key";
 const CLUSTER_ID_FILE: &str = "cluster.id";
+/// The mark with a time, which earlier releases wrote, and the one without that replaces it.
 const CAUGHT_UP_FILE: &str = "caught-up.time";
+const ABSENCE_VERSION_FILE: &str = "absence.version";
 const PEERS_FILE: &str = "peers.txt";
 
 /// A data directory that no other node can use until this value is dropped.
@@ -48,12 +50,13 @@ impl DataDirectory {
         let path = self.path.join(IDENTITY_FILE);
         if create_file_if_absent(&path, &format_checked_hex(&generate_random_bytes::<32>()?))? {
             // A new peer has missed nothing.
-            self.write_caught_up_mark(SystemTime::now().into())?;
-        } else if !self.path.join(CAUGHT_UP_FILE).exists() {
-            // Only release 0.1.0 leaves addresses without this file. It dropped no membership, so none is dropped
+            self.write_caught_up_mark(CaughtUpMark::default())?;
+        } else if ![CAUGHT_UP_FILE, ABSENCE_VERSION_FILE].iter().any(|name| self.path.join(name).exists()) {
+            // Only release 0.1.0 leaves addresses without these files. It dropped no membership, so none is dropped
             // until seven retention periods after it last ran.
             let last_run_time = self.path.join(PEERS_FILE).metadata().and_then(|metadata| metadata.modified());
-            self.write_caught_up_mark(last_run_time.unwrap_or(SystemTime::UNIX_EPOCH).into())?;
+            let time = Some(last_run_time.unwrap_or(SystemTime::UNIX_EPOCH));
+            self.write_caught_up_mark(CaughtUpMark { time, directory_version: 0 })?;
         }
         parse_checked_hex(&read_trimmed_file(&path)?).ok_or(NodeError::InvalidIdentity(path))
     }
@@ -72,17 +75,33 @@ impl DataDirectory {
         replace_file(&self.path.join(CLUSTER_ID_FILE), &format_checked_hex(&cluster_id))
     }
 
-    /// Returns when the application was last caught up, or `None` if the file is absent or damaged.
+    /// Returns `None` if the file is absent or damaged.
     pub(crate) fn read_caught_up_mark(&self) -> Option<CaughtUpMark> {
-        let value = u128::from_be_bytes(parse_checked_hex(&read_trimmed_file(&self.path.join(CAUGHT_UP_FILE)).ok()?)?);
+        let read_file = |name| read_trimmed_file(&self.path.join(name)).ok();
+        let Some(contents) = read_file(CAUGHT_UP_FILE) else {
+            let directory_version = u64::from_be_bytes(parse_checked_hex(&read_file(ABSENCE_VERSION_FILE)?)?);
+            return Some(CaughtUpMark { time: None, directory_version });
+        };
+        let value = u128::from_be_bytes(parse_checked_hex(&contents)?);
         let time = UNIX_EPOCH.checked_add(Duration::from_millis(value as u64))?;
-        Some(CaughtUpMark { time, directory_version: (value >> 64) as u64 })
+        Some(CaughtUpMark { time: Some(time), directory_version: (value >> 64) as u64 })
     }
 
     pub(crate) fn write_caught_up_mark(&self, mark: CaughtUpMark) -> Result<(), NodeError> {
-        let milliseconds = mark.time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let value = u128::from(mark.directory_version) << 64 | u128::from(milliseconds);
-        replace_file(&self.path.join(CAUGHT_UP_FILE), &format_checked_hex(&value.to_be_bytes()))
+        let time_path = self.path.join(CAUGHT_UP_FILE);
+        if let Some(time) = mark.time {
+            let milliseconds = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+            let value = u128::from(mark.directory_version) << 64 | u128::from(milliseconds);
+            return replace_file(&time_path, &format_checked_hex(&value.to_be_bytes()));
+        }
+        replace_file(
+            &self.path.join(ABSENCE_VERSION_FILE),
+            &format_checked_hex(&mark.directory_version.to_be_bytes()),
+        )?;
+        match std::fs::remove_file(&time_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|()| sync_parent(&time_path)).map_err(NodeError::for_file("remove", &time_path)),
+        }
     }
 
     /// Returns the remembered addresses of other peers. They are only hints, so a damaged line is skipped.

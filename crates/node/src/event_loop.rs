@@ -155,9 +155,7 @@ impl<'a> EventLoop<'a> {
     /// Runs the commands and timers, writes all outputs, and sets the next deadline.
     #[inline(never)]
     fn flush_outputs(&mut self, now: Time) -> Option<Exit> {
-        if let Some(is_absent) = self.absence.check_if_due(&self.instance.peer, now) {
-            self.supervisor.dispatcher.set_long_absence(is_absent);
-        }
+        self.absence.update_mark(&mut self.instance.peer, now);
         let is_woken = self.supervisor.inbox.is_woken();
         if is_woken || self.ack_deadline.is_some_and(|deadline| deadline - now < ACK_DEFERRAL / 2) {
             match self.apply_commands(now) {
@@ -172,6 +170,7 @@ impl<'a> EventLoop<'a> {
             }
         }
         self.write_outputs(now);
+        self.absence.update_mark(&mut self.instance.peer, now);
         let is_status_due = self.instance.peer.take_status_change() | is_woken
             || self.hint_deadline.is_some_and(|deadline| deadline <= now);
         if is_status_due {
@@ -185,7 +184,6 @@ impl<'a> EventLoop<'a> {
             self.drain_deadline,
             self.ack_deadline,
             self.hint_deadline,
-            self.absence.check_time,
         ];
         let deadline = deadlines.into_iter().flatten().min();
         self.deadline = deadline.unwrap_or(Time(u64::MAX));

@@ -73,6 +73,8 @@ pub struct ShardStatistics {
     pub recipients: u64,
     /// Current and former memberships of absent peers that are only on disk now.
     pub archived_recipients: u64,
+    /// Records of peers that are owed `long_absence` now.
+    pub owed_notices: u64,
     /// Records of peers' recent calls, by which retries are recognized, that are in memory now.
     pub callers: u64,
 }
@@ -157,7 +159,7 @@ impl ShardHost {
     /// Handles a message from the member `from`, whose peer ID the transport has authenticated.
     pub fn handle_member_message(&mut self, context: &Context, from: Endpoint, from_id: PeerId, mut message: ToShard) {
         self.primary_active_until = context.now + ACTIVITY_DURATION;
-        while let Some(hash) = get_routing_group(&message).map(GroupName::get_hash) {
+        while let Some(hash) = get_routing_hash(&message) {
             let server = self.open_server(context, hash);
             let shard = server.as_ref().map(|server| server.log.get_assignment().shard);
             let rest =
@@ -379,9 +381,17 @@ impl ShardHost {
             statistics.retained_bytes += state.sizes.retained_bytes;
             statistics.recipients += state.sizes.recipient_count;
             statistics.archived_recipients += state.archive.len() as u64;
+            statistics.owed_notices += state.notices.len() as u64;
             statistics.callers += state.history.callers.len() as u64;
         }
         statistics
+    }
+}
+
+fn get_routing_hash(message: &ToShard) -> Option<u64> {
+    match message {
+        ToShard::AckAbsence(id) => Some(id.hash),
+        _ => get_routing_group(message).map(GroupName::get_hash),
     }
 }
 
@@ -392,6 +402,7 @@ fn get_routing_group(message: &ToShard) -> Option<&GroupName> {
         ToShard::GetDestinations { group, .. } | ToShard::ConfirmFanOut(group, _) | ToShard::Probe(group) => {
             Some(group)
         }
+        ToShard::AckAbsence(_) => None,
         ToShard::Reports(reports) => reports.first().map(|report| &report.group),
         ToShard::Fetches(fetches) => fetches.first().map(|fetch| &fetch.report.group),
     }

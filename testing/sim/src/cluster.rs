@@ -112,7 +112,7 @@ impl Cluster {
     /// Adds a stopped machine. The first one holds the result of `init`.
     pub fn add_machine(&mut self, is_storage: bool, host: usize) -> PeerNumber {
         let (peer, site) = (self.machines.count, host % self.configuration.topology.site_count);
-        let mut machine = Machine { site, host, is_storage, ..Machine::new(self.now, peer, self.random.random()) };
+        let mut machine = Machine { site, host, is_storage, ..Machine::new(peer, self.random.random()) };
         if peer == 0 {
             machine.create_cluster(self.configuration.settings.clone());
         }

@@ -140,7 +140,10 @@ impl Simulation {
     fn check_absences_ended(&self) -> Result<(), Violation> {
         let is_due = |&peer: &PeerNumber| {
             self.cluster.machines[peer].subscriber.confirms_absences()
-                && self.cluster.machines[peer].process.as_ref().is_some_and(|process| process.absence.is_notice_due())
+                && self.cluster.machines[peer]
+                    .process
+                    .as_ref()
+                    .is_some_and(|process| process.peer.is_absence_notice_due())
         };
         match (0..self.cluster.machines.len()).find(is_due) {
             Some(peer) => Promise::Progress.fail(format!("peer {peer} still repeats long_absence")),

@@ -58,7 +58,7 @@ pub struct Machine {
     pub usage: Usage,
     pub configured_seeds: Vec<SocketAddr>,
     pub cluster_file: ClusterFile,
-    /// The stored time at which the application was last caught up.
+    /// The stored mark of the absence detector.
     pub caught_up_mark: Option<CaughtUpMark>,
     pub volumes: [Volume; 2],
     pub disk_condition: DiskCondition,
@@ -71,7 +71,7 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(now: Time, peer: PeerNumber, identity_seed: [u8; 32]) -> Self {
+    pub fn new(peer: PeerNumber, identity_seed: [u8; 32]) -> Self {
         Self {
             identity_seed,
             peer_id: Identity::from_seed(identity_seed).peer_id(),
@@ -87,7 +87,7 @@ impl Machine {
             usage: Usage::default(),
             configured_seeds: Vec::new(),
             cluster_file: ClusterFile::default(),
-            caught_up_mark: Some(read_wall_clock(now).into()),
+            caught_up_mark: Some(CaughtUpMark::default()),
             volumes: Default::default(),
             disk_condition: DiskCondition::Healthy,
             run_count: 0,
@@ -196,11 +196,9 @@ impl Process {
     /// Runs one iteration of the node's event loop, but for its UDP socket.
     pub fn flush(&mut self, now: Time) {
         let (now, wall_time) = (self.read_clock(now), read_wall_clock(now));
-        if let Some(notice_time) = self.absence.check_if_due(&self.peer, now, || wall_time) {
-            tracing::trace!(?notice_time, caught_up_mark = ?self.absence.get_mark(), "absence checked");
-            self.dispatcher.set_long_absence(notice_time);
-        }
+        self.absence.update_mark(&mut self.peer, now, || wall_time);
         self.dispatcher.flush(&mut self.peer, now);
+        self.absence.update_mark(&mut self.peer, now, || wall_time);
         self.dispatcher.write_streams(now);
     }
 
@@ -211,10 +209,7 @@ impl Process {
 
     /// Returns the peer's next deadline in simulated time.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let deadline = [self.peer.poll_timeout(), self.dispatcher.poll_timeout(), self.absence.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min();
+        let deadline = [self.peer.poll_timeout(), self.dispatcher.poll_timeout()].into_iter().flatten().min();
         deadline.map(|deadline| Time(deadline.0.saturating_sub(self.clock_offset.as_micros() as u64)))
     }
 }

@@ -300,7 +300,7 @@ async fn subscription_starts_with_long_absence_if_the_caught_up_time_is_old_or_u
         socket
             .call_ok(json!({"op": "ack", "group": joined["group"], "sequence": 0, "event_id": joined["event_id"]}))
             .await;
-        wait_until(async || std::fs::read_to_string(&path).ok().as_deref() != contents).await;
+        wait_until(async || !path.exists()).await;
     }
 }
 
@@ -318,7 +318,7 @@ async fn idle_application_of_the_client_library_gets_one_long_absence() {
     .unwrap();
     let mut subscription = client.subscribe(Default::default()).await.unwrap();
     assert_eq!(subscription.recv().await.unwrap(), listcast_group::Event::LongAbsence);
-    wait_until(async || std::fs::read_to_string(&path).unwrap() != "damaged").await;
+    wait_until(async || !path.exists()).await;
     let mut socket = JsonSocket::connect(&cluster, 0).await;
     socket.call_ok(json!({"op": "subscribe", "takeover": true})).await;
     let create = json!({"op": "create", "group": "g", "members": [cluster.get_peer_id(0).await.unwrap()]});

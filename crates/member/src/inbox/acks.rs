@@ -6,6 +6,7 @@ use super::{Inbox, Notice};
 use listcast_directory::Context;
 use listcast_group::{
     ABSENCE_ACK_GROUP, ErrorCode, EventId, GroupName, OperationError, Position, Sequence, SubscriberId,
+    get_absence_ack_group,
 };
 use listcast_wire::{Time, Timers};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -73,7 +74,7 @@ impl Inbox {
     #[inline]
     pub fn ack(&mut self, context: &Context, subscriber: SubscriberId, group: &str, ack: (Sequence, EventId)) {
         match self.table.find_key(group) {
-            _ if ack == (0, 0) && group == ABSENCE_ACK_GROUP => self.absence_ack_time = Some(context.now),
+            _ if ack == (0, 0) && group == ABSENCE_ACK_GROUP => self.absence.confirm_event(),
             Some(key) if self.table.entries[key].has_status() && ack.0 <= self.table.entries[key].head => {
                 self.apply_ack(context, key, ack);
             }
@@ -187,12 +188,12 @@ impl Inbox {
     }
 
     pub fn has_unsaved_acks(&self) -> bool {
-        self.acks.group_count > 0
+        self.acks.group_count > 0 || self.absence.has_unsaved_acks()
     }
 
     /// Ends the flushes whose round is complete or whose timeout has passed, and starts the next round.
     pub(super) fn advance_flushes(&mut self, context: &Context) {
-        if self.acks.targets.is_empty() {
+        if self.acks.targets.is_empty() && !self.absence.has_unsaved_acks() {
             let is_all_saved = self.acks.group_count == 0;
             for (token, _) in self.acks.flushes.extract_if(|_, has_started| *has_started || is_all_saved) {
                 self.acks.deadlines.cancel(&token);
@@ -205,9 +206,11 @@ impl Inbox {
         }
         while let Some(token) = self.acks.deadlines.pop_due(context.now) {
             self.acks.flushes.remove(&token);
-            let mut groups = self.acks.targets.keys().map(|&key| &self.table.entries[key].name);
+            let absence_group = self.absence.has_unsaved_acks().then(get_absence_ack_group);
+            let group_count = self.acks.targets.len() + usize::from(absence_group.is_some());
+            let mut groups = self.acks.targets.keys().map(|&key| &self.table.entries[key].name).chain(&absence_group);
             let example = groups.next().map(|group| format!(", such as {group:?},")).unwrap_or_default();
-            let message = format!("the acks of {} groups{example} were not confirmed in time", self.acks.targets.len());
+            let message = format!("the acks of {group_count} groups{example} were not confirmed in time");
             let result = Err(OperationError::unknown(ErrorCode::Unavailable, message));
             self.notices.push_back(Notice::AcksFlushed { token, result });
         }

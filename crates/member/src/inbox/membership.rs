@@ -124,11 +124,6 @@ impl Membership {
         self.intervals.last().is_some_and(Interval::is_open)
     }
 
-    /// Returns whether the shard may drop a membership, also one before the current, whose end is not acknowledged.
-    pub fn has_unacknowledged_leave(&self) -> bool {
-        self.intervals.iter().rev().find_map(Interval::get_leave_position) > Some(self.acknowledged)
-    }
-
     pub fn has_intervals(&self) -> bool {
         !self.intervals.is_empty()
     }

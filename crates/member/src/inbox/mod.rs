@@ -1,6 +1,7 @@
 //! The receiving side. An in-order message goes straight to the sink. Every other input only changes a membership and
 //! marks it; [`Inbox::flush`] then delivers what it can, and fetches the rest.
 
+mod absence;
 mod acks;
 mod buffers;
 mod events;
@@ -9,6 +10,8 @@ mod idleness;
 mod membership;
 mod reports;
 mod table;
+
+pub use absence::AbsenceState;
 
 use crate::outbox::Outbox;
 use bytes::Bytes;
@@ -71,8 +74,7 @@ pub(crate) struct Inbox {
     activity_time: Option<Time>,
     /// Since when the subscription has lacked the next message of each group that is incomplete.
     wait_start_times: FxHashMap<Key, Time>,
-    /// When an ack last confirmed an absence during the current subscription.
-    pub absence_ack_time: Option<Time>,
+    pub absence: AbsenceState,
     /// The memberships that an input has changed since the last flush.
     changed: VecDeque<Key>,
     reports: reports::ReportQueue,
@@ -98,7 +100,7 @@ impl Inbox {
             subscriber: None,
             activity_time: None,
             wait_start_times: FxHashMap::default(),
-            absence_ack_time: None,
+            absence: AbsenceState::default(),
             changed: VecDeque::new(),
             reports: reports::ReportQueue::new(rng.random()),
             blocked: Default::default(),
@@ -127,7 +129,6 @@ impl Inbox {
 
     fn replace_subscriber(&mut self, subscriber: Option<Subscriber>) {
         (self.subscriber, self.blocked, self.buffers) = (subscriber, Default::default(), Default::default());
-        self.absence_ack_time = None;
         self.fetches.cancel_all();
         self.changed.clear();
         for (key, membership) in &mut self.table.entries {
@@ -147,14 +148,6 @@ impl Inbox {
 
     pub fn has_subscriber(&self) -> bool {
         self.subscriber.is_some()
-    }
-
-    pub fn is_caught_up(&self) -> bool {
-        self.subscriber.is_some()
-            && self.changed.is_empty()
-            && self.blocked.is_empty()
-            && self.fetches.is_empty()
-            && !self.table.entries.iter().any(|(_, membership)| membership.has_unacknowledged_leave())
     }
 
     pub fn get_group_count(&self) -> usize {
@@ -318,6 +311,7 @@ impl Inbox {
         if self.reports.is_due(context.now) {
             self.send_reports(context, outbox);
         }
+        self.absence.send_acks(context, outbox);
         if self.acks.is_flushing() {
             self.advance_flushes(context);
         }
@@ -333,6 +327,7 @@ impl Inbox {
         [self.reports.poll_timeout(), self.fetches.poll_timeout(), self.acks.poll_timeout(), self.blocked.resume_time]
             .into_iter()
             .flatten()
+            .chain(self.absence.poll_timeout())
             .min()
     }
 }

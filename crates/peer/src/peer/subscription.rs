@@ -3,7 +3,7 @@
 use super::Peer;
 use super::application::get_serving_context;
 use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Sequence, SubscribeOptions, SubscriberId};
-use listcast_member::Notice;
+use listcast_member::{AbsenceState, Notice};
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -49,19 +49,14 @@ impl Peer {
         self.member.has_subscriber()
     }
 
-    /// Returns whether the peer is ready, and its application is caught up as [`listcast_member::Member::is_caught_up`] says.
-    pub fn is_caught_up(&self) -> bool {
-        self.is_ready() && self.member.is_caught_up()
+    /// Returns whether a new subscription starts with `long_absence`.
+    pub fn is_absence_notice_due(&self) -> bool {
+        self.member.is_absence_notice_due()
     }
 
-    /// See [`listcast_member::Member::is_absence_confirmed`].
-    pub fn is_absence_confirmed(&self, notice_time: Time) -> bool {
-        self.member.is_absence_confirmed(notice_time)
-    }
-
-    /// See [`listcast_member::Member::confirm_absence`].
-    pub fn confirm_absence(&mut self, notice_time: Time) {
-        self.member.confirm_absence(notice_time);
+    /// Returns the state of `long_absence`, which the driver writes to the subscribers.
+    pub fn get_absence_state(&mut self) -> &mut AbsenceState {
+        self.member.get_absence_state()
     }
 
     /// Acknowledges the messages of `group` up to `sequence` and its membership events up to `event_id`, and replicates

@@ -34,6 +34,12 @@ impl Server<'_> {
         self.context.directory.settings().retention.as_millis() as u64
     }
 
+    /// Returns a lower bound of the time since an entry that was appended at `clock`.
+    pub(super) fn get_age_millis(&self, clock: ClockMillis) -> u64 {
+        let millis = (self.context.now - self.service.clock.tick_time).as_millis() as u64;
+        (self.state.header.clock.saturating_sub(clock) + millis).saturating_sub(CLOCK_PRECISION_MILLIS)
+    }
+
     fn get_step_millis(&self) -> u64 {
         let cluster_millis = get_tick_millis(self.get_cluster_retention_millis());
         self.service.reviews.get_step_millis().map_or(cluster_millis, |millis| millis.min(cluster_millis))
@@ -72,7 +78,11 @@ impl Server<'_> {
         let clock = self.state.header.clock + step_millis;
         let retention_millis = self.get_cluster_retention_millis();
         let has_shrunk = retention_millis < self.state.header.retention_millis;
+        let first_notice_index = self.state.header.generations.get_first_notice_index();
         self.append_untimed_entry(Entry::Tick { clock, retention_millis });
+        if self.state.header.generations.get_first_notice_index() > first_notice_index {
+            self.restore_outdated_recipients();
+        }
         if is_committed {
             self.service.clock.tick_index = self.log.get_last_index();
         }

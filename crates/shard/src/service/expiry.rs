@@ -99,9 +99,9 @@ impl Server<'_> {
     /// Must follow each send.
     pub(super) fn schedule_expiry(&mut self, name: &GroupName) {
         let Some(group) = self.state.groups.get(name) else { return };
-        let period_millis = group.get_shortest_period(&self.state.header);
-        if !(1..=self.state.header.clock + period_millis + period_millis / 8).contains(&group.review_clock.get()) {
-            self.schedule_review(name, period_millis, period_millis);
+        let delay_millis = group.get_review_delay(&self.state.header);
+        if !(1..=self.state.header.clock + delay_millis + delay_millis / 8).contains(&group.review_clock.get()) {
+            self.schedule_review(name, delay_millis, group.get_shortest_period(&self.state.header));
         }
     }
 
@@ -173,6 +173,11 @@ impl Server<'_> {
         let group = &self.state.groups[name];
         group.review_clock.set(0);
         let recipient_count = group.get_sizes().recipient_count;
+        if self.has_returning_recipient(name, group) {
+            // The system owes that peer an answer, so its messages must not expire meanwhile.
+            self.schedule_restored_review(name);
+            return 0;
+        }
         self.expire_messages(name);
         let is_archiving_unfinished = self.archive_recipients(name);
         let (Some(group), header) = (self.state.groups.get(name), &self.state.header) else { return recipient_count };
@@ -206,9 +211,13 @@ impl Server<'_> {
         stalled_peers.retain(|&peer| self.confirm_stall(name, peer, max_age));
         if can_release || !stalled_peers.is_empty() || !outdated_peers.is_empty() {
             let changed_peers = [&stalled_peers[..], &unaware_peers].concat();
+            outdated_peers.iter().for_each(|&peer| self.service.restores.forget_absent_clock(name, peer));
             self.append_untimed_entry(Entry::Expire { group: name.clone(), stalled_peers, outdated_peers });
             changed_peers.into_iter().for_each(|peer| self.handle_recipient_change(name, Some(peer)));
-            unaware_peers.into_iter().for_each(|peer| self.announce_dropped_membership(name, peer));
+            for peer in unaware_peers {
+                self.announce_dropped_membership(name, peer);
+                self.schedule_notice(peer);
+            }
         }
     }
 
@@ -221,20 +230,27 @@ impl Server<'_> {
                 && !self.state.archive.contains(Locator::for_former_member(name, recipient.peer))
                 && !self.iter_pending_decommissions().any(|(_, peer)| peer == recipient.peer)
         };
+        let add_absent_clock = |next: &Recipient| {
+            let known_clock =
+                next.get_open_interval().and_then(|_| self.service.restores.find_absent_clock(name, next.peer));
+            (next.peer, known_clock.unwrap_or(self.state.header.clock))
+        };
         let list_peers = |recipients: &mut dyn Iterator<Item = &Recipient>| {
-            recipients.filter(can_archive).map(|next| next.peer).take(MAX_ARCHIVED_COUNT).collect_vec()
+            recipients.filter(can_archive).map(add_absent_clock).take(MAX_ARCHIVED_COUNT).collect_vec()
         };
         let mut peers = list_peers(&mut group.iter_members());
-        if !group.is_partial_page_due(&peers, &self.state.header) {
+        let first_absent_clock = peers.iter().map(|&(_, clock)| clock).min();
+        if first_absent_clock.is_some_and(|clock| !group.is_partial_page_due(clock, &self.state.header)) {
             peers.truncate(peers.len() - peers.len() % MAX_PAGE_MEMBER_COUNT);
         }
         peers.extend(list_peers(&mut group.iter_former_members()));
-        let Some(&first_peer) = peers.first() else { return false };
+        let Some(&(first_peer, _)) = peers.first() else { return false };
         if self.is_call_restoring() || self.iter_listings().any(Listing::has_member_filter) {
             return true;
         }
         let (is_unfinished, old_length) = (peers.len() >= MAX_ARCHIVED_COUNT, self.state.archive.len());
-        self.append_untimed_entry(Entry::Archive { group: name.clone(), peers });
+        peers.iter().for_each(|&(peer, _)| self.service.restores.forget_absent_clock(name, peer));
+        self.append_untimed_entry(Entry::ArchiveAbsent { group: name.clone(), peers });
         self.handle_recipient_change(name, Some(first_peer));
         is_unfinished && self.state.archive.len() > old_length
     }

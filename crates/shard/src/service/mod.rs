@@ -5,6 +5,7 @@ mod clock;
 mod decommissions;
 mod expiry;
 mod load;
+mod notices;
 mod outputs;
 mod quorum;
 mod reconciler;
@@ -44,6 +45,7 @@ pub(crate) struct Service {
     clock: clock::Clock,
     reviews: expiry::Reviews,
     restores: restores::Restores,
+    notices: notices::NoticeSchedule,
     decommissions: decommissions::Decommissions,
     load: load::LoadMeter,
     scans: scans::Scans,
@@ -62,7 +64,7 @@ impl Service {
     pub fn poll_timeout(&self) -> Option<Time> {
         let deadlines =
             [self.clock.deadline, self.restores.retry_time, self.decommissions.deadline, self.scans.poll_timeout()];
-        deadlines.into_iter().flatten().chain(self.reconciler.poll_timeout()).min()
+        deadlines.into_iter().flatten().chain(self.reconciler.poll_timeout()).chain(self.notices.poll_timeout()).min()
     }
 }
 
@@ -75,12 +77,15 @@ impl Server<'_> {
         self.start_clock();
         self.schedule_all_reviews();
         self.start_scan(Scan::RestoreLivePeers);
+        self.restore_outdated_recipients();
+        self.start_scan(Scan::ScheduleNotices);
         self.schedule_decommissions();
     }
 
     pub fn handle_directory_update(&mut self, update: &DirectoryUpdate) {
         self.notify_arrivals(update);
         self.restore_arrivals(update);
+        self.schedule_arrival_notices(update);
         self.schedule_decommissions();
         if self.state.header.retention_millis != self.get_cluster_retention_millis() {
             self.arm_tick();
@@ -96,6 +101,7 @@ impl Server<'_> {
             ToShard::Reports(reports) => {
                 reports.iter().for_each(|report| self.record_report((from, from_id), report));
             }
+            ToShard::AckAbsence(id) => self.handle_absence_ack((from, from_id), id),
             ToShard::ConfirmFanOut(group, sequence) => self.confirm_fan_out(&group, sequence),
             ToShard::GetDestinations { token, group } => self.handle_get_destinations(from, token, &group),
         }
@@ -107,6 +113,7 @@ impl Server<'_> {
         self.run_decommissions();
         self.run_scans();
         self.run_restores();
+        self.send_notices();
         self.run_reconciler();
         self.run_restores();
     }

@@ -1,17 +1,18 @@
-//! Brings archived recipients back to memory: those of every live peer, and those that a call concerns.
+//! Brings archived recipients back to memory: those of every live peer, those that a call concerns, and the former
+//! members that may be due to be dropped.
 
 use super::Server;
 use super::scans::Scan;
-use crate::state::archive::{ArchivedRecipient, Locator};
-use crate::state::entry::Entry;
+use crate::state::archive::{ArchivedRecipient, Locator, LocatorSet};
+use crate::state::entry::{ClockMillis, Entry};
+use crate::state::group::Group;
 use crate::state::rows;
-use itertools::Itertools;
 use listcast_directory::DirectoryUpdate;
 use listcast_group::GroupName;
 use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{PeerId, PeerIndex, Time};
 use rustc_hash::FxHashMap;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// The locators whose recipients share an entry. Only one batch is in flight, so no result can be out of date.
@@ -27,12 +28,48 @@ pub(super) struct Restores {
     queued: FxHashMap<Locator, bool>,
     /// The locators that each row is read for.
     reads: FxHashMap<ReadId, Vec<Locator>>,
-    /// The results of the batch, with the indexes of their rows.
-    results: Vec<(u64, (Locator, ArchivedRecipient))>,
+    /// The locators of the batch, and its results.
+    batch: Vec<Locator>,
+    results: Vec<(Locator, ArchivedRecipient)>,
+    /// The locators that are queued or in the batch, and whose peers have returned.
+    returned: LocatorSet,
+    /// The former members of dropped generations. They fill the batches up.
+    outdated: Vec<Locator>,
+    /// The absent clocks of the restored members whose peers have not returned. A new primary counts from a later one.
+    absent_clocks: BTreeMap<PeerId, FxHashMap<GroupName, ClockMillis>>,
     pub retry_time: Option<Time>,
 }
 
+impl Restores {
+    pub fn find_absent_clock(&self, name: &GroupName, peer: PeerId) -> Option<ClockMillis> {
+        self.absent_clocks.get(&peer)?.get(name).copied()
+    }
+
+    /// Must follow the departure of a recipient from memory.
+    pub fn forget_absent_clock(&mut self, name: &GroupName, peer: PeerId) {
+        if let Some(clocks) = self.absent_clocks.get_mut(&peer)
+            && clocks.remove(name).is_some()
+            && clocks.is_empty()
+        {
+            self.absent_clocks.remove(&peer);
+        }
+    }
+}
+
 impl Server<'_> {
+    /// Returns whether the archive may have a recipient of `name` whose peer has returned, and waits for the disk.
+    pub(super) fn has_returning_recipient(&self, name: &GroupName, group: &Group) -> bool {
+        self.service.restores.returned.matches_group(name, group.get_page_count())
+            || self.service.scans.iter().any(|scan| matches!(scan, Scan::RestoreLivePeers))
+    }
+
+    /// Must follow the activation and the drop of a generation. A review then drops each membership that is due, and
+    /// records the notice for it.
+    pub(super) fn restore_outdated_recipients(&mut self) {
+        let generation_mask = self.state.header.generations.get_dropped_mask();
+        self.service.restores.outdated = self.state.archive.list_generation_locators(generation_mask);
+    }
+
     pub(super) fn request_restore(&mut self, locator: Locator, is_urgent: bool) {
         let restores = &mut self.service.restores;
         match restores.queued.get(&locator) {
@@ -46,12 +83,15 @@ impl Server<'_> {
     /// Starts restoring the recipients of `peer`. Returns whether it has none in the archive.
     pub(super) fn restore_peer(&mut self, peer: PeerId) -> bool {
         let locators: Vec<_> = self.state.archive.iter_peer_locators(peer).collect();
+        self.service.restores.absent_clocks.remove(&peer);
+        locators.iter().for_each(|&locator| self.service.restores.returned.insert(locator));
         locators.iter().for_each(|&locator| self.request_restore(locator, false));
         locators.is_empty()
     }
 
     pub(super) fn restore_arrivals(&mut self, update: &DirectoryUpdate) {
         if update.is_reset {
+            self.service.restores.absent_clocks.clear();
             self.restart_scan(Scan::RestoreLivePeers);
         }
         let records = update.arrived.iter().filter_map(|&index| self.context.directory.get_peer(index));
@@ -69,7 +109,10 @@ impl Server<'_> {
 
     /// Returns whether memory has the truth about `peer` in the group `name`. Otherwise its recipient is being restored.
     pub(super) fn require_record(&mut self, name: &GroupName, peer: PeerId) -> bool {
-        self.state.find_archived(name, peer).map(|locator| self.request_restore(locator, true)).is_none()
+        let Some(locator) = self.state.find_archived(name, peer) else { return true };
+        self.service.restores.returned.insert(locator);
+        self.request_restore(locator, true);
+        false
     }
 
     /// Returns `result` unless it belongs to a restore.
@@ -84,7 +127,7 @@ impl Server<'_> {
                 recipients.retain(|(locator, _)| locators.contains(locator));
             }
             locators.retain(|locator| recipients.iter().all(|found| found.0 != *locator));
-            self.service.restores.results.extend(recipients.into_iter().map(|found| (row.index, found)));
+            self.service.restores.results.extend(recipients);
         }
         locators.retain(|&locator| self.state.archive.contains(locator));
         if locators.is_empty() {
@@ -105,10 +148,14 @@ impl Server<'_> {
             return;
         }
         self.append_restored_recipients();
+        let restores = &mut self.service.restores;
+        let finished = restores.batch.drain(..).filter(|locator| !restores.queued.contains_key(locator));
+        finished.for_each(|locator| restores.returned.remove(locator));
         if self.is_call_restoring() {
             self.resume_restoring_calls();
         }
-        let is_blocked = !self.service.restores.queue.is_empty() && self.is_backlogged();
+        let has_work = !self.service.restores.queue.is_empty() || !self.service.restores.outdated.is_empty();
+        let is_blocked = has_work && self.is_backlogged();
         let retry_time = &mut self.service.restores.retry_time;
         retry_time.take_if(|time| *time <= self.context.now);
         if is_blocked || retry_time.is_some() {
@@ -117,13 +164,17 @@ impl Server<'_> {
         }
         let mut batch = Vec::new();
         while batch.len() < BATCH_LOCATOR_COUNT
-            && let Some(locator) = self.service.restores.queue.pop_front()
+            && let Some(locator) = self.pop_queued_locator()
         {
-            if self.service.restores.queued.remove(&locator).is_some() && self.state.archive.contains(locator) {
+            if self.state.archive.contains(locator) {
                 batch.push((rows::get_archive_key(locator), locator));
+            } else {
+                self.service.restores.returned.remove(locator);
             }
         }
         batch.sort_unstable();
+        batch.dedup();
+        self.service.restores.batch.extend(batch.iter().map(|(_, locator)| locator));
         for row in batch.chunk_by(|first, second| first.0 == second.0) {
             let id = self.start_read(Read::from_key(row[0].0.clone()), 1);
             self.service.restores.reads.insert(id, row.iter().map(|(_, locator)| *locator).collect());
@@ -134,15 +185,33 @@ impl Server<'_> {
         }
     }
 
+    fn pop_queued_locator(&mut self) -> Option<Locator> {
+        let Restores { queue, queued, outdated, .. } = &mut self.service.restores;
+        std::iter::from_fn(|| queue.pop_front()).find(|locator| queued.remove(locator).is_some()).or_else(|| {
+            outdated.shrink_to(2 * outdated.len());
+            outdated.pop()
+        })
+    }
+
+    /// Keeps what only the row of `locator` knows, and its entry does not.
+    fn record_absent_clock(&mut self, locator: Locator, archived: &mut ArchivedRecipient) {
+        let (restores, peer) = (&mut self.service.restores, archived.recipient.peer);
+        let Some(clock) = archived.absent_clock else { return };
+        if !locator.is_member() {
+            let retired_group = Group::default();
+            let group = self.state.groups.get(&archived.group).unwrap_or(&retired_group);
+            group.record_archived_gap(archived, &self.state.header);
+        } else if !restores.returned.contains(locator) && self.context.directory.find_live_endpoint(&peer).is_none() {
+            restores.absent_clocks.entry(peer).or_default().insert(archived.group.clone(), clock);
+        }
+    }
+
     fn append_restored_recipients(&mut self) {
-        // An ended membership may have been dropped during its read, and its locator used again.
-        let first_index = self.state.header.generations.get_first_notice_index();
-        let results = std::mem::take(&mut self.service.restores.results).into_iter();
-        let current = results.filter(|(index, (locator, _))| *index >= first_index || locator.is_member());
-        let mut recipients = current.map(|(_, found)| found).collect_vec();
+        let mut recipients = std::mem::take(&mut self.service.restores.results);
         if recipients.is_empty() {
             return;
         }
+        recipients.iter_mut().for_each(|(locator, archived)| self.record_absent_clock(*locator, archived));
         recipients.sort_unstable_by(|first, second| first.1.group.cmp(&second.1.group));
         let changes: Vec<_> = recipients.iter().map(|(_, next)| (next.group.clone(), next.recipient.peer)).collect();
         self.append_lazy_entry(Entry::Restore(recipients));

@@ -23,6 +23,7 @@ pub(super) enum Scan {
     },
     RunReviews,
     RestoreLivePeers,
+    ScheduleNotices,
     ForgetCallers,
     ExpireKeys,
     /// Has the maximum of each size so far.
@@ -88,6 +89,7 @@ impl Server<'_> {
             &mut Scan::ScheduleReviews { keeps_clocks } => self.schedule_reviews(range, keeps_clocks),
             Scan::RunReviews => next_cursor = if self.run_reviews() { 0 } else { END_PREFIX },
             Scan::RestoreLivePeers => next_cursor = self.restore_live_peers(cursor).unwrap_or(END_PREFIX),
+            Scan::ScheduleNotices => next_cursor = self.schedule_notices(cursor).unwrap_or(END_PREFIX),
             Scan::ForgetCallers => next_cursor = self.forget_departed_callers(cursor),
             Scan::ExpireKeys => self.expire_keys(range),
             Scan::FindLargestGroup(largest) => self.find_largest_group(range, largest),

@@ -5,6 +5,7 @@ use super::entry::{CallEntry, ClockMillis, Effect, Entry, GroupProgress, MAX_COU
 use super::group::{Group, Lifecycle, StoredMessage};
 use super::hash_ordered_map::END_PREFIX;
 use super::member_page::{MAX_PAGE_MEMBER_COUNT, encode_page};
+use super::notices::OwedNotice;
 use super::{Header, RecordKey, ShardState, rows};
 use itertools::Itertools;
 use listcast_group::protocol::Message;
@@ -30,14 +31,27 @@ impl ShardState {
             }
             Entry::Tick { clock, retention_millis } => self.apply_tick(index, clock, retention_millis),
             Entry::Expire { group: name, stalled_peers, outdated_peers } => {
+                let mut unaware_peers = Vec::new();
                 self.update_group((storage, index), &name, |group, header| {
-                    group.apply_expiry(&stalled_peers, &outdated_peers, header)
+                    unaware_peers = group.apply_expiry(&stalled_peers, &outdated_peers, header);
                 });
+                let notice = OwedNotice { log_index: index, clock: self.header.clock };
+                for peer in unaware_peers.into_iter().filter(|_| self.header.is_upgraded()) {
+                    self.notices.record_drop((peer, name.get_hash()), notice);
+                }
             }
             Entry::ReleaseHistory { group: name, through } => {
                 self.update_group((storage, index), &name, |group, _| group.release_history(through));
             }
-            Entry::Archive { group: name, peers } => self.archive_recipients((storage, index), &name, peers),
+            Entry::Archive { group: name, peers } => {
+                let recipients = peers.into_iter().filter_map(|peer| self.groups.get(&name)?.find_recipient(peer));
+                let peers = recipients.map(|next| (next.peer, next.progress_clock)).collect();
+                self.archive_recipients((storage, index), &name, peers);
+            }
+            Entry::ArchiveAbsent { group: name, peers } => self.archive_recipients((storage, index), &name, peers),
+            Entry::ClearNotices(notices) => {
+                notices.into_iter().for_each(|(peer, log_index)| self.notices.clear_notice(peer, log_index));
+            }
             Entry::Restore(recipients) => self.restore_recipients((storage, index), recipients),
             Entry::RemovePeers { version, groups } => {
                 self.header.decommission_version = self.header.decommission_version.max(version);
@@ -142,25 +156,25 @@ impl ShardState {
         let header = &mut self.header;
         (header.clock, header.retention_millis) = (clock.min(MAX_COUNTER - 1), retention_millis.min(MAX_COUNTER - 1));
         let dropped_mask = header.generations.advance_clock(index, header.clock, header.retention_millis);
-        if dropped_mask != 0 {
+        if dropped_mask != 0 && !header.is_upgraded() {
             self.archive.drop_generations(dropped_mask);
         }
     }
 
-    fn archive_recipients(&mut self, (storage, index): Target, name: &GroupName, peers: Vec<PeerId>) {
+    fn archive_recipients(&mut self, (storage, index): Target, name: &GroupName, peers: Vec<(PeerId, ClockMillis)>) {
         let Some(group) = self.groups.get(name) else { return };
-        let peers = peers.into_iter().unique_by(|&peer| Locator::for_former_member(name, peer));
+        let peers = peers.into_iter().map(|(peer, clock)| (peer, clock.min(self.header.clock)));
+        let peers = peers.unique_by(|&(peer, _)| Locator::for_former_member(name, peer));
         let (members, mut former_members): (Vec<_>, Vec<_>) =
-            peers.partition(|&peer| group.find_member(peer).is_some());
-        former_members.retain(|&peer| !self.archive.contains(Locator::for_former_member(name, peer)));
+            peers.partition(|&(peer, _)| group.find_member(peer).is_some());
+        former_members.retain(|&(peer, _)| !self.archive.contains(Locator::for_former_member(name, peer)));
         let find_number = |first_number| self.archive.find_free_page_number(name, first_number);
         let page_numbers = std::iter::successors(find_number(0), |number| find_number(number + 1));
         let pages = members.chunks(MAX_PAGE_MEMBER_COUNT).zip(page_numbers).collect_vec();
         let (mut former_values, mut page_values) = (Vec::new(), Vec::new());
         self.update_group((storage, index), name, |group, header| {
-            let mut archive_peers = |peers: &[PeerId], page_number| {
-                let values =
-                    peers.iter().map(|&peer| group.archive_recipient((name, peer), page_number, index, header));
+            let mut archive_peers = |peers: &[(PeerId, ClockMillis)], page_number| {
+                let values = peers.iter().map(|&peer| group.archive_recipient(name, peer, page_number, index, header));
                 values.flatten().collect_vec()
             };
             former_values = archive_peers(&former_members, None);
@@ -169,8 +183,14 @@ impl ShardState {
         });
         for archived in former_values {
             let locator = Locator::for_former_member(name, archived.recipient.peer);
-            storage.put_row(&rows::get_archive_key(locator), index, &encode(&archived));
-            self.archive.insert(locator, self.header.generations.record_notice(index));
+            storage.put_row(&rows::get_archive_key(locator), index, &rows::encode_former_member(&archived));
+            let (leave_index, gap_clock) = match archived.recipient.intervals.last() {
+                Some(last) if archived.hold_id == 0 && self.header.is_upgraded() => {
+                    (last.leave_index, if archived.recipient.has_gap() { archived.recipient.progress_clock } else { 0 })
+                }
+                _ => (index, self.header.clock),
+            };
+            self.archive.insert(locator, self.header.generations.record_notice(index, leave_index, gap_clock));
         }
         for (page_number, mut members) in page_values {
             let get_locator =
@@ -249,7 +269,7 @@ fn apply_effect(
         Effect::SetAdmin { peer, is_admin } => group.admins.set_role(peer, is_admin),
         Effect::ReplaceAdmins(peers) => group.admins = peers.into_iter().collect(),
         Effect::Configure(settings) => group.set_settings(settings),
-        Effect::Purge { kept_through } => group.purge_messages(kept_through, header.clock),
+        Effect::Purge { kept_through } => group.purge_messages(kept_through, header),
         Effect::Send { .. } | Effect::Create { .. } | Effect::Delete | Effect::Join(_) => {}
     }
 }

@@ -1,6 +1,6 @@
 //! Finds the recipients that were moved to rows. Each leaves 8 bytes in memory, so no read looks for one that is absent.
 
-use super::entry::MAX_COUNTER;
+use super::entry::{ClockMillis, MAX_COUNTER};
 use super::generations::MAX_GENERATION_COUNT;
 use super::group::Recipient;
 use super::sorted_set::{Keyed, SortedSet};
@@ -35,11 +35,14 @@ pub(crate) struct ArchivedRecipient {
     pub purged_through: Sequence,
     /// The ID of the hold that retains its messages, or 0.
     pub hold_id: u64,
+    /// A clock since which the peer has been absent. Rows of format version 2 and log entries lack it.
+    #[serde(skip)]
+    pub absent_clock: Option<ClockMillis>,
 }
 
 impl ArchivedRecipient {
     fn is_valid(&self) -> bool {
-        self.last_sequence < MAX_COUNTER && self.recipient.is_valid()
+        self.last_sequence.max(self.absent_clock.unwrap_or(0)) < MAX_COUNTER && self.recipient.is_valid()
     }
 }
 
@@ -116,15 +119,46 @@ impl Locator {
     }
 }
 
-/// A locator. That of a former member also has the number of the generation with which its row is dropped.
+/// A locator. That of a former member also has the number of the generation after whose end its row is restored.
 #[derive(Clone, Copy)]
 struct Slot(u64);
+
+impl Slot {
+    fn is_in_generations(self, generation_mask: u64) -> bool {
+        self.0 & MEMBER_FLAG == 0 && generation_mask >> (self.0 & GENERATION_MASK) & 1 == 1
+    }
+}
 
 impl Keyed for Slot {
     type Key = Locator;
 
     fn get_key(&self) -> Locator {
         Locator(if self.0 & MEMBER_FLAG == 0 { self.0 & !GENERATION_MASK } else { self.0 })
+    }
+}
+
+/// Some locators, by their address.
+#[derive(Default)]
+pub(crate) struct LocatorSet(BTreeSet<(u64, Locator)>);
+
+impl LocatorSet {
+    pub fn insert(&mut self, locator: Locator) {
+        self.0.insert((locator.get_address(), locator));
+    }
+
+    pub fn remove(&mut self, locator: Locator) {
+        self.0.remove(&(locator.get_address(), locator));
+    }
+
+    pub fn contains(&self, locator: Locator) -> bool {
+        self.0.contains(&(locator.get_address(), locator))
+    }
+
+    /// Returns whether one of them can belong to the group `name`, whose page numbers are less than `page_count`.
+    pub fn matches_group(&self, name: &GroupName, page_count: u32) -> bool {
+        let start = get_address(name.get_hash()) & !(BLOCK_ADDRESS_COUNT - 1);
+        let mut block = self.0.range((start, Locator(0))..(start + BLOCK_ADDRESS_COUNT, Locator(0)));
+        block.any(|(_, locator)| locator.matches_group(name.get_hash(), page_count))
     }
 }
 
@@ -219,11 +253,14 @@ impl Archive {
         is_removed
     }
 
-    /// Removes the former members whose generation number has its bit in `generation_mask`.
+    /// Returns the former members whose generation number has its bit in `generation_mask`.
+    pub fn list_generation_locators(&self, generation_mask: u64) -> Vec<Locator> {
+        self.slots.iter().filter(|slot| slot.is_in_generations(generation_mask)).map(Slot::get_key).collect()
+    }
+
+    /// Removes the locators of [`Self::list_generation_locators`], as the ticks of format version 2 did.
     pub(super) fn drop_generations(&mut self, generation_mask: u64) {
-        let is_dropped =
-            |slot: &Slot| slot.0 & MEMBER_FLAG == 0 && generation_mask >> (slot.0 & GENERATION_MASK) & 1 == 1;
-        let dropped = self.slots.extract_if(is_dropped).into_items();
+        let dropped = self.slots.extract_if(|slot| slot.is_in_generations(generation_mask)).into_items();
         self.dirty_buckets.extend(dropped.map(|slot| (slot.0 >> BUCKET_SHIFT) as Bucket).dedup());
     }
 

@@ -22,7 +22,7 @@ pub(crate) enum Entry {
     Call(CallEntry),
     /// Members' acknowledged positions. An unchanged position still counts as progress.
     Progress(Vec<GroupProgress>),
-    /// Advances the clock, and drops the rows that have outlived their generation.
+    /// Advances the clock, and drops the generations that have become too old.
     Tick {
         clock: ClockMillis,
         retention_millis: u64,
@@ -40,7 +40,7 @@ pub(crate) enum Entry {
         group: GroupName,
         through: Sequence,
     },
-    /// Moves recipients from memory to rows.
+    /// What format version 2 logged in place of [`Self::ArchiveAbsent`]. An absence counts from the last progress.
     Archive {
         group: GroupName,
         peers: Vec<PeerId>,
@@ -64,6 +64,13 @@ pub(crate) enum Entry {
     ExpireKeys(Vec<GroupName>),
     /// Drops the idempotency keys of the deleted groups of a name early, to make room.
     PurgeKeys(GroupName),
+    /// Moves recipients from memory to rows. Each has a clock since which its peer has been absent.
+    ArchiveAbsent {
+        group: GroupName,
+        peers: Vec<(PeerId, ClockMillis)>,
+    },
+    /// Ends the `long_absence` that each peer is owed for the drops up to a log index.
+    ClearNotices(Vec<(PeerId, u64)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

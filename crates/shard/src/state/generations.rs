@@ -55,6 +55,16 @@ impl Generations {
         self.ended.front().unwrap_or(&self.current).start_index
     }
 
+    /// Returns the clock before which a gap is older than [`NOTICE_PERIOD_COUNT`] periods.
+    pub fn get_first_notice_clock(&self) -> ClockMillis {
+        self.ended.front().unwrap_or(&self.current).start_clock
+    }
+
+    /// Returns the numbers that no generation has now, as a bit mask.
+    pub fn get_dropped_mask(&self) -> u64 {
+        self.iter_all().fold(u64::MAX, |mask, generation| mask & !(1 << generation.number))
+    }
+
     pub fn get_max_retired_sequence(&self) -> Sequence {
         self.iter_all().map(|generation| generation.max_retired_sequence).fold(self.sequence_floor, Sequence::max)
     }
@@ -85,10 +95,13 @@ impl Generations {
         self.notice_end_index = index + 1;
     }
 
-    /// Records the row of an ended membership, and returns the number of its generation.
-    pub(super) fn record_notice(&mut self, index: u64) -> u8 {
+    /// Records the row of an ended membership that the entry at `index` has put. Returns the number of the generation
+    /// that has the later of `leave_index` and `gap_clock`.
+    pub(super) fn record_notice(&mut self, index: u64, leave_index: u64, gap_clock: ClockMillis) -> u8 {
         self.notice_end_index = index + 1;
-        self.current.number
+        let started =
+            self.iter_all().take_while(|next| next.start_index <= leave_index || next.start_clock <= gap_clock);
+        started.last().or(self.ended.front()).unwrap_or(&self.current).number
     }
 
     pub(super) fn fold_names(&mut self, index: u64) {

@@ -9,16 +9,19 @@ use listcast_group::{GroupName, Position};
 use listcast_wire::{encode_into, take_decoded};
 
 pub(crate) const MAX_PAGE_MEMBER_COUNT: usize = 64;
-const NUMBER_COUNT: usize = 7;
-/// The bit of the mask which says that the member's ended intervals follow.
-const ENDED_INTERVALS_FLAG: u8 = 1 << NUMBER_COUNT;
+const NUMBER_COUNT: usize = 8;
+/// The bit of the mask which says that the member's ended intervals follow, and the bit of each number.
+const ENDED_INTERVALS_FLAG: u16 = 1 << 7;
+const NUMBER_FLAGS: [u16; NUMBER_COUNT] = [1, 2, 4, 8, 16, 32, 64, 256];
+/// The first byte. A page of format version 2 starts with the length of its name instead, and has masks of one byte.
+const LAYOUT_MARKER: u8 = 0;
 
 /// `members` have an open interval, and have left the memory of one group together.
 pub(super) fn encode_page(members: &mut [ArchivedRecipient]) -> Vec<u8> {
     members.sort_by_key(|next| next.recipient.get_open_interval().map(|interval| interval.join_index));
-    let (mut bytes, mut previous) = (Vec::new(), [0u64; NUMBER_COUNT]);
+    let (mut bytes, mut previous) = (vec![LAYOUT_MARKER], [0u64; NUMBER_COUNT]);
     encode_into(&(&members[0].group, members[0].last_sequence, members[0].purged_through), &mut bytes);
-    for ArchivedRecipient { recipient, hold_id, .. } in members {
+    for ArchivedRecipient { recipient, hold_id, absent_clock, .. } in members {
         let (open, ended) = recipient.intervals.split_last().expect("a member has an open interval");
         let numbers = [
             open.first_sequence,
@@ -28,10 +31,14 @@ pub(super) fn encode_page(members: &mut [ArchivedRecipient]) -> Vec<u8> {
             recipient.expired_through,
             recipient.progress_clock,
             *hold_id,
+            absent_clock.map_or(0, |clock| clock.wrapping_add(1)),
         ];
         let changed_indexes = (0..NUMBER_COUNT).filter(|&index| numbers[index] != previous[index]);
         let flag = if ended.is_empty() { 0 } else { ENDED_INTERVALS_FLAG };
-        encode_into(&(recipient.peer, changed_indexes.clone().fold(flag, |mask, index| mask | 1 << index)), &mut bytes);
+        encode_into(
+            &(recipient.peer, changed_indexes.clone().fold(flag, |mask, index| mask | NUMBER_FLAGS[index])),
+            &mut bytes,
+        );
         changed_indexes
             .for_each(|index| encode_into(&(numbers[index].wrapping_sub(previous[index]) as i64), &mut bytes));
         if !ended.is_empty() {
@@ -44,14 +51,18 @@ pub(super) fn encode_page(members: &mut [ArchivedRecipient]) -> Vec<u8> {
 
 /// Returns `None` if `bytes` are malformed.
 pub(super) fn decode_page(mut bytes: &[u8]) -> Option<Vec<ArchivedRecipient>> {
+    let is_version_2 = *bytes.first()? != LAYOUT_MARKER;
+    bytes = &bytes[usize::from(!is_version_2)..];
     let (group, last_sequence, purged_through): (GroupName, _, _) = take_decoded(&mut bytes).ok()?;
     let (mut members, mut numbers) = (Vec::new(), [0u64; NUMBER_COUNT]);
     while !bytes.is_empty() {
-        let (peer, mask): (_, u8) = take_decoded(&mut bytes).ok().filter(|_| members.len() < MAX_PAGE_MEMBER_COUNT)?;
-        for index in (0..NUMBER_COUNT).filter(|index| mask >> index & 1 == 1) {
+        let peer = take_decoded(&mut bytes).ok().filter(|_| members.len() < MAX_PAGE_MEMBER_COUNT)?;
+        let mask =
+            if is_version_2 { take_decoded::<u8>(&mut bytes).map(u16::from) } else { take_decoded(&mut bytes) }.ok()?;
+        for index in (0..NUMBER_COUNT).filter(|&index| mask & NUMBER_FLAGS[index] != 0) {
             numbers[index] = numbers[index].wrapping_add_signed(take_decoded(&mut bytes).ok()?);
         }
-        let [first_sequence, join_index, offset, event_id, expired_through, progress_clock, hold_id] = numbers;
+        let [first_sequence, join_index, offset, event_id, expired_through, progress_clock, hold_id, absent] = numbers;
         let has_ended_intervals = mask & ENDED_INTERVALS_FLAG != 0;
         let mut intervals = if has_ended_intervals { take_decoded(&mut bytes).ok()? } else { Intervals::new() };
         intervals.push(Interval::open(first_sequence, join_index));
@@ -64,7 +75,14 @@ pub(super) fn decode_page(mut bytes: &[u8]) -> Option<Vec<ArchivedRecipient>> {
             intervals,
             index_hint: Default::default(),
         };
-        members.push(ArchivedRecipient { group: group.clone(), recipient, last_sequence, purged_through, hold_id });
+        members.push(ArchivedRecipient {
+            group: group.clone(),
+            recipient,
+            last_sequence,
+            purged_through,
+            hold_id,
+            absent_clock: absent.checked_sub(1),
+        });
     }
     Some(members)
 }
@@ -86,7 +104,24 @@ mod tests {
             intervals,
             index_hint: Default::default(),
         };
-        ArchivedRecipient { group: "room".parse().unwrap(), recipient, last_sequence: 7, purged_through: 3, hold_id }
+        ArchivedRecipient {
+            group: "room".parse().unwrap(),
+            recipient,
+            last_sequence: 7,
+            purged_through: 3,
+            hold_id,
+            absent_clock: leave.checked_sub(1),
+        }
+    }
+
+    #[test]
+    fn page_of_format_version_2_is_decoded() {
+        let mut expected = create_member([1, 2, 1, 0, 3, 4, 0, 1]);
+        expected.absent_clock = None;
+        let (recipient, differences) = (&expected.recipient, [1i64, 2, 3, 4]);
+        let bytes =
+            encode(&(("room", 7u64, 3u64), recipient.peer, 0b1011_0011u8, differences, &recipient.intervals[..1]));
+        assert_eq!(format!("{:?}", decode_page(&bytes).unwrap()), format!("{:?}", [expected]));
     }
 
     proptest! {
@@ -100,7 +135,9 @@ mod tests {
         ) {
             let mut members: Vec<_> = numbers.into_iter().map(create_member).collect();
             let mut bytes = encode_page(&mut members);
-            prop_assert_eq!(encode(&decode_page(&bytes).unwrap()), encode(&members));
+            let decoded = decode_page(&bytes).unwrap();
+            prop_assert_eq!(encode(&decoded), encode(&members));
+            prop_assert!(decoded.iter().map(|next| next.absent_clock).eq(members.iter().map(|next| next.absent_clock)));
             prop_assert!(decode_page(&bytes[..bytes.len() - 1]).is_none());
             *offset.get_mut(&mut bytes) = byte;
             decode_page(&bytes);

@@ -12,6 +12,7 @@ mod generations;
 pub(crate) mod group;
 pub(crate) mod hash_ordered_map;
 pub(crate) mod member_page;
+pub(crate) mod notices;
 mod records;
 pub(crate) mod rows;
 mod sorted_set;
@@ -27,6 +28,7 @@ use hash_ordered_map::HashOrderedMap;
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::{DirectoryVersion, Incarnation, PeerId};
+use notices::{NoticeKey, Notices};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -58,6 +60,7 @@ enum RecordKey {
     Group(GroupName),
     Caller(PeerId),
     Locators(Bucket),
+    Notice(NoticeKey),
 }
 
 pub(crate) struct ShardState {
@@ -67,6 +70,7 @@ pub(crate) struct ShardState {
     pub groups: HashOrderedMap<GroupName, Group>,
     pub history: CallHistory,
     pub archive: Archive,
+    pub notices: Notices,
     /// The sum over `groups`.
     pub sizes: Sizes,
     /// The groups and callers that were changed or removed since they were last stored.

@@ -19,12 +19,14 @@ const GROUP_BYTES: u64 = 64;
 const RECIPIENT_BYTES: u64 = 30;
 const CALLER_BYTES: u64 = 96;
 const ARCHIVED_BYTES: u64 = 64;
+const NOTICE_BYTES: u64 = 40;
 /// At least the size of the defaults of the fields that a value of format version 2 lacks.
 const MAX_PADDING_BYTES: usize = 32;
 
-/// The cursors of [`StateMachine::list_record_keys`] at which the callers and the locators start.
+/// The cursors of [`StateMachine::list_record_keys`] at which the callers, the locators and the notices start.
 const FIRST_CALLER_CURSOR: u64 = END_PREFIX as u64;
 const FIRST_LOCATOR_CURSOR: u64 = 2 * FIRST_CALLER_CURSOR;
+const FIRST_NOTICE_CURSOR: u64 = FIRST_LOCATOR_CURSOR + 1;
 
 fn convert_error(error: DecodeError) -> StorageError {
     StorageError(error.to_string())
@@ -52,6 +54,7 @@ impl ShardState {
         Bytes::from(match key {
             RecordKey::Group(name) => rows::create_key(name.get_hash(), kind::GROUP, &[name.as_str().as_bytes()]),
             RecordKey::Caller(peer) => rows::create_key(*self.shard.get_hash_range().start(), kind::CALLER, &[&peer.0]),
+            RecordKey::Notice((peer, hash)) => rows::create_key(*hash, kind::NOTICE, &[&peer.0]),
             RecordKey::Locators(bucket) => {
                 rows::create_key(*self.shard.get_hash_range().start(), kind::LOCATORS, &[&bucket.to_be_bytes(), &[0]])
             }
@@ -64,6 +67,7 @@ impl ShardState {
                 rows::parse_name(name).filter(|name| name.get_hash() == hash).map(RecordKey::Group)
             }
             (_, kind::CALLER, peer) => Some(RecordKey::Caller(PeerId(peer.try_into().ok()?))),
+            (hash, kind::NOTICE, peer) => Some(RecordKey::Notice((PeerId(peer.try_into().ok()?), hash))),
             (_, kind::LOCATORS, &[high, low, 0]) => Some(RecordKey::Locators(u16::from_be_bytes([high, low]))),
             _ => None,
         }
@@ -82,8 +86,8 @@ impl ShardState {
 
 impl StateMachine for ShardState {
     fn new(shard: ShardId) -> Self {
-        let (header, groups, history, archive, sizes, dirty_keys, trimmed_messages) = Default::default();
-        Self { shard, header, groups, history, archive, sizes, dirty_keys, trimmed_messages }
+        let (header, groups, history, archive, notices, sizes, dirty_keys, trimmed_messages) = Default::default();
+        Self { shard, header, groups, history, archive, notices, sizes, dirty_keys, trimmed_messages }
     }
 
     fn apply_encoded_entry(
@@ -106,12 +110,13 @@ impl StateMachine for ShardState {
     fn split_off(&mut self, [low, high]: [ShardId; 2]) -> Self {
         let (header, history, archive) = (self.header.clone(), self.history.clone(), self.archive.extract_shard(high));
         let groups = self.groups.split_off(get_hash_prefix(*high.get_hash_range().start()));
-        let mut other = Self { header, groups, history, archive, ..Self::new(high) };
+        let mut other =
+            Self { header, groups, history, archive, notices: self.notices.extract_shard(high), ..Self::new(high) };
         other.groups.iter_mut().for_each(|(_, group)| other.sizes.replace_part(Sizes::default(), group.get_sizes()));
         self.sizes.replace_part(other.sizes, Sizes::default());
         (other.dirty_keys, self.dirty_keys) = self.dirty_keys.drain(..).partition(|key| match key {
             RecordKey::Group(name) => high.contains_hash(name.get_hash()),
-            RecordKey::Caller(_) | RecordKey::Locators(_) => false,
+            RecordKey::Caller(_) | RecordKey::Locators(_) | RecordKey::Notice(_) => false,
         });
         (other.trimmed_messages, self.trimmed_messages) =
             self.trimmed_messages.drain(..).partition(|(_, name, _)| high.contains_hash(name.get_hash()));
@@ -146,8 +151,13 @@ impl StateMachine for ShardState {
             let range = self.history.callers.get_step_range((cursor - FIRST_CALLER_CURSOR) as HashPrefix);
             let keys = self.history.callers.iter_range(range.clone()).map(|(peer, _)| RecordKey::Caller(*peer));
             (keys.collect(), Some(FIRST_CALLER_CURSOR + u64::from(range.end)))
+        } else if cursor < FIRST_NOTICE_CURSOR {
+            let keys = self.archive.list_buckets().into_iter().map(RecordKey::Locators);
+            (keys.collect(), (self.notices.len() > 0).then_some(FIRST_NOTICE_CURSOR))
         } else {
-            (self.archive.list_buckets().into_iter().map(RecordKey::Locators).collect(), None)
+            let (keys, next_cursor) = self.notices.list_keys((cursor - FIRST_NOTICE_CURSOR) as u32);
+            let next_cursor = next_cursor.map(|next| FIRST_NOTICE_CURSOR + u64::from(next));
+            (keys.into_iter().map(RecordKey::Notice).collect(), next_cursor)
         };
         (keys.iter().map(|key| self.encode_key(key)).collect(), next_cursor)
     }
@@ -159,6 +169,7 @@ impl StateMachine for ShardState {
                 self.history.callers.get(&peer).map(|stored| stored.load_caller().encode_record())
             }
             RecordKey::Locators(bucket) => self.archive.get_record(bucket).as_ref().map(encode),
+            RecordKey::Notice(key) => self.notices.get_notice(key).map(encode),
         });
         value.unwrap_or_default()
     }
@@ -178,6 +189,7 @@ impl StateMachine for ShardState {
                         Caller::decode_record(value).map_err(convert_error)?.into();
                 }
             },
+            RecordKey::Notice(key) => self.notices.restore_record(key, decode_record(value)?),
             RecordKey::Locators(bucket) => (self
                 .archive
                 .restore_record(bucket, decode_record(value)?.unwrap_or_default()))
@@ -187,12 +199,15 @@ impl StateMachine for ShardState {
     }
 
     fn get_dirty_count(&self) -> usize {
-        self.dirty_keys.len() + self.archive.dirty_buckets.len()
+        self.dirty_keys.len() + self.archive.dirty_buckets.len() + self.notices.dirty_keys.len()
     }
 
     fn pop_dirty_record(&mut self, storage: &mut dyn Storage) -> Option<Bytes> {
-        let key =
-            self.dirty_keys.pop_front().or_else(|| self.archive.dirty_buckets.pop_first().map(RecordKey::Locators))?;
+        let key = self
+            .dirty_keys
+            .pop_front()
+            .or_else(|| self.archive.dirty_buckets.pop_first().map(RecordKey::Locators))
+            .or_else(|| self.notices.dirty_keys.pop_first().map(RecordKey::Notice))?;
         if self.dirty_keys.is_empty() {
             self.dirty_keys.shrink_to(1024);
         }
@@ -226,6 +241,7 @@ impl StateMachine for ShardState {
             .filter_map(|(&peer, caller)| (!caller.set_dirty(true)).then_some(RecordKey::Caller(peer)));
         self.dirty_keys.extend(groups.chain(callers));
         self.archive.mark_all_dirty();
+        self.notices.mark_all_dirty();
     }
 
     fn get_unstaged_bytes(&self) -> u64 {
@@ -236,6 +252,7 @@ impl StateMachine for ShardState {
         self.sizes.get_stored_bytes().saturating_add(
             self.sizes.estimate_record_bytes(self.groups.len())
                 + CALLER_BYTES * self.history.callers.len() as u64
+                + NOTICE_BYTES * self.notices.len() as u64
                 + ARCHIVED_BYTES * self.archive.len() as u64
                 + self.header.generations.get_name_bytes(),
         )

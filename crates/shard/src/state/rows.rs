@@ -21,6 +21,8 @@ pub(super) mod kind {
     pub const CALLER: u8 = b'c';
     /// A record at the shard's first hash. The suffix is the number of a bucket of locators, and a zero byte.
     pub const LOCATORS: u8 = b'l';
+    /// A record of an owed `long_absence`. The suffix is the peer ID.
+    pub const NOTICE: u8 = b'n';
     /// A row with an archived former member. The suffix is a hash of the peer.
     pub const FORMER_MEMBER: u8 = b'a';
     /// A row with archived members. The suffix is a zero byte.
@@ -74,10 +76,21 @@ pub(crate) fn get_archive_key(locator: Locator) -> Vec<u8> {
     }
 }
 
+pub(super) fn encode_former_member(archived: &ArchivedRecipient) -> bytes::Bytes {
+    encode(&(archived, archived.absent_clock))
+}
+
+fn decode_former_member(mut value: &[u8]) -> Option<ArchivedRecipient> {
+    let archived = take_decoded(&mut value).ok()?;
+    // A row of format version 2 ends here.
+    let absent_clock = if value.is_empty() { None } else { decode(value).ok()? };
+    Some(ArchivedRecipient { absent_clock, ..archived })
+}
+
 /// Returns the recipients in the row of `locator`, each with its own locator. Some may have been restored since.
 pub(crate) fn decode_archive_row(locator: Locator, value: &[u8]) -> Vec<(Locator, ArchivedRecipient)> {
     let recipients =
-        if locator.is_member() { decode_page(value) } else { decode(value).ok().map(|former| vec![former]) };
+        if locator.is_member() { decode_page(value) } else { decode_former_member(value).map(|former| vec![former]) };
     let pairs = recipients.into_iter().flatten().map(|next| (locator.with_peer(next.recipient.peer), next));
     pairs.filter(|(locator, archived)| locator.matches_recipient(archived)).collect()
 }

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 type Step = (u8, u8, u8);
 
 fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
-    prop::collection::vec((0..23u8, 0..4u8, 0..3u8), 0..200)
+    prop::collection::vec((0..24u8, 0..4u8, 0..3u8), 0..200)
 }
 
 fn read_archived(state: &ShardState, storage: &mut dyn Storage, peer: PeerId) -> Vec<(Locator, ArchivedRecipient)> {
@@ -35,7 +35,9 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, (acti
     let effect = match action {
         0 | 1 => return Entry::Tick { clock: 50 * index, retention_millis: 200 },
         2 => return Entry::Expire { group, stalled_peers: peers.clone(), outdated_peers: peers },
-        3 | 4 => return Entry::Archive { group, peers },
+        3 => return Entry::Archive { group, peers },
+        4 => return Entry::ArchiveAbsent { group, peers: vec![(peer, 20 * index)] },
+        23 => return Entry::ClearNotices(vec![(peer, index / 2)]),
         5 => return Entry::Restore(read_archived(state, storage, peer)),
         6 => return Entry::RemovePeers { version: index, groups: vec![(group, peers)] },
         7 => return Entry::ForgetCallers(peers),

@@ -69,11 +69,12 @@ fn stalled_member_leaves_memory_and_still_gets_the_messages_of_the_last_period()
 }
 
 #[test]
-fn dormant_member_retains_nothing_and_gets_one_gap_up_to_the_head() {
+fn dormant_member_retains_a_message_only_briefly_and_gets_one_gap_up_to_the_head() {
     let mut harness = create_chat(PERIOD, GroupSettings::default());
     let retained_counts = (0..50).map(|_| {
-        harness.advance_time(PERIOD);
+        harness.advance_time(PERIOD * 2 / 3);
         harness.send_text("chat", "x");
+        harness.advance_time(PERIOD / 3);
         harness.describe_group("chat").retained_message_count
     });
     let retained_counts: Vec<_> = retained_counts.collect();

@@ -1,5 +1,6 @@
 //! The only replica of a shard against scripted members and controllers.
 
+mod absences;
 mod calls;
 mod harness;
 mod keys;

@@ -12,7 +12,7 @@ const RECEIVER: PeerNumber = 3;
 
 fn start_cluster() -> Result<Simulation, Violation> {
     let mut configuration = RunConfiguration::new(1, 3, 1);
-    configuration.settings.retention = RETENTION;
+    (configuration.settings.retention, configuration.settings.initial_shard_count) = (RETENTION, 4);
     let mut simulation = Simulation::start(configuration)?;
     simulation.wait_until_healthy()?;
     Ok(simulation)
@@ -133,7 +133,30 @@ fn restarted_peer_is_not_caught_up_while_a_shard_has_no_primary() -> Result<(), 
         simulation.apply_fault(fault)?;
         simulation.advance_time(RETENTION)?;
     }
-    simulation.advance_time(RETENTION * 3)?;
+    simulation.advance_time(RETENTION * 4)?;
+    assert_notice_count(simulation, 1)
+}
+
+#[test]
+fn long_absence_without_a_drop_gives_no_notice() -> Result<(), Violation> {
+    let mut simulation = start_cluster()?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    send_to_new_group(&mut simulation, 0, &[])?;
+    simulation.advance_time(RETENTION * 10)?;
+    assert_notice_count(simulation, 0)
+}
+
+#[test]
+fn drops_in_many_shards_give_one_notice_that_a_restart_does_not_repeat() -> Result<(), Violation> {
+    let mut simulation = start_cluster()?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    (1..8).try_for_each(|group| send_to_new_group(&mut simulation, group, &[Action::Delete]))?;
+    drop_membership(&mut simulation, 0)?;
+    for fault in [Fault::Start(RECEIVER), Fault::Kill(RECEIVER)] {
+        simulation.apply_fault(fault)?;
+        simulation.advance_time(RETENTION)?;
+    }
+    assert_eq!((0..3).map(|peer| simulation.get_counter(peer, "shard_owed_notices")).sum::<u64>(), 0);
     assert_notice_count(simulation, 1)
 }
 

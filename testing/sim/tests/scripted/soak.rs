@@ -1,4 +1,4 @@
-//! Fifty retention periods in which nothing may grow but the archive of members that have left for good.
+//! Fifty retention periods in which nothing may grow but the archive and the notices of peers that have left for good.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,8 +16,14 @@ const STEPS_PER_PERIOD: usize = 20;
 const ROSTER_SIZE: usize = 200;
 const ROSTER: &str = "feature/roster";
 const ROOM: &str = "feature/room";
-const COUNTERS: [&str; 5] =
-    ["shard_groups", "shard_recipients", "shard_retained_messages", "shard_archived_recipients", "member_groups"];
+const COUNTERS: [&str; 6] = [
+    "shard_groups",
+    "shard_recipients",
+    "shard_retained_messages",
+    "shard_archived_recipients",
+    "member_groups",
+    "shard_owed_notices",
+];
 
 /// Returns each of [`COUNTERS`] and the size of the segments, summed over the peers, after each period.
 fn run_soak(is_decommissioning: bool) -> Result<Vec<Vec<u64>>, Violation> {
@@ -89,11 +95,12 @@ fn memory_and_disk_stay_flat_while_departed_peers_are_decommissioned() -> TestRe
 }
 
 #[test]
-fn only_the_archive_grows_while_departed_peers_stay_members() -> TestResult {
+fn only_the_archive_and_the_notices_grow_while_departed_peers_stay_members() -> TestResult {
     let means = compute_quarter_means(&run_soak(false)?);
     let dormant_count = (PERIOD_COUNT / 4 * STEPS_PER_PERIOD * STORAGE_PEERS.len()) as u64;
     // Blocks of 256 bytes have far more overhead than real ones, for which a test of the shard asserts 32 bytes.
-    let allowances = [0, 0, 0, dormant_count, 0, 64 * dormant_count];
+    // Each departed peer leaves one dormant membership and one notice.
+    let allowances = [0, 0, 0, dormant_count, 0, dormant_count, 2 * 64 * dormant_count];
     let mut adjusted =
         means.iter().zip(allowances).map(|([earlier, later], allowance)| [*earlier, later.saturating_sub(allowance)]);
     assert!(adjusted.all(|pair| is_flat(&pair)), "{COUNTERS:?} and the segment bytes: {means:?}");

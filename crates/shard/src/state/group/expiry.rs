@@ -25,6 +25,12 @@ fn add_slack(period_millis: u64) -> u64 {
     period_millis + CLOCK_PRECISION_MILLIS.max(4 * get_tick_millis(period_millis))
 }
 
+/// Returns for how long a message is retained for dormant members: the two ticks in which the return of one reaches the
+/// primary.
+fn get_return_millis(period_millis: u64) -> u64 {
+    CLOCK_PRECISION_MILLIS.max(2 * get_tick_millis(period_millis))
+}
+
 /// Stands in for the archived recipients that are still owed messages. A message leaves it by age alone, so only a
 /// recipient whose own progress would not retain a message for longer may join it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,7 +41,7 @@ pub(super) struct Hold {
     pub after: Sequence,
     /// The last message of the former members.
     last_sequence: Sequence,
-    /// The latest progress of the current members. It is `None` once they are dormant, and retain nothing.
+    /// The latest clock at which a current member became absent. It is `None` once they are dormant.
     progress_clock: Option<ClockMillis>,
 }
 
@@ -46,12 +52,19 @@ impl Hold {
 }
 
 impl Recipient {
-    /// `behind_clock` is a time at which the peer was already behind. Its dormancy is counted from there.
-    pub(super) fn expire_messages(&mut self, through: Sequence, behind_clock: ClockMillis) {
-        if !self.has_gap() {
+    /// No message after `through` is older than `behind_clock`.
+    pub(super) fn expire_messages(&mut self, through: Sequence, behind_clock: ClockMillis, header: &Header) {
+        let affects_ended_interval = header.is_upgraded()
+            && self
+                .get_first_owed(through)
+                .is_some_and(|first| self.get_open_interval().is_none_or(|open| first < open.first_sequence));
+        if affects_ended_interval || !self.has_gap() {
             self.progress_clock = self.progress_clock.max(behind_clock);
         }
         self.expired_through = self.expired_through.max(through);
+        if affects_ended_interval && self.get_first_owed(Sequence::MAX).is_none() {
+            self.progress_clock = header.clock;
+        }
     }
 }
 
@@ -77,12 +90,37 @@ impl Group {
         add_slack(self.get_settings().history_ms.min(MAX_COUNTER))
     }
 
-    fn get_dormancy_clock(&self, progress_clock: ClockMillis, header: &Header) -> ClockMillis {
-        progress_clock.saturating_add(NOTICE_PERIOD_COUNT * self.get_retention_millis(header))
+    fn get_dormancy_clock(&self, absent_clock: ClockMillis, header: &Header) -> ClockMillis {
+        absent_clock.saturating_add(NOTICE_PERIOD_COUNT * self.get_retention_millis(header))
     }
 
-    fn is_dormant(&self, member: &Recipient, header: &Header) -> bool {
-        self.get_dormancy_clock(member.progress_clock, header) < header.clock
+    /// Returns whether a member is dormant whose node has been down since `absent_clock`.
+    pub fn is_dormant(&self, absent_clock: ClockMillis, header: &Header) -> bool {
+        self.get_dormancy_clock(absent_clock, header) < header.clock
+    }
+
+    /// Returns the ranges of the messages that are retained for archived recipients.
+    pub(super) fn iter_held_ranges(&self) -> impl Iterator<Item = SequenceRange> {
+        let extras = self.get_extras();
+        let recent_range = extras.recent_after.map(|after| (after.saturating_add(1), Sequence::MAX));
+        extras.hold.iter().map(Hold::get_range).chain(recent_range)
+    }
+
+    /// Returns the delay after which a review must look at a new message.
+    pub fn get_review_delay(&self, header: &Header) -> u64 {
+        let recent_millis =
+            self.get_extras().recent_after.map(|_| 2 * get_return_millis(self.get_retention_millis(header)));
+        self.get_shortest_period(header).min(recent_millis.unwrap_or(u64::MAX))
+    }
+
+    /// Keeps only those messages for the dormant members that one may be owed which has just returned.
+    fn release_recent_messages(&mut self, header: &Header) {
+        let old_clock = header.clock.saturating_sub(get_return_millis(self.get_retention_millis(header)));
+        let after = self.backlog.find_last_before(old_clock).max(self.get_extras().recent_after.unwrap_or(0));
+        let has_recent = !self.backlog.get_spans_after(after).is_empty();
+        if let Some(extras) = self.extras.as_mut().filter(|_| header.is_upgraded()) {
+            extras.recent_after = (has_recent && extras.dormant_progress_clock.is_some()).then_some(after);
+        }
     }
 
     /// Must precede each message. If the retention period has grown so that a dormant member no longer is, the hold
@@ -100,6 +138,8 @@ impl Group {
             });
             hold.recipient_count = hold.recipient_count.saturating_add(extras.archived_member_count.into());
             hold.progress_clock = hold.progress_clock.max(extras.dormant_progress_clock.take());
+        } else if progress_clock.is_some() && header.is_upgraded() {
+            self.extras.get_or_insert_default().recent_after.get_or_insert(self.last_sequence);
         }
     }
 
@@ -109,15 +149,17 @@ impl Group {
         Some(message_clock.max(recipient.progress_clock) + self.get_expiry_delay(header))
     }
 
-    /// Returns the clock after which the history, the hold or the completed memberships shrink.
+    /// Returns the clock after which the history, the held messages or the completed memberships shrink.
     pub fn get_release_clock(&self, header: &Header) -> Option<ClockMillis> {
         let (extras, expiry_delay) = (self.extras.as_ref()?, self.get_expiry_delay(header));
         let history_clock = self.get_history_start().and_then(|after| self.backlog.get_clock_after(after));
         let hold = extras.hold.as_ref();
+        let recent_clock = extras.recent_after.and_then(|after| self.backlog.get_clock_after(after));
         let clocks = [
             history_clock.map(|clock| clock + self.get_history_delay()),
             hold.and_then(|hold| self.backlog.get_clock_after(hold.after)).map(|clock| clock + expiry_delay),
             hold.and_then(|hold| hold.progress_clock).map(|clock| self.get_dormancy_clock(clock, header)),
+            recent_clock.map(|clock| clock + 2 * get_return_millis(self.get_retention_millis(header))),
             extras.completed_memberships.back().map(|(_, clock)| clock.saturating_add(expiry_delay)),
         ];
         clocks.into_iter().flatten().min()
@@ -132,22 +174,36 @@ impl Group {
 
     /// Returns whether `recipient` has an ended membership to forget.
     pub fn is_outdated(&self, recipient: &Recipient, header: &Header) -> bool {
-        self.is_forgotten(recipient, header)
-            || recipient.count_outdated_intervals(header.generations.get_first_notice_index()) > 0
+        self.is_forgotten(recipient, header) || self.count_outdated_intervals(recipient, header) > 0
     }
 
-    /// Applies [`Entry::Expire`](crate::state::entry::Entry::Expire).
-    pub(in crate::state) fn apply_expiry(&mut self, stalled: &[PeerId], outdated: &[PeerId], header: &Header) {
+    fn count_outdated_intervals(&self, recipient: &Recipient, header: &Header) -> usize {
+        let delay_millis = recipient.get_first_owed(Sequence::MAX).map_or(0, |_| self.get_expiry_delay(header));
+        let is_gap_outdated = !header.is_upgraded()
+            || recipient.progress_clock + delay_millis < header.generations.get_first_notice_clock();
+        recipient.count_outdated_intervals(header.generations.get_first_notice_index(), is_gap_outdated)
+    }
+
+    /// Applies [`Entry::Expire`](crate::state::entry::Entry::Expire). Returns the peers that have lost a membership event.
+    pub(in crate::state) fn apply_expiry(
+        &mut self,
+        stalled: &[PeerId],
+        outdated: &[PeerId],
+        header: &Header,
+    ) -> Vec<PeerId> {
         let stalled_before = header.clock.saturating_sub(self.get_expiry_delay(header));
         let through = self.backlog.find_last_before(stalled_before);
         for &peer in stalled {
             if let Some(recipient) = self.find_recipient_mut(peer) {
-                recipient.expire_messages(through, stalled_before);
+                recipient.expire_messages(through, stalled_before, header);
             }
         }
+        let mut unaware_peers = Vec::new();
         for &peer in outdated {
+            let count = self.find_recipient(peer).map_or(0, |next| self.count_outdated_intervals(next, header));
             let Some(recipient) = self.find_recipient_mut(peer) else { continue };
-            recipient.drop_intervals(recipient.count_outdated_intervals(header.generations.get_first_notice_index()));
+            recipient.drop_intervals(count);
+            unaware_peers.extend((count > 0).then_some(peer));
             if recipient.intervals.is_empty() {
                 self.remove_recipient(peer);
             }
@@ -163,6 +219,7 @@ impl Group {
                 hold.progress_clock.is_none() && hold.after >= hold.last_sequence
             });
         }
+        self.release_recent_messages(header);
         if self.get_history_start().is_some() {
             self.release_history(self.backlog.find_last_before(header.clock.saturating_sub(self.get_history_delay())));
         } else {
@@ -173,6 +230,7 @@ impl Group {
                 && extras.compaction.is_none()
                 && encode(extras) == encode(&*DEFAULT_EXTRAS)
         });
+        unaware_peers
     }
 
     /// Returns whether a former member has just made their number a multiple of [`MAX_FORMER_MEMBER_COUNT`] or, in a
@@ -195,42 +253,37 @@ impl Group {
         }
         match first_range {
             None => is_crowded || !recipient.intervals.is_empty(),
-            // Its row must outlive its messages.
-            Some((first, _)) => {
-                is_crowded
-                    && self.get_retention_millis(header) <= header.retention_millis
-                    && Some(recipient.progress_clock) <= self.backlog.get_clock_after(first - 1)
-            }
+            Some((first, _)) => is_crowded && Some(recipient.progress_clock) <= self.backlog.get_clock_after(first - 1),
         }
     }
 
     /// Returns whether a page may be written that is not full. That happens once per retention period, and at once
-    /// for a dormant one of `members`, which retains messages while it is in memory.
-    pub fn is_partial_page_due(&self, members: &[PeerId], header: &Header) -> bool {
+    /// if the page has a dormant member, which retains messages while it is in memory.
+    pub fn is_partial_page_due(&self, first_absent_clock: ClockMillis, header: &Header) -> bool {
         self.get_page_count() == 0
-            || members.iter().filter_map(|&peer| self.find_member(peer)).any(|next| self.is_dormant(next, header))
+            || self.is_dormant(first_absent_clock, header)
             || self.get_extras().page_clock.saturating_add(self.get_retention_millis(header)) <= header.clock
     }
 
     /// Removes the recipient of `peer` from memory, and returns what its row holds. A trim must follow.
     pub(in crate::state) fn archive_recipient(
         &mut self,
-        (name, peer): (&GroupName, PeerId),
+        name: &GroupName,
+        (peer, absent_clock): (PeerId, ClockMillis),
         page_number: Option<u32>,
         index: u64,
         header: &Header,
     ) -> Option<ArchivedRecipient> {
         let recipient = self.remove_recipient(peer)?;
         let is_member = recipient.get_open_interval().is_some();
-        let is_dormant = is_member && self.is_dormant(&recipient, header);
+        let is_dormant = is_member && self.is_dormant(absent_clock, header);
         let (extras, mut hold_id) = (self.extras.get_or_insert_default(), 0);
         let last_sequence = if is_member { 0 } else { recipient.get_last_sequence() };
         extras.archived_member_count = extras.archived_member_count.saturating_add(is_member.into());
         if let Some(number) = page_number {
             (extras.page_count, extras.page_clock) = (extras.page_count.max(number + 1), header.clock);
         }
-        extras.dormant_progress_clock =
-            extras.dormant_progress_clock.max(is_dormant.then_some(recipient.progress_clock));
+        extras.dormant_progress_clock = extras.dormant_progress_clock.max(is_dormant.then_some(absent_clock));
         if recipient.acknowledged.sequence < last_sequence {
             extras.last_archived_sequence = extras.last_archived_sequence.max(last_sequence);
         }
@@ -238,16 +291,33 @@ impl Group {
             let empty = Hold { id: index, recipient_count: 0, after: first - 1, last_sequence, progress_clock: None };
             let hold = extras.hold.get_or_insert(empty);
             (hold.after, hold.last_sequence) = (hold.after.min(first - 1), hold.last_sequence.max(last_sequence));
-            hold.progress_clock = hold.progress_clock.max(is_member.then_some(recipient.progress_clock));
+            hold.progress_clock = hold.progress_clock.max(is_member.then_some(absent_clock));
             (hold_id, hold.recipient_count) = (hold.id, hold.recipient_count.saturating_add(1));
+        }
+        let purged_through = extras.purged_through;
+        if is_dormant {
+            self.release_recent_messages(header);
         }
         Some(ArchivedRecipient {
             group: name.clone(),
             recipient,
             last_sequence: self.last_sequence,
-            purged_through: extras.purged_through,
+            purged_through,
             hold_id,
+            absent_clock: Some(absent_clock),
         })
+    }
+
+    /// Records when the gap of an archived former member arose, if all its messages have expired since it was archived.
+    pub fn record_archived_gap(&self, archived: &mut ArchivedRecipient, header: &Header) {
+        let recipient = &mut archived.recipient;
+        if let (Some(clock), Some((_, last))) =
+            (archived.absent_clock, recipient.iter_owed_ranges(0, Sequence::MAX).last())
+            && last < Sequence::MAX
+            && self.backlog.find_last_missing((last, last)).is_some()
+        {
+            recipient.progress_clock = header.clock.min(clock + self.get_expiry_delay(header));
+        }
     }
 
     /// Brings a recipient back, with one gap for all that is no longer retained. A trim must follow.
@@ -266,6 +336,7 @@ impl Group {
         let has_archived_member = extras.archived_member_count > 0;
         if !has_archived_member {
             (extras.page_count, extras.page_clock, extras.dormant_progress_clock) = (0, 0, None);
+            extras.recent_after = None;
         }
         extras.hold.take_if(|hold| {
             hold.recipient_count = hold.recipient_count.saturating_sub((hold.id == hold_id).into());

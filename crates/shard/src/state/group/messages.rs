@@ -3,7 +3,6 @@
 use super::backlog::{SequenceRange, contains_sequence};
 use super::{Group, Recipient};
 use crate::state::Header;
-use crate::state::entry::ClockMillis;
 use itertools::Itertools;
 use listcast_group::protocol::Message;
 use listcast_group::{MESSAGE_OVERHEAD_BYTES, Sequence};
@@ -61,7 +60,7 @@ impl Group {
             self.unstored.reserve_exact(1);
         }
         self.unstored.push_back(stored);
-        let is_held = || self.get_extras().hold.as_ref().is_some_and(|hold| hold.get_range().1 >= sequence);
+        let is_held = || self.iter_held_ranges().any(|(_, last)| last >= sequence);
         if self.members.len() == 0 && self.get_history_start().is_none() && !is_held() {
             // No ack will follow.
             self.untrimmed_count = self.untrimmed_count.saturating_add(1);
@@ -135,7 +134,7 @@ impl Group {
             }
         }
         let ended = compute_union(ended);
-        let held = self.get_extras().hold.as_ref().map(|hold| hold.get_range());
+        let held = self.iter_held_ranges();
         (compute_union(ended.iter().copied().chain(held).chain([(first_open, Sequence::MAX)]).collect()), ended)
     }
 
@@ -207,13 +206,14 @@ impl Group {
 
     /// Drops the backlog and the history. The values of a compact group stay, because members that are not behind have them.
     /// A recipient that is owed a message up to `kept_through` loses nothing, because a gap can only precede its messages.
-    pub(in crate::state) fn purge_messages(&mut self, kept_through: Sequence, clock: ClockMillis) {
+    pub(in crate::state) fn purge_messages(&mut self, kept_through: Sequence, header: &Header) {
         let (last_sequence, extras) = (self.last_sequence, self.extras.get_or_insert_default());
         let is_owed = |recipient: &&mut Recipient| recipient.get_first_owed(last_sequence) > Some(kept_through);
         for recipient in self.members.iter_mut().chain(extras.former_members.iter_mut()).filter(is_owed) {
-            recipient.expire_messages(last_sequence, clock);
+            recipient.expire_messages(last_sequence, header.clock, header);
         }
         extras.hold.iter_mut().filter(|hold| hold.after >= kept_through).for_each(|hold| hold.after = last_sequence);
+        extras.recent_after = None;
         extras.purged_through = last_sequence;
         self.release_history(last_sequence);
     }

@@ -62,10 +62,12 @@ struct Extras {
     /// No archived former member is owed a later message.
     last_archived_sequence: Sequence,
     hold: Option<expiry::Hold>,
-    /// The latest progress of the archived members that are dormant.
+    /// The latest clock at which one of the archived members that are dormant became absent.
     dormant_progress_clock: Option<ClockMillis>,
     compaction: Option<Box<Compaction>>,
     predecessor: Option<Box<predecessor::Predecessor>>,
+    /// The messages after this one are retained briefly, because a dormant member may have returned before them.
+    recent_after: Option<Sequence>,
 }
 
 /// What a group adds to its shard's totals.

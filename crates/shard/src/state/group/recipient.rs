@@ -26,7 +26,8 @@ pub(crate) struct Recipient {
     pub acknowledged: Position,
     /// It gets a gap in place of its unacknowledged messages up to this one.
     pub expired_through: Sequence,
-    /// Its last progress or, if that is later, about when it fell behind.
+    /// Its last progress or, if that is later, about when it fell behind. Once a former member is owed no message, it is
+    /// not before its last gap arose.
     pub progress_clock: ClockMillis,
     /// Empty once the peer has left and acknowledged everything. `acknowledged` is then the position of its leave.
     pub intervals: Intervals,
@@ -111,9 +112,10 @@ impl Recipient {
         self.intervals.iter().any(|next| next.get_overlap(self.acknowledged.sequence, self.expired_through).is_some())
     }
 
-    /// Returns the number of the first intervals that ended before `log_index` and have no message left to deliver.
-    pub(super) fn count_outdated_intervals(&self, log_index: u64) -> usize {
-        let after = self.acknowledged.sequence.max(self.expired_through);
+    /// Returns the number of the first intervals that ended before `log_index` and have no message left to deliver, and
+    /// no gap either unless `is_gap_outdated`.
+    pub(super) fn count_outdated_intervals(&self, log_index: u64, is_gap_outdated: bool) -> usize {
+        let after = self.acknowledged.sequence.max(if is_gap_outdated { self.expired_through } else { 0 });
         self.intervals
             .iter()
             .take_while(|next| !has_sequence_after(next, after) && next.leave_index < log_index)

@@ -58,7 +58,7 @@ fn only_memberships_with_unread_messages_prevent_a_rejoin() {
             (number % message_interval == 0).then(|| add_next_message(&mut group, None, "x"));
             group.remove_member(PEER, 2 * number + 2);
         }
-        is_purged.then(|| group.purge_messages(0, 0));
+        is_purged.then(|| group.purge_messages(0, &Header::default()));
         assert_eq!(group.find_recipient(PEER).unwrap().can_rejoin(), can_rejoin);
         if can_rejoin {
             group.add_member(PEER, 9999, 0);
