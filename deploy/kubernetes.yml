@@ -51,16 +51,18 @@ spec:
           command: [sh, -ec]
           args:
             - |
-              if [ "$POD_NAME" = "$FOUNDER" ]; then listcast init; fi
-              exec listcast node --json --listen "$POD_IP:7400" --api "$POD_IP:7400" --site "${ZONE:-default}"
+              # Exit code 3 says that the other pods have a cluster, which a founder with a new volume then joins.
+              if [ "$POD_NAME" = "$FOUNDER" ]; then listcast init --wait-for-seeds || [ "$?" = 3 ]; fi
+              case "$POD_IP" in *:*) address="[$POD_IP]:7400" ;; *) address="$POD_IP:7400" ;; esac
+              exec listcast node --json --listen "$address" --api "$address" --site "${ZONE:-default}"
           env:
-            - { name: LISTCAST_SEED, value: "listcast-0.listcast:7400,listcast-1.listcast:7400,listcast-2.listcast:7400" }
+            - { name: LISTCAST_SEED, value: "listcast-0.listcast:7400,listcast-1.listcast:7400,listcast-2.listcast:7400,listcast-3.listcast:7400,listcast-4.listcast:7400" }
             - { name: LISTCAST_DISK_QUOTA, value: 60GiB }
             - { name: LISTCAST_HOST, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
             - { name: ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
-            # The ConfigMap exists only for the first start, so that a pod with a lost volume creates no second cluster.
+            # The ConfigMap is needed only for the first start.
             - { name: FOUNDER, valueFrom: { configMapKeyRef: { name: listcast-init, key: founder, optional: true } } }
           ports:
             - { name: peers, containerPort: 7400, protocol: UDP }

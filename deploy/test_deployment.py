@@ -6,6 +6,7 @@ import re
 import secrets
 import shutil
 import subprocess
+import time
 from contextlib import ExitStack
 
 import kubernetes_validate
@@ -91,7 +92,16 @@ class Pod:
         return subprocess.check_output(["listcast", *arguments, f"--timeout={TIMEOUT}s"], env=self.variables, text=True)
 
 
-def test_pods_start_from_nothing_and_again_after_all_have_stopped(tmp_path):
+@pytest.mark.parametrize(("ip", "expected_address"), [("10.0.0.1", "10.0.0.1:7400"), ("fd00::1", "[fd00::1]:7400")])
+def test_pod_listens_on_its_address_of_either_family(tmp_path, ip, expected_address):
+    (tmp_path / "listcast").symlink_to(shutil.which("echo"))
+    variables = {"PATH": f"{tmp_path}:{os.defpath}", "POD_IP": ip, "POD_NAME": "listcast-1"}
+    arguments = subprocess.check_output(CONTAINER["command"] + CONTAINER["args"], env=variables, text=True)
+    assert f"--listen {expected_address} --api {expected_address} " in arguments
+
+
+@pytest.mark.parametrize("later_founder", ["", "listcast-0"])
+def test_pods_start_from_nothing_and_again_after_all_have_stopped(tmp_path, later_founder):
     (tmp_path / "secret").write_text(secrets.token_hex(32))
     # The port is fixed, so concurrent runs need different addresses.
     subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
@@ -114,10 +124,15 @@ def test_pods_start_from_nothing_and_again_after_all_have_stopped(tmp_path):
     # Each new pod gets the former address of another.
     pods = [Pod(tmp_path, ips[1:] + ips[:1], index) for index in range(len(ips))]
     with ExitStack() as exit_stack:
-        pods[0].start(exit_stack)
-        wait_until(lambda: pods[0].check_probe("livenessProbe"), "the first pod to be live")
+        pods[0].start(exit_stack, FOUNDER=later_founder)
+        if later_founder:
+            # Longer than the time for which `init` asks seeds that it does not wait for.
+            time.sleep(3)
+        else:
+            wait_until(lambda: pods[0].check_probe("livenessProbe"), "the first pod to be live")
         assert not pods[0].check_probe("readinessProbe")
         for pod in pods[1:]:
             pod.start(exit_stack)
         wait_until_ready()
         assert pods[1].run_command("listen", "--count", "1").endswith(": saved\n")
+        assert len({(pod.volume / "cluster.id").read_text() for pod in pods}) == 1

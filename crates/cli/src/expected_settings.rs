@@ -1,6 +1,6 @@
 //! Detects an edit of an option of `init` that would have no effect, because the cluster exists already.
 //!
-//! The data directory records the settings with which the configuration last agreed. That distinguishes an edited file,
+//! The data directory records the settings of the last configuration that was accepted. That distinguishes an edited file,
 //! which is an error, from a setting that an operator has changed in the cluster, which must not stop a restarted node.
 
 use crate::duration::parse_duration;
@@ -9,6 +9,10 @@ use listcast_node::{ClusterSettings, Node};
 use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 const RECORD_FILE_NAME: &str = "settings.json";
+/// The only setting that can change in a cluster.
+const RETENTION_KEY: &str = "retention";
+/// The record keeps the retention of `init` under this key, if `init` has run in the data directory.
+const INITIAL_RETENTION_KEY: &str = "initial-retention";
 
 /// The values as text, by the name of their option.
 type Values = BTreeMap<String, String>;
@@ -43,11 +47,13 @@ impl ExpectedSettings {
                  it, and use `listcast cluster settings` to change a running cluster",
                 actual_values[key]
             );
-            ensure!(recorded_values.get(key) == Some(value), message);
+            // Without a record, as on a new disk, the configuration may be older than a change of the retention.
+            ensure!(recorded_values.get(key).map_or(key == RETENTION_KEY, |recorded| recorded == value), message);
             tracing::warn!("{message}");
         }
-        if expected_values == actual_values && recorded_values != actual_values {
-            record_settings(data_directory, settings);
+        let new_values: Values = recorded_values.clone().into_iter().chain(expected_values).collect();
+        if new_values != recorded_values {
+            write_record(data_directory, &new_values);
         }
         Ok(())
     }
@@ -64,23 +70,31 @@ impl ExpectedSettings {
     }
 }
 
-/// Fails if `settings` differ from those with which `data_directory` was initialized.
+/// Fails if `settings` differ from those with which `data_directory` was initialized. The retention may also be that of
+/// the node's last configuration.
 pub fn verify_repeated_init(data_directory: &Path, settings: &ClusterSettings) -> anyhow::Result<()> {
     let recorded_values = read_record(data_directory);
     for (key, value) in format_values(settings) {
-        let recorded_value = recorded_values.get(&key).unwrap_or(&value);
+        let initial_key = if key == RETENTION_KEY { INITIAL_RETENTION_KEY } else { &key };
+        let initial_value = recorded_values.get(initial_key).unwrap_or(&value);
         ensure!(
-            *recorded_value == value,
-            "{data_directory:?} is already initialized with --{key} {recorded_value}, got {value}"
+            *initial_value == value || recorded_values.get(&key) == Some(&value),
+            "{data_directory:?} is already initialized with --{key} {initial_value}, got {value}"
         );
     }
     Ok(())
 }
 
+pub fn record_initial_settings(data_directory: &Path, settings: &ClusterSettings) {
+    let mut values = format_values(settings);
+    values.insert(INITIAL_RETENTION_KEY.into(), values[RETENTION_KEY].clone());
+    write_record(data_directory, &values);
+}
+
 /// A failure is only logged, because a node on a full disk still has data to serve.
-pub fn record_settings(data_directory: &Path, settings: &ClusterSettings) {
+fn write_record(data_directory: &Path, values: &Values) {
     let path = data_directory.join(RECORD_FILE_NAME);
-    if let Err(error) = fs::write(&path, serde_json::json!(format_values(settings)).to_string()) {
+    if let Err(error) = fs::write(&path, serde_json::json!(values).to_string()) {
         tracing::warn!(%error, ?path, "cannot record the cluster's settings");
     }
 }
@@ -93,7 +107,7 @@ fn format_values(settings: &ClusterSettings) -> Values {
     Values::from([
         ("replicas".into(), settings.replica_count.to_string()),
         ("write-quorum".into(), settings.write_quorum.to_string()),
-        ("retention".into(), format!("{:?}", settings.retention)),
+        (RETENTION_KEY.into(), format!("{:?}", settings.retention)),
         ("shards".into(), settings.initial_shard_count.to_string()),
         ("max-payload-bytes".into(), settings.max_payload_bytes.to_string()),
     ])

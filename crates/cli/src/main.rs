@@ -178,7 +178,7 @@ fn start_logging(filter: Targets, is_json: bool, queue: Option<LogQueue>) {
 
 fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
-        Command::Init(arguments) => init::run_init(arguments, output),
+        Command::Init(arguments) => run_on_current_thread(init::run_init(arguments, output)),
         Command::Node(arguments) => run_on_current_thread(node::run_node(arguments)),
         Command::Cluster(command) => run_on_current_thread(cluster::run_cluster(command, output)),
         Command::Demo(arguments) => run_on_current_thread(demo::run_demo(arguments, output)),

@@ -71,7 +71,7 @@ impl LocalCluster {
     pub async fn prepare(options: LocalClusterOptions) -> Result<Self> {
         ensure!(options.node_count > 0, "a cluster needs at least 1 node, got 0");
         let cluster = Self::prepare_directory(options)?;
-        if cluster.options.should_create && !cluster.get_data_directory(0).join("identity.key").exists() {
+        if cluster.options.should_create && cluster.find_joined_node().is_none() {
             cluster.run_init().await?;
         }
         Ok(cluster)
@@ -79,10 +79,12 @@ impl LocalCluster {
 
     /// Starts the nodes of a prepared cluster, and waits until each is ready.
     pub async fn start_nodes(&self) -> Result<()> {
-        self.spawn_node(0)?;
-        self.wait_until_bound(0).await?;
+        // A node with an empty directory needs a running one as its seed.
+        let first_index = self.find_joined_node().filter(|&index| index < self.node_count()).unwrap_or(0);
+        self.spawn_node(first_index)?;
+        self.wait_until_bound(first_index).await?;
         let start_node = |index| async move {
-            if index > 0 {
+            if index != first_index {
                 self.spawn_node(index)?;
             }
             self.wait_until_ready(index).await
@@ -124,9 +126,17 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Returns the number of nodes that an earlier cluster has left in `directory`.
+    /// Returns the first node whose data directory belongs to a cluster.
+    fn find_joined_node(&self) -> Option<usize> {
+        let mut indexes = 0..Self::count_existing_nodes(&self.directory);
+        indexes.find(|&index| self.get_data_directory(index).join("cluster.id").exists())
+    }
+
+    /// Returns the number of nodes that an earlier cluster has left in `directory`, up to the last that still exists.
     pub fn count_existing_nodes(directory: &Path) -> usize {
-        (0..).take_while(|&index| join_node_directory(directory, index).exists()).count()
+        let names = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.file_name());
+        let indexes = names.filter_map(|name| name.to_str()?.strip_prefix("node-")?.parse::<u16>().ok());
+        indexes.max().map_or(0, |index| usize::from(index) + 1)
     }
 
     /// Returns the number of nodes, stopped ones included.

@@ -20,6 +20,11 @@ pub enum NodeError {
     DirectoryInUse(PathBuf),
     #[error("data directory {0:?} is already initialized; `init` runs once per cluster, on an unused directory")]
     AlreadyInitialized(PathBuf),
+    #[error(
+        "data directory {0:?} has an identity or a storage, but belongs to no cluster: start its node with --seed to \
+         join one, or empty it before `init`"
+    )]
+    DirectoryUsed(PathBuf),
     #[error("secret file {path:?} holds {length} bytes, but a secret needs at least {MIN_SECRET_BYTES}")]
     SecretTooShort { path: PathBuf, length: usize },
     #[error("{0:?} exceeds the limit of {MAX_SECRET_FILE_BYTES} bytes")]

@@ -1,14 +1,19 @@
 //! Creation of a cluster.
 
-use crate::data_directory::{CONTROLLER_STORE, DataDirectory, create_private_directory, get_parent};
+use crate::data_directory::{
+    CONTROLLER_STORE, DataDirectory, SHARD_STORE, create_file_if_absent, create_private_directory, get_parent,
+};
 use crate::secret::{create_secret_if_absent, generate_random_bytes, read_secret};
 use crate::{InitOptions, NodeError, load_tokens};
 use listcast_directory::ClusterSettings;
 use listcast_storage::{FileStorage, FileStorageOptions};
 use listcast_transport::Identity;
 use listcast_wire::PeerId;
+use std::fs;
 use std::path::Path;
 
+/// Exists from before the first file of `init` until after the last one, so that another `init` may replace them.
+const UNFINISHED_INIT_FILE: &str = "init.unfinished";
 const MAX_INITIAL_SHARD_COUNT: u32 = 65_536;
 /// A log entry must fit a transport frame, and several must fit the bounds of the queues on its path.
 const MAX_PAYLOAD_BYTES: u32 = 1 << 20;
@@ -24,25 +29,41 @@ pub struct InitOutcome {
 }
 
 /// Creates a cluster: writes its first node's data directory, and the secret file if that is absent. It blocks until
-/// both are durable. A directory that `init` or a node has used is refused.
+/// both are durable. A directory that a node or a finished `init` has used is refused.
 pub fn init_cluster(options: InitOptions) -> Result<InitOutcome, NodeError> {
     validate_settings(&options.settings)?;
     let data_directory = DataDirectory::open(&options.data_directory)?;
-    if data_directory.is_used() {
+    let [marker_file, controller_store, shard_store] =
+        [UNFINISHED_INIT_FILE, CONTROLLER_STORE, SHARD_STORE].map(|name| options.data_directory.join(name));
+    if belongs_to_cluster(&options.data_directory) {
         return Err(NodeError::AlreadyInitialized(options.data_directory));
+    }
+    // Only a node creates the shards' storage.
+    if data_directory.is_used() && (!marker_file.exists() || shard_store.exists()) {
+        return Err(NodeError::DirectoryUsed(options.data_directory));
     }
     create_private_directory(get_parent(&options.secret_file))?;
     let is_secret_created = create_secret_if_absent(&options.secret_file)?;
     read_secret(&options.secret_file)?;
+    create_file_if_absent(&marker_file, "")?;
     load_tokens(&options.data_directory)?;
+    if controller_store.exists() {
+        fs::remove_dir_all(&controller_store).map_err(NodeError::for_file("delete", &controller_store))?;
+    }
 
     let (identity_seed, cluster_id) = (data_directory.load_identity()?, generate_random_bytes()?);
-    let mut storage = FileStorage::open(options.data_directory.join(CONTROLLER_STORE), FileStorageOptions::default())
+    let mut storage = FileStorage::open(controller_store, FileStorageOptions::default())
         .map_err(|error| NodeError::Storage(error.to_string()))?;
     listcast_peer::create_cluster(&mut storage, identity_seed, cluster_id, options.settings);
     storage.close().map_err(|error| NodeError::Storage(error.to_string()))?;
     data_directory.write_cluster_id(cluster_id)?;
+    fs::remove_file(&marker_file).map_err(NodeError::for_file("delete", &marker_file))?;
     Ok(InitOutcome { cluster_id: hex::encode(cluster_id), is_secret_created })
+}
+
+/// Returns whether [`init_cluster`] has finished in `data_directory`, or its node has been admitted to a cluster.
+pub fn belongs_to_cluster(data_directory: &Path) -> bool {
+    data_directory.join("cluster.id").exists()
 }
 
 /// Returns the peer ID of the stopped node in `data_directory`. It creates the directory and the identity key if they

@@ -1,7 +1,11 @@
 //! `listcast init`.
 
 use crate::{duration::parse_duration, expected_settings, output::Output};
-use listcast_node::{ClusterSettings, InitOptions, NodeError, init_cluster};
+use clap::builder::FalseyValueParser;
+use listcast_node::{
+    ClusterSettings, ErrorCode, InitOptions, NodeError, OperationError, belongs_to_cluster, find_seed_in_cluster,
+    init_cluster,
+};
 use std::{path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]
@@ -27,9 +31,15 @@ pub struct InitArguments {
     /// The largest payload of a message, at most 1048576
     #[arg(long, env = "LISTCAST_MAX_PAYLOAD_BYTES", default_value_t = ClusterSettings::default().max_payload_bytes)]
     max_payload_bytes: u32,
+    /// The seeds of the first node; no cluster is created if one of them already belongs to a cluster
+    #[arg(long = "seed", env = "LISTCAST_SEED", value_name = "HOST:PORT", value_delimiter = ',')]
+    seeds: Vec<String>,
+    /// Wait until every seed but one, which may be this node, has answered that it belongs to no cluster
+    #[arg(long, env = "LISTCAST_WAIT_FOR_SEEDS", value_parser = FalseyValueParser::new())]
+    wait_for_seeds: bool,
 }
 
-pub fn run_init(arguments: InitArguments, output: Output) -> anyhow::Result<()> {
+pub async fn run_init(arguments: InitArguments, output: Output) -> anyhow::Result<()> {
     let InitArguments { data_directory, secret_file, replicas, .. } = arguments;
     let settings = ClusterSettings {
         replica_count: replicas,
@@ -39,18 +49,25 @@ pub fn run_init(arguments: InitArguments, output: Output) -> anyhow::Result<()> 
         max_payload_bytes: arguments.max_payload_bytes,
         ..ClusterSettings::default()
     };
+    if !belongs_to_cluster(&data_directory)
+        && let Some(seed) = find_seed_in_cluster(&arguments.seeds, &secret_file, arguments.wait_for_seeds).await?
+    {
+        let message =
+            format!("the seed {seed:?} already belongs to a cluster; `listcast node` joins it without `init`");
+        return Err(OperationError::refused(ErrorCode::InvalidRequest, message).into());
+    }
     let start_command =
         format!("listcast node --data-dir {data_directory:?} --secret-file {secret_file:?} --listen IP:PORT");
     let options = InitOptions { data_directory: data_directory.clone(), secret_file, settings: settings.clone() };
     let cluster = match init_cluster(options) {
-        Err(NodeError::AlreadyInitialized(_) | NodeError::DirectoryInUse(_)) => {
+        Err(NodeError::AlreadyInitialized(_) | NodeError::DirectoryInUse(_)) if belongs_to_cluster(&data_directory) => {
             expected_settings::verify_repeated_init(&data_directory, &settings)?;
             let text = format!("{data_directory:?} is already initialized; nothing has changed");
             return Ok(output.print_result(&serde_json::json!({ "is_already_initialized": true }), text)?);
         }
         result => result?,
     };
-    expected_settings::record_settings(&data_directory, &settings);
+    expected_settings::record_initial_settings(&data_directory, &settings);
     let mut text = format!("created cluster {}; start its first node with:\n  {start_command}", cluster.cluster_id);
     if replicas > 1 {
         text += "\nit accepts operations once a node on a second host has joined with --seed; a cluster of one host \

@@ -133,6 +133,19 @@ async fn cluster_up_owns_its_directory_and_restarts_all_of_its_nodes() {
 }
 
 #[tokio::test]
+async fn cluster_up_rejoins_a_first_node_whose_directory_is_gone() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut process, _) = start_cluster_up(directory.path(), &[]).await;
+    get_stdout(run_command(Command::new("sh").args(["-c", "kill $0", &process.id().unwrap().to_string()])).await);
+    assert!(await_in_time(process.wait()).await.unwrap().success());
+    let cluster_id_file = directory.path().join("node-0/cluster.id");
+    let cluster_id = fs::read(&cluster_id_file).unwrap();
+    fs::remove_dir_all(directory.path().join("node-0")).unwrap();
+    let (_process, nodes) = start_cluster_up(directory.path(), &[]).await;
+    assert_eq!((nodes.len(), fs::read(cluster_id_file).unwrap()), (5, cluster_id));
+}
+
+#[tokio::test]
 async fn demo_passes_its_check() {
     let stdout = get_stdout(run_command(&mut create_command(&["demo", "--json"])).await);
     let report: Value = serde_json::from_str(&stdout).unwrap();

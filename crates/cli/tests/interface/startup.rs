@@ -45,6 +45,38 @@ async fn init_runs_once_and_node_never_creates_a_cluster() {
 }
 
 #[tokio::test]
+async fn init_succeeds_only_if_the_directory_then_belongs_to_a_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_init = async || {
+        let mut command = create_command(&["init", "--data-dir=data", "--secret-file=secret"]);
+        run_command(command.current_dir(directory.path())).await
+    };
+    // The first `init` fails, and then gets the files with which a later interruption would leave it.
+    let cluster_id_file = directory.path().join("data/cluster.id");
+    let obstacle = directory.path().join("data/operator.token");
+    fs::create_dir_all(&obstacle).unwrap();
+    assert_failure(&run_init().await, 1, "operator.token");
+    fs::remove_dir(obstacle).unwrap();
+    listcast_node::load_peer_id(&directory.path().join("data")).unwrap();
+    fs::create_dir(directory.path().join("data/controller")).unwrap();
+    assert!(String::from_utf8_lossy(&run_init().await.stdout).contains("created cluster"));
+
+    fs::remove_file(cluster_id_file).unwrap();
+    fs::remove_dir_all(directory.path().join("data/controller")).unwrap();
+    assert_failure(&run_init().await, 1, "belongs to no cluster");
+}
+
+#[tokio::test]
+async fn init_creates_no_cluster_beside_that_of_a_seed() {
+    let cluster = start_cluster(1).await;
+    let data_directory = cluster.directory().join("new");
+    let mut command = create_command(&["init", "--seed", &cluster.get_node(0).unwrap().listen_address.to_string()]);
+    command.arg("--data-dir").arg(&data_directory).arg("--secret-file").arg(cluster.get_secret_file());
+    assert_failure(&run_command(&mut command).await, 3, "already belongs to a cluster");
+    assert!(!data_directory.exists());
+}
+
+#[tokio::test]
 async fn directory_or_port_in_use_is_named() {
     let cluster = start_cluster(1).await;
     let http = HttpClient::new(&cluster, 0);

@@ -1,9 +1,10 @@
 //! The configuration file, the files in deploy/, and shell completions.
 
 use crate::{
-    get_deployment_file, parse_results,
-    support::{assert_failure, create_command, run_command, wait_until},
+    get_deployment_file, parse_results, run_on_node,
+    support::{assert_failure, create_command, create_options, run_command, wait_until},
 };
+use listcast_local_cluster::LocalCluster;
 use serde_json::json;
 use std::{fs, path::Path, process::Stdio};
 use tokio::process::Command;
@@ -78,7 +79,7 @@ async fn errors_name_the_file_the_line_and_the_cause() {
 async fn deployment_files_match_the_command_line() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = create_configured_command(&get_deployment_file("listcast.toml"), &["init"]);
-    command.args(["--data-dir=data", "--secret-file=secret"]).current_dir(&directory);
+    command.args(["--data-dir=data", "--secret-file=secret", "--seed="]).current_dir(&directory);
     parse_results(&run_command(&mut command).await);
 
     let unit = fs::read_to_string(get_deployment_file("listcast.service")).unwrap();
@@ -113,5 +114,24 @@ async fn node_refuses_a_cluster_setting_that_was_changed_in_the_file() {
     fs::write(&path, text.replace("2 days", "1h")).unwrap();
     for subcommand in ["node", "init"] {
         assert_failure(&run_command(&mut create_configured_command(&path, &[subcommand])).await, 1, "retention");
+    }
+}
+
+#[tokio::test]
+async fn unchanged_configuration_stays_valid_after_the_retention_has_changed() {
+    let cluster = LocalCluster::start(create_options(3)).await.unwrap();
+    parse_results(&run_on_node(&cluster, 0, &["cluster", "settings", "--retention", "72h"]).await);
+    let read_record = |index| fs::read_to_string(cluster.get_data_directory(index).join("settings.json"));
+    let index = cluster.add_node_with_arguments(&["--retention=24h"]).await.unwrap();
+    wait_until(async || read_record(index).is_ok() || cluster.get_exit_status(index).is_some()).await;
+    assert_eq!(cluster.get_exit_status(index), None);
+
+    cluster.restart_node(0).await.unwrap();
+    wait_until(async || read_record(0).unwrap().contains("259200s")).await;
+    for (retention, is_accepted) in [("24h", true), ("72h", true), ("1h", false)] {
+        let mut command = create_command(&["init", "--replicas=3", "--write-quorum=2", "--retention", retention]);
+        command.arg("--data-dir").arg(cluster.get_data_directory(0));
+        let output = run_command(command.arg("--secret-file").arg(cluster.get_secret_file())).await;
+        assert_eq!(output.status.success(), is_accepted, "{retention}: {output:?}");
     }
 }
