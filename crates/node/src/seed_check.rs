@@ -37,10 +37,11 @@ pub async fn find_seed_in_cluster(
     seeds.into_iter().for_each(|seed| _ = queries.spawn(ask_seed(seed, secret.clone())));
     loop {
         match timeout(CHECK_TIMEOUT, queries.join_next()).await {
-            Ok(Some(result)) => match result.map_err(|_| NodeError::TaskFailed)?? {
-                (seed, true) => return Ok(Some(seed)),
-                (_, false) => {}
-            },
+            Ok(Some(result)) => {
+                if let (seed, true) = result.map_err(|_| NodeError::TaskFailed)?? {
+                    return Ok(Some(seed));
+                }
+            }
             Err(_) if waits_for_seeds && queries.len() > 1 => {
                 tracing::warn!(silent_count = queries.len(), "waiting until at most one seed is silent");
             }
