@@ -19,6 +19,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The results that one window keeps. Past it, the floor rises, and a repetition of the oldest call ends as unknown.
 const MAX_WINDOW_CALL_COUNT: usize = MAX_SESSION_CALL_COUNT;
+/// The results of all sessions of one peer, which take about 60 MB of its record. Past it, the sessions that have been
+/// idle longest are forgotten. Only floors that do not rise can reach it.
+const MAX_CALLER_CALL_COUNT: usize = 1 << 21;
 /// Fits a caller with one session and no pipeline.
 const MAX_ENCODED_BYTES: usize = 78;
 /// The first byte of a caller's record. One of format version 2 starts with an incarnation, which is never 0.
@@ -253,16 +256,19 @@ impl Caller {
             None => {
                 // Calls for different groups arrive in any order, so a forgotten one may have a higher counter than this.
                 let first_counter = tag.counter.max(self.find_forgotten(tag.id).map_or(0, |next| next.end_counter));
-                if self.sessions.len() >= MAX_SESSION_COUNT {
-                    let (Session { id, window, .. }, forgotten) =
-                        (self.sessions.remove(0), self.forgotten_sessions.get_or_insert_default());
-                    let end_counter = window.calls.last().map_or(0, |last| last.counter.saturating_add(1));
-                    forgotten.highest_id = forgotten.highest_id.max(id);
-                    forgotten.end_counter = forgotten.end_counter.max(end_counter).max(window.floor);
-                }
                 self.sessions.reserve_exact(1);
                 self.sessions.push(Session { id: tag.id, first_counter, window: Window::default() });
             }
+        }
+        let count_calls = |sessions: &[Session]| sessions.iter().map(|next| next.window.calls.len()).sum::<usize>();
+        while self.sessions.len() > MAX_SESSION_COUNT
+            || (self.sessions.len() > 1 && count_calls(&self.sessions) >= MAX_CALLER_CALL_COUNT)
+        {
+            let (Session { id, window, .. }, forgotten) =
+                (self.sessions.remove(0), self.forgotten_sessions.get_or_insert_default());
+            let end_counter = window.calls.last().map_or(0, |last| last.counter.saturating_add(1));
+            forgotten.highest_id = forgotten.highest_id.max(id);
+            forgotten.end_counter = forgotten.end_counter.max(end_counter).max(window.floor);
         }
         let last_index = self.sessions.len() - 1;
         &mut self.sessions[last_index].window
@@ -436,6 +442,22 @@ mod tests {
         assert_eq!(classify_retry(oldest_counter - 1), CallStatus::Retry(Err(SessionExpired.into())));
         assert_eq!(classify_retry(oldest_counter), CallStatus::Retry(Ok(oldest_counter)));
         assert!(history.callers[&PEER].load_caller().window.calls.len() <= 2 * MAX_WINDOW_CALL_COUNT + 1);
+    }
+
+    #[test]
+    fn many_sessions_whose_floors_never_rise_keep_a_bounded_record() {
+        let (mut history, mut counter) = (CallHistory::default(), 0);
+        for number in 1..=20 {
+            for session_counter in 1..=MAX_WINDOW_CALL_COUNT as u64 {
+                counter += 1;
+                let call = create_call(counter, None, Some((number, session_counter, false)));
+                record_call(&mut history, 1, Call { floor: counter, ..call }, Ok(counter));
+            }
+        }
+        let classify_retry = |number| classify_call(&history, 2, create_call(1, None, Some((number, 1, true))));
+        assert_eq!(classify_retry(4), CallStatus::Retry(Err(SessionExpired.into())));
+        assert_eq!(classify_retry(5), CallStatus::Retry(Ok(4 * MAX_WINDOW_CALL_COUNT as u64 + 1)));
+        assert!(history.callers[&PEER].load_caller().encode_record().len() < 64 << 20);
     }
 
     #[test]
