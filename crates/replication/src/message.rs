@@ -33,10 +33,10 @@ pub(crate) enum Body {
     /// The sender holds a copy and does not know whether it is needed.
     Inquire,
     RowRequest(Box<RowRequest>),
-    /// All rows of a part of the requested region, or `None` if the sender cannot vouch for any part.
+    /// The rows of a part of the requested region, or `None` if the sender can supply no part.
     RowResponse {
         request_id: u64,
-        rows: Option<Box<(Region, Vec<Row>)>>,
+        rows: Option<Box<RegionRows>>,
         /// Whether the sender has rows of the region, but too many other requests.
         is_busy: bool,
     },
@@ -50,8 +50,18 @@ pub(crate) struct RowRequest {
     pub region: Region,
     /// Whether a read waits for the rows.
     pub is_urgent: bool,
+    /// Whether a holder without a complete part of `region` should send the rows that it has.
+    pub accepts_incomplete: bool,
     /// The sender's log. A holder whose own has diverged supplies only the rows before that point.
     pub history: LogHistory,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RegionRows {
+    pub covered: Region,
+    pub rows: Vec<Row>,
+    /// Whether `covered` has no other row.
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,16 +1,17 @@
 //! Fills the holes of a host's copies in the background, within one byte budget.
 
-use super::{RegionRows, get_row_bytes, request_rows};
+use super::{Purpose, get_row_bytes, request_rows};
 use crate::StateMachine;
-use crate::copy::get_shard_keys;
 use crate::environment::Environment;
 use crate::log::LogHistory;
+use crate::message::RegionRows;
 use crate::replica::{INQUIRY_INTERVAL, Replica, Role};
-use crate::replica_table::{ReplicaKey, ReplicaTable, get_replica_key};
+use crate::replica_table::{ReplicaKey, ReplicaTable, get_key_hash, get_replica_key};
 use listcast_directory::{ShardId, ShardReport};
-use listcast_storage::{Partition, Region, StorageHealth};
+use listcast_storage::{KeyRange, Partition, Region, StorageHealth};
 use listcast_wire::{Backoff, Endpoint, Time};
-use std::collections::VecDeque;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -30,6 +31,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MISSING_TIMEOUT: Duration = Duration::from_secs(10);
 /// An accepted loss takes effect after this time, within which every running peer with a copy has made itself known.
 const LOSS_DELAY: Duration = INQUIRY_INTERVAL.saturating_add(Duration::from_secs(1));
+/// After this many rounds without progress, which take about a second, one round collects the rows of incomplete holders.
+const MERGE_ROUND_COUNT: u32 = 9;
 
 struct Request {
     id: u64,
@@ -47,6 +50,7 @@ struct Request {
 /// A copy with holes.
 struct Task {
     shard: ShardId,
+    holes: Vec<Region>,
     /// Whether the last response was prompt and had to stop early, so that parallel requests pay.
     is_large: bool,
     /// The holder that supplied rows last.
@@ -94,27 +98,26 @@ impl HoleFiller {
         let Some(replica) = table.find_by_shard(task.shard) else { return };
         let is_current = (replica.copy.as_ref())
             .is_some_and(|copy| copy.log.history.get_common_index(&request.history) >= *request.region.indexes.end());
-        if is_busy || rows.is_some() {
+        if is_busy || rows.as_ref().is_some_and(|rows| rows.is_complete) {
             task.progress_time = environment.context.now;
         }
-        let Some((covered, rows)) = rows.filter(|(covered, _)| is_current && request.region.covers(covered)) else {
-            let previous_holders = [request.previous_holders, vec![from]].concat();
+        let is_valid = |covered: &Region| is_current && request.region.covers(covered) && covered.overlaps(covered);
+        let previous_holders = [request.previous_holders, vec![from]].concat();
+        let Some(RegionRows { covered, rows, is_complete }) = rows.filter(|rows| is_valid(&rows.covered)) else {
             return task.ask_next_holder(environment, replica, &mut self.requests, request.region, previous_holders);
         };
         let row_bytes = get_row_bytes(&rows);
         environment.host.statistics.received_copy_bytes += row_bytes as u64;
+        environment.storage.supply_rows(&covered, rows, is_complete);
+        if !is_complete {
+            return task.ask_next_holder(environment, replica, &mut self.requests, covered, previous_holders);
+        }
         (task.failed_round_count, task.supplier, task.is_large) = (
             0,
             Some(from),
             row_bytes >= super::RESPONSE_BYTES / 2
                 && environment.context.now - request.start_time < MAX_PARALLEL_LATENCY,
         );
-        let storage = &mut *environment.storage;
-        let regions: Vec<_> = storage.get_holes().iter().filter_map(|hole| hole.intersect(&covered)).collect();
-        for row in rows.iter().filter(|row| regions.iter().any(|region| region.contains(&row.key, row.index))) {
-            storage.put_row(&row.key, row.index, &row.value);
-        }
-        regions.iter().for_each(|region| storage.fill_hole(region));
     }
 
     /// Sends the requests that are due. Adds the replicas whose copies have gained or lost all holes to `touched`.
@@ -161,15 +164,23 @@ impl HoleFiller {
         table: &mut ReplicaTable<M>,
         touched: &mut Vec<ReplicaKey>,
     ) {
-        let mut unowned_holes = environment.storage.get_holes().to_vec();
-        let mut shards = Vec::new();
-        for copy in table.iter_copies_mut() {
-            let region = Region { keys: copy.get_keys(), indexes: 1..=copy.get_last_index() };
-            let has_holes = unowned_holes.iter().any(|hole| hole.overlaps(&region));
-            if has_holes {
-                unowned_holes = unowned_holes.iter().flat_map(|hole| hole.subtract(&region)).collect();
-                shards.push(copy.shard);
+        let (mut shard_holes, mut unowned_holes) = (BTreeMap::<ReplicaKey, (ShardId, Vec<Region>)>::new(), Vec::new());
+        for mut hole in environment.storage.get_holes().iter().cloned() {
+            let (first_hash, last_hash) = (get_key_hash(&hole.keys.start), get_key_hash(&hole.keys.end));
+            let first_key = table.find_by_hash(first_hash).map_or(first_hash, |replica| get_replica_key(replica.shard));
+            let replicas = table.replicas.range(first_key..=last_hash.max(first_key));
+            for (&key, copy) in replicas.filter_map(|(key, replica)| Some((key, replica.copy.as_ref()?))) {
+                let region = Region { keys: copy.get_keys(), indexes: 1..=copy.get_last_index() };
+                let Some(owned) = hole.intersect(&region) else { continue };
+                let start = std::mem::replace(&mut hole.keys.start, owned.keys.end.clone());
+                let keys = KeyRange { start, end: owned.keys.end.clone() };
+                unowned_holes.extend(Region { keys, indexes: hole.indexes.clone() }.subtract(&owned));
+                shard_holes.entry(key).or_insert((copy.shard, Vec::new())).1.push(owned);
             }
+            unowned_holes.extend(hole.overlaps(&hole).then_some(hole));
+        }
+        for copy in table.iter_copies_mut() {
+            let has_holes = shard_holes.contains_key(&get_replica_key(copy.shard));
             if has_holes == copy.complete_checkpoint_count.is_some() {
                 copy.complete_checkpoint_count = (!has_holes).then(|| environment.host.scheduler.request_checkpoint());
                 touched.push(get_replica_key(copy.shard));
@@ -177,15 +188,21 @@ impl HoleFiller {
         }
         unowned_holes.iter().for_each(|hole| environment.storage.fill_hole(hole));
         self.known_holes = environment.storage.get_holes().to_vec();
-        self.tasks.retain(|task| shards.extract_if(.., |shard| *shard == task.shard).count() > 0);
-        self.tasks.extend(shards.into_iter().map(|shard| Task::new(environment.context.now, shard)));
+        self.tasks.retain_mut(|task| match shard_holes.entry(get_replica_key(task.shard)) {
+            Entry::Occupied(entry) if entry.get().0 == task.shard => {
+                task.holes = entry.remove().1;
+                true
+            }
+            _ => false,
+        });
+        self.tasks
+            .extend(shard_holes.into_values().map(|(shard, holes)| Task::new(environment.context.now, shard, holes)));
     }
 
     /// Requests a part of a hole of the first task that no request covers, and that its round has not tried.
     fn send_request<M: StateMachine>(&mut self, environment: &mut Environment, replica: &mut Replica<M>) -> Option<()> {
         let task = &mut self.tasks[0];
-        let shard_region = get_shard_keys(task.shard).into();
-        let mut regions: Vec<_> = self.known_holes.iter().filter_map(|hole| hole.intersect(&shard_region)).collect();
+        let mut regions = task.holes.clone();
         let requested_regions = self.requests.iter().filter(|next| next.shard == task.shard).map(|next| &next.region);
         let request_count = requested_regions.clone().count();
         for tried_region in requested_regions.chain(&task.declined_regions) {
@@ -212,9 +229,10 @@ fn get_random_value(environment: &Environment, salt: u32) -> u64 {
 }
 
 impl Task {
-    fn new(now: Time, shard: ShardId) -> Self {
+    fn new(now: Time, shard: ShardId, holes: Vec<Region>) -> Self {
         Self {
             shard,
+            holes,
             is_large: false,
             supplier: None,
             declined_regions: Vec::new(),
@@ -243,7 +261,12 @@ impl Task {
         });
         let Some((holder, copy)) = holder.zip(replica.copy.as_ref()) else { return self.declined_regions.push(region) };
         let (shard, start_time) = (self.shard, environment.context.now);
-        let (id, history) = (request_rows(environment, copy, holder, region.clone(), false), copy.log.history.clone());
+        let is_last_round = matches!(&replica.role, Role::Primary(primary)
+            if primary.loss_acceptance_time.is_some_and(|time| time + LOSS_DELAY <= self.retry_time));
+        let purpose =
+            if is_last_round || self.failed_round_count == MERGE_ROUND_COUNT { Purpose::Merge } else { Purpose::Fill };
+        let (id, history) =
+            (request_rows(environment, copy, holder, region.clone(), purpose), copy.log.history.clone());
         let deadline =
             start_time + Backoff::compute_delay(MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT, self.timeout_count);
         requests.push(Request { id, shard, holder, region, previous_holders, history, start_time, deadline });

@@ -20,8 +20,14 @@ use listcast_wire::{Endpoint, Lane};
 /// A response ends with the key that reaches this size.
 const RESPONSE_BYTES: usize = 256 << 10;
 
-/// The rows of a region.
-type RegionRows = (Region, Vec<Row>);
+/// Why rows are requested.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Read,
+    Fill,
+    /// No holder has a complete part of the hole, so the rows of all of them are collected.
+    Merge,
+}
 
 /// Asks `holder` for rows of `region`, and returns the request's ID.
 fn request_rows<M>(
@@ -29,11 +35,12 @@ fn request_rows<M>(
     copy: &ShardCopy<M>,
     holder: Endpoint,
     region: Region,
-    is_urgent: bool,
+    purpose: Purpose,
 ) -> u64 {
     environment.host.row_request_count += 1;
     let (request_id, history) = (environment.host.row_request_count, copy.log.history.clone());
-    let request = RowRequest { request_id, region, is_urgent, history };
+    let (is_urgent, accepts_incomplete) = (purpose == Purpose::Read, purpose != Purpose::Fill);
+    let request = RowRequest { request_id, region, is_urgent, accepts_incomplete, history };
     environment.send_message(holder, Lane::Data, copy.shard, Body::RowRequest(Box::new(request)));
     request_id
 }

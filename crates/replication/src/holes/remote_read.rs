@@ -1,7 +1,8 @@
 //! Completes a read that overlaps holes with the rows of other replicas. It stores nothing, so holes do not fragment.
 
-use super::{RESPONSE_BYTES, RegionRows, get_row_bytes, request_rows};
+use super::{Purpose, RESPONSE_BYTES, get_row_bytes, request_rows};
 use crate::environment::Environment;
+use crate::message::RegionRows;
 use crate::replica_table::{ReplicaTable, get_key_hash};
 use crate::{Event, StateMachine};
 use listcast_storage::{ReadId, ReadResult, Region};
@@ -76,9 +77,14 @@ impl RemoteReads {
         let Some((mut read, current, _)) = self.reads.extract_if(.., is_answered).next() else {
             return Some(rows);
         };
-        match rows.filter(|(covered, _)| read.missing_regions[0].covers(covered) && covered.overlaps(covered)) {
-            Some((covered, rows)) => {
-                read.result.rows.extend(rows.into_iter().filter(|row| covered.contains(&row.key, row.index)));
+        let rows =
+            rows.filter(|next| read.missing_regions[0].covers(&next.covered) && next.covered.overlaps(&next.covered));
+        let complete_region = rows.and_then(|RegionRows { covered, rows, is_complete }| {
+            read.result.rows.extend(rows.into_iter().filter(|row| covered.contains(&row.key, row.index)));
+            is_complete.then_some(covered)
+        });
+        match complete_region {
+            Some(covered) => {
                 read.missing_regions =
                     read.missing_regions.iter().flat_map(|region| region.subtract(&covered)).collect();
                 (read.failure_count, self.holder_ordinal) = (0, read.holder_ordinal);
@@ -124,7 +130,7 @@ impl RemoteReads {
                 && buffered_bytes < MAX_BUFFERED_BYTES
             {
                 let (context, holder) = (environment.context, holders[read.holder_ordinal % holders.len()]);
-                let request_id = request_rows(environment, copy, holder, region.clone(), true);
+                let request_id = request_rows(environment, copy, holder, region.clone(), Purpose::Read);
                 let timeout = Backoff::compute_delay(READ_TIMEOUT, MAX_READ_TIMEOUT, self.timeout_count);
                 let deadline = context.now + timeout + 2 * context.get_round_trip(holder).get_timeout();
                 return self.reads.push((read, (request_id, holder), deadline));

@@ -1,9 +1,9 @@
 //! Answers other replicas' requests for rows.
 
-use super::{RESPONSE_BYTES, RegionRows};
+use super::RESPONSE_BYTES;
 use crate::StateMachine;
 use crate::environment::Environment;
-use crate::message::{Body, RowRequest};
+use crate::message::{Body, RegionRows, RowRequest};
 use crate::replica_table::{ReplicaTable, get_key_hash};
 use listcast_directory::ShardId;
 use listcast_storage::{Partition, Read, ReadId, ReadResult, Region};
@@ -19,6 +19,7 @@ struct Requester {
     shard: ShardId,
     request_id: u64,
     is_urgent: bool,
+    accepts_incomplete: bool,
 }
 
 #[derive(Default)]
@@ -34,9 +35,10 @@ impl RowServer {
         (endpoint, shard): (Endpoint, ShardId),
         request: RowRequest,
     ) {
-        let requester = Requester { endpoint, shard, request_id: request.request_id, is_urgent: request.is_urgent };
+        let RowRequest { request_id, is_urgent, accepts_incomplete, .. } = request;
+        let requester = Requester { endpoint, shard, request_id, is_urgent, accepts_incomplete };
         let max_count = if request.is_urgent { MAX_URGENT_READ_COUNT } else { MAX_READ_COUNT };
-        match find_complete_region(environment, table, &request) {
+        match find_served_region(environment, table, &request) {
             Some(region) if self.reads.len() < max_count => {
                 _ = self.reads.insert(environment.storage.start_read(Read::Scan(region), RESPONSE_BYTES), requester)
             }
@@ -57,7 +59,9 @@ impl RowServer {
         let copy =
             table.find_by_hash(get_key_hash(&result.covered.keys.start)).and_then(|replica| replica.copy.as_ref());
         let is_staged = copy.is_some_and(|copy| copy.staged_index >= *result.covered.indexes.end());
-        let rows = (result.is_complete && is_staged).then_some((result.covered, result.rows));
+        let ReadResult { covered, rows, is_complete, .. } = result;
+        let is_served = is_staged && (is_complete || requester.accepts_incomplete);
+        let rows = is_served.then_some(RegionRows { covered, rows, is_complete });
         requester.send_response(environment, rows, false);
         None
     }
@@ -71,8 +75,9 @@ impl Requester {
     }
 }
 
-/// Returns a part of the requested region of which this host has all rows.
-fn find_complete_region<M: StateMachine>(
+/// Returns a part of the requested region of which this host has all rows, or else, if the requester accepts that, one
+/// of which it may have some.
+fn find_served_region<M: StateMachine>(
     environment: &mut Environment,
     table: &mut ReplicaTable<M>,
     request: &RowRequest,
@@ -82,9 +87,10 @@ fn find_complete_region<M: StateMachine>(
         environment.host.scheduler.request_checkpoint();
     }
     let reusable = Region { keys: copy.get_keys(), indexes: 0..=copy.get_reusable_index(&request.history) };
-    let mut regions = vec![request.region.intersect(&reusable)?];
-    for hole in environment.storage.get_holes() {
+    let region = request.region.intersect(&reusable)?;
+    let mut regions = vec![region.clone()];
+    for hole in environment.storage.get_holes().iter().filter(|hole| hole.overlaps(&region)) {
         regions = regions.iter().flat_map(|region| region.subtract(hole)).collect();
     }
-    regions.into_iter().next()
+    regions.into_iter().next().or(request.accepts_incomplete.then_some(region))
 }

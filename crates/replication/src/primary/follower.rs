@@ -17,6 +17,9 @@ const MAX_APPEND_BYTES: u64 = 32 << 10;
 /// With more in flight, appends need the congestion control of an acknowledged lane.
 const MAX_UNACKNOWLEDGED_LANE_BYTES: u64 = 48 << 10;
 const MAX_IN_FLIGHT_BYTES: u64 = 1 << 20;
+/// While the end of a snapshot is in transit, the log may grow by this multiple of its size, within this limit.
+const EXTRA_TAIL_FACTOR: u64 = 4;
+const MAX_EXTRA_TAIL_BYTES: u64 = 256 << 20;
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A replica without progress for this long leaves the configuration.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -64,6 +67,8 @@ pub(super) struct Follower {
     pub is_stalled: bool,
     /// The end of its log, if that has lost entries.
     pub truncated_position: Option<LogPosition>,
+    /// The log that is kept beyond the usual tail, from the position of its snapshot until it has caught up.
+    pub extra_tail_bytes: u64,
 }
 
 /// Returns the batches of one append after `index` and up to `through`, and advances `index` past them.
@@ -107,6 +112,7 @@ impl Follower {
             last_latency: Duration::ZERO,
             is_stalled: false,
             truncated_position: None,
+            extra_tail_bytes: 0,
         }
     }
 
@@ -285,6 +291,7 @@ impl Follower {
         let unacked_parts = (snapshot.acked_count..).zip(snapshot.unacked_parts.iter().cloned());
         let mut parts: Vec<_> = unacked_parts.take(if is_retry { max_repeated_count } else { 0 }).collect();
         parts.extend(std::iter::from_fn(|| snapshot.poll_part(environment.storage, copy)));
+        self.extra_tail_bytes = MAX_EXTRA_TAIL_BYTES.min(EXTRA_TAIL_FACTOR * snapshot.final_bytes as u64);
         for (number, part) in parts {
             self.send_message(environment, Lane::Bulk, ToBackup::Snapshot { number, part });
         }
@@ -301,7 +308,12 @@ impl Follower {
         let (now, log, commit_index) = (environment.context.now, &copy.log, copy.commit_index);
         if !matches!(self.mode, Mode::Streaming) {
             return;
-        } else if self.durable_index >= released_index.max(self.sent_index) {
+        } else if log.get_bytes_between(self.received_index, released_index) < MAX_IN_FLIGHT_BYTES
+            && self.durable_index > 0
+        {
+            self.extra_tail_bytes = 0;
+        }
+        if self.durable_index >= released_index.max(self.sent_index) {
             (self.waiting_since, self.is_stalled) = (None, false);
             return;
         } else if self.waiting_since.is_none() {

@@ -38,7 +38,8 @@ impl Primary {
         }
         self.update_spares(environment.context, copy);
         let trim_index = self.get_trim_index(environment, copy);
-        copy.trim_log(trim_index, environment.host.max_tail_bytes);
+        let extra_bytes = self.followers.iter().map(|follower| follower.extra_tail_bytes).max().unwrap_or(0);
+        copy.trim_log(trim_index, environment.host.max_tail_bytes + extra_bytes);
         let required_space = self.admit_new_copy(environment.context, copy);
         let holders = self.followers.iter().any(|next| next.needs_holders(now)).then(|| self.list_holders());
         for (rank, follower) in self.followers.iter_mut().enumerate() {

@@ -1,7 +1,7 @@
 //! Transfers a shard's state to a replica that the log cannot continue, while the log goes on.
 //!
 //! The receiver first lists the digests of the records that it has, and the sender refers to those instead of repeating
-//! them. A record that changes after it was sent is sent again. The snapshot's position is that of the moment at which
+//! them. A record that changes after it was sent is sent again in the next pass. The snapshot's position is that of the moment at which
 //! no change is left. Rows that are committed by then become a hole at the receiver; later ones are in the snapshot.
 
 mod receiver;

@@ -11,6 +11,8 @@ use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
 
 const PART_BYTES: usize = 64 << 10;
+/// A run of items ends with the one that reaches this size.
+const RUN_BYTES: usize = PART_BYTES * 3 / 4;
 /// The number of parts that may be unacknowledged.
 const WINDOW_PART_COUNT: usize = 8;
 /// Further digests are ignored, so their records are sent whole.
@@ -32,19 +34,31 @@ pub(crate) struct SnapshotSender {
     /// The ordinal of each of the receiver's digests.
     known_records: FxHashMap<[u8; 8], usize>,
     digest_count: usize,
+    /// The keys that this pass has yet to send.
     pending_keys: BTreeSet<Bytes>,
+    /// The keys of the next pass.
+    changed_keys: BTreeSet<Bytes>,
     /// The cursor of the keys that have yet to be added to `pending_keys`.
     key_cursor: Option<u64>,
-    /// The number of [`ShardCopy::staged_keys`] that have been added to `pending_keys`.
+    /// The number of [`ShardCopy::staged_keys`] that have been added to `changed_keys`.
     seen_key_count: usize,
     /// The dirty records that are staged before more are encoded, so that they are not sent twice.
     staging_count: usize,
-    /// After this many more records the rest is encoded at once, so that a snapshot ends however fast records change.
-    paced_record_count: usize,
+    /// Whether the next pass starts once those are staged.
+    is_between_passes: bool,
+    /// The sizes of the records of this pass and of the previous one.
+    pass_bytes: usize,
+    previous_pass_bytes: usize,
+    /// Once the passes stop shrinking, the rest is encoded at once, so that a snapshot ends however fast records change.
+    is_paced: bool,
+    /// The size of the items that were still to be sent when the position was fixed.
+    pub final_bytes: usize,
     /// The snapshot's log index, once it is fixed.
     pub index: Option<u64>,
     row_bytes: usize,
     encoded_items: Vec<u8>,
+    /// Whole items that precede `encoded_items`. The receiver buffers one such run at a time.
+    encoded_runs: VecDeque<Bytes>,
     unsent_bytes: Bytes,
     pub unacked_parts: VecDeque<SnapshotPart>,
     pub acked_count: u64,
@@ -57,7 +71,12 @@ impl SnapshotSender {
             seed,
             known_records: FxHashMap::default(),
             digest_count: 0,
-            paced_record_count: 0,
+            is_between_passes: false,
+            pass_bytes: 0,
+            previous_pass_bytes: usize::MAX,
+            is_paced: true,
+            final_bytes: 0,
+            changed_keys: BTreeSet::new(),
             pending_keys: BTreeSet::new(),
             key_cursor: Some(0),
             seen_key_count: copy.staged_keys.get_or_insert_default().len(),
@@ -65,6 +84,7 @@ impl SnapshotSender {
             index: None,
             row_bytes: 0,
             encoded_items: Vec::new(),
+            encoded_runs: VecDeque::new(),
             unsent_bytes: Bytes::new(),
             unacked_parts: VecDeque::new(),
             acked_count: 0,
@@ -75,6 +95,7 @@ impl SnapshotSender {
     pub fn is_installed(&self) -> bool {
         matches!(self.phase, Phase::Finished)
             && self.encoded_items.is_empty()
+            && self.encoded_runs.is_empty()
             && self.unsent_bytes.is_empty()
             && self.unacked_parts.is_empty()
     }
@@ -101,7 +122,7 @@ impl SnapshotSender {
     /// Queues the records in `staged_keys` again. With `is_cleared`, the caller empties that list afterwards.
     pub fn queue_staged_keys(&mut self, staged_keys: &[Bytes], is_cleared: bool) {
         if self.index.is_none() {
-            self.pending_keys.extend(staged_keys[self.seen_key_count..].iter().cloned());
+            self.changed_keys.extend(staged_keys[self.seen_key_count..].iter().cloned());
         }
         self.seen_key_count = if is_cleared { 0 } else { staged_keys.len() };
     }
@@ -137,7 +158,8 @@ impl SnapshotSender {
                 if self.unsent_bytes.is_empty() {
                     self.encode_records(storage, copy);
                     self.read_rows(storage);
-                    self.unsent_bytes = std::mem::take(&mut self.encoded_items).into();
+                    self.unsent_bytes =
+                        self.encoded_runs.pop_front().unwrap_or_else(|| std::mem::take(&mut self.encoded_items).into());
                 }
                 // An empty part of a step that only staged records paces the next one.
                 if self.unsent_bytes.is_empty() && self.index.is_some() {
@@ -154,8 +176,7 @@ impl SnapshotSender {
     fn encode_records<M: StateMachine>(&mut self, storage: &mut dyn Storage, copy: &mut ShardCopy<M>) {
         let mut step_bytes = 0;
         while self.index.is_none()
-            && ((self.paced_record_count == 0 && self.key_cursor.is_none())
-                || (step_bytes < STEP_BYTES && self.encoded_items.len() < PART_BYTES * 3 / 4))
+            && (!self.is_paced || (step_bytes < STEP_BYTES && self.encoded_items.len() < RUN_BYTES))
         {
             if self.staging_count > 0 {
                 self.staging_count -= 1;
@@ -164,18 +185,25 @@ impl SnapshotSender {
             } else if let Some(key) = self.pending_keys.pop_first() {
                 let value = copy.state.encode_record(&key);
                 step_bytes += key.len() + value.len();
-                self.paced_record_count = self.paced_record_count.saturating_sub(1);
+                self.pass_bytes += key.len() + value.len();
+                self.changed_keys.remove(&key);
                 let ordinal = self.known_records.get(&compute_digest(self.seed, &key, &value)).copied();
                 encode_into(&ordinal.map_or(Item::Record(key, value), Item::KnownRecord), &mut self.encoded_items);
+                if !self.is_paced && self.encoded_items.len() >= RUN_BYTES {
+                    self.encoded_runs.push_back(std::mem::take(&mut self.encoded_items).into());
+                }
             } else if let Some(cursor) = self.key_cursor {
                 let keys;
                 (keys, self.key_cursor) = copy.state.list_record_keys(cursor);
-                self.paced_record_count += 3 * keys.len();
                 self.pending_keys.extend(keys);
+            } else if std::mem::take(&mut self.is_between_passes) {
+                self.pending_keys = std::mem::take(&mut self.changed_keys);
             } else {
                 self.queue_staged_keys(copy.staged_keys.as_deref().unwrap_or_default(), false);
-                self.staging_count = copy.state.get_dirty_count();
-                if self.staging_count == 0 && self.pending_keys.is_empty() {
+                (self.staging_count, self.is_between_passes) = (copy.state.get_dirty_count(), true);
+                self.is_paced &= self.pass_bytes < self.previous_pass_bytes / 4 * 3;
+                self.previous_pass_bytes = std::mem::take(&mut self.pass_bytes);
+                if self.staging_count == 0 && self.changed_keys.is_empty() {
                     self.fix_position(storage, copy);
                 }
             }
@@ -198,6 +226,7 @@ impl SnapshotSender {
             (commit_index < index).then(|| Region { keys: copy.get_keys(), indexes: commit_index + 1..=index });
         (self.phase, self.index) = (Phase::Rows(summary, Vec::from_iter(region), None), Some(index));
         self.known_records = FxHashMap::default();
+        self.final_bytes = self.encoded_runs.iter().map(Bytes::len).sum::<usize>() + self.encoded_items.len();
     }
 
     fn read_rows(&mut self, storage: &mut dyn Storage) {

@@ -125,6 +125,51 @@ fn generate_entries() -> impl Strategy<Value = Vec<[u8; 2]>> {
     prop::collection::vec([1..12u8, 0..3u8], 0..24)
 }
 
+/// Returns the bytes that a snapshot of `entries` takes, if `concurrent_entries` are appended after each of its parts.
+fn measure_busy_snapshot(entries: &[[u8; 2]], concurrent_entries: &[[u8; 2]], max_bytes: usize) -> Option<usize> {
+    let (mut primary, mut backup) = (TestReplica::new(entries), TestReplica::new(&[]));
+    let mut sender = SnapshotSender::new(primary.copy.as_mut().unwrap(), 1, RequiredSpace::default());
+    let (mut receiver, mut sent_bytes) = (SnapshotReceiver::new(ShardId::ROOT, None), 0);
+    while !sender.is_installed() {
+        let copy = primary.copy.as_mut().unwrap();
+        copy.advance_commit(u64::MAX);
+        let (_, part) = sender.poll_part(&mut primary.storage, copy)?;
+        if let SnapshotPart::Items { bytes, .. } = &part {
+            sent_bytes = Some(sent_bytes + bytes.len()).filter(|byte_count| *byte_count <= max_bytes)?;
+            let is_busy = sender.index.is_none() && sender.acked_count.is_multiple_of(8);
+            primary.append_entries(1, if is_busy { concurrent_entries } else { &[] });
+        }
+        backup.receive_part(&mut receiver, part)?;
+        sender.handle_ack(receiver.part_count, Vec::new(), false);
+    }
+    assert!(backup.copy?.state.records == primary.copy?.state.records);
+    Some(sent_bytes)
+}
+
+#[test]
+fn busy_large_record_among_many_small_ones_is_sent_a_few_times() {
+    let (large_entry, large_bytes) = ([200, 50], 50 * 40_000);
+    let entries = Vec::from_iter((1..100).map(|key| [key, 1]).chain([large_entry]));
+    assert!(measure_busy_snapshot(&entries, &[large_entry], 100 * 40_000 + 5 * large_bytes).is_some());
+}
+
+#[test]
+fn changing_records_may_exceed_the_buffer_of_the_receiver() {
+    // These take 136 MiB, and all of them change after each part.
+    let entries = Vec::from_iter((1..=14).map(|key| [key, 255]));
+    let mut primary = TestReplica::new(&entries);
+    let mut sender = SnapshotSender::new(primary.copy.as_mut().unwrap(), 1, RequiredSpace::default());
+    let (mut backup, mut receiver) = (TestReplica::new(&[]), SnapshotReceiver::new(ShardId::ROOT, None));
+    while !sender.is_installed() {
+        let copy = primary.copy.as_mut().unwrap();
+        copy.advance_commit(u64::MAX);
+        copy.state.mark_all_dirty();
+        backup.receive_part(&mut receiver, sender.poll_part(&mut primary.storage, copy).unwrap().1).unwrap();
+        sender.handle_ack(receiver.part_count, Vec::new(), false);
+    }
+    assert!(backup.copy.unwrap().state.records == primary.copy.unwrap().state.records);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
