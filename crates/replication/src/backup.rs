@@ -37,6 +37,8 @@ pub(crate) struct Backup<M> {
     queued_batches: BTreeMap<u64, Batch>,
     queued_bytes: u64,
     last_ack: Option<Ack>,
+    /// The host's announcement count at the last ack.
+    announcement_count: u64,
     /// Whether to acknowledge even without progress.
     is_ack_requested: bool,
     /// The highest index that a later message has overtaken since the last ack.
@@ -59,6 +61,7 @@ impl<M: StateMachine> Backup<M> {
             queued_batches: BTreeMap::new(),
             queued_bytes: 0,
             last_ack: None,
+            announcement_count: 0,
             is_ack_requested: false,
             overtaken_index: 0,
             measurement: None,
@@ -107,6 +110,7 @@ impl<M: StateMachine> Backup<M> {
                 self.measurement = Some((token, environment.context.now, members));
             }
             (ToBackup::Heartbeat { is_last }, _) => self.watch.handle_heartbeat(environment.context.now, is_last),
+            (ToBackup::ShareRefused, _) => environment.host.has_refused_share = true,
             (ToBackup::Release, _) => {
                 if let Some(copy) = copy.take() {
                     delete_keys(environment.storage, copy.get_keys());
@@ -134,6 +138,8 @@ impl<M: StateMachine> Backup<M> {
         primary_position: Option<LogPosition>,
     ) {
         (self.snapshot, self.is_matched) = (None, false);
+        let disk = environment.host.disk_watch.create_report(environment.storage);
+        self.send_message(environment, Lane::Control, ToPrimary::Disk(disk));
         if let Some(position) = copy.and_then(ShardCopy::get_truncated_position) {
             self.send_message(environment, Lane::Control, ToPrimary::Truncated(position));
         }
@@ -222,11 +228,15 @@ impl<M: StateMachine> Backup<M> {
         let queued_index = self.queued_batches.keys().next().copied().unwrap_or(u64::MAX);
         let missing_index = std::mem::take(&mut self.overtaken_index).min(queued_index);
         let missing_index = if missing_index > received_index { missing_index } else { 0 };
-        let ack = Ack { durable_index, received_index, missing_index, is_complete: copy.is_complete(environment) };
+        let (is_complete, watch) = (copy.is_complete(environment), &environment.host.disk_watch);
+        self.is_ack_requested |=
+            std::mem::replace(&mut self.announcement_count, watch.announcement_count) != watch.announcement_count;
         // The primary solicits a lost ack only while it waits for one.
         let is_reliable = std::mem::take(&mut self.is_ack_requested)
-            || self.last_ack.is_some_and(|last| last.is_complete != ack.is_complete);
+            || self.last_ack.is_some_and(|last| last.is_complete != is_complete);
         if is_reliable || missing_index > 0 || durable_index > self.last_ack.map_or(0, |last| last.durable_index) {
+            let disk = watch.create_report(environment.storage);
+            let ack = Ack { durable_index, received_index, missing_index, is_complete, disk };
             self.last_ack = Some(ack);
             self.send_message(
                 environment,

@@ -1,5 +1,6 @@
 //! Outputs and events, and the environment that every handler of this crate receives.
 
+use crate::disk_watch::DiskWatch;
 use crate::message::{Body, ReplicaMessage};
 use listcast_directory::{Context, PeerState, ShardId, ShardReport};
 use listcast_storage::{ReadId, ReadResult, Scheduler, Storage};
@@ -52,6 +53,9 @@ pub(crate) struct HostState {
     pub events: VecDeque<Event>,
     pub statistics: ReplicationStatistics,
     pub scheduler: Scheduler,
+    pub disk_watch: DiskWatch,
+    /// Whether a shard with a replica on this host has refused a group for its share of the space.
+    pub has_refused_share: bool,
     pub row_request_count: u64,
     /// Whether an appended record is waited for.
     pub needs_sync: bool,

@@ -233,6 +233,9 @@ impl<M: StateMachine> ReplicaHost<M> {
         if std::mem::replace(&mut self.disk_progress, progress) != progress {
             self.touched.append(&mut self.waiting);
         }
+        if host.disk_watch.poll_change(context.now, *storage, progress.1, table.replicas.len()) {
+            self.touched.extend(table.replicas.keys());
+        }
     }
 
     /// Handles a result that the caller has taken from [`Storage::poll_read`].
@@ -274,11 +277,17 @@ impl<M: StateMachine> ReplicaHost<M> {
     pub fn poll_timeout(&self) -> Option<Time> {
         let timeouts = [
             self.state.scheduler.poll_timeout(),
+            self.state.disk_watch.poll_timeout(),
             self.filler.poll_timeout(),
             self.remote_reads.poll_timeout(),
             self.evacuation.next_query_time,
         ];
         timeouts.into_iter().flatten().chain(self.timers.get_earliest()).min()
+    }
+
+    /// Returns whether a shard with a replica on this host has refused a group for its share of the space.
+    pub fn has_refused_share(&self) -> bool {
+        self.state.has_refused_share
     }
 
     /// Returns whether this peer has had a role or a copy in any shard.

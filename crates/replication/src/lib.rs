@@ -12,6 +12,7 @@
 
 mod backup;
 mod copy;
+mod disk_watch;
 mod environment;
 mod evacuation;
 mod heartbeat;

@@ -3,7 +3,7 @@
 use crate::log::{Batch, LogHistory};
 use bytes::Bytes;
 use listcast_directory::{Epoch, LogPosition, ShardId};
-use listcast_storage::{Region, Row};
+use listcast_storage::{Region, Row, Space};
 use listcast_wire::{Endpoint, PeerIndex};
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,8 @@ pub(crate) enum ToBackup {
     Release,
     /// Unless it is the last, the receiver reports the primary if no other one follows in time.
     Heartbeat { is_last: bool },
+    /// A group has been refused for its share of the space, so a receiver whose space is scarce counts as full.
+    ShareRefused,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,10 +126,21 @@ pub(crate) struct Ack {
     pub missing_index: u64,
     /// Whether the copy durably has no hole.
     pub is_complete: bool,
+    pub disk: DiskReport,
+}
+
+/// The condition of a host's storage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DiskReport {
+    pub space: Space,
+    /// Whether its reads or its checkpoints make no progress.
+    pub is_stalled: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ToPrimary {
+    /// Precedes the answer to a probe.
+    Disk(DiskReport),
     /// The backup's log is a prefix of the primary's.
     Ack(Ack),
     /// The answer to a probe. Also the rejection of an append or a snapshot part.

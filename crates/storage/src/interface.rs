@@ -3,6 +3,7 @@
 use crate::{KeyRange, Region};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// A fact that a log entry established. It is the same on every replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +31,7 @@ pub enum StorageHealth {
 }
 
 /// How much the storage holds, and may hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
     /// The size of the state and the rows, in files and in memory. Dead rows count until a compaction drops them.
     pub used_bytes: u64,
@@ -39,6 +40,11 @@ pub struct Space {
 }
 
 impl Space {
+    /// Returns the size of the data that may still be added.
+    pub fn get_free_bytes(self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.used_bytes)
+    }
+
     /// Returns whether three quarters of the capacity are used.
     pub fn is_scarce(self) -> bool {
         self.used_bytes >= self.capacity_bytes / 4 * 3
@@ -199,6 +205,9 @@ pub trait Storage: Send {
     /// Returns the next finished read. Reads finish in the order in which they started.
     fn poll_read(&mut self) -> Option<(ReadId, ReadResult)>;
 
+    /// Returns the reads that have started and not finished.
+    fn get_running_reads(&self) -> Range<ReadId>;
+
     /// Returns the memory that the staged changes take.
     fn get_staged_bytes(&self) -> u64;
 
@@ -213,7 +222,7 @@ pub trait Storage: Send {
     fn is_checkpoint_running(&self) -> bool;
 
     /// Returns whether checkpoints lag so far that the caller must accept no more data. That bounds the memory, now
-    /// and in a replay.
+    /// and in a replay. A full storage may lag twice as far, because its checkpoint waits for the entries that free space.
     fn is_congested(&self) -> bool;
 
     /// Starts looking for sparse, small or damaged segments and rewriting them, unless that is going on.

@@ -8,6 +8,7 @@ use crate::{
 };
 use bytes::Bytes;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// The storage is congested once the log, or the rows in memory, that no completed checkpoint covers reach these sizes.
 const MAX_LOG_BYTES: u64 = 96 << 20;
@@ -264,6 +265,10 @@ impl<B: Backend> Storage for Store<B> {
         self.finished_reads.pop_front()
     }
 
+    fn get_running_reads(&self) -> Range<ReadId> {
+        self.started_read_count + 1 - self.running_reads.len() as u64..self.started_read_count + 1
+    }
+
     fn get_staged_bytes(&self) -> u64 {
         (self.staged.state_bytes + self.staged.row_bytes) << self.backend.get_progress().size_shift
     }
@@ -291,7 +296,8 @@ impl<B: Backend> Storage for Store<B> {
         let Sizes { log_bytes, row_bytes, .. } = self.get_pending_sizes(progress);
         // Half of the shift makes congestion rare in a simulation, as it is in a real cluster.
         let size_shift = progress.size_shift / 2;
-        log_bytes << size_shift >= MAX_LOG_BYTES || row_bytes << size_shift >= MAX_ROW_BYTES
+        let factor = ((log_bytes << size_shift) / MAX_LOG_BYTES).max((row_bytes << size_shift) / MAX_ROW_BYTES);
+        factor > 1 || (factor == 1 && self.get_health() == StorageHealth::Healthy)
     }
 
     fn start_compaction(&mut self) {

@@ -18,6 +18,10 @@ pub enum DiskCondition {
     Full,
     /// No write completes, and nothing is reported.
     Stalled,
+    /// Writes complete, and reads only together with a checkpoint.
+    StalledReads,
+    /// Every read of a file fails, and no byte changes.
+    FailingReads,
 }
 
 /// What happens to the disk of a stopped process.
@@ -85,6 +89,7 @@ impl Volume {
     pub fn set_condition(&self, condition: DiskCondition) {
         if let Some(handle) = &self.handle {
             handle.set_full(matches!(condition, DiskCondition::AtQuota | DiskCondition::Full));
+            handle.set_reads_failing(condition == DiskCondition::FailingReads);
         }
     }
 
@@ -124,7 +129,7 @@ impl Volume {
     }
 
     /// Returns the next write that the process has started and the disk has not. One of each kind runs at a time.
-    pub fn poll_write(&mut self) -> Option<Write> {
+    pub fn poll_write(&mut self, condition: DiskCondition) -> Option<Write> {
         let handle = self.handle.as_ref()?;
         if !self.is_syncing
             && let Some(record_count) = handle.get_pending_sync()
@@ -132,7 +137,7 @@ impl Volume {
             self.is_syncing = true;
             return Some(Write::Sync { record_count });
         }
-        if !self.is_reading && handle.has_pending_reads() {
+        if !self.is_reading && condition != DiskCondition::StalledReads && handle.has_pending_reads() {
             self.is_reading = true;
             return Some(Write::Reads);
         }

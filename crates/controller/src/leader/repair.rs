@@ -91,6 +91,7 @@ impl ShardTable {
         {
             target.push(addition);
         }
+        self.add_unhealthy_peers(directory, assignment, replica_count, &mut target);
         for position in (0..target.len()).rev() {
             if !placement.is_healthy(&target[position])
                 && let Some((substitute, remaining)) = placement.choose_substitute(&target, position)
@@ -102,6 +103,33 @@ impl ShardTable {
         self.cancel_stalled_moves(directory, assignment, &mut target);
         self.order_target(directory, placement, assignment, &mut target);
         target
+    }
+
+    /// Completes `target` with full or stalled peers. A holder needs the log to learn which of its rows it can delete.
+    /// Others are added only up to the replica floor, below which nothing commits, and so nothing frees space.
+    fn add_unhealthy_peers(
+        &self,
+        directory: &Directory,
+        assignment: &Assignment,
+        replica_count: usize,
+        target: &mut Vec<Location>,
+    ) {
+        let find_addition = |target: &[Location], index| {
+            find_eligible_peer(directory, index)
+                .filter(|location| target.iter().all(|other| other.host != location.host))
+        };
+        for holder in assignment.get_members().iter().chain(assignment.get_former_members()) {
+            target.extend(find_addition(target, holder.index).filter(|_| target.len() < replica_count));
+        }
+        while target.len() < directory.get_replica_floor()
+            && let Some(addition) = (self.full_peers.iter().copied().chain(self.stalled_peers.iter_peers()))
+                .filter_map(|index| find_addition(target, index))
+                .min_by_key(|Location { endpoint, .. }| {
+                    (self.stalled_peers.contains(endpoint.index), self.loads.replicas.get_load(endpoint.index))
+                })
+        {
+            target.push(addition);
+        }
     }
 
     /// Leaves a replica on its member, even a full one, if the peer to which it was to move is stalled or has no space.

@@ -37,7 +37,7 @@ pub(super) struct ShardTable {
     pub assignments: BTreeMap<ShardId, Arc<Assignment>>,
     pub loads: LoadIndex,
     pub distances: SiteDistances,
-    full_peers: BTreeSet<PeerIndex>,
+    pub full_peers: BTreeSet<PeerIndex>,
     /// These receive no replica.
     pub stalled_peers: Penalties,
     /// The hosts of these keep only the roles that no other host can take, because their peers share a link, a CPU and a disk.

@@ -146,8 +146,9 @@ impl HoleFiller {
             self.deadline = (!self.tasks.is_empty()).then_some(now + delay);
             return;
         }
-        let mut idle_count = 0;
-        while idle_count < self.tasks.len() && self.requests.len() < MAX_REQUEST_COUNT {
+        let fitting_count = storage.get_space().get_free_bytes().div_ceil(super::RESPONSE_BYTES as u64);
+        let (max_request_count, mut idle_count) = (fitting_count.min(MAX_REQUEST_COUNT as u64) as usize, 0);
+        while idle_count < self.tasks.len() && self.requests.len() < max_request_count {
             let replica = table.find_by_shard(self.tasks[0].shard).filter(|_| self.tasks[0].retry_time <= now);
             let is_sent = replica.and_then(|replica| self.send_request(environment, replica)).is_some();
             idle_count = if is_sent { 0 } else { idle_count + 1 };

@@ -1,10 +1,11 @@
 //! Appends entries, and decides when they are released to the followers. See `journal/replication.md`.
 
 use super::Primary;
+use super::space::QuorumSpace;
 use crate::StateMachine;
 use crate::copy::{BatchWriter, ShardCopy};
 use listcast_directory::Assignment;
-use listcast_storage::Storage;
+use listcast_storage::{Space, Storage};
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -43,6 +44,7 @@ impl Batcher {
 pub struct LogHandle<'a> {
     writer: BatchWriter<'a>,
     batcher: &'a mut Batcher,
+    space: &'a mut QuorumSpace,
     assignment: &'a Assignment,
 }
 
@@ -52,7 +54,7 @@ impl Primary {
         copy: &'a mut ShardCopy<M>,
     ) -> (LogHandle<'a>, &'a mut M) {
         let (writer, state) = copy.split_writer(self.assignment.epoch);
-        (LogHandle { writer, batcher: &mut self.batcher, assignment: &self.assignment }, state)
+        (LogHandle { writer, batcher: &mut self.batcher, space: &mut self.space, assignment: &self.assignment }, state)
     }
 }
 
@@ -75,6 +77,22 @@ impl LogHandle<'_> {
     /// Returns the controllers' record of the shard.
     pub fn get_assignment(&self) -> &Assignment {
         self.assignment
+    }
+
+    /// Returns the space of the fullest replica that a write quorum needs, which may be this one.
+    pub fn get_quorum_space(&self, storage: &dyn Storage) -> Space {
+        let local = storage.get_space();
+        self.space.limit.filter(|limit| limit.get_free_bytes() < local.get_free_bytes()).unwrap_or(local)
+    }
+
+    /// Records that the last entry adds data, which a full follower must not receive unless the quorum needs it.
+    pub fn record_new_data(&mut self) {
+        self.space.data_index = self.get_last_index();
+    }
+
+    /// Records that a group was refused for its share of the space. The replicas whose space is scarce then count as full.
+    pub fn record_refused_share(&mut self) {
+        self.space.has_refused_share = true;
     }
 
     /// Appends `entry`, whose replication should start by `deadline`, and returns its index.

@@ -1,10 +1,11 @@
 //! The primary's view of one backup or learner: what it has, what to send it next, and whether it has stalled.
 
+use super::space::Pause;
 use crate::StateMachine;
 use crate::copy::ShardCopy;
 use crate::environment::Environment;
 use crate::log::{Batch, Log};
-use crate::message::{Ack, Body, IntactLog, RequiredSpace, ToBackup, ToPrimary};
+use crate::message::{Ack, Body, DiskReport, IntactLog, RequiredSpace, ToBackup, ToPrimary};
 use crate::snapshot::SnapshotSender;
 use bytes::Bytes;
 use listcast_directory::{Assignment, Context, Epoch, LogPosition, ShardId};
@@ -32,7 +33,7 @@ enum Mode {
     Probing,
     /// The answer to the probe, until the primary acts on it.
     Probed(Option<IntactLog>),
-    /// It has no space for a copy, and is probed again at this time.
+    /// It has no space for a copy or for new data, and is probed again at this time.
     Full(Time),
     Snapshot(Box<SnapshotSender>),
     Streaming,
@@ -69,6 +70,10 @@ pub(super) struct Follower {
     pub truncated_position: Option<LogPosition>,
     /// The log that is kept beyond the usual tail, from the position of its snapshot until it has caught up.
     pub extra_tail_bytes: u64,
+    pub disk: Option<DiskReport>,
+    pub pause: Pause,
+    /// Whether the entries that it lacks would not fit on its disk.
+    pub needs_snapshot: bool,
 }
 
 /// Returns the batches of one append after `index` and up to `through`, and advances `index` past them.
@@ -113,12 +118,15 @@ impl Follower {
             is_stalled: false,
             truncated_position: None,
             extra_tail_bytes: 0,
+            disk: None,
+            pause: Pause::default(),
+            needs_snapshot: false,
         }
     }
 
     /// Returns what decides whether this follower belongs into the configuration.
-    pub fn get_fitness(&self) -> (bool, bool, bool) {
-        (self.is_stalled, self.durable_index > 0, self.is_complete)
+    pub fn get_fitness(&self) -> [bool; 4] {
+        [self.is_stalled, self.durable_index > 0, self.is_complete, self.is_disk_stalled()]
     }
 
     /// Returns the answer to the probe, once it has come.
@@ -133,6 +141,26 @@ impl Follower {
 
     pub fn is_full(&self) -> bool {
         matches!(self.mode, Mode::Full(_))
+    }
+
+    /// Returns whether it receives the log, and has not stalled.
+    pub fn is_keeping_up(&self) -> bool {
+        matches!(self.mode, Mode::Streaming) && !self.is_stalled
+    }
+
+    /// Returns whether the entry at `index` has yet to be sent to it.
+    pub fn lacks_entry(&self, index: u64) -> bool {
+        self.sent_index < index
+    }
+
+    pub fn is_disk_stalled(&self) -> bool {
+        self.disk.is_some_and(|disk| disk.is_stalled)
+    }
+
+    /// Sends nothing until the next probe.
+    pub fn wait_for_space(&mut self, now: Time) {
+        (self.mode, self.waiting_since, self.is_stalled) = (Mode::Full(now + POLL_INTERVAL), None, true);
+        (self.holders_deadline, self.extra_tail_bytes) = (None, 0);
     }
 
     /// Returns whether a snapshot for this follower is on its way to its disk.
@@ -175,9 +203,8 @@ impl Follower {
                 }
             }
             (ToPrimary::Truncated(position), _) => self.truncated_position = Some(position),
-            (ToPrimary::NoSpace, Mode::Snapshot(_)) => {
-                (self.mode, self.waiting_since, self.is_stalled) = (Mode::Full(now + POLL_INTERVAL), None, true);
-            }
+            (ToPrimary::NoSpace, Mode::Snapshot(_)) => self.wait_for_space(now),
+            (ToPrimary::Disk(disk), _) => self.disk = Some(disk),
             _ => {}
         }
     }
@@ -201,7 +228,7 @@ impl Follower {
         }
         (self.received_index, self.durable_index) = (received_index, durable_index);
         self.missing_index = self.missing_index.max(ack.missing_index.min(self.sent_index));
-        self.is_complete = ack.is_complete;
+        (self.is_complete, self.disk) = (ack.is_complete, Some(ack.disk));
         self.holders_deadline = (!ack.is_complete).then(|| self.holders_deadline.unwrap_or(now));
     }
 
@@ -259,7 +286,7 @@ impl Follower {
             }
             Mode::Full(time) if *time <= now => self.enter_mode(now, Mode::Probing, 0),
             &Mode::Probed(Some(IntactLog { position, .. }))
-                if copy.log.get_position(position.index) == Some(position) =>
+                if !self.needs_snapshot && copy.log.get_position(position.index) == Some(position) =>
             {
                 self.enter_mode(now, Mode::Streaming, position.index);
             }
@@ -268,7 +295,7 @@ impl Follower {
                 let seed = FxBuildHasher.hash_one((environment.context.local_id, now.0, *round_count));
                 let snapshot = SnapshotSender::new(copy, seed, required_space.unwrap_or_default());
                 self.enter_mode(now, Mode::Snapshot(Box::new(snapshot)), 0);
-                (self.durable_index, self.is_complete) = (0, false);
+                (self.durable_index, self.is_complete, self.needs_snapshot) = (0, false, false);
             }
             _ => return,
         }

@@ -6,6 +6,7 @@ mod latency;
 mod reconfiguration;
 mod recovery;
 mod replication;
+mod space;
 mod spares;
 
 pub use batching::LogHandle;
@@ -42,6 +43,7 @@ pub(crate) struct Primary {
     followers: Vec<Follower>,
     round_count: u64,
     batcher: batching::Batcher,
+    space: space::QuorumSpace,
     spares: spares::Spares,
     latency_check: latency::LatencyCheck,
     heartbeats: HeartbeatSender,
@@ -80,6 +82,7 @@ impl Primary {
             followers: Vec::new(),
             round_count: 0,
             batcher: batching::Batcher::default(),
+            space: space::QuorumSpace::default(),
             spares: spares::Spares::default(),
             latency_check: latency::LatencyCheck::default(),
             heartbeats: HeartbeatSender::default(),

@@ -103,7 +103,9 @@ impl Primary {
         if let Some(deadline) = stall_deadline.filter(|deadline| context.now < *deadline) {
             self.schedule_review(deadline);
         }
-        let must_leave = stall_deadline.is_some_and(|deadline| deadline <= context.now) || environment.host.is_stopping;
+        let must_leave = stall_deadline.is_some_and(|deadline| deadline <= context.now)
+            || environment.host.disk_watch.is_stalled
+            || environment.host.is_stopping;
         let is_complete = copy.is_complete(environment);
         self.is_settled &= std::mem::replace(&mut self.is_local_complete, is_complete) == is_complete;
         if self.resignation.is_some() || (self.is_settled && !must_leave) {
@@ -235,6 +237,7 @@ impl Primary {
             (must_leave || (is_chosen && (follower.is_complete || !self.is_local_complete)))
                 && self.assignment.get_members().contains(&follower.endpoint)
                 && environment.is_up(follower.endpoint)
+                && (environment.host.is_stopping || !follower.is_disk_stalled())
         };
         let successor = ready.iter().filter_map(|&endpoint| self.find_follower(endpoint)).find(is_acceptable)?;
         (self.is_activated() || must_leave).then_some(successor.endpoint)

@@ -37,6 +37,7 @@ impl Primary {
             self.release_entries(environment, copy);
         }
         self.update_spares(environment.context, copy);
+        self.review_space(environment, copy);
         let trim_index = self.get_trim_index(environment, copy);
         let extra_bytes = self.followers.iter().map(|follower| follower.extra_tail_bytes).max().unwrap_or(0);
         copy.trim_log(trim_index, environment.host.max_tail_bytes + extra_bytes);

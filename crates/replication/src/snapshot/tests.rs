@@ -3,9 +3,12 @@
 use super::{SnapshotReceiver, SnapshotSender};
 use crate::StateMachine;
 use crate::copy::ShardCopy;
-use crate::environment::{Environment, HostState};
+use crate::environment::{Environment, HostState, Output};
+use crate::holes::RowServer;
 use crate::log::{Batch, LogHistory};
-use crate::message::{RequiredSpace, SnapshotPart, ToPrimary};
+use crate::message::{Body, ReplicaMessage, RequiredSpace, RowRequest, SnapshotPart, ToPrimary};
+use crate::replica::Replica;
+use crate::replica_table::ReplicaTable;
 use bytes::Bytes;
 use listcast_directory::{ClusterSettings, Context, Directory, NetworkConditions, ShardId};
 use listcast_storage::{KeyRange, MemoryStorage, Partition, Read, Region, Storage, StorageError};
@@ -168,6 +171,38 @@ fn changing_records_may_exceed_the_buffer_of_the_receiver() {
         sender.handle_ack(receiver.part_count, Vec::new(), false);
     }
     assert!(backup.copy.unwrap().state.records == primary.copy.unwrap().state.records);
+}
+
+#[test]
+fn holder_with_a_hole_supplies_the_rows_that_it_has_as_incomplete() {
+    let TestReplica { mut copy, mut storage } = TestReplica::new(&[[1, 1], [2, 1]]);
+    let history = copy.as_mut().map(|copy| {
+        copy.mark_staged();
+        copy.log.history.clone()
+    });
+    let region = Region { keys: KeyRange::all(), indexes: 1..=2 };
+    storage.add_hole(region.clone());
+    let (mut table, mut server) = (ReplicaTable::default(), RowServer::default());
+    table.insert_replica(Replica::new(ShardId::ROOT, copy));
+    let directory = &Directory::new(Default::default(), ClusterSettings::default());
+    let (now, local, local_id) = Default::default();
+    let context = &Context { now, directory, local, local_id, network: &NetworkConditions::UNMEASURED };
+    let environment = &mut Environment { context, storage: &mut storage, host: &mut HostState::default() };
+    let responses = [false, true].map(|accepts_incomplete| {
+        let (region, history) = (region.clone(), history.clone().unwrap());
+        let request = RowRequest { request_id: 1, region, is_urgent: false, accepts_incomplete, history };
+        server.handle_request(environment, &mut table, (local, ShardId::ROOT), request);
+        if let Some((read_id, result)) = environment.storage.poll_read() {
+            server.handle_read(environment, &mut table, read_id, result);
+        }
+        match environment.host.outputs.pop_front() {
+            Some(Output::ToReplica(_, _, ReplicaMessage { body: Body::RowResponse { rows, .. }, .. })) => {
+                rows.map(|rows| (rows.rows.len(), rows.is_complete))
+            }
+            output => panic!("expected a response, got {output:?}"),
+        }
+    });
+    assert_eq!(responses, [None, Some((2, false))]);
 }
 
 proptest! {

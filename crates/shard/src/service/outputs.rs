@@ -2,7 +2,7 @@
 
 use super::{Server, Service};
 use crate::outbox::{Environment, ShardOutput};
-use crate::state::entry::Entry;
+use crate::state::entry::{CallEntry, Effect, Entry};
 use crate::state::group::get_tick_millis;
 use listcast_directory::Context;
 use listcast_group::GroupName;
@@ -68,6 +68,13 @@ impl Server<'_> {
         let delay = MAX_LAZY_DELAY.min(Duration::from_millis(get_tick_millis(self.get_cluster_retention_millis())));
         let storage = &mut *self.environment.storage;
         let index = self.log.append_entry(storage, &entry.encode(), self.context.now + delay);
+        if let Entry::Call(CallEntry {
+            effect: Some(Effect::Send { .. } | Effect::Create { .. } | Effect::Join(_)),
+            ..
+        }) = entry
+        {
+            self.log.record_new_data();
+        }
         self.state.apply_entry(storage, index, entry);
         self.environment.statistics.entry_count += 1;
     }

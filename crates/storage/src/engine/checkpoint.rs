@@ -24,16 +24,26 @@ pub(super) struct Checkpoint {
     replaced_ids: Vec<LossId>,
     pub first_frame: Option<u64>,
     outputs: [TableOutput; 2],
+    /// The size of the rows that no writer has received.
+    remaining_bytes: u64,
 }
 
 impl Checkpoint {
     pub fn new(layers: [Layer; 2], holes: Vec<Region>, replaced_ids: Vec<LossId>, writer: SegmentWriter) -> Self {
         let output = TableOutput { writer, next_row: Some(Bound::Unbounded) };
-        Self { layers, holes, replaced_ids, first_frame: None, outputs: [output.clone(), output] }
+        let rows = layers.iter().flat_map(|layer| &layer.rows);
+        let remaining_bytes = rows.map(|((key, _), value)| (key.len() + value.len()) as u64).sum();
+        Self { remaining_bytes, layers, holes, replaced_ids, first_frame: None, outputs: [output.clone(), output] }
     }
 }
 
 impl<D: Directory> Engine<D> {
+    /// Returns the space that the running checkpoint still needs, if it is ready to write.
+    #[cfg(feature = "file")]
+    pub fn get_checkpoint_bytes(&self) -> Option<u64> {
+        self.checkpoint.as_ref().filter(|next| next.first_frame.is_some()).map(|next| next.remaining_bytes)
+    }
+
     /// Returns whether there was a step to run.
     pub fn step_checkpoint(&mut self) -> io::Result<bool> {
         let Some(checkpoint) = &mut self.checkpoint else { return Ok(false) };
@@ -49,6 +59,7 @@ impl<D: Directory> Engine<D> {
                 }
                 output.writer.add_row(&mut self.next_segment_id, key, *index, value);
                 byte_count += key.len() + value.len();
+                checkpoint.remaining_bytes -= (key.len() + value.len()) as u64;
             }
             output.writer.close_segment();
             return Ok(true);

@@ -1,7 +1,8 @@
 //! A compaction: classifies samples to find sparse segments, and rewrites segments without their dead rows.
 //!
 //! It uses only the masks of completed checkpoints, so it installs its result without waiting for a checkpoint. That
-//! lets it free space on a disk on which a checkpoint cannot finish.
+//! lets it free space on a disk on which a checkpoint cannot finish. The state is installed one segment at a time, so
+//! its rewrite needs no room for all of it.
 
 use super::manifest::TableSegment;
 use super::policy::{estimate_live_bytes, select_row_inputs, select_state_inputs};
@@ -35,6 +36,8 @@ struct Rewrite {
     phase: Phase,
     /// The key of the last live row, which replaces the rows that follow it.
     live_key: Option<bytes::Bytes>,
+    /// The keys that the output replaces, if the inputs have more.
+    finished_keys: Option<KeyRange>,
     /// The masks of the checkpoints that have completed since the start.
     masks: Vec<Region>,
 }
@@ -62,7 +65,8 @@ impl Compaction {
 impl<D: Directory> Engine<D> {
     pub(super) fn start_compaction(&mut self, space: Space) {
         let compaction = &mut self.compaction;
-        (compaction.is_requested, compaction.is_state_rewritten, compaction.space) = (true, false, Some(space));
+        (compaction.is_requested, compaction.space) = (true, Some(space));
+        compaction.is_state_rewritten = compaction.rewrite.as_ref().is_some_and(|next| next.table == Table::State);
         if compaction.unsampled_ids.is_empty() {
             compaction
                 .unsampled_ids
@@ -83,7 +87,7 @@ impl<D: Directory> Engine<D> {
                         return Err(error);
                     }
                     tracing::warn!(%error, "cannot rewrite a segment");
-                    self.abandon_rewrite();
+                    self.skip_failed_rewrite();
                 }
             }
         }
@@ -130,6 +134,7 @@ impl<D: Directory> Engine<D> {
             writer: self.create_writer(space),
             phase: Phase::Reading,
             live_key: None,
+            finished_keys: None,
             masks: Vec::new(),
         }));
         true
@@ -152,21 +157,26 @@ impl<D: Directory> Engine<D> {
             && let Some(row) = rewrite.cursor.read_row(&self.directory)?
         {
             byte_count += row.key.len() + row.value.len();
-            rows.push(row);
+            if rewrite.table == Table::Rows {
+                rows.push(row);
+            } else if !(rewrite.has_oldest_segment && row.value.is_empty()) {
+                rewrite.writer.add_row(&mut self.next_segment_id, &row.key, row.index, &row.value);
+                if !rewrite.writer.get_closed_segments().is_empty() {
+                    (rewrite.finished_keys, rewrite.phase) =
+                        (Some(KeyRange::from_inclusive(&[], &row.key)), Phase::Closing);
+                    break;
+                }
+            }
         }
         let findings = std::mem::take(&mut rewrite.cursor.findings);
         // The output would lack rows that the input may still have.
         if findings.iter().any(|finding| finding.condition.is_lost()) {
             self.abandon_rewrite();
             self.compaction.is_requested = true;
-        } else if rows.is_empty() {
+        } else if byte_count == 0 {
             rewrite.writer.close_segment();
             rewrite.phase = Phase::Closing;
-        } else if rewrite.table == Table::State {
-            for row in rows.iter().filter(|row| !(rewrite.has_oldest_segment && row.value.is_empty())) {
-                rewrite.writer.add_row(&mut self.next_segment_id, &row.key, row.index, &row.value);
-            }
-        } else {
+        } else if rewrite.table == Table::Rows {
             let keys = rows.iter().map(|row| (row.key.clone(), row.index)).collect();
             self.events.push_back(Event::Maintenance(MaintenanceRequest::ClassifyRows(keys)));
             rewrite.phase = Phase::Classifying(rows);
@@ -207,6 +217,20 @@ impl<D: Directory> Engine<D> {
         }
     }
 
+    /// Goes on with the rows after the state, and with the other segments that seem dead after one that was not. Their
+    /// removal needs no space.
+    fn skip_failed_rewrite(&mut self) {
+        let Some(rewrite) = &self.compaction.rewrite else { return };
+        let mut is_continued = rewrite.table == Table::State;
+        for next in &mut self.manifest.tables[Table::Rows as usize] {
+            if next.live_bytes == 0 && rewrite.input_ids.contains(&next.get_id()) {
+                (next.live_bytes, is_continued) = (next.segment.get_file_bytes(), true);
+            }
+        }
+        self.abandon_rewrite();
+        self.compaction.is_requested = is_continued;
+    }
+
     /// Also ends the run. The next one tries again.
     fn abandon_rewrite(&mut self) {
         self.compaction.is_requested = false;
@@ -229,14 +253,25 @@ impl<D: Directory> Engine<D> {
             return Ok(());
         }
         let outputs = rewrite.writer.get_closed_segments().iter();
-        segments.splice(first_index..first_index, outputs.map(|next| TableSegment::new(next.clone(), &rewrite.masks)));
+        let finished = Region::from(rewrite.finished_keys.clone().unwrap_or(KeyRange::all()));
+        let (inputs, mut remaining): (Vec<_>, Vec<_>) = inputs
+            .into_iter()
+            .partition(|next| rewrite.finished_keys.is_none() || finished.covers(&next.segment.summary.region));
+        remaining.iter_mut().for_each(|next| next.add_masks(std::slice::from_ref(&finished)));
+        let remaining_ids: Vec<_> = remaining.iter().map(TableSegment::get_id).collect();
+        remaining.extend(outputs.map(|next| TableSegment::new(next.clone(), &rewrite.masks)));
+        segments.splice(first_index..first_index, remaining);
         let written_bytes: u64 = rewrite.writer.get_closed_segments().iter().map(|next| next.get_file_bytes()).sum();
         self.install_manifest(manifest)?;
         // The rewrite has read these blocks, so another read lost them.
         let lost_blocks = inputs.iter().flat_map(TableSegment::iter_unreplaced_blocks);
         self.events.extend(lost_blocks.map(|lost| Event::LossEnded(lost.id)));
         self.statistics.compacted_bytes += written_bytes;
-        self.compaction.rewrite = None;
+        self.compaction.rewrite.take_if(|_| remaining_ids.is_empty());
+        if let Some(rewrite) = &mut self.compaction.rewrite {
+            rewrite.writer.forget_closed_segments();
+            (rewrite.input_ids, rewrite.finished_keys, rewrite.phase) = (remaining_ids, None, Phase::Reading);
+        }
         Ok(())
     }
 }

@@ -44,6 +44,7 @@ impl TableSegment {
     pub fn add_masks(&mut self, masks: &[Region]) {
         for mask in masks.iter().filter(|mask| mask.overlaps(&self.segment.summary.region)) {
             if !self.masks.iter().any(|earlier| earlier.covers(mask)) {
+                self.masks.retain(|earlier| !mask.covers(earlier));
                 self.masks.push(mask.clone());
             }
         }

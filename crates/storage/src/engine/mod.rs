@@ -105,6 +105,8 @@ pub struct EngineStatistics {
     pub checkpoint_count: u64,
     /// The present size of the segments.
     pub segment_bytes: u64,
+    /// The part of `segment_bytes` that is state.
+    pub state_bytes: u64,
     /// The size of the segments that compactions wrote.
     pub compacted_bytes: u64,
     /// The size of the blocks that the scrub verified.
@@ -166,7 +168,7 @@ impl<D: Directory> Engine<D> {
     pub fn load_manifest(&mut self) -> Result<(), ManifestError> {
         let findings;
         (self.manifest, findings) = self.manifest_files.read_manifest(&self.directory, &mut self.loss_counters)?;
-        self.statistics.segment_bytes = self.iter_segments().map(|next| next.segment.get_file_bytes()).sum();
+        self.update_sizes();
         self.report_findings(&findings);
         let used_names = self.get_segment_names();
         for name in self.directory.list_names()? {
@@ -189,6 +191,12 @@ impl<D: Directory> Engine<D> {
     #[cfg(feature = "file")]
     pub fn iter_intact_names(&self) -> impl Iterator<Item = String> {
         self.iter_segments().filter(|next| !next.is_damaged).map(|next| get_file_name(next.get_id()))
+    }
+
+    fn update_sizes(&mut self) {
+        let [state_bytes, row_bytes]: [u64; 2] =
+            self.manifest.tables.each_ref().map(|table| table.iter().map(|next| next.segment.get_file_bytes()).sum());
+        (self.statistics.state_bytes, self.statistics.segment_bytes) = (state_bytes, state_bytes + row_bytes);
     }
 
     fn get_segment_names(&self) -> BTreeSet<String> {
@@ -266,7 +274,7 @@ impl<D: Directory> Engine<D> {
         let previous_names = self.get_segment_names();
         self.manifest = manifest;
         previous_names.difference(&self.get_segment_names()).for_each(|name| self.directory.remove_file(name));
-        self.statistics.segment_bytes = self.iter_segments().map(|next| next.segment.get_file_bytes()).sum();
+        self.update_sizes();
         Ok(())
     }
 

@@ -2,9 +2,10 @@
 
 use super::disk::{DiskSpace, get_parent};
 use super::shared::Shared;
+use crate::segment::FILE_PREFIX;
 use std::cell::Cell;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -45,6 +46,46 @@ pub(super) fn release_reserve_file(directory: &Path, error: &io::Error) {
     }
 }
 
+/// Returns the segments of the storage that was set aside as damaged, and notes their size.
+pub(super) fn measure_damaged_segments(shared: &Shared) -> Vec<(PathBuf, u64)> {
+    let entries = shared.directory.with_added_extension("damaged").read_dir().into_iter().flatten().flatten();
+    let segments: Vec<_> = entries
+        .filter(|entry| entry.file_name().to_string_lossy().starts_with(FILE_PREFIX))
+        .filter_map(|entry| Some((entry.path(), entry.metadata().ok()?.len())))
+        .collect();
+    shared.damaged_bytes.store(segments.iter().map(|(_, byte_count)| byte_count).sum(), Ordering::Relaxed);
+    segments
+}
+
+/// Deletes segments of the storage that was set aside, until `byte_count` bytes can be written outside the reserve.
+pub(super) fn remove_damaged_segments(shared: &Shared, byte_count: u64) {
+    let is_short = || {
+        let space = shared.disk.get_space(get_parent(&shared.directory));
+        space.is_ok_and(|space| space.available_bytes < get_reserve_bytes(&space) + byte_count)
+    };
+    if shared.damaged_bytes.load(Ordering::Relaxed) == 0 || !is_short() {
+        return;
+    }
+    for (path, _) in measure_damaged_segments(shared).into_iter().take_while(|_| is_short()) {
+        tracing::warn!(?path, "the disk is almost full: deleting a segment of the damaged storage");
+        drop(std::fs::remove_file(path));
+    }
+    measure_damaged_segments(shared);
+}
+
+/// Fails if a checkpoint that has yet to write `byte_count` bytes would take the space that the log and the compactions
+/// need to free more.
+pub(super) fn admit_checkpoint(shared: &Shared, byte_count: u64) -> io::Result<()> {
+    remove_damaged_segments(shared, byte_count);
+    let Ok(space) = shared.disk.get_space(&shared.directory) else { return Ok(()) };
+    let free_bytes = space.available_bytes.saturating_add(get_reserve_file_bytes(&shared.directory));
+    if byte_count <= free_bytes - (get_reserve_bytes(&space).min(free_bytes) / 2) {
+        return Ok(());
+    }
+    let message = format!("a checkpoint of {byte_count} bytes waits for space, with {free_bytes} bytes free");
+    Err(io::Error::new(io::ErrorKind::StorageFull, message))
+}
+
 pub(super) struct Capacity {
     quota_bytes: u64,
     /// Until when the last reading of the file system's capacity holds, and its value.
@@ -67,7 +108,10 @@ impl Capacity {
         }
         let capacity_bytes = shared.disk.get_space(get_parent(&shared.directory)).map_or(u64::MAX, |space| {
             let reserve_bytes = get_reserve_bytes(&space).saturating_sub(get_reserve_file_bytes(&shared.directory));
-            segment_bytes.saturating_add(space.available_bytes).saturating_sub(reserve_bytes)
+            // Acks and purges can change every record, and a checkpoint then writes the whole state again.
+            let reserve_bytes = reserve_bytes + shared.state_bytes.load(Ordering::Relaxed);
+            let free_bytes = space.available_bytes.saturating_add(shared.damaged_bytes.load(Ordering::Relaxed));
+            segment_bytes.saturating_add(free_bytes).saturating_sub(reserve_bytes)
         });
         self.last_reading.set(Some((now + SPACE_CHECK_INTERVAL, capacity_bytes.min(self.quota_bytes))));
         capacity_bytes.min(self.quota_bytes)

@@ -35,7 +35,7 @@ pub(super) struct FileDirectory {
     pub(super) disk: Arc<dyn Disk>,
     /// Present while the engine thread runs. Each write then has a thread of its own, which calls this at its end.
     pub(super) on_written: Option<Arc<dyn Fn() + Send + Sync>>,
-    running_write: Option<Receiver<(Write, io::Result<()>)>>,
+    running_write: Option<Receiver<(Arc<Write>, io::Result<()>)>>,
 }
 
 impl FileDirectory {
@@ -65,14 +65,18 @@ impl Directory for FileDirectory {
             }
         }
         let (write, path, disk) =
-            (Write { name: name.into(), offset, bytes: bytes.into() }, self.path.clone(), self.disk.clone());
+            (Arc::new(Write { name: name.into(), offset, bytes: bytes.into() }), self.path.clone(), self.disk.clone());
         let Some(on_written) = self.on_written.clone() else { return write.execute(&path, &*disk) };
-        let (sender, receiver) = channel();
-        std::thread::Builder::new().name("listcast-rows".into()).spawn(move || {
-            let result = write.execute(&path, &*disk).inspect_err(|error| release_reserve_file(&path, error));
-            drop(sender.send((write, result)));
+        let ((sender, receiver), sent_write) = (channel(), write.clone());
+        let spawn_result = self.disk.spawn_writer(Box::new(move || {
+            let result = sent_write.execute(&path, &*disk).inspect_err(|error| release_reserve_file(&path, error));
+            drop(sender.send((sent_write, result)));
             on_written();
-        })?;
+        }));
+        if let Err(error) = spawn_result {
+            tracing::debug!(%error, "cannot start a thread for a write, so reads wait for it");
+            return write.execute(&self.path, &*self.disk).inspect_err(|error| release_reserve_file(&self.path, error));
+        }
         self.running_write = Some(receiver);
         Err(io::ErrorKind::WouldBlock.into())
     }

@@ -20,6 +20,11 @@ pub(super) trait Disk: Send + Sync + std::fmt::Debug {
         file.sync_data()
     }
 
+    /// Fails at the process's limit on threads.
+    fn spawn_writer(&self, write: Box<dyn FnOnce() + Send>) -> io::Result<()> {
+        std::thread::Builder::new().name("listcast-rows".into()).spawn(write).map(drop)
+    }
+
     fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {
         let statistics = rustix::fs::statvfs(path)?;
         Ok(DiskSpace {

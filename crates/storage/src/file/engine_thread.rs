@@ -1,6 +1,6 @@
 //! The thread that runs the engine: reads, checkpoints, compactions and the scrub.
 
-use super::capacity::resize_reserve_file;
+use super::capacity::{admit_checkpoint, measure_damaged_segments, remove_damaged_segments, resize_reserve_file};
 use super::directory::FileDirectory;
 use super::shared::{RETRY_INTERVAL, Shared};
 use crate::MaintenanceRequest;
@@ -21,7 +21,7 @@ const MAX_PASS_DURATION: Duration = Duration::from_secs(20 * 3600);
 /// A small storage waits for its next pass, unless it has new segments.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Task {
     Compaction,
     Checkpoint,
@@ -35,6 +35,8 @@ pub(super) struct EngineThread {
     events: Sender<Event>,
     /// Present while the last attempt to write has failed.
     retry_time: Option<Instant>,
+    /// The task whose failure has set `retry_time`.
+    failed_task: Option<Task>,
     /// The task whose write is running. No other task runs meanwhile, but reads do.
     blocked_task: Option<Task>,
     check_time: Instant,
@@ -54,6 +56,7 @@ impl EngineThread {
             shared,
             events,
             retry_time: None,
+            failed_task: None,
             blocked_task: None,
             check_time,
             scrub_budget: 0,
@@ -77,9 +80,16 @@ impl EngineThread {
             if self.check_time <= now {
                 self.check_files(now)?;
             }
-            let has_work = self.retry_time.is_none_or(|time| time <= now) && {
+            let has_work = if self.retry_time.is_none_or(|time| time <= now) {
                 let result = read_result.and(self.run_steps(now));
                 self.record_result(now, result)
+            } else if self.failed_task == Some(Task::Checkpoint)
+                && self.blocked_task.is_none_or(|task| task == Task::Compaction)
+            {
+                // The checkpoint waits for the space that the compaction frees.
+                self.run_task(Task::Compaction, now).unwrap_or(false)
+            } else {
+                false
             };
             self.publish_progress();
             timeout = if has_work {
@@ -115,12 +125,17 @@ impl EngineThread {
     fn run_task(&mut self, task: Task, now: Instant) -> io::Result<bool> {
         let result = match task {
             Task::Compaction => self.engine.step_compaction(),
-            Task::Checkpoint => self.engine.step_checkpoint(),
+            Task::Checkpoint => (self.engine.get_checkpoint_bytes())
+                .map_or(Ok(()), |byte_count| admit_checkpoint(&self.shared, byte_count))
+                .and_then(|()| self.engine.step_checkpoint()),
             Task::Scrub => self.scrub_block(now),
             Task::RewriteManifest => self.engine.rewrite_manifest().map(|()| true),
         };
         self.blocked_task =
             result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock).then_some(task);
+        if result.is_err() && self.blocked_task.is_none() {
+            self.failed_task = Some(task);
+        }
         result
     }
 
@@ -167,6 +182,10 @@ impl EngineThread {
         if let Err(error) = self.engine.retry_lost_blocks() {
             tracing::debug!(%error, "cannot read the lost blocks again");
         }
+        if self.shared.damaged_bytes.load(Ordering::Relaxed) > 0 {
+            measure_damaged_segments(&self.shared);
+            remove_damaged_segments(&self.shared, 0);
+        }
         if let Err(error) = resize_reserve_file(&self.shared) {
             tracing::debug!(%error, "cannot resize the reserve file");
         }
@@ -185,7 +204,7 @@ impl EngineThread {
     }
 
     fn publish_progress(&mut self) {
-        let has_news = self.shared.observed.store_statistics(self.engine.statistics) || !self.engine.events.is_empty();
+        let has_news = self.shared.store_statistics(self.engine.statistics) || !self.engine.events.is_empty();
         self.engine.events.drain(..).for_each(|event| drop(self.events.send(event)));
         if has_news {
             (self.shared.on_progress)();

@@ -63,7 +63,8 @@ impl FileStorage {
     fn open_on_disk(directory: PathBuf, options: FileStorageOptions, disk: Arc<dyn Disk>) -> Result<Self, OpenError> {
         let opened = Box::new(open::open_directory(&directory, &disk)?);
         let shared = Arc::new(Shared::new(directory, disk, options.on_progress));
-        shared.observed.store_statistics(opened.engine.statistics);
+        shared.store_statistics(opened.engine.statistics);
+        capacity::measure_damaged_segments(&shared);
         let (holes, capacity) = (opened.engine.get_header().holes.clone(), Capacity::new(options.quota_bytes));
         let backend = FileBackend {
             shared,

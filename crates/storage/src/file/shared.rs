@@ -1,6 +1,6 @@
 //! The state that the caller's thread, the log thread and the engine thread share.
 
-use super::capacity::release_reserve_file;
+use super::capacity::{release_reserve_file, remove_damaged_segments};
 use super::disk::Disk;
 use super::log_writer::FileIdentity;
 use crate::EngineStatistics;
@@ -106,6 +106,10 @@ pub(super) struct Shared {
     pub(super) durable_count: AtomicU64,
     /// The number of threads whose last write failed.
     pub(super) retrying_thread_count: AtomicU64,
+    /// The size of the state's segments.
+    pub(super) state_bytes: AtomicU64,
+    /// The size of the segments of the storage that was set aside as damaged.
+    pub(super) damaged_bytes: AtomicU64,
     pub(super) is_closing: AtomicBool,
     pub(super) observed: Arc<Observed>,
 }
@@ -121,9 +125,17 @@ impl Shared {
             is_log_truncated: AtomicBool::default(),
             durable_count: AtomicU64::default(),
             retrying_thread_count: AtomicU64::default(),
+            state_bytes: AtomicU64::default(),
+            damaged_bytes: AtomicU64::default(),
             is_closing: AtomicBool::default(),
             observed: Arc::default(),
         }
+    }
+
+    /// See [`Observed::store_statistics`].
+    pub(super) fn store_statistics(&self, statistics: EngineStatistics) -> bool {
+        self.state_bytes.store(statistics.state_bytes, Ordering::Relaxed);
+        self.observed.store_statistics(statistics)
     }
 
     pub(super) fn create_monitor(&self) -> StorageMonitor {
@@ -162,6 +174,7 @@ impl Shared {
     pub(super) fn report_write_error(&self, error: &io::Error, is_first: bool) {
         self.observed.write_error_count.fetch_add(1, Ordering::Relaxed);
         release_reserve_file(&self.directory, error);
+        remove_damaged_segments(self, 0);
         if error.kind() == io::ErrorKind::NotFound {
             self.report_failure("a file that is being written has been deleted".into());
         }

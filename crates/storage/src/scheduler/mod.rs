@@ -50,8 +50,8 @@ pub struct Scheduler {
     deferral_end: Option<Time>,
     staging: Option<Staging>,
     classifier: Classifier,
-    /// The log's size and the completed count when `compaction_time` was last considered.
-    observed_progress: Option<(u64, u64)>,
+    /// The log's size, the used space and the completed count when `compaction_time` was last considered.
+    observed_progress: Option<(u64, u64, u64)>,
     compaction_time: Option<Time>,
 }
 
@@ -115,7 +115,7 @@ impl Scheduler {
         if is_due {
             storage.start_compaction();
         }
-        let progress = (storage.get_log_bytes(), self.get_completed_count(storage));
+        let progress = (storage.get_log_bytes(), storage.get_space().used_bytes, self.get_completed_count(storage));
         if self.observed_progress.replace(progress) != Some(progress) {
             self.request_compaction(now, storage);
         }

@@ -94,6 +94,11 @@ impl SegmentWriter {
         &self.closed
     }
 
+    /// Must follow their installation, after which [`SegmentWriter::remove_files`] must spare them.
+    pub fn forget_closed_segments(&mut self) {
+        self.closed.clear();
+    }
+
     pub fn remove_files(self, directory: &mut dyn Directory) {
         let ids = self.closed.iter().map(|segment| segment.summary.id).chain(self.open.map(|open| open.id));
         ids.for_each(|id| directory.remove_file(&get_file_name(id)));

@@ -106,12 +106,12 @@ impl Driver<'_> {
     fn start_writes(&mut self) {
         let sync_latency = self.environment.configuration.sync_latency;
         let (min_latency, max_latency) = match self.machine.disk_condition {
-            DiskCondition::Healthy | DiskCondition::AtQuota => (sync_latency / 2, sync_latency * 2),
             DiskCondition::Slow => (Duration::from_millis(10), Duration::from_secs(2)),
             DiskCondition::Full | DiskCondition::Stalled => return,
+            _ => (sync_latency / 2, sync_latency * 2),
         };
         for (index, volume) in self.machine.volumes.iter_mut().enumerate() {
-            while let Some(write) = volume.poll_write() {
+            while let Some(write) = volume.poll_write(self.machine.disk_condition) {
                 let sync_count = if matches!(write, Write::Checkpoint) { 3 } else { 1 };
                 let completion = self.now + draw_duration(self.random, min_latency, max_latency * sync_count);
                 let event = IoEvent::WriteCompleted { run_count: self.machine.run_count, volume: index, write };

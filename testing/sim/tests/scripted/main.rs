@@ -2,6 +2,7 @@
 
 mod absences;
 mod backlog_copies;
+mod disks;
 mod drains;
 mod extra_replica;
 mod failover;

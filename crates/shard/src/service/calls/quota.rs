@@ -9,6 +9,7 @@ use crate::state::group::{Group, KEY_ROW_BYTES, get_retained_size};
 use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
 use listcast_group::RefusalReason::{DiskFull, DiskShareReached, MaxBytesReached, TooManyKeys};
 use listcast_group::{GroupName, MAX_GROUP_KEYS, Refusal, SendRef};
+use listcast_storage::Space;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -45,14 +46,17 @@ fn compute_excess(group: &Group, share: u64, (message_bytes, key_bytes): (u64, u
 }
 
 impl Server<'_> {
+    fn get_space(&self) -> Space {
+        self.log.get_quorum_space(&*self.environment.storage)
+    }
+
     pub(super) fn get_free_bytes(&self) -> u64 {
-        let space = self.environment.storage.get_space();
-        space.capacity_bytes.saturating_sub(space.used_bytes)
+        self.get_space().get_free_bytes()
     }
 
     /// Returns true only if [`Self::make_room`] would accept `send` and do nothing.
     pub(super) fn has_ample_room(&self, group: &Group, send: SendRef) -> bool {
-        let space = self.environment.storage.get_space();
+        let space = self.get_space();
         let sizes = group.get_sizes();
         let retained_bytes = sizes.retained_bytes + get_retained_size(send.key, send.payload);
         space.used_bytes.max(retained_bytes + sizes.key_bytes + KEY_ROW_BYTES) < space.capacity_bytes / 2
@@ -94,6 +98,7 @@ impl Server<'_> {
             ([0, 0], _) => Ok(()),
             ([_, 0], Some(value)) => Err(Refusal { reason: MaxBytesReached, value }),
             _ => {
+                self.log.record_refused_share();
                 self.environment.has_refused_share = true;
                 Err(Refusal { reason: DiskShareReached, value: group.get_sizes().get_stored_bytes() })
             }
@@ -124,8 +129,7 @@ impl Server<'_> {
 
     /// While space is short, shrinks the shard's histories to the free space, each in proportion, and folds deleted names.
     pub(in crate::service) fn reclaim_space(&mut self) {
-        if self.context.now < self.service.calls.next_reclaim_time || !self.environment.storage.get_space().is_scarce()
-        {
+        if self.context.now < self.service.calls.next_reclaim_time || !self.get_space().is_scarce() {
             return;
         }
         self.service.calls.next_reclaim_time = self.context.now + RECLAIM_INTERVAL;

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::StorageHealth;
-use crate::file::disk::{Disk, DiskSpace};
+use crate::file::disk::{Disk, DiskSpace, SystemDisk};
 use parking_lot::Mutex;
 use std::fs::File;
 use std::io;
@@ -22,6 +22,17 @@ struct Faults {
     has_crashed: bool,
     /// The size beyond which the files of a directory cannot grow.
     size_limit: Option<(u64, std::path::PathBuf)>,
+    /// The size of a file system that has only the subdirectories of this directory.
+    file_system: Option<(u64, std::path::PathBuf)>,
+    is_at_thread_limit: bool,
+}
+
+impl Faults {
+    fn get_file_system_space(&self) -> Option<DiskSpace> {
+        let (total_bytes, parent) = self.file_system.as_ref()?;
+        let used_bytes = parent.read_dir().unwrap().map(|entry| get_directory_bytes(&entry.unwrap().path())).sum();
+        Some(DiskSpace { total_bytes: *total_bytes, available_bytes: total_bytes.saturating_sub(used_bytes) })
+    }
 }
 
 #[derive(Debug, Default)]
@@ -32,7 +43,7 @@ fn is_current_thread(name: Option<&str>) -> bool {
 }
 
 fn get_directory_bytes(directory: &Path) -> u64 {
-    directory.read_dir().unwrap().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum()
+    directory.read_dir().into_iter().flatten().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum()
 }
 
 impl Disk for FaultyDisk {
@@ -41,6 +52,8 @@ impl Disk for FaultyDisk {
         let growth_bytes = (offset + bytes.len() as u64).saturating_sub(file.metadata()?.len());
         let is_over_limit = (faults.size_limit.as_ref())
             .is_some_and(|(max_bytes, directory)| get_directory_bytes(directory) + growth_bytes > *max_bytes);
+        let is_over_limit =
+            is_over_limit || faults.get_file_system_space().is_some_and(|space| space.available_bytes < growth_bytes);
         if is_over_limit || faults.is_full || faults.has_crashed || is_current_thread(faults.full_thread) {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -58,8 +71,19 @@ impl Disk for FaultyDisk {
         if is_current_thread(self.0.lock().failing_sync_thread) { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
     }
 
+    fn spawn_writer(&self, write: Box<dyn FnOnce() + Send>) -> io::Result<()> {
+        if self.0.lock().is_at_thread_limit {
+            Err(rustix::io::Errno::AGAIN.into())
+        } else {
+            SystemDisk.spawn_writer(write)
+        }
+    }
+
     fn get_space(&self, _: &Path) -> io::Result<DiskSpace> {
         let faults = self.0.lock();
+        if let Some(space) = faults.get_file_system_space() {
+            return Ok(space);
+        }
         let is_full = faults.is_full
             || faults
                 .size_limit
@@ -287,4 +311,88 @@ fn crash_at_any_write_keeps_every_durable_record() {
             scope.spawn(move || (first_count..80).step_by(10).for_each(check_two_crashes));
         }
     });
+}
+
+/// Puts `count` records of 5,000 bytes.
+fn put_records(storage: &mut FileStorage, count: u16, value: u8) {
+    (0..count).for_each(|index| storage.put_state(&[&index.to_be_bytes()[..], &[0]].concat(), &[value; 5000]));
+}
+
+fn get_segment_bytes(storage: &FileStorage) -> u64 {
+    storage.backend.shared.observed.row_bytes.load(Ordering::Relaxed)
+}
+
+#[test]
+fn dead_rows_are_freed_although_the_rewrite_of_the_state_does_not_fit() {
+    let fixture = Fixture::create();
+    let mut storage = fixture.open_storage();
+    (0..200).for_each(|index| storage.put_row(&[0, index], 1, &[index; 5000]));
+    for value in [1, 2] {
+        put_records(&mut storage, 100, value);
+        run_checkpoint(&mut storage);
+    }
+    let (directory, initial_bytes) = (fixture.parent.path().join("storage"), get_segment_bytes(&storage));
+    fixture.set_faults(Faults { size_limit: Some((get_directory_bytes(&directory), directory)), ..Faults::default() });
+    compact_until(&mut storage, Liveness::Dead, |storage| get_segment_bytes(storage) < initial_bytes - 1_000_000);
+}
+
+#[test]
+fn state_is_compacted_in_less_space_than_it_takes() {
+    let fixture = Fixture::create();
+    let mut storage = fixture.open_with_quota(Some(16 << 20));
+    for value in [1, 2] {
+        put_records(&mut storage, 1000, value);
+        run_checkpoint(&mut storage);
+    }
+    let directory = fixture.parent.path().join("storage");
+    let size_limit = Some((get_directory_bytes(&directory) + (600 << 10), directory));
+    fixture.set_faults(Faults { size_limit, ..Faults::default() });
+    compact_until(&mut storage, Liveness::Live, |storage| get_segment_bytes(storage) < 5_200_000);
+    drop(storage);
+    let mut values = Vec::new();
+    let mut collect_value = |item: crate::StateItem| match item {
+        crate::StateItem::Record(_, value) => values.push(value[0]),
+        lost => panic!("{lost:?}"),
+    };
+    fixture.open_storage().load_state(&mut collect_value).unwrap();
+    assert_eq!(values, [2; 1000]);
+}
+
+#[test]
+fn checkpoint_that_does_not_fit_leaves_the_free_space_to_the_log() {
+    let fixture = Fixture::create();
+    let (mut storage, parent) = (fixture.open_storage(), fixture.parent.path().to_owned());
+    append_durably(&mut storage, b"record");
+    fixture.set_faults(Faults { file_system: Some((4 << 20, parent)), ..Faults::default() });
+    (0..1000u16).for_each(|index| storage.put_row(&index.to_be_bytes(), 1, &[1; 5000]));
+    storage.start_checkpoint();
+    wait_for_retry(&storage);
+    append_durably(&mut storage, &vec![1; 2 << 20]);
+}
+
+#[test]
+fn storage_that_was_set_aside_yields_its_space_only_when_that_is_needed() {
+    let fixture = Fixture::create();
+    let (parent, damaged_directory) = (fixture.parent.path().to_owned(), fixture.parent.path().join("storage.damaged"));
+    std::fs::create_dir(&damaged_directory).unwrap();
+    (0..6).for_each(|id| std::fs::write(damaged_directory.join(format!("segment-{id}")), vec![1; 1 << 20]).unwrap());
+    fixture.set_faults(Faults { file_system: Some((10 << 20, parent)), ..Faults::default() });
+    let mut storage = fixture.open_storage();
+    for (first_key, expected_bytes) in [(0u16, 6 << 20), (400, 5 << 20), (800, 3 << 20)] {
+        assert!(storage.get_space().get_free_bytes() > 2_000_000);
+        (first_key..first_key + 400).for_each(|key| storage.put_row(&key.to_be_bytes(), 1, &[1; 5000]));
+        run_checkpoint(&mut storage);
+        assert_eq!(get_directory_bytes(&damaged_directory), expected_bytes);
+    }
+}
+
+#[test]
+fn checkpoint_completes_at_the_limit_on_threads() {
+    let fixture = Fixture::create();
+    fixture.set_faults(Faults { is_at_thread_limit: true, ..Faults::default() });
+    let mut storage = fixture.open_storage();
+    storage.put_row(b"key", 1, b"value");
+    run_checkpoint(&mut storage);
+    drop(storage);
+    assert_eq!(read_contents(&mut fixture.open_storage()).rows.len(), 1);
 }

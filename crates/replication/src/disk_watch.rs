@@ -1,0 +1,73 @@
+//! Observes the host's storage, so that the primaries learn in time when it is full or makes no progress.
+
+use crate::message::DiskReport;
+use listcast_storage::{ReadId, Storage};
+use listcast_wire::Time;
+use std::time::Duration;
+
+/// A storage has stalled if a read takes this long, or if it is congested for this long without completing a checkpoint.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// An announcement costs a message per replica, so there is at most one in the longer of these times.
+const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
+const INTERVAL_PER_REPLICA: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub(crate) struct DiskWatch {
+    /// An unfinished read, and since when it has been observed.
+    timed_read: Option<(ReadId, Time)>,
+    /// While the storage is congested, its completed checkpoint count, and since when it has had that value.
+    congestion: Option<(u64, Time)>,
+    pub is_stalled: bool,
+    /// Rises whenever the condition has changed so much that idle shards must learn of it.
+    pub announcement_count: u64,
+    announced: Option<DiskReport>,
+    next_announcement_time: Time,
+    is_announcement_due: bool,
+}
+
+fn is_significant_change(previous: DiskReport, current: DiskReport) -> bool {
+    let (previous_bytes, free_bytes) = (previous.space.get_free_bytes(), current.space.get_free_bytes());
+    previous.is_stalled != current.is_stalled
+        || (previous_bytes == 0) != (free_bytes == 0)
+        || previous_bytes.abs_diff(free_bytes) > (previous_bytes / 4).max(current.space.capacity_bytes / 1024)
+}
+
+impl DiskWatch {
+    pub fn create_report(&self, storage: &dyn Storage) -> DiskReport {
+        DiskReport { space: storage.get_space(), is_stalled: self.is_stalled }
+    }
+
+    fn get_stall_deadline(&self) -> Option<Time> {
+        self.timed_read.into_iter().chain(self.congestion).map(|(_, since)| since + STALL_TIMEOUT).min()
+    }
+
+    /// Returns whether the host's `replica_count` replicas must announce the condition.
+    pub fn poll_change(
+        &mut self,
+        now: Time,
+        storage: &dyn Storage,
+        checkpoint_count: u64,
+        replica_count: usize,
+    ) -> bool {
+        let reads = storage.get_running_reads();
+        self.timed_read =
+            self.timed_read.filter(|(id, _)| reads.contains(id)).or_else(|| Some((reads.clone().next_back()?, now)));
+        let congestion = self.congestion.filter(|(count, _)| *count == checkpoint_count);
+        self.congestion = storage.is_congested().then(|| congestion.unwrap_or((checkpoint_count, now)));
+        self.is_stalled = self.get_stall_deadline().is_some_and(|deadline| deadline <= now);
+        let report = self.create_report(storage);
+        self.is_announcement_due = is_significant_change(*self.announced.get_or_insert(report), report);
+        if !self.is_announcement_due || now < self.next_announcement_time {
+            return false;
+        }
+        self.next_announcement_time = now + MIN_ANNOUNCEMENT_INTERVAL.max(INTERVAL_PER_REPLICA * replica_count as u32);
+        (self.announced, self.is_announcement_due) = (Some(report), false);
+        self.announcement_count += 1;
+        true
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let stall_deadline = self.get_stall_deadline().filter(|_| !self.is_stalled);
+        stall_deadline.into_iter().chain(self.is_announcement_due.then_some(self.next_announcement_time)).min()
+    }
+}

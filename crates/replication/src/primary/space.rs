@@ -1,0 +1,116 @@
+//! Admits new data only while a write quorum has room for it. See `journal/bug-302-full-backups.md`.
+//!
+//! A full follower that the quorum does not need is *paused*: it receives no log, so it keeps its reserve. From time to
+//! time it receives a snapshot, which has no committed rows and shows it which of its own are dead.
+
+use super::Primary;
+use super::follower::Follower;
+use crate::StateMachine;
+use crate::copy::ShardCopy;
+use crate::environment::Environment;
+use crate::message::ToBackup;
+use listcast_storage::Space;
+use listcast_wire::{Backoff, Lane, Time};
+use smallvec::SmallVec;
+use std::time::Duration;
+
+/// Equal disks differ by about this much, so a follower may exceed its capacity by the smaller of these.
+const SLACK_DIVISOR: u64 = 128;
+const MAX_SLACK_BYTES: u64 = 32 << 20;
+/// A paused follower receives a snapshot once the shard has shrunk by this fraction, or after these delays.
+const SHRINKAGE_DIVISOR: u64 = 8;
+const MIN_SNAPSHOT_DELAY: Duration = Duration::from_secs(15);
+const MAX_SNAPSHOT_DELAY: Duration = Duration::from_secs(300);
+
+#[derive(Default)]
+pub(super) struct QuorumSpace {
+    /// The space of the fullest follower that a write quorum needs.
+    pub limit: Option<Space>,
+    /// The index of the last entry that adds data.
+    pub data_index: u64,
+    /// Whether a group has been refused for its share of the space since the last flush.
+    pub has_refused_share: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Pause {
+    /// Present while the follower is paused.
+    snapshot_time: Option<Time>,
+    /// The largest size of the shard during the pause.
+    max_stored_bytes: u64,
+    backoff: Backoff,
+    is_refusal_reported: bool,
+}
+
+impl Pause {
+    pub fn is_active(&self) -> bool {
+        self.snapshot_time.is_some()
+    }
+}
+
+fn is_over_capacity(space: Space) -> bool {
+    space.used_bytes > space.capacity_bytes.saturating_add(MAX_SLACK_BYTES.min(space.capacity_bytes / SLACK_DIVISOR))
+}
+
+impl Primary {
+    /// Updates the quorum's space, and pauses and resumes full followers. It must precede the sending of the log.
+    pub(super) fn review_space<M: StateMachine>(&mut self, environment: &mut Environment, copy: &ShardCopy<M>) {
+        let (now, directory) = (environment.context.now, environment.context.directory);
+        // A paused follower still counts, so that the quorum does not shrink with each disk that fills.
+        let is_counted = |follower: &Follower| follower.pause.is_active() || follower.is_keeping_up();
+        let counted_followers = self.followers.iter().enumerate().filter(|(_, follower)| is_counted(follower));
+        let mut spaces: SmallVec<[(Space, usize); 8]> =
+            counted_followers.filter_map(|(rank, follower)| Some((follower.disk?.space, rank))).collect();
+        spaces.sort_by_key(|(space, _)| i128::from(space.used_bytes) - i128::from(space.capacity_bytes));
+        let replica_count = self.assignment.get_replica_count(directory.settings()).min(1 + spaces.len());
+        let quorum = directory.settings().get_write_quorum(replica_count).max(directory.get_replica_floor());
+        let (needed, unneeded) = spaces.split_at(spaces.len().min(quorum.saturating_sub(1)));
+        self.space.limit = needed.last().map(|(space, _)| *space);
+
+        if std::mem::take(&mut self.space.has_refused_share) {
+            environment.host.has_refused_share = true;
+            for &(_, rank) in spaces.iter().filter(|(space, _)| space.is_scarce()) {
+                if !std::mem::replace(&mut self.followers[rank].pause.is_refusal_reported, true) {
+                    self.followers[rank].send_message(environment, Lane::Data, ToBackup::ShareRefused);
+                }
+            }
+        }
+        let is_quorum_active = needed.iter().all(|&(_, rank)| !self.followers[rank].pause.is_active());
+        for (position, &(space, rank)) in needed.iter().chain(unneeded).enumerate() {
+            let (follower, is_needed) = (&mut self.followers[rank], position < needed.len());
+            if let Some(snapshot_time) = follower.pause.snapshot_time {
+                let Some(log) = follower.get_probed_log() else { continue };
+                let (position, stored_bytes) = (log.map(|log| log.position), copy.state.estimate_stored_bytes());
+                let max_bytes = follower.pause.max_stored_bytes.max(stored_bytes);
+                follower.pause.max_stored_bytes = max_bytes;
+                match position {
+                    _ if space.get_free_bytes() > 0 => follower.pause = Pause::default(),
+                    Some(position)
+                        if !is_needed
+                            && now < snapshot_time
+                            && stored_bytes >= max_bytes - max_bytes / SHRINKAGE_DIVISOR =>
+                    {
+                        // Its compactions wait for the commit of the entries that it has applied.
+                        if copy.log.history.find_common_index(position) == Some(position.index) {
+                            let notice =
+                                ToBackup::Commit { commit_index: copy.commit_index, trim_index: copy.commit_index };
+                            follower.send_message(environment, Lane::Data, notice);
+                        }
+                        follower.wait_for_space(now);
+                    }
+                    _ => (follower.pause.snapshot_time, follower.needs_snapshot) = (None, !is_needed),
+                }
+            } else if !is_needed
+                && is_quorum_active
+                && is_over_capacity(space)
+                && follower.lacks_entry(self.space.data_index)
+            {
+                let delay = follower.pause.backoff.next_delay(MIN_SNAPSHOT_DELAY, MAX_SNAPSHOT_DELAY);
+                follower.pause.snapshot_time = Some(now + delay);
+                follower.pause.max_stored_bytes = copy.state.estimate_stored_bytes();
+                follower.wait_for_space(now);
+                self.is_settled = false;
+            }
+        }
+    }
+}

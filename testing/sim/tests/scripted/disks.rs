@@ -1,0 +1,128 @@
+//! Disks that are full, of unequal size, or whose reads fail or stall.
+
+use listcast_group::ErrorCode;
+use listcast_sim::check::Violation;
+use listcast_sim::history::{Action, CallResult, PeerNumber};
+use listcast_sim::{DiskCondition, Fault, RunConfiguration, Simulation};
+
+use crate::support::*;
+
+const PAYLOAD_BYTES: usize = 4096;
+const SMALL_QUOTA_BYTES: u64 = 2 << 20;
+
+/// Starts a cluster whose `RECEIVER` is offline, and whose storages checkpoint after a few messages.
+fn start_without_receiver(adjust: fn(&mut RunConfiguration)) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(1, 2, adjust)?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    Ok(simulation)
+}
+
+fn shrink_thresholds(configuration: &mut RunConfiguration) {
+    configuration.storage_size_shift = 8;
+}
+
+/// Sends until `max_count` messages are saved or one is refused for space, and returns the number of saved ones.
+fn fill_backlog(simulation: &mut Simulation, max_count: usize) -> Result<usize, Violation> {
+    for saved_count in 0..max_count {
+        let send = simulation.create_send(SENDER, PAYLOAD_BYTES, false);
+        match simulation.complete_call(SENDER, GROUP, send)? {
+            CallResult::Acknowledged(_) => {}
+            CallResult::Refused(ErrorCode::StorageFull) => return Ok(saved_count),
+            result => panic!("send {saved_count} ended as {result:?}"),
+        }
+    }
+    Ok(max_count)
+}
+
+fn get_stored_bytes(simulation: &Simulation, peer: PeerNumber) -> u64 {
+    simulation.get_counter(peer, "shard_retained_bytes")
+}
+
+#[test]
+fn sends_are_refused_before_the_backups_of_a_write_quorum_are_full() -> TestResult {
+    let mut simulation = start_without_receiver(shrink_thresholds)?;
+    let backups = list_replicas(&simulation).split_off(2);
+    apply_faults(&mut simulation, backups.iter().map(|peer| Fault::SetQuota(*peer, SMALL_QUOTA_BYTES)))?;
+    let saved_count = fill_backlog(&mut simulation, 1000)?;
+    assert!((300..512).contains(&saved_count), "{saved_count} sends were saved");
+    simulation.advance_time(SECOND * 5)?;
+    let status = simulation.query_cluster_status(SENDER)?.unwrap();
+    assert_eq!(status.under_replicated_shard_count, 0);
+    simulation.check_convergence()
+}
+
+#[test]
+fn full_backup_that_no_quorum_needs_keeps_its_reserve_and_returns_after_the_acks() -> TestResult {
+    let mut simulation = start_without_receiver(shrink_thresholds)?;
+    let backup = list_replicas(&simulation)[1];
+    simulation.apply_fault(Fault::SetQuota(backup, SMALL_QUOTA_BYTES))?;
+    for _ in 0..5 {
+        assert_eq!(fill_backlog(&mut simulation, 300)?, 300);
+        simulation.advance_time(SECOND * 20)?;
+    }
+    let segment_bytes = simulation.get_segment_bytes(backup);
+    // One response with rows may exceed the quota.
+    assert!(segment_bytes < SMALL_QUOTA_BYTES + (300 << 10), "{segment_bytes} bytes are stored");
+    simulation.check_convergence()
+}
+
+#[test]
+fn full_peers_that_were_cut_off_get_their_replicas_back() -> TestResult {
+    let mut simulation = start_without_receiver(shrink_thresholds)?;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(|peer| Fault::SetQuota(peer, SMALL_QUOTA_BYTES)))?;
+    fill_backlog(&mut simulation, 1000)?;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(|peer| Fault::SetQuota(peer, SMALL_QUOTA_BYTES / 2)))?;
+    simulation.advance_time(SECOND * 3)?;
+    apply_faults(&mut simulation, [3, 4].map(Fault::Pause))?;
+    simulation.advance_time(SECOND * 20)?;
+    simulation.heal_faults()?;
+    simulation.advance_time(SECOND * 10)?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn full_peer_substitutes_for_a_crashed_one_below_the_replica_floor() -> TestResult {
+    let mut simulation = start_without_receiver(|configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2)
+    })?;
+    fill_backlog(&mut simulation, 10)?;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(|peer| Fault::SetDiskCondition(peer, DiskCondition::AtQuota)))?;
+    simulation.advance_time(SECOND * 3)?;
+    let primary = list_replicas(&simulation)[0];
+    assert!(get_stored_bytes(&simulation, primary) > 0);
+    simulation.apply_fault(Fault::Kill(primary))?;
+    simulation.advance_time(SECOND * 10)?;
+    acknowledge_call(&mut simulation, SENDER, Action::Describe)?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn reads_that_fail_on_every_replica_lose_nothing() -> TestResult {
+    let mut simulation = start_without_receiver(shrink_thresholds)?;
+    fill_backlog(&mut simulation, 200)?;
+    simulation.advance_time(SECOND * 20)?;
+    apply_faults(
+        &mut simulation,
+        STORAGE_PEERS.map(|peer| Fault::SetDiskCondition(peer, DiskCondition::FailingReads)),
+    )?;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::Scrub))?;
+    fill_backlog(&mut simulation, 50)?;
+    simulation.advance_time(SECOND * 20)?;
+    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shard_count, 1);
+    simulation.check_convergence()
+}
+
+#[test]
+fn primary_whose_reads_stall_hands_over_its_role() -> TestResult {
+    let mut simulation = start_without_receiver(shrink_thresholds)?;
+    fill_backlog(&mut simulation, 200)?;
+    simulation.advance_time(SECOND * 20)?;
+    let primary = list_replicas(&simulation)[0];
+    apply_faults(
+        &mut simulation,
+        [Fault::SetDiskCondition(primary, DiskCondition::StalledReads), Fault::Start(RECEIVER)],
+    )?;
+    assert!(simulation.wait_until(SECOND * 15, |simulation| count_messages(simulation, RECEIVER) == 200)?);
+    assert_ne!(list_replicas(&simulation)[0], primary);
+    simulation.check_convergence()
+}
