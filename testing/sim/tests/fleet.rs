@@ -57,6 +57,10 @@ fn all_members_send_at_once_without_a_failure_or_a_flood_of_fetches() {
 }
 
 fn run_large_fault(fault: LargeFault) -> Report {
+    run_seeded_large_fault(fault, 1)
+}
+
+fn run_seeded_large_fault(fault: LargeFault, seed: u64) -> Report {
     let options = LargeFaultOptions {
         member_count: 550,
         faults: vec![fault],
@@ -65,7 +69,7 @@ fn run_large_fault(fault: LargeFault) -> Report {
         churn_percentage: 20.0,
         is_primary_ahead: false,
     };
-    run_large_faults(&create_fleet(600, 1), &options).unwrap()
+    run_large_faults(&FleetOptions { seed, ..create_fleet(600, 1) }, &options).unwrap()
 }
 
 #[test]
@@ -91,12 +95,16 @@ fn messages_that_relays_acknowledge_and_lose_are_fetched_without_a_storm() {
 
 #[test]
 fn send_to_half_dead_members_causes_no_storm() {
-    let report = run_large_fault(LargeFault::HalfDead);
-    // Up to 1.2 copies of the message, and one notification. Each dead member costs about one more frame.
-    assert_figure(&report, "half dead: multicasts received per delivery", 0.9..=2.2);
-    assert_figure(&report, "half dead: forwarded bytes per delivery", 4096.0..=3.0 * 4096.0);
-    assert_figure(&report, "half dead: kB from the sender", 4.0..=200.0);
-    assert_figure(&report, "half dead: survivors marked down", 0.0..=0.0);
+    let reports = [1, 2, 3].map(|seed| run_seeded_large_fault(LargeFault::HalfDead, seed));
+    for report in &reports {
+        // Up to 1.2 copies of the message, and one notification. Each dead member costs about one more frame.
+        assert_figure(report, "half dead: multicasts received per delivery", 0.9..=2.2);
+        assert_figure(report, "half dead: forwarded bytes per delivery", 4096.0..=3.0 * 4096.0);
+        assert_figure(report, "half dead: survivors marked down", 0.0..=0.0);
+    }
+    // One sender's traffic varies threefold with the number of its first hops that are dead.
+    let sent_sizes = reports.map(|report| report.get_figure("half dead: kB from the sender"));
+    assert!((4.0..=200.0).contains(&(sent_sizes.iter().sum::<f64>() / 3.0)), "{sent_sizes:?} kB from the senders");
 }
 
 #[test]

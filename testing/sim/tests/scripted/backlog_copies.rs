@@ -188,6 +188,8 @@ fn assert_backlog_is_delivered(simulation: &mut Simulation, message_count: usize
 #[test]
 fn former_member_with_the_last_copy_is_not_decommissioned() -> TestResult {
     let (mut simulation, holder) = stop_all_holders()?;
+    // Until the last complete member is marked down, the controllers count its copy.
+    simulation.advance_time(SECOND * 5)?;
     assert!(!try_decommission(&mut simulation, holder)?);
     simulation.apply_fault(Fault::Start(holder))?;
     assert_backlog_is_delivered(&mut simulation, 3001)
