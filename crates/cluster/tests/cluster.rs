@@ -273,7 +273,11 @@ fn silent_neighbors_are_reported_only_by_a_peer_that_runs_on_time() {
 fn refusals_of_a_stale_leader_do_not_end_the_process() {
     let mut cluster = admit_peer(2, Some(&create_directory(5)));
     for refusal in [Refusal::Superseded, Refusal::NotAdmitted] {
-        cluster.handle_controller_message(Time(0), create_sender(3), FromController::Refused(refusal));
+        cluster.handle_controller_message(
+            Time(0),
+            create_sender(3),
+            FromController::Refused(create_sender(2).peer_id, refusal),
+        );
     }
     assert!(cluster.is_ready() && !cluster.needs_restart());
 }
@@ -349,5 +353,21 @@ fn restarted_peer_downloads_a_snapshot_only_if_a_second_source_lacks_the_deltas_
         assert_eq!(client.get_latest_directory(), Some(&latest));
         let chunk_counts = [first_server, second_server].map(|server| server.statistics().snapshot_chunks_served);
         assert_eq!(chunk_counts, [0, expected_chunk_count]);
+    }
+}
+
+#[test]
+fn answers_to_the_previous_owner_of_the_address_are_ignored() {
+    for (addressee, is_own) in [(3, false), (2, true)] {
+        let (mut cluster, peer_id) = (create_peer(2), create_sender(addressee).peer_id);
+        let conflict = FromController::AdmissionConflict { peer_id, current_incarnation: 9 };
+        cluster.handle_controller_message(Time(0), create_sender(0), conflict);
+        cluster.handle_controller_message(
+            Time(0),
+            create_sender(0),
+            FromController::Refused(peer_id, Refusal::Revoked),
+        );
+        assert_eq!(cluster.admission_request().replaced_incarnation, is_own.then_some(9));
+        assert_eq!(cluster.get_fatal_error().is_some(), is_own);
     }
 }

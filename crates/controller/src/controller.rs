@@ -178,7 +178,7 @@ impl Controller {
             && !directory.is_revoked(&sender.peer_id)
             && sender.peer_id != self.options.peer_id
         {
-            let message = FromController::Refused(Refusal::Diverged);
+            let message = FromController::Refused(sender.peer_id, Refusal::Diverged);
             self.outputs.push_back(ControllerOutput::ToPeer { to: sender.into(), message });
         } else if let ToController::QueryHostNames { token, ref peer_ids } = request {
             let names = self.consensus.get_committed_state().map(|state| state.list_host_names(peer_ids));

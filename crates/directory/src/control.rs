@@ -284,11 +284,13 @@ pub enum FromController {
     /// once with this `replaced_incarnation`. One that was admitted ignores this, and learns from the directory whether
     /// it has been superseded.
     AdmissionConflict {
+        /// The peer that has asked. Another one may have its address by now.
+        peer_id: PeerId,
         /// The incarnation of the other process.
         current_incarnation: Incarnation,
     },
-    /// The request was refused.
-    Refused(Refusal),
+    /// The request of this peer was refused. Another one may have its address by now.
+    Refused(PeerId, Refusal),
     /// The receiver is under suspicion, and answers [`ToController::Alive`] at once.
     Ping,
     /// Asks the receiver to contact `target` now, and to send [`ToController::ProbeResult`] when the target answers or

@@ -144,6 +144,19 @@ fn is_source_or_unrouted(ip: IpAddr, source_ips: impl Iterator<Item = IpAddr>) -
     source_ips.is_empty() || source_ips.contains(&ip.to_canonical())
 }
 
+/// Returns the source address that the datagrams of a socket bound to `local_address` must name. A route may prefer another
+/// of this machine's addresses to the one that `--advertise` says is reachable.
+pub(crate) fn choose_source_ip(
+    advertise: Option<&str>,
+    local_address: SocketAddr,
+    advertised_address: SocketAddr,
+) -> Option<IpAddr> {
+    let ip = advertise.map(|_| advertised_address.ip()).filter(|_| local_address.ip().is_unspecified())?;
+    let mut candidates = list_local_ips();
+    candidates.retain(|other| !other.is_loopback() && other.is_ipv4() == ip.is_ipv4());
+    (candidates.len() > 1 && candidates.contains(&ip)).then_some(ip)
+}
+
 fn list_local_ips() -> Vec<IpAddr> {
     if_addrs::get_if_addrs().unwrap_or_default().iter().map(if_addrs::Interface::ip).collect()
 }

@@ -9,7 +9,7 @@ use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmm
 use smallvec::SmallVec;
 use std::cell::RefCell;
 use std::io::{self, IoSlice};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 
@@ -29,6 +29,8 @@ pub(crate) struct Socket {
     socket: UdpSocket,
     state: UdpSocketState,
     pub(crate) local_address: SocketAddr,
+    /// The source address of all datagrams, if the routes must not choose it.
+    pub(crate) source_ip: Option<IpAddr>,
     /// Set by the poller's event, and cleared once the socket's queue is empty.
     pub(crate) is_readable: bool,
     pub(crate) send_error_count: u64,
@@ -56,7 +58,14 @@ impl Socket {
         if let Err(error) = resized {
             tracing::warn!(%error, "cannot enlarge the socket buffers");
         }
-        Ok(Self { local_address: socket.local_addr()?, socket, state, is_readable: false, send_error_count: 0 })
+        Ok(Self {
+            local_address: socket.local_addr()?,
+            socket,
+            state,
+            source_ip: None,
+            is_readable: false,
+            send_error_count: 0,
+        })
     }
 
     /// Passes queued datagrams to `visit` until none is left or it has passed at least `limit`. Returns their number.
@@ -92,6 +101,8 @@ impl Socket {
             while let Some(transmit) = poll_transmit(buffer) {
                 let destination = self.map_address(transmit.destination);
                 let segment_size = transmit.segment_size.filter(|size| (1..buffer.len() - start).contains(size));
+                // Only quinn-udp sets a source address, so such a datagram is sent as one segment.
+                let segment_size = segment_size.or(self.source_ip.map(|_| (buffer.len() - start).max(1)));
                 if segment_size.is_none() {
                     batch.push((destination, start..buffer.len()));
                 }
@@ -138,7 +149,8 @@ impl Socket {
         let segment_count = self.state.max_gso_segments().min(max_message_bytes / segment_size).max(1);
         for contents in contents.chunks(segment_count * segment_size) {
             let segment_size = Some(segment_size);
-            let transmit = quinn_udp::Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+            let src_ip = self.source_ip.filter(|ip| ip.is_ipv4() == destination.ip().to_canonical().is_ipv4());
+            let transmit = quinn_udp::Transmit { destination, ecn: None, contents, segment_size, src_ip };
             if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
                 return self.record_send_error(destination, error);
             }
@@ -169,6 +181,20 @@ impl Socket {
 mod tests {
     use super::*;
     use crate::poller::Poller;
+
+    #[test]
+    fn datagrams_have_the_chosen_source_address() {
+        for listen_address in ["0.0.0.0:0", "[::]:0"] {
+            let Ok(mut sender) = Socket::bind(listen_address.parse().unwrap()) else { continue };
+            let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
+            sender.source_ip = Some("127.0.0.7".parse().unwrap());
+            let mut transmit = Some(Transmit { destination: receiver.local_addr().unwrap(), segment_size: None });
+            sender.send_datagrams(|buffer| transmit.take().inspect(|_| buffer.extend([1; 100])));
+            assert_eq!(sender.send_error_count, 0);
+            let (length, from) = receiver.recv_from(&mut [0; 200]).unwrap();
+            assert_eq!((length, Some(from.ip())), (100, sender.source_ip));
+        }
+    }
 
     #[test]
     fn batches_and_segments_arrive_as_separate_datagrams_despite_a_rejected_one() {

@@ -1,6 +1,6 @@
 //! Owns a node's resources, and replaces its peer instance when that cannot continue.
 
-use crate::address::{Seeds, choose_advertised_address, validate_seeds};
+use crate::address::{Seeds, choose_advertised_address, choose_source_ip, validate_seeds};
 use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SHARD_STORE};
 use crate::directory_file::DirectoryFile;
 use crate::event_loop::{EventLoop, Exit};
@@ -80,11 +80,12 @@ impl Supervisor {
             Ok((secrets, data_directory, remembered, identity_seed))
         })
         .await?;
-        let socket = Socket::bind(options.listen)?;
+        let mut socket = Socket::bind(options.listen)?;
         let seeds = Seeds { names: seed_names, remembered, local_address: socket.local_address };
         let seed_addresses = seeds.clone().resolve().await;
         let advertised_address =
             choose_advertised_address(options.advertise.as_deref(), &seeds, &seed_addresses).await?;
+        socket.source_ip = choose_source_ip(options.advertise.as_deref(), socket.local_address, advertised_address);
         let peer_options = PeerOptions {
             identity_seed,
             secret: secrets.current.clone(),
@@ -197,6 +198,8 @@ impl Supervisor {
                 Exit::AddressChanged(address) => {
                     tracing::warn!(%address, "this machine's address has changed; joining again");
                     self.peer_options.advertised_address = address;
+                    self.socket.source_ip =
+                        choose_source_ip(self.advertise.as_deref(), self.socket.local_address, address);
                     self.advertised_address.send_replace(address);
                 }
                 Exit::StorageFailed(cause) => {

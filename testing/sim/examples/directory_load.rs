@@ -90,7 +90,7 @@ fn admit_and_exit(number: u32, secret: &[u8], leader: &mut SocketAddr) -> Result
             let Ok((FROM_CONTROLLER_TAG, answer)) = decode(&frame) else { continue };
             match answer {
                 FromController::Redirect { leader: Some(address), .. } => *leader = address,
-                FromController::AdmissionConflict { current_incarnation } => {
+                FromController::AdmissionConflict { current_incarnation, .. } => {
                     request = create_request(Some(current_incarnation));
                 }
                 FromController::Admitted { .. } => request = ToController::Exit,

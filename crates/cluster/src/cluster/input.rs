@@ -79,7 +79,7 @@ impl Cluster {
         self.is_dirty = true;
         if !matches!(
             message,
-            FromController::Redirect { .. } | FromController::Refused(Refusal::WrongCluster | Refusal::Diverged)
+            FromController::Redirect { .. } | FromController::Refused(_, Refusal::WrongCluster | Refusal::Diverged)
         ) {
             self.leader.handle_answer(now, from, self.follower.directory());
         }
@@ -108,10 +108,12 @@ impl Cluster {
                     }
                 }
             }
-            FromController::AdmissionConflict { current_incarnation } => {
+            FromController::AdmissionConflict { peer_id, .. } | FromController::Refused(peer_id, _)
+                if peer_id != self.peer_id => {}
+            FromController::AdmissionConflict { current_incarnation, .. } => {
                 self.admission.handle_conflict(now, current_incarnation);
             }
-            FromController::Refused(refusal) => self.handle_refusal(now, source, refusal),
+            FromController::Refused(_, refusal) => self.handle_refusal(now, source, refusal),
             FromController::Ping => {
                 if self.admission.endpoint().is_some() && self.reporter.is_running() {
                     self.outbox.send_to_controller(source, self.reporter.condition().into());

@@ -86,9 +86,9 @@ impl Roster {
             return Some(request);
         }
         let answer = match (request, draft.find_endpoint(&sender)) {
-            (ToController::Admit(request), _) => {
-                self.admit_peer(draft, shards, random, &sender, request).unwrap_or_else(FromController::Refused)
-            }
+            (ToController::Admit(request), _) => self
+                .admit_peer(draft, shards, random, &sender, request)
+                .unwrap_or_else(|refusal| FromController::Refused(sender.peer_id, refusal)),
             (ToController::Exit, endpoint) => {
                 if let Ok(endpoint) = endpoint {
                     self.mark_down(draft, endpoint);
@@ -96,7 +96,7 @@ impl Roster {
                 }
                 FromController::ExitConfirmed
             }
-            (_, Err(refusal)) => FromController::Refused(refusal),
+            (_, Err(refusal)) => FromController::Refused(sender.peer_id, refusal),
             (ToController::Alive { is_draining, is_storage_full }, Ok(endpoint @ Endpoint { index, .. })) => {
                 if self.exited_peers.contains(&index) {
                     return None;
@@ -144,7 +144,7 @@ impl Roster {
                 if request.replaced_incarnation != Some(record.incarnation)
                     || !self.can_replace_process(draft, index, &record, sender)? =>
             {
-                return Ok(FromController::AdmissionConflict { current_incarnation: record.incarnation });
+                return Ok(FromController::AdmissionConflict { peer_id, current_incarnation: record.incarnation });
             }
             previous => {
                 self.reserve_site(&draft.directory, &request.site)?;

@@ -34,11 +34,11 @@ impl Process {
             FromController::Admitted { nonce, endpoint, .. } if nonce == self.admission.nonce => {
                 self.endpoint = Some(endpoint)
             }
-            FromController::AdmissionConflict { current_incarnation } if self.endpoint.is_none() => {
+            FromController::AdmissionConflict { current_incarnation, .. } if self.endpoint.is_none() => {
                 self.admission.replaced_incarnation = Some(current_incarnation);
                 return Some(ToController::Admit(self.admission.clone()));
             }
-            FromController::Refused(refusal) if refusal != Refusal::Superseded => self.refusal = Some(refusal),
+            FromController::Refused(_, refusal) if refusal != Refusal::Superseded => self.refusal = Some(refusal),
             FromController::Ping if self.endpoint.is_some() => return Some(self.create_alive_message()),
             FromController::Shards(directive) => {
                 let mut reports = Vec::new();

@@ -155,7 +155,7 @@ fn old_founder_that_leads_admits_no_intact_storage_peer_and_learns_of_its_rollba
     let admission = AdmissionRequest { expected_cluster_id: Some(CLUSTER_ID), ..process.admission.clone() };
     founder.handle_request(now, None, process.sender, ToController::Admit(admission.clone()));
     let (now, outputs) = flush_founder(&mut founder);
-    let refusal = FromController::Refused(Refusal::Diverged);
+    let refusal = FromController::Refused(process.sender.peer_id, Refusal::Diverged);
     assert!(matches!(&outputs[..], [ControllerOutput::ToPeer { message, .. }] if *message == refusal), "{outputs:?}");
 
     let admission = AdmissionRequest { position: directory.get_position(), ..admission };
