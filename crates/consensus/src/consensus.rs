@@ -9,6 +9,7 @@ use crate::log::Log;
 use crate::message::Body;
 use crate::recovery::{Fenced, Recovery};
 use crate::survey::Survey;
+use crate::takeover::Challenges;
 use crate::{ConsensusError, ConsensusMessage, FinalId, Generation, Member, Origin, StateMachine};
 use listcast_storage::{Storage, StorageError};
 use listcast_wire::{Lane, PeerId, Time};
@@ -120,6 +121,7 @@ pub struct Consensus<M: StateMachine> {
     pub(crate) survey: Option<Box<Survey>>,
     pub(crate) recovery: Option<Box<Recovery>>,
     pub(crate) incoming_snapshot: IncomingSnapshot,
+    pub(crate) challenges: Challenges,
     /// The highest version that a peer has seen published, before and after the final ID.
     pub(crate) announced_versions: [u64; 2],
     pub(crate) has_forked: bool,
@@ -149,6 +151,7 @@ impl<M: StateMachine> Consensus<M> {
             survey: None,
             recovery: None,
             incoming_snapshot: IncomingSnapshot::default(),
+            challenges: Challenges::new(),
             announced_versions: [0; 2],
             has_forked: false,
         };
@@ -201,7 +204,9 @@ impl<M: StateMachine> Consensus<M> {
     pub fn observe_origin(&mut self, now: Time, origin: Origin) {
         let is_member =
             self.get_log().is_some_and(|log| log.configuration.find_newest_process(origin.peer_id).is_some());
-        if is_member || self.environment.contacts.get_origin(&origin.peer_id).is_some() {
+        let is_contact = is_member || self.environment.contacts.get_origin(&origin.peer_id).is_some();
+        // The local node asks for its admission too.
+        if is_contact && origin.peer_id != self.environment.options.peer_id && self.check_takeover(now, origin) {
             self.environment.contacts.record_origin(now, origin, None);
         }
     }
@@ -240,6 +245,15 @@ impl<M: StateMachine> Consensus<M> {
             return;
         }
         self.observe_published_state(message.final_id, 0);
+        // A running instance accepts only the Raft messages of its generation.
+        let is_own_group = matches!(message.body, Body::Raft(_)) && self.instance.is_some();
+        if !is_own_group && !self.check_takeover(now, origin) {
+            // The answer keeps the copies of several members from forming a group of their own.
+            if matches!(message.body, Body::Query { .. }) {
+                self.send_report(now, origin.address, 0);
+            }
+            return;
+        }
         match message.body {
             Body::Raft(message) => self.handle_raft_message(now, origin, *message),
             Body::SnapshotAck { raft_id, index, byte_count } => {

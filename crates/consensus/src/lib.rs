@@ -26,6 +26,7 @@ mod raft_message;
 mod recovery;
 mod state_machine;
 mod survey;
+mod takeover;
 
 pub use configuration::{FinalId, Generation};
 pub use consensus::{Consensus, ConsensusOptions, LocalView, Output};

@@ -1,8 +1,9 @@
 //! The Raft group under crashes, partitions and disk faults.
 
-use crate::harness::{Cluster, get_address, get_peer_id};
+use crate::harness::{CLUSTER_ID, Cluster, get_address, get_peer_id};
 use crate::operator::get_tolerated_empty_count;
-use listcast_directory::control::{OperatorCommand, ToController};
+use listcast_controller::{Controller, ControllerOptions, ControllerOutput};
+use listcast_directory::control::{OperatorCommand, Sender, ToController};
 use listcast_directory::{ClusterSettings, PeerState};
 use listcast_storage::{CrashOutcome, DiskImage, MemoryStorage, Storage};
 use rand::RngExt;
@@ -254,4 +255,33 @@ fn draining_voters_leave_the_election_to_one_that_stays() {
         // The founder has led term 2.
         assert_eq!(cluster.monitor.leader_term.1, 3);
     }
+}
+
+/// The test drives the copies by hand, because the harness has one process for each peer.
+#[test]
+fn started_copies_of_running_controllers_depose_no_leader() {
+    let mut cluster = Cluster::start_settled(1, 3, 1);
+    let mut copies = [0, 1, 2].map(|node| {
+        let (peer_id, exchange_key, address) = (get_peer_id(node), [node as u8; 32], get_address(100 + node));
+        let (seeds, expected_cluster_id, random_seed) = (Vec::new(), Some(CLUSTER_ID), node as u64);
+        let options = ControllerOptions { peer_id, exchange_key, address, seeds, expected_cluster_id, random_seed };
+        let storage =
+            MemoryStorage::open_automatic(cluster.get_process(node).disk.capture_image(CrashOutcome::KEEP_ALL));
+        let sender = Sender { peer_id, exchange_key, address, endpoint: None };
+        (sender, Controller::open(cluster.now, options, Box::new(storage)).unwrap())
+    });
+    let leader = cluster.find_leader().unwrap();
+    for _ in 0..100 {
+        let now = cluster.now;
+        for (sender, copy) in &mut copies {
+            copy.flush(now);
+            while let Some(ControllerOutput::ToController { address, message, .. }) = copy.poll_output() {
+                let node = (0..3).find(|&node| get_address(node) == address).unwrap();
+                cluster.get_process(node).controller.handle_consensus_message(now, None, *sender, message);
+            }
+        }
+        cluster.run_for(Duration::from_millis(50));
+        assert!(cluster.get_process(leader).controller.is_leader());
+    }
+    assert_eq!(cluster.monitor.fences.len(), 0);
 }
