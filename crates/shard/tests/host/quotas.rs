@@ -2,7 +2,7 @@
 
 use crate::harness::{DAY, Harness, OFFLINE_PEER, create_send};
 use crate::operations::{SECOND, create_absent_peer, create_ack, create_text_send};
-use listcast_group::{CreateOptions, ErrorCode, GroupOrder, GroupSettings, Operation, SendOptions};
+use listcast_group::{CreateOptions, ErrorCode, GroupOrder, GroupSettings, Operation, Response, SendOptions};
 
 const QUOTA_BYTES: u64 = 8 << 20;
 
@@ -137,4 +137,34 @@ fn list_by_backlog_ignores_acknowledged_history() {
     let groups = harness.list_groups(GroupOrder::Backlog);
     let sizes = groups.iter().map(|group| (group.name.as_str(), group.retained_bytes, group.history_bytes));
     assert_eq!(sizes.collect::<Vec<_>>(), [("room", 100, 0), ("chat", 200, 200)]);
+}
+
+#[test]
+fn archived_former_members_retain_only_what_they_are_owed() {
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &[OFFLINE_PEER], GroupSettings::default());
+    (0..20).for_each(|_| _ = harness.send_text("chat", "x"));
+    for number in 0..300 {
+        let peer = Some(create_absent_peer(number));
+        harness.call_group("chat", Operation::Join { peer }).unwrap();
+        harness.send_text("chat", "x");
+        harness.call_group("chat", Operation::Leave { peer }).unwrap();
+        harness.send_text("chat", "x");
+    }
+    harness.call_group("chat", Operation::Leave { peer: Some(OFFLINE_PEER) }).unwrap();
+    for number in 300..600 {
+        let peer = Some(create_absent_peer(number));
+        harness.call_group("chat", Operation::Join { peer }).unwrap();
+        harness.call_group("chat", Operation::Leave { peer }).unwrap();
+    }
+    harness.advance_time(SECOND);
+    harness.restart_intact_host();
+    assert!(harness.host.statistics().archived_recipients >= 512);
+    assert_eq!(harness.describe_group("chat").retained_message_count, 620);
+    harness.announce_arrival(OFFLINE_PEER.0[0]);
+    assert_eq!(harness.fetch_backlog(OFFLINE_PEER.0[0], "chat").1, Vec::from_iter(1..=620));
+    harness.call_as_peer(OFFLINE_PEER.0[0], "chat", create_ack(620)).unwrap();
+    let result = harness.call_group("chat", Operation::ReadMessages { after: 21, limit: 10 });
+    assert!(matches!(result, Ok(Response::Messages(page)) if page.first_available_sequence == 23));
+    assert_eq!(harness.describe_group("chat").retained_message_count, 300);
 }

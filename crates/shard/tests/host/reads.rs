@@ -2,6 +2,7 @@
 
 use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER};
 use crate::operations::{CALLER_ID, PERIOD, SECOND, create_ack, create_text_send};
+use listcast_directory::{Change, ClusterSettings, PeerState};
 use listcast_group::protocol::ToMember;
 use listcast_group::{CreateOptions, ErrorCode, GroupOrder, GroupSettings, Operation, Response, SendOptions, Sequence};
 use listcast_shard::ShardOutput;
@@ -222,10 +223,7 @@ fn new_member_of_a_compact_group_reads_no_value_that_was_replaced_before_its_joi
 
 #[test]
 fn state_page_starts_with_the_last_of_a_run_of_large_values() {
-    let mut harness = Harness::with_settings(listcast_directory::ClusterSettings {
-        max_payload_bytes: 64 << 10,
-        ..Default::default()
-    });
+    let mut harness = Harness::with_settings(ClusterSettings { max_payload_bytes: 64 << 10, ..Default::default() });
     create_compact_group(&mut harness, &[], GroupSettings::default());
     (0..64).rev().for_each(|number| set_value(&mut harness, &format!("{number:02}"), &"x".repeat(64 << 10)));
     harness.restart_intact_host();
@@ -257,4 +255,20 @@ fn list_by_rate_counts_the_sends_since_the_previous_list() {
     let groups = harness.list_groups(GroupOrder::Rate);
     let rates = groups.iter().map(|group| (group.name.as_str(), group.send_rate));
     assert_eq!(rates.collect::<Vec<_>>(), [("room", Some(10)), ("new", Some(5))]);
+}
+
+#[test]
+fn receipts_count_a_reader_that_is_removed_while_it_is_offline() {
+    let mut harness = Harness::new(DAY);
+    harness.admit_peer(2);
+    harness.create_group("chat", &[PeerId([2; 16])], GroupSettings::default());
+    harness.send_text("chat", "x");
+    harness.call_as_peer(2, "chat", create_ack(1)).unwrap();
+    harness.announce_change(Change::SetState { index: harness.get_endpoint(2).index, state: PeerState::Down });
+    harness.call_group("chat", Operation::Leave { peer: Some(PeerId([2; 16])) }).unwrap();
+    harness.advance_time(PERIOD);
+    assert_eq!(harness.host.statistics().archived_recipients, 1);
+    let read = Operation::GetReceipts { sequence: 1, after: None, limit: 1, wait: Duration::ZERO };
+    let Ok(Response::Receipts(receipts)) = harness.call_group("chat", read) else { panic!() };
+    assert_eq!((receipts.owed_count, receipts.acknowledged_count), (1, 1));
 }

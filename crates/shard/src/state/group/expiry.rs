@@ -1,7 +1,8 @@
 //! The rules by which a group's messages and ended memberships expire, and by which recipients are archived.
 
 use super::backlog::SequenceRange;
-use super::{DEFAULT_EXTRAS, Group, Lifecycle, Recipient};
+use super::range_counts::RangeCounts;
+use super::{DEFAULT_EXTRAS, Extras, Group, Lifecycle, Recipient};
 use crate::state::Header;
 use crate::state::archive::ArchivedRecipient;
 use crate::state::entry::{ClockMillis, MAX_COUNTER};
@@ -48,6 +49,20 @@ pub(super) struct Hold {
 impl Hold {
     pub fn get_range(&self) -> SequenceRange {
         (self.after.saturating_add(1), if self.progress_clock.is_some() { Sequence::MAX } else { self.last_sequence })
+    }
+}
+
+impl Extras {
+    /// Returns the hold, which `empty` starts if there is none, after making it retain `ranges`.
+    fn extend_hold(&mut self, empty: Hold, ranges: impl Iterator<Item = SequenceRange>, header: &Header) -> &mut Hold {
+        if self.hold.is_none() {
+            self.held_ranges = header.is_upgraded().then(RangeCounts::default);
+        }
+        let hold = self.hold.get_or_insert(empty);
+        if let Some(held_ranges) = &mut self.held_ranges {
+            ranges.for_each(|range| held_ranges.insert_range(range, hold.after));
+        }
+        hold
     }
 }
 
@@ -103,7 +118,12 @@ impl Group {
     pub(super) fn iter_held_ranges(&self) -> impl Iterator<Item = SequenceRange> {
         let extras = self.get_extras();
         let recent_range = extras.recent_after.map(|after| (after.saturating_add(1), Sequence::MAX));
-        extras.hold.iter().map(Hold::get_range).chain(recent_range)
+        let held_ranges = extras.hold.iter().map(Hold::get_range).flat_map(|(first, last)| {
+            let owed = extras.held_ranges.iter().flat_map(RangeCounts::iter_union);
+            let ranges = owed.chain(extras.held_ranges.is_none().then_some((first, last)));
+            ranges.map(move |range| (range.0.max(first), range.1.min(last))).filter(|(first, last)| first <= last)
+        });
+        held_ranges.chain(recent_range)
     }
 
     /// Returns the delay after which a review must look at a new message.
@@ -129,15 +149,11 @@ impl Group {
         let progress_clock = self.extras.as_ref().and_then(|extras| extras.dormant_progress_clock);
         if progress_clock.is_some_and(|clock| header.clock <= self.get_dormancy_clock(clock, header)) {
             let (after, extras) = (self.last_sequence, self.extras.get_or_insert_default());
-            let hold = extras.hold.get_or_insert(Hold {
-                id: index,
-                recipient_count: 0,
-                after,
-                last_sequence: 0,
-                progress_clock,
-            });
-            hold.recipient_count = hold.recipient_count.saturating_add(extras.archived_member_count.into());
-            hold.progress_clock = hold.progress_clock.max(extras.dormant_progress_clock.take());
+            let (member_count, progress_clock) = (extras.archived_member_count, extras.dormant_progress_clock.take());
+            let empty = Hold { id: index, recipient_count: 0, after, last_sequence: 0, progress_clock };
+            let hold = extras.extend_hold(empty, [(after + 1, Sequence::MAX)].into_iter(), header);
+            hold.recipient_count = hold.recipient_count.saturating_add(member_count.into());
+            hold.progress_clock = hold.progress_clock.max(progress_clock);
         } else if progress_clock.is_some() && header.is_upgraded() {
             self.extras.get_or_insert_default().recent_after.get_or_insert(self.last_sequence);
         }
@@ -284,12 +300,12 @@ impl Group {
             (extras.page_count, extras.page_clock) = (extras.page_count.max(number + 1), header.clock);
         }
         extras.dormant_progress_clock = extras.dormant_progress_clock.max(is_dormant.then_some(absent_clock));
-        if recipient.acknowledged.sequence < last_sequence {
+        if recipient.intervals.iter().any(|interval| interval.get_overlap(0, last_sequence).is_some()) {
             extras.last_archived_sequence = extras.last_archived_sequence.max(last_sequence);
         }
         if let Some(first) = recipient.get_first_owed(Sequence::MAX).filter(|_| !is_dormant) {
             let empty = Hold { id: index, recipient_count: 0, after: first - 1, last_sequence, progress_clock: None };
-            let hold = extras.hold.get_or_insert(empty);
+            let hold = extras.extend_hold(empty, recipient.iter_owed_ranges(0, Sequence::MAX), header);
             (hold.after, hold.last_sequence) = (hold.after.min(first - 1), hold.last_sequence.max(last_sequence));
             hold.progress_clock = hold.progress_clock.max(is_member.then_some(absent_clock));
             (hold_id, hold.recipient_count) = (hold.id, hold.recipient_count.saturating_add(1));
@@ -326,6 +342,11 @@ impl Group {
         let is_member = recipient.get_open_interval().is_some();
         if self.lifecycle == Lifecycle::Retired {
             self.last_sequence = self.last_sequence.max(last_sequence);
+        }
+        if let Some(Extras { hold: Some(hold), held_ranges: Some(held_ranges), .. }) = self.extras.as_deref_mut()
+            && hold.id == hold_id
+        {
+            recipient.iter_owed_ranges(0, Sequence::MAX).for_each(|range| held_ranges.remove_range(range));
         }
         let last_missing = (recipient.iter_owed_ranges(0, self.last_sequence).rev())
             .find_map(|range| self.backlog.find_last_missing(range));

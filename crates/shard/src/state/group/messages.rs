@@ -152,6 +152,7 @@ impl Group {
                 compaction.retain_ranges(&retained, &owed_after_leave);
                 compaction.sizes.is_empty()
             });
+            extras.held_ranges.take_if(|_| extras.hold.is_none());
             self.update_predecessor();
         }
     }

@@ -7,6 +7,7 @@ mod expiry;
 mod keys;
 mod messages;
 mod predecessor;
+mod range_counts;
 mod recipient;
 #[cfg(test)]
 mod tests;
@@ -59,7 +60,7 @@ struct Extras {
     /// Greater than the number of each page of archived members, and the clock of the newest page.
     page_count: u32,
     page_clock: ClockMillis,
-    /// No archived former member is owed a later message.
+    /// No membership of an archived former member has a later message.
     last_archived_sequence: Sequence,
     hold: Option<expiry::Hold>,
     /// The latest clock at which one of the archived members that are dormant became absent.
@@ -68,6 +69,8 @@ struct Extras {
     predecessor: Option<Box<predecessor::Predecessor>>,
     /// The messages after this one are retained briefly, because a dormant member may have returned before them.
     recent_after: Option<Sequence>,
+    /// The ranges that the recipients of `hold` were owed when they were archived, unless it started before the upgrade.
+    held_ranges: Option<range_counts::RangeCounts>,
 }
 
 /// What a group adds to its shard's totals.

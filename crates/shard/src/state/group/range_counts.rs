@@ -1,0 +1,117 @@
+//! The union of a multiset of ranges from which any can be removed again, in bounded memory.
+
+use super::backlog::SequenceRange;
+use itertools::Itertools;
+use listcast_group::Sequence;
+use serde::{Deserialize, Serialize};
+use std::collections::btree_map::{BTreeMap, Entry};
+
+/// Past it, neighboring buckets are merged, and the union may include sequences that are in no range.
+const MAX_BUCKET_COUNT: usize = if cfg!(test) { 64 } else { 32_768 };
+
+/// The endpoints within some consecutive sequences. It has a single one unless it was merged.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Bucket {
+    /// The difference between its last and first sequence.
+    width: u64,
+    /// The numbers of ranges that start, and that end, in it.
+    counts: [u32; 2],
+}
+
+/// The buckets by their first sequence. They are disjoint, and none is empty.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct RangeCounts(BTreeMap<Sequence, Bucket>);
+
+impl RangeCounts {
+    /// Returns the key of the bucket that has `sequence`, or else of a new one.
+    fn find_key(&self, sequence: Sequence) -> Sequence {
+        let previous = self.0.range(..=sequence).next_back();
+        previous.filter(|(first, bucket)| sequence - **first <= bucket.width).map_or(sequence, |(first, _)| *first)
+    }
+
+    /// If buckets must be merged, those up to `obsolete_through` are merged first.
+    pub fn insert_range(&mut self, (first, last): SequenceRange, obsolete_through: Sequence) {
+        for (side, sequence) in [first, last].into_iter().enumerate() {
+            let bucket = self.0.entry(self.find_key(sequence)).or_insert(Bucket { width: 0, counts: [0; 2] });
+            bucket.counts[side] = bucket.counts[side].saturating_add(1);
+        }
+        if self.0.len() > MAX_BUCKET_COUNT {
+            let mut max_width = 0u64;
+            while self.0.len() > MAX_BUCKET_COUNT / 4 * 3 {
+                self.merge_buckets(|first, last| last <= obsolete_through || last - first <= max_width);
+                max_width = max_width.saturating_mul(2).max(1);
+            }
+        }
+    }
+
+    /// Merges neighbors if `can_merge` accepts the first and last sequence of the result.
+    fn merge_buckets(&mut self, can_merge: impl Fn(Sequence, Sequence) -> bool) {
+        let buckets = std::mem::take(&mut self.0).into_iter().coalesce(|(first, earlier), (later_first, later)| {
+            let last = later_first.saturating_add(later.width);
+            let counts = [0, 1].map(|side| earlier.counts[side].saturating_add(later.counts[side]));
+            match can_merge(first, last) {
+                true => Ok((first, Bucket { width: last - first, counts })),
+                false => Err(((first, earlier), (later_first, later))),
+            }
+        });
+        self.0 = buckets.collect();
+    }
+
+    /// Removes a range that was inserted.
+    pub fn remove_range(&mut self, (first, last): SequenceRange) {
+        for (side, sequence) in [first, last].into_iter().enumerate() {
+            if let Entry::Occupied(mut entry) = self.0.entry(self.find_key(sequence)) {
+                entry.get_mut().counts[side] = entry.get().counts[side].saturating_sub(1);
+                if entry.get().counts == [0; 2] {
+                    entry.remove();
+                }
+            }
+        }
+    }
+
+    /// Returns the union as disjoint ascending ranges.
+    pub fn iter_union(&self) -> impl Iterator<Item = SequenceRange> {
+        let (mut open_count, mut start) = (0u64, 0);
+        self.0.iter().filter_map(move |(&first, bucket)| {
+            start = if open_count == 0 { first } else { start };
+            open_count = (open_count + u64::from(bucket.counts[0])).saturating_sub(bucket.counts[1].into());
+            (open_count == 0).then(|| (start, first.saturating_add(bucket.width)))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn union_covers_the_remaining_ranges_and_is_exact_until_a_merge(
+            steps in prop::collection::vec((1..400u64, 0..40u64, any::<prop::sample::Index>(), 0..3u8), 0..200),
+            obsolete_through in 0..100u64,
+        ) {
+            let (mut counts, mut ranges, mut is_exact) = (RangeCounts::default(), Vec::new(), true);
+            for (first, length, index, action) in steps {
+                if action == 0 && !ranges.is_empty() {
+                    counts.remove_range(ranges.swap_remove(index.index(ranges.len())));
+                } else {
+                    is_exact &= counts.0.len() + 2 <= MAX_BUCKET_COUNT;
+                    ranges.push((first, if length == 39 { Sequence::MAX } else { first + length / 8 }));
+                    counts.insert_range(ranges[ranges.len() - 1], obsolete_through);
+                }
+                prop_assert!(counts.0.len() <= MAX_BUCKET_COUNT);
+            }
+            let union = counts.iter_union().collect_vec();
+            for sequence in 0..450 {
+                let [expected, actual] =
+                    [&ranges, &union].map(|list| list.iter().any(|&(first, last)| (first..=last).contains(&sequence)));
+                prop_assert!(actual == expected || (actual && !is_exact), "sequence {}", sequence);
+            }
+            ranges.into_iter().for_each(|range| counts.remove_range(range));
+            prop_assert!(counts.0.is_empty());
+        }
+    }
+}

@@ -1,0 +1,18 @@
+# Bug 516: Acknowledged messages kept a group at `max_bytes`
+
+**Found by.** A model that followed up the leads of the other tests.
+
+**How it showed.** Of over 256 offline former members, the one that was furthest behind returned and acknowledged everything. The group still retained
+80,677 bytes instead of 37, and refused sends.
+
+**Cause.** The hold, which stands in for archived recipients, was one range that shrank only by age. It also covered the messages between their
+memberships.
+
+**Fix.** The hold counts the starts and ends of its recipients' ranges, and retains their union. A restore subtracts that recipient's ranges.
+
+**Other options.** Restoring all recipients to compute the union again would take quadratic time while they return one by one.
+
+**Cost.** About 6 bytes of the group's record per distinct start or end. Beyond 32,768 of them, near neighbors are merged, and the messages between
+them stay until they expire. A hold from before the upgrade stays one range.
+
+**Test.** `archived_former_members_retain_only_what_they_are_owed` and `union_covers_the_remaining_ranges_and_is_exact_until_a_merge` in crates/shard.
