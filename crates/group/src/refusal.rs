@@ -69,8 +69,8 @@ impl Refusal {
             TooManyMemberships => (
                 Code::Overloaded,
                 format!(
-                    "a new member has {MAX_UNCONFIRMED_MEMBERSHIPS} past memberships of group {group:?} with unread \
-                     messages"
+                    "a new member has {MAX_UNCONFIRMED_MEMBERSHIPS} past memberships of group {group:?} that it \
+                     has not acknowledged"
                 ),
             ),
             TooManyKeys => (Code::StorageFull, format!("group {group:?} has reached {MAX_GROUP_KEYS} keys")),

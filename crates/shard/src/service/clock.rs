@@ -10,6 +10,8 @@ use std::time::Duration;
 
 /// A caller that has left the directory is remembered for twice the longest timeout of a client's retries.
 const CALLER_LIFETIME_MILLIS: u64 = 2 * 3600 * 1000;
+/// A commit that takes longer, or a timer that is later by this or by a quarter of a step, shows an outage.
+const MAX_DELAY_MILLIS: u64 = 1000;
 
 #[derive(Default)]
 pub(super) struct Clock {
@@ -20,7 +22,38 @@ pub(super) struct Clock {
     /// The tick whose commit shows that the shard is available, and how far the clock has advanced since that tick.
     tick_index: u64,
     uncommitted_millis: u64,
+    /// Set until that tick is committed, and whether that has taken until after this time.
+    commit_deadline: Option<Time>,
+    is_commit_late: bool,
+    /// The step of that tick.
+    tick_millis: u64,
+    /// The part of the clock that has turned out to be an outage. Later steps are shorter by as much.
+    excess_millis: u64,
     next_caller_scan: ClockMillis,
+}
+
+impl Clock {
+    pub fn handle_commit(&mut self, now: Time, commit_index: u64) {
+        if let Some(deadline) = self.commit_deadline.take_if(|_| self.tick_index <= commit_index) {
+            self.is_commit_late = deadline < now;
+        }
+    }
+
+    /// Returns the time since the last tick that does not look like an outage. The ticks during a commit count two steps at most.
+    fn measure_step(&mut self, now: Time, step_millis: u64) -> u64 {
+        let elapsed_millis = (now - self.tick_time).as_millis() as u64;
+        self.tick_time = self.tick_time + Duration::from_millis(elapsed_millis);
+        let tolerance = Duration::from_millis((step_millis / 4).clamp(CLOCK_PRECISION_MILLIS, MAX_DELAY_MILLIS));
+        if std::mem::take(&mut self.is_commit_late) {
+            self.excess_millis += self.tick_millis + self.uncommitted_millis;
+            return 0;
+        }
+        if self.deadline.is_some_and(|deadline| deadline + tolerance < now) {
+            return 0;
+        }
+        let max_millis = CLOCK_PRECISION_MILLIS.max(2 * step_millis).saturating_sub(self.uncommitted_millis);
+        elapsed_millis.min(max_millis)
+    }
 }
 
 impl Server<'_> {
@@ -58,24 +91,24 @@ impl Server<'_> {
     pub(super) fn refresh_clock(&mut self) {
         let is_stale = self.context.now - self.service.clock.tick_time >= Duration::from_millis(CLOCK_PRECISION_MILLIS);
         if is_stale || self.state.header.retention_millis != self.get_cluster_retention_millis() {
-            self.append_tick();
+            self.append_tick(self.get_lazy_delay());
         }
     }
 
-    /// The clock stands still while the shard cannot commit, because no member can make progress then. So the ticks of
-    /// an outage or a pause, and the one after it, count two steps at most.
-    fn append_tick(&mut self) {
-        let (is_committed, max_millis) =
-            (self.is_tick_committed(), CLOCK_PRECISION_MILLIS.max(2 * self.get_step_millis()));
-        let Clock { tick_time, uncommitted_millis, .. } = &mut self.service.clock;
-        let elapsed_millis = (self.context.now - *tick_time).as_millis() as u64;
-        *tick_time = *tick_time + Duration::from_millis(elapsed_millis);
-        let step_millis = elapsed_millis.min(max_millis.saturating_sub(*uncommitted_millis));
-        *uncommitted_millis = if is_committed { 0 } else { *uncommitted_millis + step_millis };
+    /// The clock stands still while the shard cannot commit, because no member can make progress then. So a step that
+    /// ends with a late timer or a late commit does not count. The commit may be requested up to `lazy_delay` later.
+    fn append_tick(&mut self, lazy_delay: Duration) {
+        let (now, is_committed, max_step_millis) = (self.context.now, self.is_tick_committed(), self.get_step_millis());
+        let state = &mut self.service.clock;
+        state.handle_commit(now, self.log.get_commit_index());
+        let step_millis = state.measure_step(now, max_step_millis);
+        state.uncommitted_millis = if is_committed { 0 } else { state.uncommitted_millis + step_millis };
         if !is_committed && step_millis == 0 {
             return;
         }
-        let clock = self.state.header.clock + step_millis;
+        let repaid_millis = step_millis.min(state.excess_millis);
+        state.excess_millis -= repaid_millis;
+        let clock = self.state.header.clock + step_millis - repaid_millis;
         let retention_millis = self.get_cluster_retention_millis();
         let has_shrunk = retention_millis < self.state.header.retention_millis;
         let first_notice_index = self.state.header.generations.get_first_notice_index();
@@ -84,7 +117,9 @@ impl Server<'_> {
             self.restore_outdated_recipients();
         }
         if is_committed {
-            self.service.clock.tick_index = self.log.get_last_index();
+            let state = &mut self.service.clock;
+            (state.tick_index, state.tick_millis) = (self.log.get_last_index(), step_millis);
+            state.commit_deadline = Some(now + lazy_delay + Duration::from_millis(MAX_DELAY_MILLIS));
         }
         if has_shrunk {
             self.schedule_all_reviews();
@@ -102,16 +137,16 @@ impl Server<'_> {
         }
         self.drop_old_rate_samples();
         self.measure_size();
-        self.service.clock.deadline = None;
         if self.service.reviews.get_next_clock().is_none()
             && !self.state.header.generations.has_expiring_rows()
             && self.state.sizes.key_bytes == 0
             && !self.has_extra_replica()
         {
+            self.service.clock.deadline = None;
             return;
         }
         if !self.is_backlogged() && self.is_tick_committed() {
-            self.append_tick();
+            self.append_tick(Duration::ZERO);
             self.request_scan(Scan::RunReviews);
             self.request_key_scan();
             self.free_obsolete_entries();

@@ -6,7 +6,7 @@ use super::Server;
 use super::calls::Listing;
 use super::scans::Scan;
 use crate::state::archive::Locator;
-use crate::state::entry::{ClockMillis, Entry};
+use crate::state::entry::{CallEntry, ClockMillis, Effect, Entry};
 use crate::state::group::{Group, Recipient, get_tick_millis};
 use crate::state::hash_ordered_map::HashPrefix;
 use crate::state::member_page::MAX_PAGE_MEMBER_COUNT;
@@ -37,6 +37,13 @@ impl Reviews {
 
     pub fn get_next_clock(&self) -> Option<ClockMillis> {
         self.schedules.values().filter_map(|schedule| schedule.keys().next()).min().copied()
+    }
+
+    /// Returns whether the steps suit `period_millis` until `clock`.
+    fn has_step(&self, clock: ClockMillis, period_millis: u64) -> bool {
+        self.schedules
+            .get(&get_step_millis(period_millis))
+            .is_some_and(|schedule| schedule.keys().next_back() >= Some(&clock))
     }
 
     fn pop_due(&mut self, clock: ClockMillis) -> Option<GroupName> {
@@ -102,6 +109,34 @@ impl Server<'_> {
         let delay_millis = group.get_review_delay(&self.state.header);
         if !(1..=self.state.header.clock + delay_millis + delay_millis / 8).contains(&group.review_clock.get()) {
             self.schedule_review(name, delay_millis, group.get_shortest_period(&self.state.header));
+        }
+        // The next review may have been scheduled while nothing in the group waited for its own period.
+        let (group, header) = (&self.state.groups[name], &self.state.header);
+        let (clock, period_millis) = (group.review_clock.get(), group.get_shortest_period(header));
+        if period_millis < header.retention_millis && !self.service.reviews.has_step(clock, period_millis) {
+            self.service.reviews.insert_name(name, clock, period_millis);
+            self.arm_tick();
+        }
+    }
+
+    /// Returns the groups whose predecessor's messages `entry` may release outside a review.
+    pub(super) fn list_successors(&self, entry: &Entry) -> Vec<GroupName> {
+        let is_successor =
+            |name: &&GroupName| self.state.groups.get(name).is_some_and(|next| next.get_predecessor().is_some());
+        let list_names = |names: &mut dyn Iterator<Item = &GroupName>| names.filter(is_successor).cloned().collect();
+        match entry {
+            Entry::Progress(groups) => list_names(&mut groups.iter().map(|progress| &progress.group)),
+            Entry::RemovePeers { groups, .. } => list_names(&mut groups.iter().map(|(name, _)| name)),
+            Entry::Call(CallEntry { group, effect: Some(Effect::Ack { .. }), .. })
+            | Entry::ReleaseHistory { group, .. } => list_names(&mut [group].into_iter()),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Reviews a group of [`Self::list_successors`] soon if its predecessor's period has ceased to apply.
+    pub(super) fn review_successor(&mut self, name: &GroupName) {
+        if self.state.groups.get(name).is_some_and(|group| group.get_predecessor().is_none()) {
+            self.schedule_review(name, SHORT_DELAY_MILLIS, self.get_shortest_period(name));
         }
     }
 

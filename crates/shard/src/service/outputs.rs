@@ -3,6 +3,7 @@
 use super::{Server, Service};
 use crate::outbox::{Environment, ShardOutput};
 use crate::state::entry::{CallEntry, Effect, Entry};
+use crate::state::entry_parts::MAX_ENTRY_BYTES;
 use crate::state::group::get_tick_millis;
 use listcast_directory::Context;
 use listcast_group::GroupName;
@@ -28,6 +29,7 @@ impl Service {
     /// Sends the outputs that have waited for an index up to `commit_index`. Each reply gets the present credit.
     pub fn handle_commit(&mut self, now: Time, environment: &mut Environment, commit_index: u64) {
         self.credit.handle_commit(now, commit_index);
+        self.clock.handle_commit(now, commit_index);
         while let Some((_, mut output, _)) = self.held_outputs.pop_front_if(|held| held.0 <= commit_index) {
             self.commit_wait_start = (!self.held_outputs.is_empty()).then_some(now);
             self.held_message_bytes -= get_fetched_bytes(&output);
@@ -64,10 +66,16 @@ impl Server<'_> {
     }
 
     /// Like [`Self::append_lazy_entry`], but leaves the clock as it is.
-    pub(super) fn append_untimed_entry(&mut self, entry: Entry) {
-        let delay = MAX_LAZY_DELAY.min(Duration::from_millis(get_tick_millis(self.get_cluster_retention_millis())));
+    pub(super) fn append_untimed_entry(&mut self, mut entry: Entry) {
+        let bytes = entry.encode();
+        if bytes.len() > MAX_ENTRY_BYTES
+            && let Some(second_half) = entry.split_off_half()
+        {
+            return [entry, second_half].into_iter().for_each(|half| self.append_untimed_entry(half));
+        }
+        let (delay, successors) = (self.get_lazy_delay(), self.list_successors(&entry));
         let storage = &mut *self.environment.storage;
-        let index = self.log.append_entry(storage, &entry.encode(), self.context.now + delay);
+        let index = self.log.append_entry(storage, &bytes, self.context.now + delay);
         if let Entry::Call(CallEntry {
             effect: Some(Effect::Send { .. } | Effect::Create { .. } | Effect::Join(_)),
             ..
@@ -77,6 +85,12 @@ impl Server<'_> {
         }
         self.state.apply_entry(storage, index, entry);
         self.environment.statistics.entry_count += 1;
+        successors.iter().for_each(|name| self.review_successor(name));
+    }
+
+    /// Returns the longest time for which an entry is kept back.
+    pub(super) fn get_lazy_delay(&self) -> Duration {
+        MAX_LAZY_DELAY.min(Duration::from_millis(get_tick_millis(self.get_cluster_retention_millis())))
     }
 
     /// Appends and applies an entry that the next batch replicates.

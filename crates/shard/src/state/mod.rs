@@ -8,6 +8,7 @@ mod apply;
 pub(crate) mod archive;
 pub(crate) mod call_history;
 pub(crate) mod entry;
+pub(crate) mod entry_parts;
 mod generations;
 pub(crate) mod group;
 pub(crate) mod hash_ordered_map;

@@ -12,5 +12,6 @@ mod quotas;
 mod reads;
 mod reconciler;
 mod repair;
+mod reviews;
 mod scans;
 mod storage;

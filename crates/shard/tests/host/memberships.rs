@@ -33,9 +33,15 @@ fn memberships_of_a_peer_that_confirms_nothing_are_bounded() {
         harness.run_call(Operation::Leave { peer: Some(OFFLINE_PEER) }, None)
     };
     let retention = Duration::from_secs(60);
-    let mut harness = Harness::new(retention);
-    assert_eq!((0..5000).find_map(|_| run_membership(&mut harness, false).err()), None);
-    assert_eq!((0..5000).find_map(|_| run_membership(&mut harness, true).err()), Some(ErrorCode::Overloaded));
-    harness.advance_time(retention * 2);
-    assert_eq!((0..100).find_map(|_| run_membership(&mut harness, true).err()), None);
+    for has_message in [false, true] {
+        let mut harness = Harness::new(retention);
+        assert_eq!((0..1024).find_map(|_| run_membership(&mut harness, has_message).err()), None);
+        // Their `joined` and `left` are owed until a `long_absence` stands for them.
+        for (period_count, expected) in [(0, Some(ErrorCode::Overloaded)), (2, Some(ErrorCode::Overloaded)), (7, None)]
+        {
+            harness.advance_time(retention * period_count);
+            assert_eq!(run_membership(&mut harness, has_message).err(), expected);
+        }
+        assert_eq!(harness.host.statistics().owed_notices, 1);
+    }
 }

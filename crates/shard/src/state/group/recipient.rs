@@ -129,11 +129,9 @@ impl Recipient {
         self.intervals.shrink_to_fit();
     }
 
-    /// Returns whether another interval fits, after [`Self::make_room_for_interval`] if necessary.
+    /// Returns whether another interval fits.
     pub fn can_rejoin(&self) -> bool {
         self.intervals.len() < MAX_UNCONFIRMED_MEMBERSHIPS
-            || !has_sequence_after(&self.intervals[0], self.acknowledged.sequence)
-            || self.find_redundant_interval().is_some()
     }
 
     /// Returns the index of an interval, other than the first, that is empty or has expired together with its predecessor.
@@ -141,7 +139,7 @@ impl Recipient {
         (1..self.intervals.len()).find(|&index| !has_sequence_after(&self.intervals[index], self.expired_through))
     }
 
-    /// At the limit, removes one ended interval. The peer misses a `Joined` and a `Left`, but no message or gap notice.
+    /// At the limit, removes one ended interval. Only format version 2 has logged a join that needs it.
     pub(super) fn make_room_for_interval(&mut self) {
         if self.intervals.len() < MAX_UNCONFIRMED_MEMBERSHIPS {
             return;

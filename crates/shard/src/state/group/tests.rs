@@ -50,23 +50,27 @@ fn position_beyond_the_last_message_has_no_effect() {
 }
 
 #[test]
-fn only_memberships_with_unread_messages_prevent_a_rejoin() {
-    for (message_interval, is_purged, can_rejoin) in [(1, false, false), (1, true, true), (2, false, true)] {
+fn unacknowledged_memberships_prevent_a_rejoin_at_their_limit() {
+    for (message_interval, is_purged, can_replay) in [(1, false, false), (1, true, true), (2, false, true)] {
         let mut group = Group::default();
         for number in 0..MAX_UNCONFIRMED_MEMBERSHIPS as u64 {
+            assert!(group.find_recipient(PEER).is_none_or(Recipient::can_rejoin));
             group.add_member(PEER, 2 * number + 1, 0);
             (number % message_interval == 0).then(|| add_next_message(&mut group, None, "x"));
             group.remove_member(PEER, 2 * number + 2);
         }
         is_purged.then(|| group.purge_messages(0, &Header::default()));
-        assert_eq!(group.find_recipient(PEER).unwrap().can_rejoin(), can_rejoin);
-        if can_rejoin {
+        assert!(!group.find_recipient(PEER).unwrap().can_rejoin());
+        // Format version 2 has logged such joins.
+        if can_replay {
             group.add_member(PEER, 9999, 0);
             let intervals = &group.find_recipient(PEER).unwrap().intervals;
             let ranges = intervals.iter().filter_map(|interval| interval.get_overlap(0, group.last_sequence));
             assert_eq!(intervals.len(), MAX_UNCONFIRMED_MEMBERSHIPS);
             assert!(ranges.flat_map(|(first, last)| first..=last).eq(1..=group.last_sequence));
         }
+        apply_ack(&mut group, PEER, 3, 0);
+        assert!(group.find_recipient(PEER).unwrap().can_rejoin());
     }
 }
 
