@@ -119,7 +119,6 @@ impl ShardHost {
                 overload_time: None,
                 check_budget: Default::default(),
                 sharing: Default::default(),
-                has_refused_share: false,
             },
             early_calls: Vec::new(),
             early_call_bytes: 0,
@@ -358,7 +357,7 @@ impl ShardHost {
     pub fn get_storage_health(&self) -> StorageHealth {
         let space = self.environment.storage.get_space();
         let is_full =
-            space.used_bytes >= space.capacity_bytes || (self.environment.has_refused_share && space.is_scarce());
+            space.used_bytes >= space.capacity_bytes || (self.replicas.has_refused_share() && space.is_scarce());
         if is_full { StorageHealth::Full } else { StorageHealth::Healthy }
     }
 

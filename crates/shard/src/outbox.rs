@@ -85,8 +85,6 @@ pub(crate) struct Environment {
     pub overload_time: Option<Time>,
     pub check_budget: CheckBudget,
     pub sharing: SharingDetector,
-    /// Whether a group has been refused at its share of the disk. The storage then counts as full while space is scarce.
-    pub has_refused_share: bool,
 }
 
 impl Environment {

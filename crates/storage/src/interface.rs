@@ -37,9 +37,20 @@ pub struct Space {
     pub used_bytes: u64,
     /// The value of `used_bytes` at which the storage is full: the quota, or less if the file system has no room.
     pub capacity_bytes: u64,
+    /// The capacity that may soon return: writes are failing, or another program has just taken it.
+    pub unavailable_bytes: u64,
 }
 
 impl Space {
+    /// Returns the space without its passing shortages, which justify refusing data but not dropping any.
+    pub fn get_lasting(self) -> Self {
+        Self {
+            capacity_bytes: self.capacity_bytes.saturating_add(self.unavailable_bytes),
+            unavailable_bytes: 0,
+            ..self
+        }
+    }
+
     /// Returns the size of the data that may still be added.
     pub fn get_free_bytes(self) -> u64 {
         self.capacity_bytes.saturating_sub(self.used_bytes)

@@ -186,7 +186,7 @@ impl MemoryDisk {
         }
     }
 
-    /// Sets whether the storage reports that it is full. The driver decides if writes complete.
+    /// Sets whether the storage reports that it is full, as it does while writes fail. The driver decides if writes complete.
     pub fn set_full(&self, is_full: bool) {
         self.lock_state().is_full = is_full;
     }
@@ -249,9 +249,10 @@ impl Backend for MemoryDisk {
         Progress { durable_count: *durable_count, checkpoint_count, segment_bytes, size_shift: engine.size_shift }
     }
 
-    fn get_capacity_bytes(&self) -> u64 {
+    fn get_capacity_bytes(&self) -> (u64, u64) {
         let state = self.lock_state();
-        if state.is_full { state.engine.statistics.segment_bytes } else { state.quota_bytes.unwrap_or(1 << 50) }
+        let quota_bytes = state.quota_bytes.unwrap_or(1 << 50);
+        (if state.is_full { state.engine.statistics.segment_bytes } else { quota_bytes }, quota_bytes)
     }
 }
 

@@ -41,7 +41,8 @@ pub trait Backend: Send {
     fn send_command(&mut self, command: Command);
     fn poll_event(&mut self) -> Option<Event>;
     fn get_progress(&self) -> Progress;
-    fn get_capacity_bytes(&self) -> u64;
+    /// Returns the present capacity, and the one without passing shortages.
+    fn get_capacity_bytes(&self) -> (u64, u64);
 }
 
 /// The sizes of the changes between two checkpoints.
@@ -129,7 +130,9 @@ impl<B: Backend> Store<B> {
                 }
                 Event::Loss(id, regions) => self.add_loss(id, regions),
                 Event::LossEnded(id) => self.holes.end_loss(id),
-                Event::LossPersists(id) if self.get_health() == StorageHealth::Full => self.holes.replace_loss(id),
+                Event::LossPersists(id) if self.get_space().get_lasting().get_free_bytes() == 0 => {
+                    self.holes.replace_loss(id)
+                }
                 Event::LossPersists(_) => {}
                 Event::Maintenance(request) if self.requests.contains(&request) => {}
                 Event::Maintenance(request) => self.requests.push_back(request),
@@ -328,9 +331,11 @@ impl<B: Backend> Storage for Store<B> {
     fn get_space(&self) -> Space {
         let progress = self.backend.get_progress();
         let Sizes { state_bytes, row_bytes, .. } = self.get_pending_sizes(progress);
+        let (capacity_bytes, lasting_bytes) = self.backend.get_capacity_bytes();
         Space {
             used_bytes: progress.segment_bytes + state_bytes + row_bytes,
-            capacity_bytes: self.backend.get_capacity_bytes(),
+            capacity_bytes,
+            unavailable_bytes: lasting_bytes.saturating_sub(capacity_bytes),
         }
     }
 }

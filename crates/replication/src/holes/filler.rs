@@ -33,6 +33,10 @@ const MISSING_TIMEOUT: Duration = Duration::from_secs(10);
 const LOSS_DELAY: Duration = INQUIRY_INTERVAL.saturating_add(Duration::from_secs(1));
 /// After this many rounds without progress, which take about a second, one round collects the rows of incomplete holders.
 const MERGE_ROUND_COUNT: u32 = 9;
+/// Deriving the tasks visits every hole and replica, so with this many it is done at most once in a time that grows
+/// with their number.
+const MIN_DELAYED_ITEM_COUNT: usize = 512;
+const UPDATE_DELAY_PER_ITEM: Duration = Duration::from_micros(20);
 
 struct Request {
     id: u64,
@@ -72,6 +76,8 @@ pub(crate) struct HoleFiller {
     requests: Vec<Request>,
     /// The holes from which `tasks` were derived.
     known_holes: Vec<Region>,
+    /// Until when `tasks` are not derived again.
+    next_update_time: Time,
     /// Whether a copy, a holder or a request has changed.
     pub is_due: bool,
     deadline: Option<Time>,
@@ -112,6 +118,7 @@ impl HoleFiller {
         if !is_complete {
             return task.ask_next_holder(environment, replica, &mut self.requests, covered, previous_holders);
         }
+        task.holes = task.holes.iter().flat_map(|hole| hole.subtract(&covered)).collect();
         (task.failed_round_count, task.supplier, task.is_large) = (
             0,
             Some(from),
@@ -129,10 +136,22 @@ impl HoleFiller {
     ) {
         let (now, directory) = (environment.context.now, environment.context.directory);
         let is_due = std::mem::take(&mut self.is_due) || self.deadline.is_some_and(|deadline| deadline <= now);
-        if environment.storage.get_holes() == self.known_holes && (!is_due || self.known_holes.is_empty()) {
+        if now < self.next_update_time {
+            if !is_due {
+                return;
+            }
+            self.tasks.retain(|task| !task.holes.is_empty());
+        } else if environment.storage.get_holes() == self.known_holes && (!is_due || self.known_holes.is_empty()) {
+            self.deadline.take_if(|_| is_due);
             return;
+        } else {
+            self.update_tasks(environment, table, touched);
+            let item_count = self.known_holes.len() + table.replicas.len();
+            if item_count >= MIN_DELAYED_ITEM_COUNT && !self.known_holes.is_empty() {
+                self.next_update_time = now + UPDATE_DELAY_PER_ITEM * item_count as u32;
+            }
         }
-        self.update_tasks(environment, table, touched);
+        let update_time = Some(self.next_update_time).filter(|time| now < *time);
         self.requests.retain(|request| {
             let Some(task) = self.tasks.iter_mut().find(|task| task.shard == request.shard) else { return false };
             if request.deadline <= now {
@@ -143,7 +162,7 @@ impl HoleFiller {
         let storage = &*environment.storage;
         let delay = if storage.get_health() == StorageHealth::Full { MAX_RETRY_DELAY } else { 5 * MIN_RETRY_DELAY };
         if storage.is_congested() || storage.get_health() == StorageHealth::Full {
-            self.deadline = (!self.tasks.is_empty()).then_some(now + delay);
+            self.deadline = (!self.tasks.is_empty()).then_some(now + delay).or(update_time);
             return;
         }
         let fitting_count = storage.get_space().get_free_bytes().div_ceil(super::RESPONSE_BYTES as u64);
@@ -155,7 +174,8 @@ impl HoleFiller {
             self.tasks.rotate_left(1);
         }
         let retry_times = self.tasks.iter().map(|task| task.retry_time).filter(|time| now < *time);
-        self.deadline = retry_times.chain(self.requests.iter().map(|request| request.deadline)).min();
+        self.deadline =
+            retry_times.chain(self.requests.iter().map(|request| request.deadline)).chain(update_time).min();
     }
 
     /// Gives each copy with holes a task, and drops the holes in which no copy can have rows.

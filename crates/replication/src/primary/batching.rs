@@ -85,6 +85,12 @@ impl LogHandle<'_> {
         self.space.limit.filter(|limit| limit.get_free_bytes() < local.get_free_bytes()).unwrap_or(local)
     }
 
+    /// Returns the space by which data may be dropped to make room: that of a write quorum of any replicas, without
+    /// passing shortages. A primary that is fuller hands its role over.
+    pub fn get_lasting_space(&self, storage: &dyn Storage) -> Space {
+        self.space.get_lasting(storage.get_space())
+    }
+
     /// Records that the last entry adds data, which a full follower must not receive unless the quorum needs it.
     pub fn record_new_data(&mut self) {
         self.space.data_index = self.get_last_index();

@@ -26,10 +26,21 @@ const MAX_SNAPSHOT_DELAY: Duration = Duration::from_secs(300);
 pub(super) struct QuorumSpace {
     /// The space of the fullest follower that a write quorum needs.
     pub limit: Option<Space>,
+    /// The lasting space of the fullest follower that a quorum with the primary needs, and of the next one.
+    lasting_limits: [Option<Space>; 2],
     /// The index of the last entry that adds data.
     pub data_index: u64,
     /// Whether a group has been refused for its share of the space since the last flush.
     pub has_refused_share: bool,
+}
+
+impl QuorumSpace {
+    /// Returns the lasting space of the fullest replica among the emptiest that make up a quorum.
+    pub fn get_lasting(&self, local: Space) -> Space {
+        let [needed, next] = self.lasting_limits;
+        let with_primary = needed.into_iter().chain([local.get_lasting()]).max_by_key(get_excess_bytes);
+        with_primary.into_iter().chain(next).min_by_key(get_excess_bytes).unwrap_or(local)
+    }
 }
 
 #[derive(Default)]
@@ -48,6 +59,10 @@ impl Pause {
     }
 }
 
+fn get_excess_bytes(space: &Space) -> i128 {
+    i128::from(space.used_bytes) - i128::from(space.capacity_bytes)
+}
+
 fn is_over_capacity(space: Space) -> bool {
     space.used_bytes > space.capacity_bytes.saturating_add(MAX_SLACK_BYTES.min(space.capacity_bytes / SLACK_DIVISOR))
 }
@@ -61,11 +76,14 @@ impl Primary {
         let counted_followers = self.followers.iter().enumerate().filter(|(_, follower)| is_counted(follower));
         let mut spaces: SmallVec<[(Space, usize); 8]> =
             counted_followers.filter_map(|(rank, follower)| Some((follower.disk?.space, rank))).collect();
-        spaces.sort_by_key(|(space, _)| i128::from(space.used_bytes) - i128::from(space.capacity_bytes));
+        spaces.sort_by_key(|(space, _)| get_excess_bytes(space));
         let replica_count = self.assignment.get_replica_count(directory.settings()).min(1 + spaces.len());
         let quorum = directory.settings().get_write_quorum(replica_count).max(directory.get_replica_floor());
         let (needed, unneeded) = spaces.split_at(spaces.len().min(quorum.saturating_sub(1)));
         self.space.limit = needed.last().map(|(space, _)| *space);
+        let mut lasting: SmallVec<[Space; 8]> = spaces.iter().map(|(space, _)| space.get_lasting()).collect();
+        lasting.sort_by_key(get_excess_bytes);
+        self.space.lasting_limits = [lasting[..needed.len()].last().copied(), lasting.get(needed.len()).copied()];
 
         if std::mem::take(&mut self.space.has_refused_share) {
             environment.host.has_refused_share = true;

@@ -1,6 +1,7 @@
 //! Reports a full disk while there is still room for the writes that free space.
 
 use super::disk::{DiskSpace, get_parent};
+use super::log_format::LOG_NAMES;
 use super::shared::Shared;
 use crate::segment::FILE_PREFIX;
 use std::cell::Cell;
@@ -12,6 +13,8 @@ use std::time::{Duration, Instant};
 /// The free space to keep, or a twentieth of the file system if that is less.
 const RESERVE_BYTES: u64 = 256 << 20;
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// Space that another program has taken counts as lost for good after one to two of these periods.
+const SHORTAGE_PERIOD: Duration = Duration::from_secs(60);
 
 /// Holds a part of the reserve, which other programs could otherwise take.
 const RESERVE_FILE: &str = "reserve";
@@ -21,7 +24,11 @@ fn get_reserve_bytes(space: &DiskSpace) -> u64 {
 }
 
 fn get_reserve_file_bytes(directory: &Path) -> u64 {
-    directory.join(RESERVE_FILE).metadata().map_or(0, |metadata| metadata.len())
+    get_file_bytes(directory, RESERVE_FILE)
+}
+
+fn get_file_bytes(directory: &Path, name: &str) -> u64 {
+    directory.join(name).metadata().map_or(0, |metadata| metadata.len())
 }
 
 /// Sizes the reserve file to about a sixteenth of the segments, and at most half of the reserve.
@@ -86,10 +93,19 @@ pub(super) fn admit_checkpoint(shared: &Shared, byte_count: u64) -> io::Result<(
     Err(io::Error::new(io::ErrorKind::StorageFull, message))
 }
 
+#[derive(Clone, Copy)]
+struct Reading {
+    time: Instant,
+    capacity_bytes: u64,
+    lasting_bytes: u64,
+    /// The most space that other programs have left in the period from `period_start`, and in the previous one.
+    peak_bytes: [u64; 2],
+    period_start: Instant,
+}
+
 pub(super) struct Capacity {
     quota_bytes: u64,
-    /// Until when the last reading of the file system's capacity holds, and its value.
-    last_reading: Cell<Option<(Instant, u64)>>,
+    last_reading: Cell<Option<Reading>>,
 }
 
 impl Capacity {
@@ -97,23 +113,34 @@ impl Capacity {
         Self { quota_bytes: quota_bytes.unwrap_or(1 << 50), last_reading: Cell::new(None) }
     }
 
-    /// Returns the size that the segments may reach.
-    pub(super) fn get_bytes(&self, shared: &Shared) -> u64 {
-        let (now, segment_bytes) = (Instant::now(), shared.observed.row_bytes.load(Ordering::Relaxed));
-        if shared.retrying_thread_count.load(Ordering::Relaxed) > 0 {
-            return segment_bytes.min(self.quota_bytes);
+    /// Returns the size that the segments may reach, and that size without passing shortages.
+    pub(super) fn get_bytes(&self, shared: &Shared, now: Instant) -> (u64, u64) {
+        let segment_bytes = shared.observed.row_bytes.load(Ordering::Relaxed);
+        let reading = self.last_reading.get().filter(|reading| now < reading.time + SPACE_CHECK_INTERVAL);
+        let reading = reading.unwrap_or_else(|| self.read_space(shared, now, segment_bytes));
+        self.last_reading.set(Some(reading));
+        let is_retrying = shared.retrying_thread_count.load(Ordering::Relaxed) > 0;
+        let capacity_bytes = if is_retrying { segment_bytes } else { reading.capacity_bytes };
+        (capacity_bytes.min(self.quota_bytes), reading.lasting_bytes.min(self.quota_bytes))
+    }
+
+    fn read_space(&self, shared: &Shared, now: Instant, segment_bytes: u64) -> Reading {
+        let (mut peak_bytes, mut period_start) =
+            self.last_reading.get().map_or(([0; 2], now), |last| (last.peak_bytes, last.period_start));
+        if now >= period_start + SHORTAGE_PERIOD {
+            (peak_bytes, period_start) = ([0, peak_bytes[0]], now);
         }
-        if let Some((_, capacity_bytes)) = self.last_reading.get().filter(|(time, _)| now < *time) {
-            return capacity_bytes;
-        }
-        let capacity_bytes = shared.disk.get_space(get_parent(&shared.directory)).map_or(u64::MAX, |space| {
-            let reserve_bytes = get_reserve_bytes(&space).saturating_sub(get_reserve_file_bytes(&shared.directory));
-            // Acks and purges can change every record, and a checkpoint then writes the whole state again.
-            let reserve_bytes = reserve_bytes + shared.state_bytes.load(Ordering::Relaxed);
-            let free_bytes = space.available_bytes.saturating_add(shared.damaged_bytes.load(Ordering::Relaxed));
-            segment_bytes.saturating_add(free_bytes).saturating_sub(reserve_bytes)
-        });
-        self.last_reading.set(Some((now + SPACE_CHECK_INTERVAL, capacity_bytes.min(self.quota_bytes))));
-        capacity_bytes.min(self.quota_bytes)
+        let Ok(space) = shared.disk.get_space(get_parent(&shared.directory)) else {
+            return Reading { time: now, capacity_bytes: u64::MAX, lasting_bytes: u64::MAX, peak_bytes, period_start };
+        };
+        let log_bytes: u64 = LOG_NAMES.iter().map(|name| get_file_bytes(&shared.directory, name)).sum();
+        let yielding_bytes = get_reserve_file_bytes(&shared.directory) + shared.damaged_bytes.load(Ordering::Relaxed);
+        let left_bytes = space.available_bytes.saturating_add(segment_bytes + log_bytes + yielding_bytes);
+        // Acks and purges can change every record, and a checkpoint then writes the whole state again.
+        let kept_bytes = log_bytes + get_reserve_bytes(&space) + shared.state_bytes.load(Ordering::Relaxed);
+        peak_bytes[0] = peak_bytes[0].max(left_bytes);
+        let [capacity_bytes, lasting_bytes] =
+            [left_bytes, peak_bytes[0].max(peak_bytes[1])].map(|byte_count| byte_count.saturating_sub(kept_bytes));
+        Reading { time: now, capacity_bytes, lasting_bytes, peak_bytes, period_start }
     }
 }

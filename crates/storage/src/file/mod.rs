@@ -212,7 +212,7 @@ impl Backend for FileBackend {
         }
     }
 
-    fn get_capacity_bytes(&self) -> u64 {
-        self.capacity.get_bytes(&self.shared)
+    fn get_capacity_bytes(&self) -> (u64, u64) {
+        self.capacity.get_bytes(&self.shared, std::time::Instant::now())
     }
 }

@@ -178,8 +178,8 @@ fn hole_that_covers_rows_of_other_blocks_stores_none_of_them_again() {
 fn full_storage_gives_up_a_block_that_stays_invalid_and_keeps_its_hole() {
     let mut storage = create_damaged_storage(create_filled_storage(200));
     let holes = storage.get_holes().to_vec();
-    let mut run_rounds = |is_full| {
-        storage.get_disk().set_full(is_full);
+    let mut run_rounds = |is_full: bool| {
+        storage.get_disk().set_quota(is_full.then_some(1));
         (0..20).for_each(|_| storage.get_disk().scrub_files());
         run_compaction(&mut storage, Liveness::Dead);
         storage.start_checkpoint();

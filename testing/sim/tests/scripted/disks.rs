@@ -1,6 +1,6 @@
 //! Disks that are full, of unequal size, or whose reads fail or stall.
 
-use listcast_group::ErrorCode;
+use listcast_group::{CreateOptions, ErrorCode, GroupSettings, Operation};
 use listcast_sim::check::Violation;
 use listcast_sim::history::{Action, CallResult, PeerNumber};
 use listcast_sim::{DiskCondition, Fault, RunConfiguration, Simulation};
@@ -47,7 +47,7 @@ fn sends_are_refused_before_the_backups_of_a_write_quorum_are_full() -> TestResu
     assert!((300..512).contains(&saved_count), "{saved_count} sends were saved");
     simulation.advance_time(SECOND * 5)?;
     let status = simulation.query_cluster_status(SENDER)?.unwrap();
-    assert_eq!(status.under_replicated_shard_count, 0);
+    assert_eq!((status.storage_full_peers.len(), status.under_replicated_shard_count), (3, 0));
     simulation.check_convergence()
 }
 
@@ -124,5 +124,56 @@ fn primary_whose_reads_stall_hands_over_its_role() -> TestResult {
     )?;
     assert!(simulation.wait_until(SECOND * 15, |simulation| count_messages(simulation, RECEIVER) == 200)?);
     assert_ne!(list_replicas(&simulation)[0], primary);
+    simulation.check_convergence()
+}
+
+#[test]
+fn history_survives_failing_writes_on_every_replica_and_one_disk_that_stays_full() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    let call_group = |simulation: &mut Simulation, operation| {
+        simulation.start_feature_call(SENDER, "feature/history", operation);
+        simulation.advance_time(SECOND * 2)
+    };
+    let settings = GroupSettings { history_ms: 86_400_000, ..GroupSettings::default() };
+    let options = CreateOptions { settings, ..CreateOptions::default() }.into();
+    call_group(&mut simulation, Operation::CreateWithOptions { members: Vec::new(), options })?;
+    let create_send =
+        || Operation::SendWithOptions { payload: vec![1; PAYLOAD_BYTES].into(), options: Default::default() };
+    (0..5).try_for_each(|_| call_group(&mut simulation, create_send()))?;
+    let (primary, backup) = (list_replicas(&simulation)[0], list_replicas(&simulation)[1]);
+    let history_bytes = get_stored_bytes(&simulation, backup);
+    assert!(history_bytes >= 5 * PAYLOAD_BYTES as u64);
+
+    apply_faults(&mut simulation, STORAGE_PEERS.map(|peer| Fault::SetDiskCondition(peer, DiskCondition::AtQuota)))?;
+    call_group(&mut simulation, create_send())?;
+    simulation.apply_fault(Fault::SetQuota(primary, 1))?;
+    call_group(&mut simulation, create_send())?;
+    assert_eq!(list_replicas(&simulation)[0], primary);
+    assert_eq!(get_stored_bytes(&simulation, backup), history_bytes);
+    Ok(())
+}
+
+#[test]
+fn peer_whose_disk_has_recovered_substitutes_for_a_crashed_one_below_the_replica_floor() -> TestResult {
+    let mut simulation = start_without_receiver(|configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2)
+    })?;
+    let (mut holders, others): (Vec<_>, Vec<_>) =
+        list_replicas(&simulation).into_iter().partition(|peer| simulation.get_counter(*peer, "shard_groups") > 0);
+    let stalled_peer = holders.remove(1);
+    apply_faults(
+        &mut simulation,
+        [Fault::Kill(others[0]), Fault::SetDiskCondition(stalled_peer, DiskCondition::Stalled)],
+    )?;
+    for _ in 0..8 {
+        save_message(&mut simulation)?;
+        simulation.advance_time(SECOND)?;
+    }
+    simulation.apply_fault(Fault::SetDiskCondition(stalled_peer, DiskCondition::Healthy))?;
+    simulation.advance_time(SECOND * 3)?;
+    assert_eq!(simulation.get_counter(stalled_peer, "shard_groups"), 0);
+    simulation.apply_fault(Fault::Kill(holders[0]))?;
+    simulation.advance_time(SECOND * 3)?;
+    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shard_count, 0);
     simulation.check_convergence()
 }

@@ -50,6 +50,11 @@ impl Server<'_> {
         self.log.get_quorum_space(&*self.environment.storage)
     }
 
+    /// Dropping history cannot be undone, so it and the shares follow this space, and only refusals the present one.
+    fn get_lasting_space(&self) -> Space {
+        self.log.get_lasting_space(&*self.environment.storage)
+    }
+
     pub(super) fn get_free_bytes(&self) -> u64 {
         self.get_space().get_free_bytes()
     }
@@ -67,8 +72,9 @@ impl Server<'_> {
     /// Drops as much of the history of the live group `name` as `send` needs, or refuses it.
     pub(super) fn make_room(&mut self, name: &GroupName, send: SendRef) -> Result<(), Refusal> {
         self.reclaim_space();
-        let (group, share) = (&self.state.groups[name], self.get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE));
-        require(share > 0, DiskFull)?;
+        require(self.get_free_bytes() > 0, DiskFull)?;
+        let group = &self.state.groups[name];
+        let share = self.get_lasting_space().get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE);
         let mut added_bytes = get_retained_size(send.key, send.payload);
         let mut replaced = None;
         if let Some((compaction, key)) = group.get_compaction().zip(send.key) {
@@ -99,7 +105,6 @@ impl Server<'_> {
             ([_, 0], Some(value)) => Err(Refusal { reason: MaxBytesReached, value }),
             _ => {
                 self.log.record_refused_share();
-                self.environment.has_refused_share = true;
                 Err(Refusal { reason: DiskShareReached, value: group.get_sizes().get_stored_bytes() })
             }
         }
@@ -129,11 +134,11 @@ impl Server<'_> {
 
     /// While space is short, shrinks the shard's histories to the free space, each in proportion, and folds deleted names.
     pub(in crate::service) fn reclaim_space(&mut self) {
-        if self.context.now < self.service.calls.next_reclaim_time || !self.get_space().is_scarce() {
+        if self.context.now < self.service.calls.next_reclaim_time || !self.get_lasting_space().is_scarce() {
             return;
         }
         self.service.calls.next_reclaim_time = self.context.now + RECLAIM_INTERVAL;
-        let free_bytes = self.get_free_bytes();
+        let free_bytes = self.get_lasting_space().get_free_bytes();
         if self.state.header.generations.get_name_bytes() >= MIN_FOLDED_BYTES.max(free_bytes / 64) {
             self.append_entry(Entry::FoldNames);
         }
@@ -150,7 +155,7 @@ impl Server<'_> {
             let byte_count = group.compute_history_bytes();
             (byte_count > 0).then(|| (name.clone(), byte_count))
         });
-        let (histories, free_bytes): (Vec<_>, _) = (histories.collect(), self.get_free_bytes());
+        let (histories, free_bytes): (Vec<_>, _) = (histories.collect(), self.get_lasting_space().get_free_bytes());
         if scan.is_shrinking {
             for (name, byte_count) in histories {
                 let kept_bytes = u128::from(byte_count) * u128::from(free_bytes) / u128::from(scan.total_bytes);

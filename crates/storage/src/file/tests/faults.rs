@@ -396,3 +396,22 @@ fn checkpoint_completes_at_the_limit_on_threads() {
     drop(storage);
     assert_eq!(read_contents(&mut fixture.open_storage()).rows.len(), 1);
 }
+
+#[test]
+fn failed_sync_and_a_disk_that_another_program_has_just_filled_are_passing_shortages() {
+    let fixture = Fixture::create();
+    let mut storage = fixture.open_storage();
+    append_durably(&mut storage, b"record");
+    assert!(!storage.get_space().is_scarce());
+    fixture.set_faults(Faults { failing_sync_thread: Some("listcast-log"), ..Faults::default() });
+    storage.append_record(b"record");
+    storage.start_sync();
+    wait_for_retry(&storage);
+    assert!(!storage.get_space().get_lasting().is_scarce());
+
+    fixture.set_faults(Faults { is_full: true, ..Faults::default() });
+    let (backend, start_time) = (&storage.backend, Instant::now());
+    let get_lasting_bytes =
+        |seconds| backend.capacity.get_bytes(&backend.shared, start_time + Duration::from_secs(seconds)).1;
+    assert_eq!([1, 61, 122].map(get_lasting_bytes).map(|byte_count| byte_count > 0), [true, true, false]);
+}
