@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) const SHARD_STORE: &str = "shards";
 pub(crate) const CONTROLLER_STORE: &str = "controller";
 const IDENTITY_FILE: &str = "identity.key";
-const CLUSTER_ID_FILE: &str = "cluster.id";
+pub(crate) const CLUSTER_ID_FILE: &str = "cluster.id";
 /// The mark with a time, which earlier releases wrote, and the one without that replaces it.
 const CAUGHT_UP_FILE: &str = "caught-up.time";
 const ABSENCE_VERSION_FILE: &str = "absence.version";

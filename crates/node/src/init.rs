@@ -1,7 +1,8 @@
 //! Creation of a cluster.
 
 use crate::data_directory::{
-    CONTROLLER_STORE, DataDirectory, SHARD_STORE, create_file_if_absent, create_private_directory, get_parent,
+    CLUSTER_ID_FILE, CONTROLLER_STORE, DataDirectory, SHARD_STORE, create_file_if_absent, create_private_directory,
+    get_parent,
 };
 use crate::secret::{create_secret_if_absent, generate_random_bytes, read_secret};
 use crate::{InitOptions, NodeError, load_tokens};
@@ -63,7 +64,7 @@ pub fn init_cluster(options: InitOptions) -> Result<InitOutcome, NodeError> {
 
 /// Returns whether [`init_cluster`] has finished in `data_directory`, or its node has been admitted to a cluster.
 pub fn belongs_to_cluster(data_directory: &Path) -> bool {
-    data_directory.join("cluster.id").exists()
+    data_directory.join(CLUSTER_ID_FILE).exists()
 }
 
 /// Returns the peer ID of the stopped node in `data_directory`. It creates the directory and the identity key if they

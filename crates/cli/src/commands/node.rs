@@ -66,7 +66,11 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     let listener = TcpListener::bind(api_address).await.with_context(|| format!("cannot bind --api {api_address}"))?;
     let data_directory = arguments.data_directory.clone();
     let expected_settings = arguments.expected_settings.clone();
-    let node = Node::start_on_thread(arguments.into_node_options()).await?;
+    // A conversion of the storage can take minutes, and may be interrupted at any point.
+    let node = tokio::select! {
+        node = Node::start_on_thread(arguments.into_node_options()) => node?,
+        () = stop_signal.wait() => return Ok(()),
+    };
     tokio::spawn(crate::scheduling::select_scheduling_policy(node.clone()));
     let server = ApiServer::start(listener, node.clone())?;
     // This does not wait for admission, which may need nodes that the operator starts only after this one.

@@ -77,6 +77,20 @@ async fn init_creates_no_cluster_beside_that_of_a_seed() {
 }
 
 #[tokio::test]
+async fn sigterm_ends_a_start_that_waits_for_the_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let secret_file = directory.path().join("secret");
+    assert!(run_command(Command::new("mkfifo").arg(&secret_file)).await.status.success());
+    let mut command = create_command(&["node", "--data-dir=data", "--secret-file=secret", "--listen=127.0.0.1:0"]);
+    let mut process = command.current_dir(directory.path()).spawn().unwrap();
+    // This returns once the node has opened the file, whose read then blocks.
+    let open_file = tokio::task::spawn_blocking(move || fs::File::options().write(true).open(secret_file));
+    let _writer = await_in_time(open_file).await.unwrap().unwrap();
+    run_command(Command::new("sh").args(["-c", "kill $0", &process.id().unwrap().to_string()])).await;
+    assert!(await_in_time(process.wait()).await.unwrap().success());
+}
+
+#[tokio::test]
 async fn directory_or_port_in_use_is_named() {
     let cluster = start_cluster(1).await;
     let http = HttpClient::new(&cluster, 0);

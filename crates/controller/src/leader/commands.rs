@@ -1,9 +1,10 @@
 //! The operators' commands.
 
+use super::drains::RemainingHosts;
 use super::{Leader, take_batch};
 use crate::state::{State, find_peer};
 use listcast_directory::control::{CommandError, FromController, OperatorCommand};
-use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, PeerState, ShardId};
+use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, PeerRecord, PeerState, ShardId};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
 use rand::RngExt;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -35,6 +36,11 @@ impl DecommissionProgress {
         })?;
         Some(Change::ForgetDecommissions { version })
     }
+}
+
+fn check_pending_count(directory: &Directory) -> Result<(), CommandError> {
+    let has_room = directory.iter_decommissioned_after(0).len() < MAX_PENDING_DECOMMISSION_COUNT;
+    has_room.then_some(()).ok_or(CommandError::TooManyDecommissions)
 }
 
 impl Leader {
@@ -102,24 +108,21 @@ impl Leader {
         Ok(true)
     }
 
+    /// A repetition removes the peer from the groups to which an admin has added it since, as that of a decommission does.
     fn revoke_peer(&mut self, peer_id: PeerId, voters: &[PeerId]) -> Result<(), CommandError> {
         let directory = &self.draft.directory;
-        if !directory.is_revoked(&peer_id) {
-            directory.find_index(&peer_id).map_or(Ok(()), |index| self.check_quorums_without(index, voters))?;
-            self.roster.remove_peer(&mut self.draft, peer_id, Change::Revoke { peer_id });
+        if directory.is_revoked(&peer_id) {
+            check_pending_count(directory)?;
         }
+        directory.find_index(&peer_id).map_or(Ok(()), |index| self.check_quorums_without(index, voters))?;
+        self.roster.remove_peer(&mut self.draft, peer_id, Change::Revoke { peer_id });
         Ok(())
     }
 
     /// A peer that is down may only be paused, so giving up a replica that its shard needs takes a forced recovery.
     fn decommission_peer(&mut self, peer_id: PeerId, voters: &[PeerId]) -> Result<(), CommandError> {
         let directory = &self.draft.directory;
-        if directory.is_decommissioned(&peer_id) {
-            return Ok(());
-        }
-        if directory.iter_decommissioned_after(0).len() >= MAX_PENDING_DECOMMISSION_COUNT {
-            return Err(CommandError::TooManyDecommissions);
-        }
+        check_pending_count(directory)?;
         match find_peer(directory, &peer_id) {
             Some((index, record)) if record.is_live() => self.check_quorums_without(index, voters)?,
             Some((index, _)) => self.check_other_copies(index)?,
@@ -163,7 +166,9 @@ impl Leader {
     /// Fails if the controllers or a shard could not continue without the peer at `index`.
     fn check_quorums_without(&self, index: PeerIndex, voters: &[PeerId]) -> Result<(), CommandError> {
         let directory = &self.draft.directory;
-        let is_remaining = |other: PeerIndex| other != index && directory.get_state(other) == Some(PeerState::Up);
+        let is_working =
+            |record: PeerRecord| record.state == PeerState::Up && !self.failed_voters.contains(&record.peer_id);
+        let is_remaining = |other: PeerIndex| other != index && directory.get_peer(other).is_some_and(is_working);
         let voter_indexes = || voters.iter().filter_map(|voter| directory.find_index(voter));
         let remaining_voter_count = voter_indexes().filter(|&voter| is_remaining(voter)).count();
         if voter_indexes().any(|voter| voter == index) && 2 * remaining_voter_count <= voters.len() {
@@ -181,6 +186,13 @@ impl Leader {
         }
         let host_count = directory.count_storage_hosts_without(&[index]);
         if host_count < directory.storage_host_count().min(directory.settings().get_min_replica_count()) {
+            return Err(CommandError::TooFewHosts);
+        }
+        let RemainingHosts { host_count, working_host_count, .. } =
+            self.count_remaining_hosts(|other| other.index == index);
+        if working_host_count < directory.settings().get_replica_floor(host_count)
+            && working_host_count < self.count_remaining_hosts(|_| false).working_host_count
+        {
             return Err(CommandError::TooFewHosts);
         }
         Ok(())

@@ -2,35 +2,17 @@
 
 use super::Leader;
 use listcast_directory::control::{CommandError, Sender};
-use listcast_directory::{Change, Directory, PeerState};
+use listcast_directory::{Change, PeerState};
 use listcast_wire::{Endpoint, PeerId, PeerIndex};
 use rustc_hash::FxHashSet;
 
-/// Fails unless the storage peers that are up could run the shards and the controllers once the peers that `is_leaving`
-/// selects no longer count. Those that are down or draining otherwise still raise the floors.
-fn check_remaining_hosts(directory: &Directory, is_leaving: impl Fn(Endpoint) -> bool) -> Result<(), CommandError> {
-    let settings = directory.settings();
-    let (mut hosts, mut up_hosts, mut up_peer_count) = (FxHashSet::default(), FxHashSet::default(), 0);
-    for (index, record) in directory.iter_peers() {
-        if record.is_storage && !is_leaving(record.get_endpoint(index)) {
-            hosts.insert(record.host);
-            up_hosts.extend((record.state == PeerState::Up).then_some(record.host));
-            up_peer_count += usize::from(record.state == PeerState::Up);
-        }
-        if up_hosts.len() >= settings.get_host_count_limit() {
-            return Ok(());
-        }
-    }
-    let (required_count, available_count) = (settings.get_replica_floor(hosts.len()), up_hosts.len());
-    // With fewer than three hosts, controllers share them.
-    let voter_count = if hosts.len() < 3 { up_peer_count } else { available_count };
-    if available_count < required_count {
-        Err(CommandError::TooFewRemainingHosts { required_count, available_count })
-    } else if 2 * voter_count <= settings.get_controller_floor(hosts.len()) {
-        Err(CommandError::ControllerQuorum)
-    } else {
-        Ok(())
-    }
+/// The storage peers that remain after some have left. The counts stop where no floor depends on them.
+pub(super) struct RemainingHosts {
+    /// Also those whose peers are down or draining, which still raise the floors.
+    pub host_count: usize,
+    /// The hosts with a peer that is up and is no failed voter, and the number of those peers.
+    pub working_host_count: usize,
+    working_peer_count: usize,
 }
 
 impl Leader {
@@ -61,6 +43,40 @@ impl Leader {
         self.check_other_copies(index)
     }
 
+    pub(super) fn count_remaining_hosts(&self, is_leaving: impl Fn(Endpoint) -> bool) -> RemainingHosts {
+        let directory = &self.draft.directory;
+        let (mut hosts, mut working_hosts, mut working_peer_count) = (FxHashSet::default(), FxHashSet::default(), 0);
+        for (index, record) in directory.iter_peers() {
+            if record.is_storage && !is_leaving(record.get_endpoint(index)) {
+                let is_working = record.state == PeerState::Up && !self.failed_voters.contains(&record.peer_id);
+                hosts.insert(record.host);
+                working_hosts.extend(is_working.then_some(record.host));
+                working_peer_count += usize::from(is_working);
+            }
+            if working_hosts.len() >= directory.settings().get_host_count_limit() {
+                break;
+            }
+        }
+        RemainingHosts { host_count: hosts.len(), working_host_count: working_hosts.len(), working_peer_count }
+    }
+
+    /// Fails unless the shards and the controllers could run once the peers that `is_leaving` selects no longer count.
+    fn check_remaining_hosts(&self, is_leaving: impl Fn(Endpoint) -> bool) -> Result<(), CommandError> {
+        let RemainingHosts { host_count, working_host_count: available_count, working_peer_count } =
+            self.count_remaining_hosts(is_leaving);
+        let settings = self.draft.directory.settings();
+        let required_count = settings.get_replica_floor(host_count);
+        // With fewer than three hosts, controllers share them.
+        let voter_count = if host_count < 3 { working_peer_count } else { available_count };
+        if available_count < required_count {
+            Err(CommandError::TooFewRemainingHosts { required_count, available_count })
+        } else if 2 * voter_count <= settings.get_controller_floor(host_count) {
+            Err(CommandError::ControllerQuorum)
+        } else {
+            Ok(())
+        }
+    }
+
     fn find_drain_endpoint(&mut self, sender: &Sender) -> Result<Endpoint, CommandError> {
         let directory = &self.draft.directory;
         self.draining_peers.retain(|&endpoint| directory.is_live(endpoint));
@@ -78,8 +94,8 @@ impl Leader {
     fn check_hosts_without(&self, endpoint: Endpoint) -> Result<(), CommandError> {
         let directory = &self.draft.directory;
         let is_draining = |other: Endpoint| directory.get_state(other.index) == Some(PeerState::Draining);
-        check_remaining_hosts(directory, |other| other == endpoint || is_draining(other))?;
-        check_remaining_hosts(directory, |other| other == endpoint || self.draining_peers.contains(&other))
+        self.check_remaining_hosts(|other| other == endpoint || is_draining(other))?;
+        self.check_remaining_hosts(|other| other == endpoint || self.draining_peers.contains(&other))
             .map_err(|_| CommandError::Conflict)
     }
 }

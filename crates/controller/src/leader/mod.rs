@@ -38,7 +38,7 @@ use commands::DecommissionProgress;
 use detector::Detector;
 use draft::Draft;
 use group::GroupPlanner;
-use listcast_consensus::{Consensus, FinalId, Generation, Member};
+use listcast_consensus::{Consensus, FinalId, Generation, Member, MemberHealth};
 use listcast_directory::control::{FromController, OperatorCommand, Sender, ToController};
 use listcast_directory::{AcceptedLoss, Change, DeltaError, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, Time};
@@ -88,6 +88,8 @@ pub(crate) struct Leader {
     decommissions: DecommissionProgress,
     /// The processes that are draining for good, as far as they have told this leader.
     draining_peers: BTreeSet<Endpoint>,
+    /// The voters that cannot vote, as of this batch. The directory shows one whose disk has failed as up.
+    failed_voters: Vec<PeerId>,
     next_roster_time: Time,
     last_flush_time: Time,
     random: SmallRng,
@@ -125,6 +127,7 @@ impl Leader {
             restored_version: state.directory.restored_version(),
             decommissions: DecommissionProgress::default(),
             draining_peers: BTreeSet::new(),
+            failed_voters: Vec::new(),
             next_roster_time: now,
             last_flush_time: now,
             random: SmallRng::seed_from_u64(options.random_seed ^ leadership.1),
@@ -306,6 +309,9 @@ impl Leader {
         }
         // A removal is checked only against `voters`, so it waits while the previous voters are still needed.
         if is_configuration_confirmed {
+            let has_failed = |member: &&Member| !member.is_voting || member.health == MemberHealth::Failed;
+            let failed_voters = members.iter().filter(|member| member.has_vote).filter(has_failed);
+            self.failed_voters = failed_voters.map(|voter| voter.peer_id).collect();
             self.plan_commands(&voters)?;
         }
         let failures = self.detector.take_failures();

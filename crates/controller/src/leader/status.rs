@@ -125,6 +125,10 @@ impl StatusBuilder<'_> {
             self.awaited_peers.extend(down_peers.map(|(_, peer)| peer.peer_id).take(ClusterStatus::MAX_LISTED_SHARDS));
         }
         status.tolerated_host_loss_count = tolerance.host_count;
+        if tolerance.lacks_quorum {
+            let storage_peers = directory.iter_peers().filter(|(_, peer)| peer.is_storage);
+            tolerance.critical_sites.extend(storage_peers.map(|(_, peer)| peer.site));
+        }
         status.critical_sites = tolerance.critical_sites.into_iter().filter_map(get_site_name).collect();
         status.awaited_peers = self.awaited_peers.iter().map(|&peer_id| self.describe_peer(peer_id)).collect();
         status

@@ -8,17 +8,20 @@ pub(super) struct Tolerance {
     /// Any this many hosts may fail.
     pub host_count: usize,
     pub critical_sites: BTreeSet<SiteId>,
+    /// Whether a quorum is missing already. Every site is then critical.
+    pub lacks_quorum: bool,
 }
 
 impl Tolerance {
     pub fn new() -> Self {
-        Self { host_count: usize::MAX, critical_sites: BTreeSet::new() }
+        Self { host_count: usize::MAX, critical_sites: BTreeSet::new(), lacks_quorum: false }
     }
 
     /// Requires that `quorum` of the processes at `locations` survive.
     pub fn add_quorum(&mut self, locations: impl Iterator<Item = (HostId, SiteId)>, quorum: usize) {
         let (mut hosts, mut sites): (Vec<_>, Vec<_>) = locations.unzip();
         let spare_count = hosts.len().saturating_sub(quorum);
+        self.lacks_quorum |= hosts.len() < quorum;
         sites.sort_unstable();
         self.critical_sites
             .extend(sites.chunk_by(PartialEq::eq).filter(|run| run.len() > spare_count).map(|run| run[0]));

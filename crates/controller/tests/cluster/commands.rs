@@ -1,8 +1,8 @@
 //! Operators' commands to a leader.
 
 use crate::harness::{Cluster, get_peer_id};
-use listcast_directory::ShardReport;
 use listcast_directory::control::{OperatorCommand, ToController};
+use listcast_directory::{ClusterSettings, ShardReport};
 use listcast_wire::get_encoded_length;
 use std::time::Duration;
 
@@ -91,4 +91,50 @@ fn decommissioning_the_leader_while_three_voters_are_replaced_leaves_a_quorum() 
         cluster.drop_consensus_messages();
         cluster.wait_until_settled();
     }
+}
+
+#[test]
+fn repeated_revocation_is_listed_for_the_shards_again() {
+    let mut cluster = Cluster::start_settled(1, 3, 1);
+    for _ in 0..2 {
+        let version = cluster.directory.version();
+        send_command(&mut cluster, OperatorCommand::Revoke { peer_id: get_peer_id(100) });
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(cluster.directory.iter_decommissioned_after(version).len(), 1);
+    }
+}
+
+#[test]
+fn voter_whose_disk_has_failed_does_not_count_for_a_removal_or_a_drain() {
+    let mut cluster = Cluster::start_settled(1, 3, 1);
+    cluster.nodes[2].extra_sync_time = Duration::from_secs(1000);
+    send_command(&mut cluster, OperatorCommand::Revoke { peer_id: get_peer_id(100) });
+    cluster.run_for(Duration::from_secs(15));
+    send_command(&mut cluster, OperatorCommand::Revoke { peer_id: get_peer_id(1) });
+    cluster.send_request(1, ToController::Command { token: 0, command: OperatorCommand::BeginDrain });
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!([1, 2].map(|node| cluster.get_state(node)), [Some(listcast_directory::PeerState::Up); 2]);
+}
+
+#[test]
+fn live_peer_is_not_removed_if_fewer_live_hosts_than_the_floor_would_remain() {
+    let mut cluster = Cluster::new(1, 1, ClusterSettings { replica_count: 7, ..Default::default() });
+    cluster.add_nodes(7);
+    cluster.wait_until_settled();
+    for node in 4..7 {
+        cluster.kill_node(node);
+        cluster.run_for(Duration::from_secs(10));
+    }
+    send_command(&mut cluster, OperatorCommand::Decommission { peer_id: get_peer_id(3) });
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!((cluster.directory.peer_count(), cluster.directory.live_peer_count()), (7, 4));
+}
+
+#[test]
+fn no_site_can_be_lost_in_an_outage() {
+    let mut cluster = Cluster::start_settled(1, 5, 1);
+    (0..5).for_each(|node| cluster.kill_node(node));
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.query_outage().unwrap().critical_sites, ["site0"]);
 }

@@ -159,16 +159,17 @@ impl Transport {
     ///
     /// The secret is no input of the pair keys, so neighbors keep their keys, packet numbers and frames. An admitted
     /// packet shows the secret in its token. An introduced packet does not, so that neighbor repeats its handshake once a
-    /// secret has been withdrawn.
+    /// secret has been withdrawn, or this process sends with another, which the neighbor may lack.
     pub fn set_secret(&mut self, secret: ClusterSecret) {
-        let is_withdrawal = !secret.accepts_all_of(&self.protector.secret);
+        let needs_handshake = !secret.accepts_all_of(&self.protector.secret)
+            || secret.compute_fingerprint() != self.protector.secret.compute_fingerprint();
         let local = self.protector.local.unwrap_or_default();
         for session in self.neighbors.iter_sessions_mut() {
             match &mut session.name {
                 Name::Admitted { index, incarnation, token, .. } => {
                     *token = Token::new(&secret, local, Endpoint { index: *index, incarnation: *incarnation });
                 }
-                Name::Introduced(introduction) => introduction.is_confirmed &= !is_withdrawal,
+                Name::Introduced(introduction) => introduction.is_confirmed &= !needs_handshake,
             }
         }
         self.protector.secret = secret;

@@ -60,3 +60,15 @@ fn withdrawn_secret_ends_the_links_that_are_in_use() {
     assert_eq!(exchange_frames(&mut network, 0, 1)[0], 0);
     assert!(network.get_statistics(0).wrong_secret_datagrams > 0);
 }
+
+#[test]
+fn neighbor_that_has_missed_a_rotation_loses_its_introduced_link() {
+    let mut network = Network::new(2, 0);
+    assert_eq!(exchange_frames(&mut network, 0, 1), [2, 2]);
+    apply_step(&mut network, 0, STEPS[0]);
+    apply_step(&mut network, 0, STEPS[1]);
+    network.nodes[0].events.clear();
+    send_text(&mut network, 1, 0, "introduced");
+    network.run_for_millis(3000);
+    assert!(network.list_frames(0).is_empty());
+}
