@@ -90,6 +90,7 @@ async def test_nodes_keep_their_addresses_through_a_link_flap(cluster: Cluster) 
 async def test_node_corrects_the_address_that_it_chose_before_its_network_was_up(cluster: Cluster) -> None:
     node = cluster.add_node()
     node.run_shell(f"ip address delete {node.ip}/24 dev eth0")
+    node.drop_packets("input", f"{UDP} ip daddr 198.51.100.0/24")
     node.start_process(cluster.nodes[0], "--no-storage")
     await wait_until("it has chosen the other address", 15, lambda: node.get_field("address") == node.api_address)
     node.run_shell(f"ip address add {node.ip}/24 dev eth0")

@@ -80,7 +80,7 @@ pub struct Fetch {
     /// The size at which the answer ends. With 0 it has no message.
     pub max_bytes: u32,
     /// Whether the answer must follow a commit, which saves the report and shows that the primary is not deposed.
-    /// Otherwise a [`Broadcast::Repair`] may take the place of the answer.
+    /// Otherwise a [`Broadcast::Repair`] or a [`Broadcast::SharedAnswer`] may take the place of the answer.
     pub needs_commit: bool,
 }
 
@@ -193,6 +193,8 @@ pub enum Broadcast<'a> {
     Status(Box<GroupStatus>, SizeClass),
     /// Saved messages that many members of a large group lack.
     Repair(GroupName, MessageBatch),
+    /// The answer to the fetches of the members that are equally far behind. Each confirms it with its next fetch.
+    SharedAnswer(GroupName, MessageBatch),
 }
 
 /// The binary logarithm of a group's size. Report and fetch timers scale with it, to protect the primary.

@@ -70,6 +70,13 @@ impl MessageBuffers {
         run.messages.get(index).map_or(Lookup::Replaced(run.through), Lookup::Found)
     }
 
+    /// Drops the messages of a group that follow the missing `sequence`.
+    pub fn discard_after(&mut self, key: Key, sequence: Sequence) {
+        for (_, run) in self.runs.extract_if((key, sequence)..=(key, Sequence::MAX), |_, _| true) {
+            self.byte_count -= run.messages.iter().map(Message::get_size).sum::<usize>();
+        }
+    }
+
     /// Drops the messages of a group up to `sequence`.
     pub fn discard_through(&mut self, key: Key, sequence: Sequence) {
         let mut remainder = None;

@@ -5,7 +5,7 @@ use super::table::Key;
 use super::{Inbox, get_reliable_stride};
 use crate::outbox::Outbox;
 use listcast_directory::{Context, DirectoryUpdate, SiteId};
-use listcast_group::delivery::{Fetch, FetchAnswer};
+use listcast_group::delivery::{Fetch, FetchAnswer, MessageBatch};
 use listcast_group::protocol::ToShard;
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::{Backoff, Endpoint, Lane, RoundTripEstimator, Time, Timers};
@@ -382,6 +382,27 @@ impl Inbox {
         } else {
             self.fetches.cancel_fetch(key);
         }
+    }
+
+    /// Takes `batch` as the answer to the fetch of its group, and confirms it with the next fetch.
+    pub(super) fn handle_shared_answer(&mut self, context: &Context, key: Key, batch: MessageBatch) {
+        let request = self.fetches.pending.get(&key).and_then(|fetch| fetch.request);
+        let Some((Need { range: Some((_, last)), .. }, primary)) = request
+            .filter(|(need, _)| need.range.is_some_and(|(first, _)| batch.after < first && first <= batch.through))
+        else {
+            return self.buffer_multicast(key, batch);
+        };
+        let membership = &mut self.table.entries[key];
+        membership.announced_sequence = membership.announced_sequence.max(last);
+        self.fetches.end_pause(context.now, primary);
+        self.fetches.cancel_fetch(key);
+        self.buffer_batch(key, batch);
+        // Live messages that are far ahead would take the room of the next batch, and later batches bring them anyway.
+        if let Some((first, _)) = self.find_missing_range(key).filter(|_| self.buffers.get_byte_count() >= WINDOW_BYTES)
+        {
+            self.buffers.discard_after(key, first);
+        }
+        self.fetches.queue_fetch(key, true);
     }
 
     /// Repeats a fetch soon that its receiver could not serve.

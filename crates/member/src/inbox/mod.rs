@@ -215,6 +215,10 @@ impl Inbox {
                 let key = self.record_sequence(context, &group, batch.through);
                 self.buffer_multicast(key, batch);
             }
+            Broadcast::SharedAnswer(group, batch) => {
+                let key = self.record_sequence(context, &group, batch.through);
+                self.handle_shared_answer(context, key, batch);
+            }
             Broadcast::Head { group, size_class, sequence, report_mode } => {
                 let key = self.record_sequence(context, &group, sequence);
                 let membership = &mut self.table.entries[key];

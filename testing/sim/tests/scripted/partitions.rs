@@ -110,3 +110,32 @@ fn idle_peers_stay_ready_without_a_controller_leader_while_a_shard_has_its_quoru
     assert!(!simulation.wait_until(SECOND * 90, |simulation| !simulation.is_ready(SENDER))?);
     save_message(&mut simulation)
 }
+
+#[test]
+fn members_whose_copies_together_exceed_the_uplink_of_the_primary_catch_up() -> TestResult {
+    const MEMBERS: std::ops::Range<PeerNumber> = RECEIVER..RECEIVER + 40;
+    let mut simulation =
+        start_cluster(1, MEMBERS.len() + 1, |configuration| configuration.uplink_bytes_per_second = 4_000_000)?;
+    // The group carries 160 KB/s, so one copy for each member is 6.4 MB/s.
+    let mut send_count = 0;
+    let mut send_for_one_second = |simulation: &mut Simulation| {
+        (0..40).try_for_each(|_| {
+            let send = simulation.create_send(SENDER, 4096, false);
+            simulation.start_call(SENDER, GROUP, send, SECOND * 10).unwrap();
+            simulation.advance_time(SECOND / 40)
+        })?;
+        send_count += 40;
+        Ok(send_count)
+    };
+    // The members lack different parts.
+    for peer in MEMBERS.step_by(2) {
+        apply_faults(&mut simulation, [Fault::Kill(peer), Fault::Kill(peer + 1)])?;
+        send_for_one_second(&mut simulation)?;
+    }
+    apply_faults(&mut simulation, MEMBERS.map(Fault::Start))?;
+    (0..90).try_for_each(|_| send_for_one_second(&mut simulation).map(drop))?;
+    let send_count = send_for_one_second(&mut simulation)?;
+    let lags = Vec::from_iter(MEMBERS.map(|peer| send_count - count_messages(&simulation, peer)));
+    assert!(lags.iter().all(|&lag| lag < 40), "{lags:?}");
+    simulation.check_convergence()
+}

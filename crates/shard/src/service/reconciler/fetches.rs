@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 /// Further fetches are dropped, and their members repeat them. One takes at most 400 bytes.
 const MAX_QUEUED_FETCH_COUNT: usize = 1 << 16;
-const MAX_ANSWER_BYTES: usize = 256 << 10;
+pub(super) const MAX_ANSWER_BYTES: usize = 256 << 10;
 /// A larger frame is catch-up, and yields to live traffic.
 const MAX_DATA_LANE_BYTES: usize = 16 << 10;
 /// The windows of this many members bound the answers in flight well enough, so the budget does not count their bytes.
@@ -56,7 +56,7 @@ impl Server<'_> {
         self.environment.statistics.fetch_count += fetches.len() as u64;
         for fetch in fetches {
             self.record_report(process, &fetch.report);
-            let is_collected = self.collect_hole(process.1, &fetch);
+            let is_collected = self.share_fetch(process, &fetch) || self.collect_hole(process.1, &fetch);
             let queue = &mut self.service.reconciler.fetches;
             if !is_collected
                 && queue.open_ids.len() < MAX_QUEUED_FETCH_COUNT

@@ -4,6 +4,7 @@ use super::repairs::Repair;
 use super::turn_queue::Process;
 use crate::service::Server;
 use crate::state::rows;
+use listcast_directory::SiteId;
 use listcast_group::delivery::{FetchAnswer, GroupStatus, MessageBatch};
 use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Sequence};
@@ -20,6 +21,7 @@ pub(super) enum Purpose {
     /// The member, the ID of its fetch, and its status at the start of the read.
     Answer(Process, u64, GroupStatus),
     Repair(Repair),
+    SharedAnswer(SiteId),
 }
 
 struct BatchRead {
@@ -114,6 +116,7 @@ impl Server<'_> {
             Purpose::Repair(repair) if batch.through > batch.after => _ = self.multicast_repair(&name, repair, batch),
             Purpose::Repair(_) if lost_range.is_some() => self.mark_hole_lost(&name, batch.after),
             Purpose::Repair(_) => {}
+            Purpose::SharedAnswer(site) => self.send_shared_answer((name, site), batch),
         }
     }
 

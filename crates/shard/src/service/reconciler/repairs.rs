@@ -20,8 +20,9 @@ const WHOLE_GROUP_FETCH_COUNT: usize = 600;
 const MAX_REPAIR_BYTES: usize = 32 << 10;
 /// The time in which a relay with 100 Mbit/s forwards the copies of one batch, twice over.
 const BATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// The copies that the source of a multicast sends.
+/// The copies that the source of a multicast sends, and those of a body above the size of a repair.
 const BRANCH_COUNT: usize = 16;
+const LARGE_BODY_BRANCH_COUNT: usize = 4;
 
 /// The recent fetches from one sequence.
 #[derive(Default)]
@@ -265,7 +266,8 @@ impl Server<'_> {
     pub(super) fn multicast_to_group(&mut self, name: &GroupName, destinations: DestinationSet, broadcast: &Broadcast) {
         let (body, destination_count) = (encode(broadcast), destinations.indexes().len());
         if destination_count > 0 {
-            let copy_bytes = (FRAME_COST_BYTES + body.len()) * destination_count.min(BRANCH_COUNT);
+            let branch_count = if body.len() > 2 * MAX_REPAIR_BYTES { LARGE_BODY_BRANCH_COUNT } else { BRANCH_COUNT };
+            let copy_bytes = (FRAME_COST_BYTES + body.len()) * destination_count.min(branch_count);
             self.charge_budget(copy_bytes + destination_count * RECIPIENT_COST_BYTES);
             let destinations = share_relays(destinations, name, self.context.now);
             self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, body }, None);

@@ -1,0 +1,280 @@
+//! Answers the members that do not gain on their group by multicast, so that a site's link and the primary carry each
+//! message once for all of them.
+//!
+//! One batch per group and site is on its way at a time. The rearmost members get most of the time, and their batch ends
+//! where the next members wait, so all converge on one position. See `journal/bug-803-members-never-catch-up.md`.
+
+use super::RECIPIENT_COST_BYTES;
+use super::fetches::MAX_ANSWER_BYTES;
+use super::reads::Purpose;
+use super::turn_queue::Process;
+use crate::service::Server;
+use listcast_directory::SiteId;
+use listcast_group::delivery::{Broadcast, Fetch, MessageBatch};
+use listcast_group::{GroupName, Sequence};
+use listcast_wire::{DestinationSet, PeerId, Time, Timers};
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A member that lacks fewer messages is answered directly.
+const MIN_LAG_COUNT: u64 = 16;
+/// A member shares answers once it has fetched, over this time, under one and a half times what its group has saved.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A member is forgotten after this time without a fetch, which exceeds its longest backoff.
+const READER_LIFETIME: Duration = Duration::from_secs(30);
+/// Further members are answered directly.
+const MAX_READER_COUNT: usize = 1 << 16;
+/// The rearmost members get this many times the time of all others.
+const REAR_WEIGHT: u32 = 3;
+/// Once half of a batch's recipients have it, the others have as long again, and this much more.
+const STRAGGLER_DELAY: Duration = Duration::from_millis(25);
+/// The bounds on the wait for that half.
+const MIN_TURN_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_TURN_TIMEOUT: Duration = Duration::from_secs(16);
+
+pub(super) type SiteKey = (GroupName, SiteId);
+
+/// A member that is behind.
+struct Reader {
+    /// When its position and its group's last sequence were sampled, until it shares answers.
+    sample: Option<(Time, Sequence, Sequence)>,
+    fetch_time: Time,
+    /// The `after`, `through` and `max_bytes` of its unanswered fetch.
+    request: Option<(Sequence, Sequence, u32)>,
+    /// Its part of the time of the batches that it has received.
+    service_time: Duration,
+}
+
+/// A batch that is being read or is on its way.
+struct Turn {
+    start_time: Time,
+    deadline: Time,
+    after: Sequence,
+    is_rear: bool,
+    recipients: Vec<PeerId>,
+    /// The recipients that have not confirmed it, and the number that have but have no room for the next.
+    unconfirmed: BTreeSet<PeerId>,
+    full_count: usize,
+    /// Whether a recipient has asked for it again, and so is not gone.
+    is_awaited: bool,
+}
+
+#[derive(Default)]
+struct SiteReaders {
+    readers: BTreeMap<PeerId, Reader>,
+    /// The number of `readers` without a sample.
+    sharing_count: usize,
+    turn: Option<Turn>,
+    turn_timeout: Duration,
+    /// Until the rearmost members have used this time, the others wait.
+    rear_credit: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct SharedAnswers {
+    sites: FxHashMap<SiteKey, SiteReaders>,
+    reader_count: usize,
+    pub timers: Timers<SiteKey>,
+}
+
+impl Turn {
+    /// Returns whether `fetch` of `peer` asks for this batch. Any other fetch of a recipient confirms it.
+    fn record_fetch(&mut self, now: Time, peer: PeerId, fetch: &Fetch) -> bool {
+        if self.unconfirmed.contains(&peer) && fetch.after == self.after && fetch.max_bytes > 0 {
+            self.is_awaited = true;
+            return true;
+        }
+        if self.unconfirmed.remove(&peer) {
+            self.full_count += usize::from(fetch.max_bytes == 0);
+            if self.unconfirmed.is_empty() && self.full_count == 0 {
+                self.deadline = now;
+            } else if 2 * self.unconfirmed.len() <= self.recipients.len() {
+                self.deadline = self.deadline.min(now + (now - self.start_time) + STRAGGLER_DELAY);
+            }
+        }
+        false
+    }
+}
+
+impl SiteReaders {
+    /// Returns whether a shared answer takes the place of the answer to `fetch`.
+    fn record_request(&mut self, now: Time, peer: PeerId, fetch: &Fetch, last_sequence: Sequence) -> bool {
+        let sample = Some((now, fetch.after, last_sequence));
+        let reader = self.readers.entry(peer).or_insert(Reader {
+            sample,
+            fetch_time: now,
+            request: None,
+            service_time: Duration::ZERO,
+        });
+        reader.fetch_time = now;
+        if let Some((_, old_after, old_last)) = reader.sample.filter(|(time, ..)| now - *time >= SAMPLE_INTERVAL) {
+            let saved_count = last_sequence.saturating_sub(old_last);
+            let is_gaining = fetch.after.saturating_sub(old_after) >= saved_count + saved_count / 2;
+            reader.sample = sample.filter(|_| is_gaining);
+            self.sharing_count += usize::from(!is_gaining);
+        }
+        let is_shared = reader.sample.is_none() && self.sharing_count > 1 && !fetch.needs_commit;
+        reader.request = is_shared.then_some((fetch.after, fetch.through, fetch.max_bytes));
+        is_shared
+    }
+
+    fn remove_reader(&mut self, peer: PeerId) {
+        self.sharing_count -= usize::from(self.readers.remove(&peer).is_some_and(|reader| reader.sample.is_none()));
+    }
+
+    fn finish_turn(&mut self, now: Time) {
+        let Some(turn) = self.turn.take() else { return };
+        let duration = now - turn.start_time;
+        if turn.unconfirmed.len() < turn.recipients.len() || turn.is_awaited {
+            self.turn_timeout = 4 * duration;
+        }
+        self.rear_credit =
+            if turn.is_rear { self.rear_credit.saturating_sub(duration) } else { REAR_WEIGHT * duration };
+        for peer in &turn.recipients {
+            self.readers.entry(*peer).and_modify(|next| next.service_time += duration / turn.recipients.len() as u32);
+        }
+    }
+
+    /// Starts the next turn, and returns the first and the last sequence and the size of its batch.
+    fn start_turn(&mut self, now: Time) -> Option<((Sequence, Sequence), u32)> {
+        let requests = || self.readers.iter().filter_map(|(&peer, reader)| Some((peer, reader.request?, reader)));
+        let rear_after = requests().map(|(_, (after, ..), _)| after).min()?;
+        let others = requests().filter(|&(_, (after, ..), _)| after != rear_after && self.rear_credit.is_zero());
+        let after = others.min_by_key(|(.., reader)| reader.service_time).map_or(rear_after, |(_, next, _)| next.0);
+        let (mut recipients, mut last, mut max_bytes) = (Vec::new(), Sequence::MAX, 0);
+        for (peer, (other_after, through, other_max_bytes), _) in requests().filter(|(_, next, _)| next.0 >= after) {
+            if other_after == after {
+                recipients.push(peer);
+                (last, max_bytes) = (last.min(through), max_bytes.max(other_max_bytes));
+            } else {
+                last = last.min(other_after);
+            }
+        }
+        for peer in &recipients {
+            self.readers.entry(*peer).and_modify(|reader| reader.request = None);
+        }
+        self.turn = Some(Turn {
+            start_time: now,
+            deadline: now + self.turn_timeout.clamp(MIN_TURN_TIMEOUT, MAX_TURN_TIMEOUT),
+            after,
+            is_rear: after == rear_after,
+            unconfirmed: recipients.iter().copied().collect(),
+            recipients,
+            full_count: 0,
+            is_awaited: false,
+        });
+        Some(((after + 1, last), max_bytes))
+    }
+}
+
+impl SharedAnswers {
+    /// Applies `change` to the readers of `key`, and keeps `reader_count` and the timer true.
+    fn update_site<T>(&mut self, now: Time, key: &SiteKey, change: impl FnOnce(&mut SiteReaders) -> (T, bool)) -> T {
+        let site = self.sites.entry(key.clone()).or_default();
+        self.reader_count -= site.readers.len();
+        let (result, has_request) = change(site);
+        self.reader_count += site.readers.len();
+        match &site.turn {
+            Some(turn) => self.timers.set(key.clone(), turn.deadline),
+            None if site.readers.is_empty() => {
+                self.sites.remove(key);
+                self.timers.cancel(key);
+            }
+            None if has_request => self.timers.set(key.clone(), now),
+            None if !self.timers.contains(key) => self.timers.set(key.clone(), now + READER_LIFETIME),
+            None => {}
+        }
+        result
+    }
+}
+
+impl Server<'_> {
+    /// Returns whether a shared answer takes the place of the answer to `fetch`.
+    pub(super) fn share_fetch(&mut self, (endpoint, peer): Process, fetch: &Fetch) -> bool {
+        let (now, name) = (self.context.now, &fetch.report.group);
+        let Some((group, record)) = self.state.groups.get(name).zip(self.context.directory.get_peer(endpoint.index))
+        else {
+            return false;
+        };
+        let shared = &mut self.service.reconciler.shared_answers;
+        let recipient = group.find_recipient(peer).filter(|_| fetch.max_bytes > 0);
+        // A member that asks for a message that it is no longer owed needs its status.
+        let through = recipient
+            .and_then(|next| next.iter_owed_ranges(fetch.after, fetch.through.min(group.last_sequence)).next())
+            .filter(|&(first, _)| first - 1 == fetch.after && group.last_sequence - fetch.after >= MIN_LAG_COUNT)
+            .map(|(_, last)| last);
+        if through.is_none() && shared.sites.is_empty() {
+            return false;
+        }
+        let has_capacity = shared.reader_count < MAX_READER_COUNT;
+        shared.update_site(now, &(name.clone(), record.site), |site| {
+            if site.turn.as_mut().is_some_and(|turn| turn.record_fetch(now, peer, fetch)) && !fetch.needs_commit {
+                return (true, false);
+            }
+            match through.filter(|_| has_capacity || site.readers.contains_key(&peer)) {
+                Some(through) => {
+                    let is_shared =
+                        site.record_request(now, peer, &Fetch { through, ..fetch.clone() }, group.last_sequence);
+                    return (is_shared, is_shared);
+                }
+                None if fetch.max_bytes > 0 => site.remove_reader(peer),
+                None => {}
+            }
+            (false, false)
+        })
+    }
+
+    /// Ends a turn that is due and starts the next. Returns whether a timer was due.
+    pub(super) fn run_shared_answers(&mut self) -> bool {
+        let (now, shared) = (self.context.now, &mut self.service.reconciler.shared_answers);
+        let Some(key) = shared.timers.pop_due(now) else { return false };
+        let (batch, reader_count) = shared.update_site(now, &key, |site| {
+            site.finish_turn(now);
+            site.readers.retain(|_, reader| now - reader.fetch_time < READER_LIFETIME);
+            site.sharing_count = site.readers.values().filter(|reader| reader.sample.is_none()).count();
+            ((site.start_turn(now), site.readers.len()), false)
+        });
+        self.charge_budget(reader_count * RECIPIENT_COST_BYTES);
+        if let Some((range, max_bytes)) = batch {
+            // A message is retained only while somebody is owed it.
+            if self.confirm_recipients(&key, range.0 - 1, range.1).is_some() {
+                self.read_batch(&key.0, range, MAX_ANSWER_BYTES.min(max_bytes as usize), Purpose::SharedAnswer(key.1));
+            }
+        }
+        true
+    }
+
+    /// Returns the recipients of the turn from `after` that a multicast up to `through` may list, if there are any. The others
+    /// are forgotten, so that their next fetch is answered directly.
+    fn confirm_recipients(&mut self, key: &SiteKey, after: Sequence, through: Sequence) -> Option<DestinationSet> {
+        let (now, directory) = (self.context.now, self.context.directory);
+        let turn =
+            self.service.reconciler.shared_answers.sites.get(key)?.turn.as_ref().filter(|turn| turn.after == after)?;
+        let group = self.state.groups.get(&key.0).filter(|_| through > after);
+        let recipients = turn.recipients.iter().filter_map(|&peer| group?.find_recipient(peer));
+        let listed = self.list_destinations(&key.0, recipients, (after + 1, through)).listed;
+        let is_listed = |peer: &PeerId| {
+            directory.find_index(peer).is_some_and(|index| listed.indexes().binary_search(&index).is_ok())
+        };
+        let (recipients, others): (Vec<_>, Vec<_>) = turn.recipients.iter().copied().partition(is_listed);
+        self.service.reconciler.shared_answers.update_site(now, key, |site| {
+            others.into_iter().for_each(|peer| site.remove_reader(peer));
+            site.turn.take_if(|_| recipients.is_empty());
+            if let Some(turn) = &mut site.turn {
+                turn.unconfirmed.retain(is_listed);
+                turn.recipients = recipients;
+            }
+            (site.turn.is_some().then_some(()), true)
+        })?;
+        Some(listed)
+    }
+
+    /// Multicasts the batch of the running turn of `key`.
+    pub(super) fn send_shared_answer(&mut self, key: SiteKey, batch: MessageBatch) {
+        if let Some(destinations) = self.confirm_recipients(&key, batch.after, batch.through) {
+            self.environment.statistics.repair_multicast_count += 1;
+            self.multicast_to_group(&key.0, destinations, &Broadcast::SharedAnswer(key.0.clone(), batch));
+        }
+    }
+}
