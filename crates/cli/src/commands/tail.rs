@@ -35,22 +35,28 @@ pub async fn run_tail(arguments: TailArguments, output: Output) -> anyhow::Resul
 async fn follow_group(TailArguments { after, count, target }: TailArguments, output: Output) -> anyhow::Result<()> {
     let (client, group) = (target.connect().await?, &target.group);
     let info = client.describe_group(group).await?;
+    let advice = match info.is_compact {
+        true => "they were replaced, or removed a key; see `group state`",
+        false => "see --history of `group update`",
+    };
     // Without --after, it is no loss that the earlier messages are gone.
     let mut next_expected_sequence = after.unwrap_or(info.last_sequence).saturating_add(1);
     let mut after = after.unwrap_or(info.last_sequence.saturating_sub(10));
     let mut remaining_count = count.unwrap_or(usize::MAX);
     while remaining_count > 0 && !measure_unread_output()?.is_reader_closed {
         let mut page = client.read_messages(group, after, MAX_PAGE_LENGTH).await?;
-        if page.first_available_sequence > next_expected_sequence && !info.is_compact {
-            let last_sequence = page.first_available_sequence - 1;
-            tracing::warn!(
-                "sequences {next_expected_sequence} to {last_sequence} are no longer stored; see --history of `group update`"
-            );
-        }
         page.messages.truncate(remaining_count);
+        let mut skip_sequences = |next_sequence: Sequence, message_count| {
+            if next_sequence > next_expected_sequence {
+                let last_sequence = next_sequence - 1;
+                tracing::warn!("sequences {next_expected_sequence} to {last_sequence} are no longer stored; {advice}");
+            }
+            next_expected_sequence = next_expected_sequence.max(next_sequence.saturating_add(message_count));
+        };
+        skip_sequences(page.first_available_sequence, 0);
+        page.messages.iter().for_each(|message| skip_sequences(message.sequence, 1));
         remaining_count -= page.messages.len();
         after = page.next_after.or(page.messages.last().map(|message| message.sequence)).unwrap_or(after);
-        next_expected_sequence = next_expected_sequence.max(page.first_available_sequence).max(after.saturating_add(1));
         print_messages(group, page.messages, output)?;
         if page.next_after.is_none() && remaining_count > 0 {
             tokio::time::sleep(POLL_INTERVAL).await;

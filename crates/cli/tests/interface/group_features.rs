@@ -94,6 +94,17 @@ async fn tail_follows_a_group_and_leaves_its_messages_to_the_subscriber() {
 }
 
 #[tokio::test]
+async fn tail_logs_the_removal_that_it_misses_in_a_compact_group() {
+    let cluster = start_cluster(1).await;
+    run_json(&cluster, &["group", "create", "presence", "--compact"]).await;
+    for (key, text) in [("a", "online"), ("b", ""), ("c", "online")] {
+        run_json(&cluster, &["send", "presence", text, "--key", key]).await;
+    }
+    let output = run_on_node(&cluster, &["tail", "presence", "--after", "0", "--count", "2"]).await;
+    assert!(String::from_utf8(output.stderr).unwrap().contains("sequences 2 to 2 are no longer stored"));
+}
+
+#[tokio::test]
 async fn sync_makes_the_members_equal_to_a_file() {
     let cluster = start_cluster(1).await;
     let path = cluster.directory().join("members.txt");
