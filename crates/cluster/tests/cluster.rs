@@ -371,3 +371,18 @@ fn answers_to_the_previous_owner_of_the_address_are_ignored() {
         assert_eq!(cluster.get_fatal_error().is_some(), is_own);
     }
 }
+
+#[test]
+fn process_that_an_image_of_the_founder_has_admitted_restarts_in_the_real_directory() {
+    let mut real = create_directory(1);
+    real.apply_changes(vec![Change::StartGeneration { generation_id: 1 }]).unwrap();
+    for (generation_id, is_forked) in [(1, false), (2, true)] {
+        let mut own = create_directory(1);
+        own.apply_changes(vec![Change::StartGeneration { generation_id }]).unwrap();
+        let (mut cluster, mut later) = (admit_peer(0, Some(&own)), real.clone());
+        let restart = Change::Restart { index: PeerIndex(0), exchange_key: [9; 32] };
+        later.apply_changes(vec![Change::SetFinalId { final_id: [1; 16] }, restart]).unwrap();
+        cluster.offer_directory(Time(0), &later);
+        assert_eq!((cluster.needs_restart(), cluster.get_fatal_error().is_none()), (is_forked, is_forked));
+    }
+}

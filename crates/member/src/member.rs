@@ -47,7 +47,8 @@ pub struct Member {
     queries: Queries,
     inbox: Inbox,
     outbox: Outbox,
-    session_count: u64,
+    /// Starts at a random number, because restored controllers give out incarnations again.
+    last_session_number: u64,
     needed_directory: Option<(Endpoint, DirectoryVersion)>,
     destination_requests: VecDeque<(Time, u64, GroupName)>,
     destination_results: VecDeque<(u64, Result<DestinationSet, OperationError>)>,
@@ -61,7 +62,7 @@ impl Member {
             queries: Queries::default(),
             inbox: Inbox::new(random_seed),
             outbox: Outbox::default(),
-            session_count: 0,
+            last_session_number: random_seed >> 32,
             needed_directory: None,
             destination_requests: VecDeque::new(),
             destination_results: VecDeque::new(),
@@ -123,8 +124,8 @@ impl Member {
 
     /// Returns a session ID that is greater than every earlier one of this peer.
     pub fn create_session(&mut self, context: &Context) -> SessionId {
-        self.session_count += 1;
-        SessionId { incarnation: context.local.incarnation, number: self.session_count }
+        self.last_session_number += 1;
+        SessionId { incarnation: context.local.incarnation, number: self.last_session_number }
     }
 
     /// Asks for the live members of `group`. [`Member::poll_destinations`] returns them with `token`.

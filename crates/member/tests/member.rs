@@ -99,3 +99,14 @@ fn session_counter_is_refused_for_a_second_group() {
         assert_eq!(code, is_refused.then_some(ErrorCode::InvalidRequest), "request {token}");
     }
 }
+
+#[test]
+fn two_processes_with_one_incarnation_issue_different_sessions() {
+    let mut session_ids = std::collections::BTreeSet::new();
+    for random_seed in [0x1234_5678_9abc_def0, 0x0fed_cba9_8765_4321] {
+        let mut harness = Harness { member: Member::new(random_seed), ..Harness::new() };
+        for _ in 0..100 {
+            harness.call_member(|member, context| assert!(session_ids.insert(member.create_session(context))));
+        }
+    }
+}

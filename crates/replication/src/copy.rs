@@ -126,6 +126,10 @@ impl<M: StateMachine> ShardCopy<M> {
                 self.is_damaged = true;
             }
         }
+        if let Some(index) = batch.get_skip_index() {
+            self.state.apply_skip(storage, index);
+            entry_count = index - batch.previous.index;
+        }
         self.is_header_dirty = true;
         self.log.push_batch(batch, entry_count);
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use listcast_directory::{Epoch, LogPosition, is_loss_between, is_same_era};
-use listcast_wire::take_decoded;
+use listcast_wire::{decode, encode, take_decoded};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -12,6 +12,8 @@ const RECENT_EPOCH_COUNT: usize = 64;
 const MAX_HISTORY_LENGTH: usize = 512;
 /// No log index reaches this, so no sum of indexes overflows.
 const MAX_INDEX: u64 = 1 << 62;
+/// An empty entry, and then a length of 4 GiB, which no entry has.
+const SKIP_PREFIX: [u8; 6] = [0, 0xff, 0xff, 0xff, 0xff, 0x0f];
 
 /// Consecutive entries. The primary encodes a batch once, and every replica stores and forwards the same bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,11 +21,22 @@ pub(crate) struct Batch {
     /// The entry before the first.
     pub previous: LogPosition,
     pub epoch: Epoch,
-    /// Length-prefixed entries. An empty entry changes nothing.
+    /// Length-prefixed entries, or a [skip](Self::new_skip). An empty entry changes nothing.
     pub entries: Bytes,
 }
 
 impl Batch {
+    /// Creates a batch with one entry, whose index is `index`. No entry has the indexes between.
+    pub fn new_skip(previous: LogPosition, epoch: Epoch, index: u64) -> Self {
+        Self { previous, epoch, entries: encode(&(SKIP_PREFIX, index)) }
+    }
+
+    /// Returns the index of this batch's entry, if it is a skip.
+    pub fn get_skip_index(&self) -> Option<u64> {
+        let index = decode(self.entries.strip_prefix(&SKIP_PREFIX)?).ok();
+        index.filter(|&index| self.previous.index < index && index < MAX_INDEX)
+    }
+
     /// Returns the entries before the first malformed length.
     pub fn iter_entries(&self) -> impl Iterator<Item = &[u8]> {
         let mut remaining = &self.entries[..];

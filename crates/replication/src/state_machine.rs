@@ -19,6 +19,9 @@ pub trait StateMachine: Sized {
     fn apply_encoded_entry(&mut self, storage: &mut dyn Storage, index: u64, entry: &Bytes)
     -> Result<(), StorageError>;
 
+    /// Applies the entry by which the log skips to `index` after an accepted loss. The lost entries had lower indexes.
+    fn apply_skip(&mut self, storage: &mut dyn Storage, index: u64);
+
     /// Reports that the entries up to `index` are committed. Until then, a row that they have made dead is still put by
     /// [`Self::pop_dirty_record`], so a replica whose last entries never commit has all rows of the earlier ones.
     fn handle_commit(&mut self, index: u64);

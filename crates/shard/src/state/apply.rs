@@ -92,6 +92,22 @@ impl ShardState {
         }
     }
 
+    /// Makes every name continue after the sequence `index`, to which the log has skipped. Each send is an entry, so a
+    /// lost history has given out only lower sequences.
+    pub(super) fn skip_sequences(&mut self, storage: &mut dyn Storage, index: u64) {
+        let (floor, generations) = (index.min(MAX_COUNTER - 1), &mut self.header.generations);
+        generations.sequence_floor = generations.sequence_floor.max(floor);
+        let is_behind = |group: &Group| group.lifecycle != Lifecycle::Retired && group.last_sequence < floor;
+        let groups = self.groups.iter_range(0..END_PREFIX).filter(|(_, group)| is_behind(group));
+        for name in groups.map(|(name, _)| name.clone()).collect_vec() {
+            self.update_group((storage, index), &name, |group, header| {
+                group.backlog.push_skipped((group.last_sequence + 1, floor), header.clock);
+                group.last_sequence = floor;
+                group.trim_messages();
+            });
+        }
+    }
+
     /// Changes the group `name` if it is in memory. A deleted group that is left empty becomes a row.
     fn update_group(&mut self, (storage, index): Target, name: &GroupName, change: impl FnOnce(&mut Group, &Header)) {
         let Some(group) = self.groups.get_mut(name) else { return };

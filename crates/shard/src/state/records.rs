@@ -100,6 +100,10 @@ impl StateMachine for ShardState {
         Ok(())
     }
 
+    fn apply_skip(&mut self, storage: &mut dyn Storage, index: u64) {
+        self.skip_sequences(storage, index);
+    }
+
     fn handle_commit(&mut self, index: u64) {
         while self.trimmed_messages.pop_front_if(|(trim_index, ..)| *trim_index <= index).is_some() {}
         if self.trimmed_messages.is_empty() {

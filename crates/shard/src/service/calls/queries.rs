@@ -30,7 +30,10 @@ impl Server<'_> {
         let group = self.find_existing_group(name)?;
         let (sizes, settings) = (group.get_sizes(), group.get_settings());
         let count_owed = |recipient: &Recipient| {
-            recipient.iter_owed_ranges(0, group.last_sequence).map(|(first, last)| last - first + 1).sum::<u64>()
+            recipient
+                .iter_owed_ranges(0, group.last_sequence)
+                .map(|range| group.backlog.count_sends(range))
+                .sum::<u64>()
         };
         let holders = group.iter_recipients().map(|recipient| (count_owed(recipient), recipient));
         let holders = (holders.filter(|(count, _)| *count > 0))

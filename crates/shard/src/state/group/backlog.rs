@@ -18,6 +18,7 @@ pub(super) fn contains_sequence(ranges: &[SequenceRange], sequence: Sequence) ->
 
 /// Consecutive messages of about the same age.
 #[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "StoredSpan", into = "StoredSpan")]
 pub(crate) struct Span {
     pub first: Sequence,
     pub last: Sequence,
@@ -25,6 +26,24 @@ pub(crate) struct Span {
     pub clock: ClockMillis,
     /// 0 for sends to a compact group, whose [`Compaction`](super::compaction::Compaction) knows which of them exist.
     pub byte_count: u64,
+    /// Whether these sequences were skipped after an accepted loss. They have no bytes, but are owed and expire.
+    is_skipped: bool,
+}
+
+/// The first and the last sequence, the clock, and the byte count, which is `u64::MAX` for skipped sequences.
+type StoredSpan = (Sequence, Sequence, ClockMillis, u64);
+
+impl From<Span> for StoredSpan {
+    fn from(span: Span) -> Self {
+        (span.first, span.last, span.clock, if span.is_skipped { u64::MAX } else { span.byte_count })
+    }
+}
+
+impl From<StoredSpan> for Span {
+    fn from((first, last, clock, byte_count): StoredSpan) -> Self {
+        let is_skipped = byte_count == u64::MAX;
+        Self { first, last, clock, byte_count: if is_skipped { 0 } else { byte_count }, is_skipped }
+    }
 }
 
 impl Span {
@@ -37,7 +56,7 @@ impl Span {
         let (first, last) = (first.max(self.first), last.min(self.last));
         let share = u128::from(self.byte_count) * u128::from(last - first + 1);
         let byte_count = share.div_ceil((self.last - self.first + 1).into()) as u64;
-        Self { first, last, clock: self.clock, byte_count }
+        Self { first, last, byte_count, ..*self }
     }
 }
 
@@ -77,7 +96,7 @@ impl Backlog {
 
     /// Appends a message that shares no span with the earlier ones, so no interpolation mixes their sizes.
     pub(super) fn push_first_message(&mut self, sequence: Sequence, byte_count: u64, clock: ClockMillis) {
-        let span = Span { first: sequence, last: sequence, clock, byte_count };
+        let span = Span { first: sequence, last: sequence, clock, byte_count, is_skipped: false };
         self.spans.push(span);
         self.byte_count += byte_count;
         self.message_count += span.count_messages();
@@ -88,6 +107,7 @@ impl Backlog {
         match self.spans.last_mut() {
             Some(span)
                 if span.last + 1 == sequence
+                    && !span.is_skipped
                     && (span.clock ^ clock) >> max_span_millis.max(1).ilog2() == 0
                     && (span.byte_count == 0) == (byte_count == 0)
                     && span.byte_count + byte_count <= MIN_SPAN_BYTES.max(self.byte_count / 8) =>
@@ -98,6 +118,22 @@ impl Backlog {
             }
             _ => self.push_first_message(sequence, byte_count, clock),
         }
+    }
+
+    /// Appends sequences that no message has.
+    pub fn push_skipped(&mut self, (first, last): SequenceRange, clock: ClockMillis) {
+        self.spans.push(Span { first, last, clock, byte_count: 0, is_skipped: true });
+    }
+
+    /// Returns the skipped parts of a `range` that somebody is owed, in ascending order.
+    pub fn iter_skipped(&self, range: SequenceRange) -> impl Iterator<Item = SequenceRange> {
+        self.iter_parts(range).filter(|part| part.is_skipped).map(|part| (part.first, part.last))
+    }
+
+    /// Returns the number of sends in a `range` that somebody is owed.
+    pub fn count_sends(&self, range: SequenceRange) -> u64 {
+        let get_length = |(first, last): SequenceRange| last - first + 1;
+        get_length(range) - self.iter_skipped(range).map(get_length).sum::<u64>()
     }
 
     /// Drops the messages outside the disjoint ascending `ranges`.
