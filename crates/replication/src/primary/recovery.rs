@@ -180,6 +180,11 @@ impl Primary {
                 return;
             }
         }
+        let index_floor = self.assignment.get_index_floor(environment.context.directory);
+        if copy.get_last_index() < index_floor {
+            let skip = Batch::new_skip(copy.log.get_last_position(), self.assignment.epoch, index_floor);
+            copy.append_batch(environment.storage, skip);
+        }
         self.start_index = Some(self.open_log(copy).0.append_entry(environment.storage, &[], now));
         self.phase_start = now;
         self.update_followers(environment);

@@ -6,6 +6,7 @@ mod disks;
 mod drains;
 mod extra_replica;
 mod failover;
+mod histories;
 mod load;
 mod lost_blocks;
 mod membership_events;

@@ -70,13 +70,16 @@ impl Server<'_> {
         max_bytes: usize,
         purpose: Purpose,
     ) {
+        let skipped = self.state.groups.get(name).and_then(|group| group.backlog.iter_skipped((first, last)).next());
+        let lost_range = skipped.filter(|range| range.0 == first);
+        let last = skipped.map_or(last, |range| range.0 - 1);
         let ranges: VecDeque<_> = match self.state.groups.get(name).filter(|group| group.get_compaction().is_some()) {
             Some(group) => group.iter_retained(first - 1, last).take(MAX_RANGE_COUNT).collect(),
             None => [(first, last)].into(),
         };
         let through = ranges.front().map_or(last, |(first, _)| first - 1);
         let batch = MessageBatch { after: first - 1, through, messages: Vec::new() };
-        self.continue_read(BatchRead {
+        let read = BatchRead {
             name: name.clone(),
             purpose,
             batch,
@@ -84,7 +87,8 @@ impl Server<'_> {
             first_unstored_sequence: 0,
             remaining_bytes: max_bytes,
             max_bytes,
-        });
+        };
+        if lost_range.is_some() { self.finish_read(read, lost_range) } else { self.continue_read(read) }
     }
 
     fn continue_read(&mut self, mut read: BatchRead) {

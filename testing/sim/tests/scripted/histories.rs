@@ -1,0 +1,298 @@
+//! Disks of another history: old images, restored backups, and replicas that return after a forced recovery.
+
+use std::collections::BTreeMap;
+
+use listcast_directory::control::OperatorCommand;
+use listcast_group::{GapReason, Response, Sequence};
+use listcast_sim::check::Violation;
+use listcast_sim::history::{Action, CallResult, GroupNumber, MessageNumber, Observation, PeerNumber};
+use listcast_sim::{DiskDamage, Fault, MachineImage, Partition, RunConfiguration, Simulation};
+
+use crate::support::*;
+
+type Messages = BTreeMap<Sequence, MessageNumber>;
+
+fn save_messages(simulation: &mut Simulation, group: GroupNumber, count: usize) -> Result<Messages, Violation> {
+    let mut messages = Messages::new();
+    for _ in 0..count {
+        let send @ Action::Send { message, .. } = simulation.create_send(SENDER, 1000, false) else { unreachable!() };
+        let result = simulation.complete_call(SENDER, group, send)?;
+        let CallResult::Acknowledged(Response::Sent { sequence }) = result else { panic!("{result:?}") };
+        messages.insert(sequence, message);
+    }
+    Ok(messages)
+}
+
+fn iter_observations(simulation: &Simulation, peer: PeerNumber) -> impl Iterator<Item = &Observation> {
+    simulation.get_history().records.iter().filter(move |record| record.peer == peer).map(|record| &record.observation)
+}
+
+fn list_lost_gaps(simulation: &Simulation, peer: PeerNumber) -> Vec<(Sequence, Sequence)> {
+    let find_gap = |observation: &Observation| match *observation {
+        Observation::Gap { group: GROUP, first_sequence, last_sequence, reason } => {
+            assert_eq!(reason, GapReason::Lost);
+            Some((first_sequence, last_sequence))
+        }
+        _ => None,
+    };
+    iter_observations(simulation, peer).filter_map(find_gap).collect()
+}
+
+/// Asserts that `RECEIVER` gets each of `expected` under its sequence.
+#[track_caller]
+fn assert_delivery(simulation: &mut Simulation, group: GroupNumber, expected: &Messages) {
+    simulation.apply_fault(Fault::Start(RECEIVER)).unwrap();
+    simulation.advance_time(SECOND * 20).unwrap();
+    let observations = Vec::from_iter(iter_observations(simulation, RECEIVER));
+    for (&sequence, &message) in expected {
+        let expected = Observation::Message { group, sequence, message: Some(message) };
+        assert!(observations.contains(&&expected), "{expected:?} is not in {observations:?}");
+    }
+}
+
+/// Starts `peer` in a partition of its own, and returns that.
+fn start_without_network(simulation: &mut Simulation, peer: PeerNumber) -> Result<Partition, Violation> {
+    let isolation = Partition { is_symmetric: true, ..block_links(peer, 0..16) };
+    apply_faults(simulation, [Fault::AddPartition(isolation.clone()), Fault::Start(peer)])?;
+    simulation.advance_time(SECOND * 4)?;
+    Ok(isolation)
+}
+
+/// Follows the manual: stops all storage peers, copies their data directories, and starts them.
+fn back_up_cluster(simulation: &mut Simulation) -> Result<Vec<MachineImage>, Violation> {
+    simulation.advance_time(SECOND * 2)?;
+    let images = STORAGE_PEERS.map(|peer| simulation.capture_image(peer)).collect();
+    apply_faults(simulation, STORAGE_PEERS.map(Fault::Start))?;
+    simulation.advance_time(SECOND * 10)?;
+    Ok(images)
+}
+
+fn restore_cluster(simulation: &mut Simulation, images: &[MachineImage]) -> TestResult {
+    STORAGE_PEERS.zip(images).try_for_each(|(peer, image)| simulation.restore_image(peer, image))?;
+    apply_faults(simulation, STORAGE_PEERS.map(Fault::Start))?;
+    simulation.recover_cluster(0)?;
+    simulation.advance_time(SECOND * 15)
+}
+
+#[test]
+fn image_of_the_founder_alone_changes_no_shard_however_often_it_starts() -> TestResult {
+    for (seed, start_count) in [(1, 1), (2, 1), (3, 1), (4, 10), (5, 10)] {
+        let mut simulation = Simulation::start(RunConfiguration::new(seed, 1, 0))?;
+        let image = simulation.capture_image(0);
+        simulation.apply_fault(Fault::Start(0))?;
+        (1..=RECEIVER).try_for_each(|peer| simulation.add_peer(peer < SENDER).map(drop))?;
+        simulation.wait_until_healthy()?;
+        simulation.apply_fault(Fault::Kill(RECEIVER))?;
+        for group in 0..16 {
+            simulation.complete_call(SENDER, group, Action::Create { members: vec![RECEIVER], is_open: true })?;
+            simulation.complete_call(SENDER, group, Action::Join { peer: SENDER })?;
+            save_messages(&mut simulation, group, 1)?;
+        }
+        simulation.apply_fault(Fault::Pause(0))?;
+        // The shards that the founder leads keep their epoch until it is readmitted.
+        apply_faults(&mut simulation, (1..SENDER).map(Fault::Pause))?;
+        simulation.restore_image(0, &image)?;
+        for _ in 0..start_count {
+            simulation.apply_fault(Fault::Kill(0))?;
+            let isolation = start_without_network(&mut simulation, 0)?;
+            simulation.apply_fault(Fault::RemovePartition(isolation))?;
+        }
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn image_of_a_sole_voter_with_the_final_id_rejoins_the_cluster_that_has_grown() -> TestResult {
+    for (seed, start_count) in [(1, 1), (2, 1), (3, 3)] {
+        let mut simulation = Simulation::start(RunConfiguration::new(seed, 2, 0))?;
+        simulation.wait_until_healthy()?;
+        apply_faults(&mut simulation, [Fault::Retire(1)])?;
+        simulation.advance_time(SECOND * 5)?;
+        let version = simulation.query_cluster_status(0)?.unwrap().directory_version;
+        let wall_time = simulation.get_wall_time();
+        simulation
+            .submit_command(0, OperatorCommand::RecoverControllers { accepts_data_loss: true, version, wall_time });
+        simulation.advance_time(SECOND * 5)?;
+        assert_eq!(simulation.query_cluster_status(0)?.unwrap().controllers.len(), 1);
+        let image = simulation.capture_image(0);
+        simulation.apply_fault(Fault::Start(0))?;
+        (2..=RECEIVER).try_for_each(|_| simulation.add_peer(true).map(drop))?;
+        simulation.advance_time(SECOND * 5)?;
+        simulation.submit_command(0, OperatorCommand::TrustLogs { version: u64::MAX });
+        simulation.wait_until_healthy()?;
+        acknowledge_call(&mut simulation, SENDER, Action::Create { members: vec![SENDER, RECEIVER], is_open: true })?;
+        simulation.apply_fault(Fault::Kill(RECEIVER))?;
+        let saved = save_messages(&mut simulation, GROUP, 3)?;
+        simulation.restore_image(0, &image)?;
+        for _ in 0..start_count {
+            simulation.apply_fault(Fault::Kill(0))?;
+            let isolation = start_without_network(&mut simulation, 0)?;
+            simulation.apply_fault(Fault::RemovePartition(isolation))?;
+        }
+        simulation.heal_faults()?;
+        simulation.wait_until_healthy()?;
+        assert_delivery(&mut simulation, GROUP, &saved);
+    }
+    Ok(())
+}
+
+#[test]
+fn shards_of_another_cluster_neither_stop_nor_replace_a_shard() -> TestResult {
+    let mut other = start_cluster(7, 2, |configuration| configuration.settings.initial_shard_count = 2)?;
+    other.apply_fault(Fault::Kill(RECEIVER))?;
+    for _ in 0..5 {
+        save_messages(&mut other, GROUP, 10)?;
+        back_up_cluster(&mut other)?;
+    }
+    let foreign_image = other.capture_image(0);
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    save_messages(&mut simulation, GROUP, 10)?;
+    let replicas = list_replicas(&simulation);
+    let image = simulation.capture_image(replicas[1]).with_shards_of(&foreign_image);
+    simulation.restore_image(replicas[1], &image)?;
+    apply_faults(&mut simulation, [Fault::Kill(replicas[0]), Fault::Start(replicas[1])])?;
+    simulation.advance_time(SECOND * 20)?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn running_member_gets_a_gap_and_every_send_after_each_restore_of_one_backup() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    save_messages(&mut simulation, GROUP, 2)?;
+    let images = back_up_cluster(&mut simulation)?;
+    let mut received = save_messages(&mut simulation, GROUP, 5)?;
+    assert_delivery(&mut simulation, GROUP, &received);
+    assert_eq!(list_lost_gaps(&simulation, RECEIVER), []);
+    for is_receiver_stopped in [false, true] {
+        let (&cursor, _) = received.last_key_value().unwrap();
+        apply_faults(&mut simulation, is_receiver_stopped.then_some(Fault::Kill(RECEIVER)))?;
+        restore_cluster(&mut simulation, &images)?;
+        received = save_messages(&mut simulation, GROUP, 8)?;
+        assert_delivery(&mut simulation, GROUP, &received);
+        let (&first_sequence, _) = received.first_key_value().unwrap();
+        let gaps = Vec::from_iter(list_lost_gaps(&simulation, RECEIVER).into_iter().filter(|gap| gap.1 > cursor));
+        assert_eq!((gaps[0].0, gaps[gaps.len() - 1].1), (cursor + 1, first_sequence - 1));
+        assert!(first_sequence < 1 << 53);
+    }
+    Ok(())
+}
+
+#[test]
+fn running_member_gets_the_messages_of_a_group_that_is_created_again_after_a_restore() -> TestResult {
+    const UNDONE_GROUP: GroupNumber = 1;
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    let images = back_up_cluster(&mut simulation)?;
+    save_messages(&mut simulation, GROUP, 50)?;
+    for is_restored in [false, true] {
+        if is_restored {
+            restore_cluster(&mut simulation, &images)?;
+        }
+        let create = Action::Create { members: vec![SENDER, RECEIVER], is_open: true };
+        simulation.complete_call(SENDER, UNDONE_GROUP, create)?;
+        let saved = save_messages(&mut simulation, UNDONE_GROUP, 3)?;
+        assert_delivery(&mut simulation, UNDONE_GROUP, &saved);
+    }
+    let is_join = |observation: &&Observation| matches!(observation, Observation::Joined { group: UNDONE_GROUP, .. });
+    assert_eq!(iter_observations(&simulation, RECEIVER).filter(is_join).count(), 2);
+    Ok(())
+}
+
+#[test]
+fn forced_recovery_of_a_shard_gives_out_no_sequence_twice() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (2, 2);
+    })?;
+    let holders = Vec::from_iter(STORAGE_PEERS.filter(|&peer| simulation.get_counter(peer, "shard_replicas") > 0));
+    save_messages(&mut simulation, GROUP, 2)?;
+    simulation.advance_time(SECOND)?;
+    apply_faults(&mut simulation, [Fault::BackUpDisk(holders[0])])?;
+    let lost = save_messages(&mut simulation, GROUP, 5)?;
+    assert_delivery(&mut simulation, GROUP, &lost);
+    let faults =
+        [Fault::Kill(holders[1]), Fault::DamageDisk(holders[0], DiskDamage::RollBack), Fault::Start(holders[0])];
+    apply_faults(&mut simulation, faults)?;
+    simulation.advance_time(SECOND * 10)?;
+    let outage = simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards.remove(0);
+    let (shard, epoch, wall_time) = (outage.shard, outage.recoverable_epoch.unwrap(), simulation.get_wall_time());
+    simulation.submit_command(SENDER, OperatorCommand::RecoverShard { shard, epoch, wall_time });
+    simulation.advance_time(SECOND * 5)?;
+    let saved = save_messages(&mut simulation, GROUP, 8)?;
+    assert_delivery(&mut simulation, GROUP, &saved);
+    assert_eq!(list_lost_gaps(&simulation, RECEIVER), [(8, saved.first_key_value().unwrap().0 - 1)]);
+    // Later failovers skip nothing.
+    apply_faults(&mut simulation, [Fault::Start(holders[1])])?;
+    back_up_cluster(&mut simulation)?;
+    assert!(save_messages(&mut simulation, GROUP, 1)?.contains_key(&(saved.last_key_value().unwrap().0 + 1)));
+    Ok(())
+}
+
+/// Restores a backup that has a backlog, which the undone history has purged. A peer of that history returns and leads.
+#[test]
+fn disk_that_returns_after_a_restore_keeps_the_restored_backlog() -> TestResult {
+    for restart_count in [0, 70] {
+        let mut simulation = start_cluster(1, 2, |configuration| configuration.storage_size_shift = 11)?;
+        simulation.apply_fault(Fault::Kill(RECEIVER))?;
+        let mut saved = save_messages(&mut simulation, GROUP, 50)?;
+        let images = back_up_cluster(&mut simulation)?;
+        save_messages(&mut simulation, GROUP, 50)?;
+        acknowledge_call(&mut simulation, SENDER, Action::Purge { is_operator: false })?;
+        save_messages(&mut simulation, GROUP, 200)?;
+        simulation.advance_time(SECOND * 30)?;
+        let undone_image = simulation.capture_image(0);
+        restore_cluster(&mut simulation, &images)?;
+        saved.extend(save_messages(&mut simulation, GROUP, 50)?);
+        simulation.apply_fault(Fault::Kill(0))?;
+        for _ in 0..restart_count {
+            let primary = simulation.find_primary(GROUP).unwrap();
+            apply_faults(
+                &mut simulation,
+                [Fault::Kill(primary)].into_iter().chain((primary != 0).then_some(Fault::Start(primary))),
+            )?;
+            simulation.advance_time(SECOND * 4)?;
+        }
+        simulation.restore_image(0, &undone_image)?;
+        simulation.apply_fault(Fault::Start(0))?;
+        // The others then copy the backlog from the peer that has returned.
+        for peer in STORAGE_PEERS.skip(1) {
+            simulation.advance_time(SECOND * 20)?;
+            apply_faults(&mut simulation, [Fault::DamageDisk(peer, DiskDamage::Erase), Fault::Start(peer)])?;
+        }
+        assert_delivery(&mut simulation, GROUP, &saved);
+    }
+    Ok(())
+}
+
+#[test]
+fn peer_that_returns_with_the_halves_of_a_restored_shard_gets_its_replica() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| configuration.settings.peers_per_shard = 3)?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    let saved = save_messages(&mut simulation, GROUP, 5)?;
+    let images = back_up_cluster(&mut simulation)?;
+    let late_peer = simulation.add_peer(true)?;
+    simulation.advance_time(SECOND * 30)?;
+    assert_eq!(simulation.find_newest_directory().unwrap().shard_count(), 2);
+    let undone_image = simulation.capture_image(0);
+    simulation.apply_fault(Fault::Retire(late_peer))?;
+    restore_cluster(&mut simulation, &images)?;
+    assert_eq!(simulation.find_newest_directory().unwrap().shard_count(), 1);
+    simulation.restore_image(0, &undone_image)?;
+    simulation.heal_faults()?;
+    simulation.wait_until_healthy()?;
+    assert_delivery(&mut simulation, GROUP, &saved);
+    Ok(())
+}
+
+#[test]
+fn controller_log_that_a_restore_has_undone_does_not_block_the_next_start() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    let images = back_up_cluster(&mut simulation)?;
+    (0..4).try_for_each(|_| back_up_cluster(&mut simulation).map(drop))?;
+    let undone_image = simulation.capture_image(0);
+    restore_cluster(&mut simulation, &images)?;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::Kill))?;
+    simulation.restore_image(0, &undone_image)?;
+    simulation.heal_faults()?;
+    simulation.wait_until_healthy()
+}
