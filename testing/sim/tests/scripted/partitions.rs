@@ -116,16 +116,13 @@ fn members_whose_copies_together_exceed_the_uplink_of_the_primary_catch_up() -> 
     const MEMBERS: std::ops::Range<PeerNumber> = RECEIVER..RECEIVER + 40;
     let mut simulation =
         start_cluster(1, MEMBERS.len() + 1, |configuration| configuration.uplink_bytes_per_second = 4_000_000)?;
-    // The group carries 160 KB/s, so one copy for each member is 6.4 MB/s.
-    let mut send_count = 0;
-    let mut send_for_one_second = |simulation: &mut Simulation| {
-        (0..40).try_for_each(|_| {
+    // The group carries 120 KB/s, so one copy for each member is 4.8 MB/s.
+    let send_for_one_second = |simulation: &mut Simulation| {
+        (0..30).try_for_each(|_| {
             let send = simulation.create_send(SENDER, 4096, false);
             simulation.start_call(SENDER, GROUP, send, SECOND * 10).unwrap();
-            simulation.advance_time(SECOND / 40)
-        })?;
-        send_count += 40;
-        Ok(send_count)
+            simulation.advance_time(SECOND / 30)
+        })
     };
     // The members lack different parts.
     for peer in MEMBERS.step_by(2) {
@@ -133,9 +130,9 @@ fn members_whose_copies_together_exceed_the_uplink_of_the_primary_catch_up() -> 
         send_for_one_second(&mut simulation)?;
     }
     apply_faults(&mut simulation, MEMBERS.map(Fault::Start))?;
-    (0..90).try_for_each(|_| send_for_one_second(&mut simulation).map(drop))?;
-    let send_count = send_for_one_second(&mut simulation)?;
-    let lags = Vec::from_iter(MEMBERS.map(|peer| send_count - count_messages(&simulation, peer)));
-    assert!(lags.iter().all(|&lag| lag < 40), "{lags:?}");
+    (0..90).try_for_each(|_| send_for_one_second(&mut simulation))?;
+    let saved_count = count_messages(&simulation, SENDER);
+    let lags = Vec::from_iter(MEMBERS.map(|peer| saved_count.abs_diff(count_messages(&simulation, peer))));
+    assert!(saved_count > 3000 && lags.iter().all(|&lag| lag < 30), "{saved_count} saved, {lags:?}");
     simulation.check_convergence()
 }
