@@ -59,6 +59,11 @@ pub enum FaultKind {
     Replacement,
     /// Every peer is replaced, one after another.
     FleetReplacement,
+    /// A start from a whole data directory of any earlier moment, the first node's earliest included, at first without
+    /// a network.
+    OldImage,
+    /// The run starts with a restore or a forced recovery, and the disks of the lost history return during the workload.
+    LostHistory,
 }
 
 impl FaultKind {
@@ -206,7 +211,7 @@ impl RunConfiguration {
         if fault_kinds.is_empty() {
             fault_kinds.push(FaultKind::Kill);
         }
-        Self {
+        let mut configuration = Self {
             settings: ClusterSettings {
                 replica_count,
                 write_quorum,
@@ -245,7 +250,13 @@ impl RunConfiguration {
             storage_size_shift: choose_value(random, &[0, 8, 11, 14]),
             changes_group_settings: random.random_bool(0.4),
             ..Self::new(seed, 0, 0)
+        };
+        // An old image is the one rolled-back disk, so it overlaps no other loss.
+        if tolerates_data_loss && !configuration.overlaps_destructive_faults {
+            let kinds = [FaultKind::OldImage, FaultKind::LostHistory].into_iter();
+            configuration.fault_kinds.extend(kinds.filter(|_| random.random_bool(0.2)));
         }
+        configuration
     }
 }
 

@@ -239,6 +239,8 @@ pub struct History {
     pub features: FeatureHistory,
     /// Whether a disk has been full, which may have shortened a group's history.
     pub was_disk_full: bool,
+    /// The sequence after which every group starts, which is 0 unless an operator accepted a loss before the first call.
+    pub sequence_floor: Sequence,
     /// The newest stamp.
     pub last_stamp: Stamp,
 }

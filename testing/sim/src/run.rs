@@ -10,7 +10,7 @@ use rand::RngExt;
 use crate::check::{Promise, Violation, check_history};
 use crate::history::{Observation, format_time};
 use crate::injector::Injector;
-use crate::{RunConfiguration, Simulation};
+use crate::{FaultKind, RunConfiguration, Simulation};
 
 /// What a run did. Equal seeds give equal reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -63,12 +63,17 @@ pub fn run_configuration(configuration: RunConfiguration) -> RunReport {
 
 /// Returns whether the cluster converged.
 fn run_phases(simulation: &mut Simulation) -> Result<bool, Violation> {
+    let images = Injector::capture_early_image(simulation)?;
+    Injector::lose_history(simulation)?;
     // Some runs start their faults while the cluster is still forming.
-    if simulation.cluster.random.random_bool(0.9) || simulation.cluster.configuration.overlaps_destructive_faults {
+    let configuration = &simulation.cluster.configuration;
+    if !configuration.fault_kinds.contains(&FaultKind::LostHistory)
+        && (simulation.cluster.random.random_bool(0.9) || configuration.overlaps_destructive_faults)
+    {
         simulation.wait_until_healthy()?;
     }
     simulation.start_workload();
-    let result = Injector::inject_faults(simulation).and_then(|is_recoverable| {
+    let result = Injector::inject_faults(simulation, images).and_then(|is_recoverable| {
         simulation.heal_faults()?;
         simulation.stop_workload();
         match simulation.wait_until_healthy() {

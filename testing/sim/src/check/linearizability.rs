@@ -117,8 +117,10 @@ fn list_floors(HistoryIndex { history, deletions, .. }: &HistoryIndex, call: &Ca
     let drop_limit = find_drop_limit(history, call.get_end().unwrap_or(history.last_stamp).time);
     let old_calls = deletions.iter().take_while(|old| Some(old.get_start().time) <= drop_limit);
     let floors = old_calls.flat_map(|deletion| {
-        get_last_sequence(deletion).map_or(0..=history.calls.len() as Sequence, |sequence| sequence..=sequence)
+        let all_sequences = history.sequence_floor..=history.sequence_floor + history.calls.len() as Sequence;
+        get_last_sequence(deletion).map_or(all_sequences, |sequence| sequence..=sequence)
     });
+    let floors = floors.chain([history.sequence_floor]);
     floors.filter(|floor| get_first_sequence(call).is_none_or(|first| first == floor + 1)).collect()
 }
 

@@ -123,7 +123,7 @@ impl Stream {
             Observation::Gap { first_sequence, last_sequence, reason, .. } => {
                 let limit = match reason {
                     GapReason::Acknowledged => self.declared_sequence,
-                    GapReason::Expired | GapReason::Purged => history.calls.len() as Sequence,
+                    GapReason::Expired | GapReason::Purged => history.sequence_floor + history.calls.len() as Sequence,
                     GapReason::Lost => 0,
                 };
                 if last_sequence > limit {

@@ -5,6 +5,7 @@
 //! healthy again. With `overlaps_destructive_faults` that restriction is dropped, except that a run has at most one
 //! rollback or truncation, because a replica cannot always detect those.
 
+mod histories;
 mod lifecycle;
 
 use std::collections::BTreeSet;
@@ -18,7 +19,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use crate::check::Violation;
 use crate::history::PeerNumber;
 use crate::{
-    DiskCondition, DiskDamage, Fault, FaultKind, LinkQuality, Partition, RunConfiguration, Simulation, draw_duration,
+    DiskCondition, DiskDamage, Fault, FaultKind, LinkQuality, MachineImage, Partition, RunConfiguration, Simulation,
+    draw_duration,
 };
 
 /// Growth stops here, which bounds the cost of a run.
@@ -33,15 +35,26 @@ pub struct Injector<'a> {
     may_be_unrecoverable: bool,
     /// The run lasts at least until then.
     absence_end_time: Time,
+    /// The images that [`FaultKind::OldImage`] restores.
+    images: Vec<(PeerNumber, MachineImage)>,
 }
 
 impl<'a> Injector<'a> {
+    fn new(simulation: &'a mut Simulation, images: Vec<(PeerNumber, MachineImage)>) -> Self {
+        let mut kinds = simulation.cluster.configuration.fault_kinds.clone();
+        kinds.retain(|kind| *kind != FaultKind::LostHistory);
+        Self { simulation, kinds, may_be_unrecoverable: false, absence_end_time: Time(0), images }
+    }
+
     /// Applies the configured number of faults, and returns whether progress can be demanded afterwards.
-    pub fn inject_faults(simulation: &'a mut Simulation) -> Result<bool, Violation> {
-        let kinds = simulation.cluster.configuration.fault_kinds.clone();
-        let mut injector = Self { simulation, kinds, may_be_unrecoverable: false, absence_end_time: Time(0) };
+    pub fn inject_faults(
+        simulation: &'a mut Simulation,
+        images: Vec<(PeerNumber, MachineImage)>,
+    ) -> Result<bool, Violation> {
+        let mut injector = Self::new(simulation, images);
         for _ in 0..injector.simulation.cluster.configuration.fault_count {
             injector.back_up_disks()?;
+            injector.capture_image()?;
             let interval = injector.draw_milliseconds(10, 4000);
             injector.simulation.advance_time(interval)?;
             let Some(&kind) = injector.kinds.choose(&mut injector.simulation.cluster.random) else { break };
@@ -236,6 +249,9 @@ impl<'a> Injector<'a> {
     }
 
     fn inject_destructive_fault(&mut self, kind: FaultKind) -> Result<(), Violation> {
+        if kind == FaultKind::OldImage {
+            return self.restore_old_image();
+        }
         if kind == FaultKind::FleetReplacement {
             self.kinds.retain(|other| *other != kind);
             let mut peers = self.simulation.cluster.list_current_peers();

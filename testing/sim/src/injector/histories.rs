@@ -1,0 +1,131 @@
+//! Disks of another history: images from any moment, and disks that return after a restore or a forced recovery.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::Injector;
+use crate::check::{Promise, Violation};
+use crate::convergence::CONVERGENCE_TIMEOUT;
+use crate::history::{Action, PeerNumber};
+use crate::{Fault, FaultKind, MachineImage, Partition, Simulation};
+
+/// The lost history uses groups from this number on, which no later call names.
+const FIRST_LOST_GROUP: usize = 1000;
+
+impl<'a> Injector<'a> {
+    /// Takes the image of the first node before the cluster has formed, if the run restores images.
+    pub fn capture_early_image(simulation: &mut Simulation) -> Result<Vec<(PeerNumber, MachineImage)>, Violation> {
+        if !simulation.cluster.configuration.fault_kinds.contains(&FaultKind::OldImage) {
+            return Ok(Vec::new());
+        }
+        let delay = Duration::from_millis(simulation.cluster.random.random_range(0..4u64).pow(4));
+        simulation.advance_time(delay)?;
+        let image = simulation.capture_image(0);
+        simulation.apply_fault(Fault::Start(0)).map(|()| vec![(0, image)])
+    }
+
+    /// Restarts a random peer, and keeps its image.
+    pub(super) fn capture_image(&mut self) -> Result<(), Violation> {
+        if self.kinds.contains(&FaultKind::OldImage) && self.draw_bool(0.3) {
+            let peer = self.simulation.choose_peer();
+            self.images.push((peer, self.simulation.capture_image(peer)));
+            self.simulation.apply_fault(Fault::Start(peer))?;
+        }
+        Ok(())
+    }
+
+    /// Starts a peer from any of its images, up to three times without a network first.
+    pub(super) fn restore_old_image(&mut self) -> Result<(), Violation> {
+        self.restore_health()?;
+        let peers = self.list_peers();
+        self.images.retain(|(peer, _)| peers.contains(peer));
+        let Some((peer, image)) = self.images.choose(&mut self.simulation.cluster.random).cloned() else {
+            return Ok(());
+        };
+        self.prepare_target()?;
+        self.simulation.restore_image(peer, &image)?;
+        let isolation = Partition { sources: &peers - &[peer].into(), destinations: [peer].into(), is_symmetric: true };
+        self.simulation.apply_fault(Fault::AddPartition(isolation))?;
+        for _ in 0..self.simulation.cluster.random.random_range(0..=3) {
+            self.simulation.apply_fault(Fault::Kill(peer))?;
+            self.simulation.apply_fault(Fault::Start(peer))?;
+            let duration = self.draw_milliseconds(500, 5000);
+            self.simulation.advance_time(duration)?;
+        }
+        self.restore_health()
+    }
+
+    /// Before the workload starts, loses a history by a restore or a forced recovery, if the run has that fault. The
+    /// peers that have its disks start again at random times.
+    pub fn lose_history(simulation: &'a mut Simulation) -> Result<(), Violation> {
+        let kinds = simulation.cluster.configuration.fault_kinds.clone();
+        if !kinds.contains(&FaultKind::LostHistory) {
+            return Ok(());
+        }
+        simulation.wait_until_healthy()?;
+        let mut injector = Self::new(simulation, Vec::new());
+        let mut peers = Vec::from_iter(injector.list_peers());
+        peers.retain(|&peer| injector.simulation.cluster.machines[peer].is_storage);
+        // A shard with no log on a running peer stays unavailable.
+        let is_fully_replicated = peers.len()
+            <= injector.simulation.cluster.configuration.settings.replica_count.into()
+            && injector.simulation.cluster.configuration.topology.peers_per_host == 1;
+        let returning_peers = match is_fully_replicated && injector.draw_bool(0.7) {
+            true => injector.lose_majority(&peers)?,
+            false => injector.restore_backup(&peers)?,
+        };
+        // The second run only gives all shards one index floor, which is all that the checkers model.
+        (0..2).try_for_each(|_| injector.simulation.recover_cluster(peers[0]))?;
+        let history = &mut injector.simulation.history;
+        history.calls.clear();
+        let floor = injector.simulation.find_newest_directory().map_or(0, |directory| directory.get_index_floor());
+        injector.simulation.history.sequence_floor = floor;
+        for peer in returning_peers {
+            let delay = injector.draw_milliseconds(100, 15_000);
+            injector.simulation.schedule_fault(delay, Fault::Start(peer));
+        }
+        Ok(())
+    }
+
+    /// Restores a backup of `peers`. Returns the peers that have joined since, which are stopped.
+    fn restore_backup(&mut self, peers: &[PeerNumber]) -> Result<Vec<PeerNumber>, Violation> {
+        let images = Vec::from_iter(peers.iter().map(|&peer| self.simulation.capture_image(peer)));
+        self.simulation.heal_faults()?;
+        let late_count = self.simulation.cluster.random.random_range(1..=2);
+        let late_peers = (0..late_count).map(|_| self.simulation.add_peer(true)).collect::<Result<Vec<_>, _>>()?;
+        self.simulation.wait_until_healthy()?;
+        self.save_lost_messages(peers[0])?;
+        late_peers.iter().try_for_each(|&peer| self.simulation.apply_fault(Fault::Kill(peer)))?;
+        peers.iter().zip(&images).try_for_each(|(&peer, image)| self.simulation.restore_image(peer, image))?;
+        peers.iter().try_for_each(|&peer| self.simulation.apply_fault(Fault::Start(peer))).map(|()| late_peers)
+    }
+
+    /// Keeps only the first of `peers`, which has missed the last sends. Returns the others, which are stopped.
+    fn lose_majority(&mut self, peers: &[PeerNumber]) -> Result<Vec<PeerNumber>, Violation> {
+        let (survivor, lost_peers) = (peers[0], &peers[1..]);
+        self.simulation.apply_fault(Fault::Kill(survivor))?;
+        self.simulation.advance_time(Duration::from_secs(3))?;
+        self.save_lost_messages(lost_peers[0])?;
+        lost_peers.iter().try_for_each(|&peer| self.simulation.apply_fault(Fault::Kill(peer)))?;
+        self.simulation.apply_fault(Fault::Start(survivor))?;
+        (0..2).try_for_each(|_| self.simulation.add_peer(true).map(drop)).map(|()| lost_peers.to_vec())
+    }
+
+    /// Sends with idempotency keys, which leave rows, to groups without members.
+    fn save_lost_messages(&mut self, sender: PeerNumber) -> Result<(), Violation> {
+        for group in FIRST_LOST_GROUP..FIRST_LOST_GROUP + 8 {
+            self.simulation.complete_call(sender, group, Action::Create { members: Vec::new(), is_open: false })?;
+            for _ in 0..self.simulation.cluster.random.random_range(0..8) {
+                let send = self.simulation.create_send(sender, 100, true);
+                self.simulation.complete_call(sender, group, send)?;
+            }
+        }
+        let is_idle = |simulation: &Simulation| !simulation.cluster.machines[sender].client.has_open_calls();
+        match self.simulation.wait_until(CONVERGENCE_TIMEOUT, is_idle)? {
+            true => Ok(()),
+            false => Promise::CallsEnd.fail(format!("peer {sender} has open calls before the loss")),
+        }
+    }
+}
