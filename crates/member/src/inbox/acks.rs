@@ -10,9 +10,12 @@ use listcast_group::{
 };
 use listcast_wire::{Time, Timers};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::time::Duration;
 
 /// The bound on groups whose acks wait for their first status. Further acks are refused as `overloaded`.
 const MAX_UNVERIFIED_GROUP_COUNT: usize = 1 << 22;
+/// A late ack is confirmed if its group has had no further report for this time.
+const LATE_ACK_DELAY: Duration = Duration::from_secs(2);
 
 /// The acks of a group that has no status yet.
 #[derive(Default)]
@@ -33,6 +36,9 @@ pub(super) struct UnsavedAcks {
     targets: FxHashMap<Key, Position>,
     /// The ended memberships that are wholly acknowledged, and can be removed once that is saved.
     ended_groups: FxHashSet<Key>,
+    /// The groups whose late ack has been reported, and then the positions that are being confirmed.
+    late_timers: Timers<Key>,
+    late_targets: FxHashMap<Key, Position>,
     /// For each waiting token, whether its round has started.
     flushes: FxHashMap<u64, bool>,
     deadlines: Timers<u64>,
@@ -52,7 +58,7 @@ impl UnsavedAcks {
 
     /// Returns whether the group's ack must be sent with a fetch, so that the answer confirms it.
     pub fn needs_confirmation(&self, key: Key) -> bool {
-        self.targets.contains_key(&key) || self.ended_groups.contains(&key)
+        self.targets.contains_key(&key) || self.ended_groups.contains(&key) || self.late_targets.contains_key(&key)
     }
 
     pub fn confirm_end(&mut self, key: Key) {
@@ -60,7 +66,15 @@ impl UnsavedAcks {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.deadlines.get_earliest()
+        self.deadlines.get_earliest().into_iter().chain(self.late_timers.get_earliest()).min()
+    }
+
+    /// Must follow each report. The primary soon asks for a lost ack of a recent message, but ever more seldom for that
+    /// of an older one, and never for that of a gap.
+    pub fn record_report(&mut self, now: Time, key: Key, membership: &Membership) {
+        if membership.has_late_ack() {
+            self.late_timers.set(key, now + LATE_ACK_DELAY);
+        }
     }
 }
 
@@ -168,12 +182,30 @@ impl Inbox {
         if self.acks.targets.get(&key).is_some_and(|&target| target <= membership.saved) {
             self.acks.targets.remove(&key);
         }
+        if self.acks.late_targets.get(&key).is_some_and(|&target| target <= membership.saved) {
+            self.acks.late_targets.remove(&key);
+        }
         if membership.is_member() || !membership.has_intervals() || membership.acknowledged < membership.get_received()
         {
             self.acks.ended_groups.remove(&key);
         }
         let is_unsaved = membership.saved < membership.acknowledged;
         self.acks.set_unsaved(&mut self.table.entries[key], is_unsaved);
+    }
+
+    #[inline]
+    pub(super) fn confirm_late_acks(&mut self, now: Time) {
+        while let Some(key) = self.acks.late_timers.pop_due(now) {
+            let Some(membership) = self.table.entries.get_mut(key).filter(|next| next.has_late_ack()) else { continue };
+            if self.wait_start_times.contains_key(&key) {
+                // Its fetches report the ack, and one that needs a commit could share no answer.
+                self.acks.late_timers.set(key, now + LATE_ACK_DELAY);
+            } else {
+                membership.update_rare_fields(|fields| fields.is_polled = false);
+                self.acks.late_targets.insert(key, membership.acknowledged);
+                self.mark_changed(key);
+            }
+        }
     }
 
     pub fn flush_acks(&mut self, token: u64, deadline: Time) {

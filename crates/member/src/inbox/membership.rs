@@ -43,6 +43,8 @@ pub(super) struct RareFields {
     pub is_paused: bool,
     /// Whether the pause has ended since the last flush.
     pub is_resumed: bool,
+    /// Whether the primary has repeated a multicast that asks for a report, since the last late ack was confirmed.
+    pub is_polled: bool,
 }
 
 /// An in-order delivery touches only the 64 bytes before `acknowledged`.
@@ -232,6 +234,12 @@ impl Membership {
             self.is_awaiting_ack = position.sequence < self.delivered.sequence;
         }
         has_advanced
+    }
+
+    /// Returns whether an ack is not known to be saved whose message came with a status or a fetch, or was asked for.
+    pub fn has_late_ack(&self) -> bool {
+        self.saved.sequence < self.acknowledged.sequence
+            && (self.acknowledged.sequence <= self.announced_sequence || self.get_rare_fields().is_polled)
     }
 
     /// Records that the shard has replicated an ack call.

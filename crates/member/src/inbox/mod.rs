@@ -223,6 +223,7 @@ impl Inbox {
                 let key = self.record_sequence(context, &group, sequence);
                 let membership = &mut self.table.entries[key];
                 membership.expect_membership();
+                membership.update_rare_fields(|fields| fields.is_polled |= report_mode == ReportMode::Direct);
                 membership.report_mode = membership.report_mode.max(Some(report_mode));
                 membership.size_class = size_class;
             }
@@ -316,6 +317,7 @@ impl Inbox {
             self.send_reports(context, outbox);
         }
         self.absence.send_acks(context, outbox);
+        self.confirm_late_acks(context.now);
         if self.acks.is_flushing() {
             self.advance_flushes(context);
         }

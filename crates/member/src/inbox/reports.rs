@@ -119,6 +119,7 @@ impl Inbox {
                 self.acks.confirm_end(key);
                 self.mark_changed(key);
             } else if let Some(primary) = outbox.find_primary(context, &membership.name) {
+                self.acks.record_report(context.now, key, membership);
                 reports.push(((primary, mode == ReportMode::Direct), self.create_report(context, key)));
             }
         }

@@ -157,3 +157,29 @@ fn acks_of_another_group_do_not_postpone_the_stall_of_a_paused_or_unsubscribed_o
         assert!(!is_paused || !request_report(&mut harness, SECOND).is_stalled(RETENTION_MILLIS));
     }
 }
+
+#[test]
+fn late_ack_is_confirmed_if_no_report_follows_and_a_prompt_one_is_not() {
+    for kind in ["prompt", "polled", "gap"] {
+        let mut harness = Harness::new();
+        harness.set_status(0, 0, &[Interval::open(1, 1)]);
+        harness.push_statuses();
+        harness.set_status(0, 1, &[Interval::open(1, 1)]).expired_through = u64::from(kind == "gap");
+        if kind != "gap" {
+            harness.deliver_multicast(0, 1, 2, BehindMask::default());
+        }
+        if kind != "prompt" {
+            harness.push_statuses();
+        }
+        assert_eq!(harness.read_events().len(), 2);
+        // Every report is lost, and so are the fetches of the first seconds.
+        harness.ack(0, 1, 0);
+        harness.advance_time(10 * SECOND);
+        harness.fetches.clear();
+        harness.advance_time(10 * SECOND);
+        harness.read_events();
+        assert_eq!(harness.statuses[&get_group(0)].acknowledged.sequence, u64::from(kind != "prompt"), "{kind}");
+        harness.advance_time(60 * SECOND);
+        assert!(harness.fetches.is_empty());
+    }
+}

@@ -238,3 +238,17 @@ fn returning_member_is_notified_after_a_peer_with_the_same_hash_prefix_has_arriv
     }
     assert_eq!(harness.take_statuses(MEMBER + 1).concat().first().map(|status| status.last_sequence), Some(1));
 }
+
+#[test]
+fn delay_of_acks_in_a_client_library_is_no_stall() {
+    for (idle_millis, retained_count) in [(700, 1), (800, 0)] {
+        let mut harness = Harness::new(SECOND / 5);
+        save_message(&mut harness);
+        for _ in 0..50 {
+            harness.advance_time(SECOND / 10);
+            let report = create_report(get_group(), Position::default());
+            harness.send_message(ToShard::Reports(vec![Report { idle_millis: Some(idle_millis), ..report }]));
+        }
+        assert_eq!(harness.host.statistics().retained_messages, retained_count, "idle_millis: {idle_millis}");
+    }
+}

@@ -18,6 +18,8 @@ use std::time::Duration;
 const CHECK_SLACK: Duration = Duration::from_millis(100);
 /// The time that a check allows for a message's commit and multicast, and for the hops of its reports.
 pub(super) const TRANSIT_ALLOWANCE: Duration = Duration::from_millis(350);
+/// A client library holds an ack back for up to 500 ms by default, so an application may be less idle than its node reports.
+const ACK_DELAY_MILLIS: u64 = 600;
 
 /// What is known of whether a member's application has stalled.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -101,7 +103,10 @@ pub(super) fn get_size_class(group: &Group) -> SizeClass {
 fn classify_report(now: Time, (peer, report): (PeerId, &Report), group: &Group, header: &Header) -> Option<Stall> {
     let retention_millis = group.get_retention_millis(header);
     let Some(wait_millis) = report.wait_millis else {
-        return Some(if report.is_stalled(retention_millis) { Stall::Confirmed(now) } else { Stall::Denied });
+        return match report.is_stalled(retention_millis) {
+            true => report.is_stalled(retention_millis + ACK_DELAY_MILLIS).then_some(Stall::Confirmed(now)),
+            false => Some(Stall::Denied),
+        };
     };
     // A long wait is logged unasked, so that it still counts if the node is down when the messages are a period old.
     let tick_millis = get_tick_millis(retention_millis);
