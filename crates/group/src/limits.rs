@@ -17,8 +17,10 @@ pub const MAX_SESSION_CALL_COUNT: usize = 1 << 17;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 /// The length limit of a key in a compact group.
 pub const MAX_KEY_BYTES: usize = 255;
-/// The largest number of keys of one compact group, with the removed ones whose removal is still owed.
+/// The largest number of keys of one compact group that have a value.
 pub const MAX_GROUP_KEYS: usize = 200_000;
+/// The largest number of messages of one compact group: its values, and the removals and replaced values still owed.
+pub const MAX_COMPACT_MESSAGES: usize = 1_000_000;
 /// The largest `limit` of a page.
 pub const MAX_PAGE_LENGTH: u32 = 10_000;
 /// The largest page of [`Operation::ListMembers`].

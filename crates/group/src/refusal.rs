@@ -1,7 +1,8 @@
 //! Why a shard refused a call. A refusal is small, because it is logged and remembered for repetitions of the call.
 
 use crate::{
-    ErrorCode, GroupName, MAX_GROUP_KEYS, MAX_GROUP_MEMBERS, MAX_UNCONFIRMED_MEMBERSHIPS, OperationError, Outcome,
+    ErrorCode, GroupName, MAX_COMPACT_MESSAGES, MAX_GROUP_KEYS, MAX_GROUP_MEMBERS, MAX_UNCONFIRMED_MEMBERSHIPS,
+    OperationError, Outcome,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,7 @@ pub enum RefusalReason {
     MaxBytesReached,
     PredecessorKey,
     SequenceBeforeFirst,
+    TooManyCompactMessages,
 }
 
 /// A shard's refusal of a call.
@@ -74,6 +76,13 @@ impl Refusal {
                 ),
             ),
             TooManyKeys => (Code::StorageFull, format!("group {group:?} has reached {MAX_GROUP_KEYS} keys")),
+            TooManyCompactMessages => (
+                Code::StorageFull,
+                format!(
+                    "group {group:?} retains {MAX_COMPACT_MESSAGES} messages, most of them removals and replaced values \
+                     that some peer has yet to acknowledge"
+                ),
+            ),
             TooManyAbsentPeers => (
                 Code::Overloaded,
                 format!("group {group:?} owes notices to {value} offline peers; receipts cover {MAX_GROUP_MEMBERS}"),

@@ -1,7 +1,7 @@
 //! The shard role's inputs and outputs: routes members' messages to services, and the rest to the replicas.
 
 use crate::outbox::{Environment, MulticastSource, ShardOutput};
-use crate::service::{Server, Service};
+use crate::service::{HostSizes, Server, Service};
 use crate::state::ShardState;
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate, ShardDirective, ShardId};
@@ -17,6 +17,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 const ACTIVITY_DURATION: Duration = Duration::from_millis(50);
+/// Reclaiming space scans the groups.
+const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 /// Past this size of calls that wait for recoveries, further ones are redirected.
 const MAX_EARLY_CALL_BYTES: usize = 2 << 20;
 
@@ -96,6 +98,8 @@ pub struct ShardHost {
     /// Until when this host counts as an active primary, and as an active replica of any kind.
     primary_active_until: Time,
     replica_active_until: Time,
+    /// When history and deleted names may next be dropped to make room.
+    next_reclaim_time: Time,
     /// Until when the last commit shows a quorum, and from when a further one is needed.
     quorum_until: Time,
     quorum_check_time: Time,
@@ -126,6 +130,7 @@ impl ShardHost {
             timers: Timers::default(),
             primary_active_until: Time::default(),
             replica_active_until: Time::default(),
+            next_reclaim_time: Time::default(),
             quorum_until: Time::default(),
             quorum_check_time: Time::default(),
         })
@@ -249,6 +254,7 @@ impl ShardHost {
         while let Some(hash) = self.timers.pop_due(context.now) {
             self.touched.push(u64::from_be_bytes(hash));
         }
+        self.reclaim_space(context);
         self.run_touched_services(context);
         loop {
             let storage = &mut *self.environment.storage;
@@ -261,6 +267,23 @@ impl ShardHost {
             if !self.replicas.needs_flush() {
                 return;
             }
+        }
+    }
+
+    /// While space is scarce, makes every shard that this host leads give up some, also one that gets no calls.
+    fn reclaim_space(&mut self, context: &Context) {
+        if self.services.is_empty() || context.now < self.next_reclaim_time {
+            return;
+        }
+        self.next_reclaim_time = context.now + RECLAIM_INTERVAL;
+        let states = self.replicas.iter_copies().map(|(_, state, _)| state);
+        let host_sizes = HostSizes::new(self.environment.storage.get_space(), states);
+        let is_scarce = |&hash: &u64| {
+            let log = self.replicas.open_log(hash);
+            log.is_some_and(|(log, _)| log.get_lasting_space(&*self.environment.storage).is_scarce())
+        };
+        for hash in self.services.keys().copied().filter(is_scarce).collect::<Vec<_>>() {
+            self.open_server(context, hash).iter_mut().for_each(|server| server.reclaim_space(host_sizes));
         }
     }
 

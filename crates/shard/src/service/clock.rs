@@ -154,7 +154,6 @@ impl Server<'_> {
                 self.service.clock.next_caller_scan = self.state.header.clock + CALLER_LIFETIME_MILLIS / 8;
                 self.request_scan(Scan::ForgetCallers);
             }
-            self.reclaim_space();
             self.service.clock.deadline = None;
             self.arm_tick();
         } else {

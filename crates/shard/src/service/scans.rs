@@ -3,7 +3,7 @@
 //! A scan visits each entry that exists from its start to its end exactly once.
 
 use super::Server;
-use super::calls::{HistoryScan, Listing};
+use super::calls::Listing;
 use super::decommissions::Removal;
 use crate::state::group::Sizes;
 use crate::state::hash_ordered_map::END_PREFIX;
@@ -28,7 +28,9 @@ pub(super) enum Scan {
     ExpireKeys,
     /// Has the maximum of each size so far.
     FindLargestGroup(Sizes),
-    ShrinkHistories(HistoryScan),
+    ShrinkHistories {
+        fraction: f64,
+    },
     RemovePeers(Removal),
     ListGroups(Box<Listing>),
 }
@@ -93,7 +95,7 @@ impl Server<'_> {
             Scan::ForgetCallers => next_cursor = self.forget_departed_callers(cursor),
             Scan::ExpireKeys => self.expire_keys(range),
             Scan::FindLargestGroup(largest) => self.find_largest_group(range, largest),
-            Scan::ShrinkHistories(scan) => next_cursor = self.shrink_histories(range, scan),
+            &mut Scan::ShrinkHistories { fraction } => self.shrink_histories(range, fraction),
             Scan::RemovePeers(removal) => self.remove_peers(range, removal),
             Scan::ListGroups(listing) => self.list_groups(range, listing),
         }

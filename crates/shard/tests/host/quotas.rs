@@ -2,7 +2,10 @@
 
 use crate::harness::{DAY, Harness, OFFLINE_PEER, create_send};
 use crate::operations::{SECOND, create_absent_peer, create_ack, create_text_send};
-use listcast_group::{CreateOptions, ErrorCode, GroupOrder, GroupSettings, Operation, Response, SendOptions};
+use listcast_group::{
+    CreateOptions, ErrorCode, GroupOrder, GroupSettings, MAX_COMPACT_MESSAGES, MAX_GROUP_KEYS, Operation, Response,
+    SendOptions,
+};
 
 const QUOTA_BYTES: u64 = 8 << 20;
 
@@ -167,4 +170,47 @@ fn archived_former_members_retain_only_what_they_are_owed() {
     let result = harness.call_group("chat", Operation::ReadMessages { after: 21, limit: 10 });
     assert!(matches!(result, Ok(Response::Messages(page)) if page.first_available_sequence == 23));
     assert_eq!(harness.describe_group("chat").retained_message_count, 300);
+}
+
+#[test]
+fn removals_that_are_owed_do_not_count_as_keys() {
+    let mut harness = Harness::new(DAY);
+    let options = CreateOptions { is_compact: true, ..CreateOptions::default() }.into();
+    harness.call_group("list", Operation::CreateWithOptions { members: vec![OFFLINE_PEER], options }).unwrap();
+    let set_value = |harness: &mut Harness, number: usize, text| {
+        let options = SendOptions { key: Some(number.to_string()), ..SendOptions::default() };
+        harness.call_group("list", create_text_send(text, options)).map(drop)
+    };
+    (0..10).for_each(|number| set_value(&mut harness, number, "").unwrap());
+    harness.restart_intact_host();
+    (5..5 + MAX_GROUP_KEYS).for_each(|number| set_value(&mut harness, number, "x").unwrap());
+    let results = [(0, "x"), (5, "y"), (1, ""), (1, "x"), (5, ""), (1, "x"), (5, "x")]
+        .map(|(number, text)| set_value(&mut harness, number, text).is_ok());
+    assert_eq!(results, [false, true, true, false, true, true, false]);
+    harness.announce_arrival(OFFLINE_PEER.0[0]);
+    assert_eq!(harness.fetch_backlog(OFFLINE_PEER.0[0], "list").1[..6], [1, 2, 3, 4, 5, 12]);
+
+    let retained_count = harness.describe_group("list").retained_message_count as usize;
+    let removal_count = (1 << 30..).take_while(|&number| set_value(&mut harness, number, "").is_ok()).count();
+    assert_eq!(retained_count + removal_count, MAX_COMPACT_MESSAGES);
+    set_value(&mut harness, 6, "y").unwrap();
+}
+
+#[test]
+fn history_of_other_groups_gives_way_before_a_backlog_is_refused() {
+    let mut harness = Harness::new(DAY);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    let settings = GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() };
+    let names = Vec::from_iter((0..20).map(|number| format!("chat-{number}")));
+    names.iter().for_each(|name| _ = harness.create_group(name, &[], settings));
+    for name in names.iter().cycle().take(1400) {
+        harness.call_group(name, create_send()).unwrap();
+    }
+    assert_eq!(harness.host.statistics().retained_messages, 1400);
+    let mut saved_count = 0;
+    while harness.call_group("room", create_send()).is_ok() {
+        harness.advance_time(SECOND / 2);
+        saved_count += 1;
+    }
+    assert_eq!(harness.host.statistics().retained_messages, saved_count, "the history is gone at the first refusal");
 }

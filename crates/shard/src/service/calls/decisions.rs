@@ -95,7 +95,6 @@ impl Server<'_> {
         options: Box<CreateOptions>,
         row: StoredRow,
     ) -> Decision {
-        self.reclaim_space();
         if let Some(group) = self.state.groups.get(name) {
             require(group.lifecycle != Lifecycle::Live, GroupExists)?;
             let mut former_members = members.iter().filter_map(|&peer| group.find_recipient(peer));

@@ -9,7 +9,7 @@ mod quota;
 mod waiting;
 
 pub(super) use listing::Listing;
-pub(super) use quota::HistoryScan;
+pub(crate) use quota::HostSizes;
 
 use super::Server;
 use crate::outbox::{MulticastSource, ShardOutput};
@@ -21,15 +21,13 @@ use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToMember};
 use listcast_group::{GroupName, Operation, Refusal, RefusalReason, Response, SendRef, Sequence};
 use listcast_storage::{ReadId, ReadResult};
-use listcast_wire::{Endpoint, Lane, PeerId, Time};
+use listcast_wire::{Endpoint, Lane, PeerId};
 
 #[derive(Default)]
 pub(super) struct Calls {
     waiting: waiting::WaitingCalls,
     pages: Vec<pages::PageRead>,
     rate_samples: listing::RateSamples,
-    /// When history and deleted names may next be dropped to make room.
-    next_reclaim_time: Time,
     /// When the last scan for expired idempotency keys started.
     key_scan_clock: Option<ClockMillis>,
 }

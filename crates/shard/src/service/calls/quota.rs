@@ -4,27 +4,40 @@
 use super::require;
 use crate::service::Server;
 use crate::service::scans::Scan;
+use crate::state::ShardState;
 use crate::state::entry::Entry;
 use crate::state::group::{Group, KEY_ROW_BYTES, get_retained_size};
-use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
-use listcast_group::RefusalReason::{DiskFull, DiskShareReached, MaxBytesReached, TooManyKeys};
-use listcast_group::{GroupName, MAX_GROUP_KEYS, Refusal, SendRef};
+use crate::state::hash_ordered_map::HashPrefix;
+use listcast_group::RefusalReason::{DiskFull, DiskShareReached, MaxBytesReached, TooManyCompactMessages, TooManyKeys};
+use listcast_group::{GroupName, MAX_COMPACT_MESSAGES, Refusal, SendRef, Sequence};
+use listcast_replication::StateMachine;
 use listcast_storage::Space;
 use std::ops::Range;
-use std::time::Duration;
 
 /// One group can take four fifths of the disk, and `n` groups leave `1 / (4n + 1)` of it free.
 const FREE_SPACE_MULTIPLE: u64 = 4;
-/// Reclaiming scans the groups.
-const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 /// Folding deleted names makes new names start above sequence 1, which is not worth fewer bytes than this.
 const MIN_FOLDED_BYTES: u64 = 16 << 10;
 
-/// Adds up the releasable history in a first pass, and shrinks it in a second.
-#[derive(Default)]
-pub(in crate::service) struct HistoryScan {
-    total_bytes: u64,
-    is_shrinking: bool,
+/// The sums over the shards on one disk.
+#[derive(Clone, Copy)]
+pub(crate) struct HostSizes {
+    /// An estimate of the rows that wait for a compaction.
+    dead_bytes: u64,
+    history_group_bytes: u64,
+}
+
+impl HostSizes {
+    pub fn new<'a>(space: Space, states: impl Iterator<Item = &'a ShardState>) -> Self {
+        states.fold(Self { dead_bytes: space.used_bytes, history_group_bytes: 0 }, |sum, state| Self {
+            dead_bytes: sum.dead_bytes.saturating_sub(state.estimate_stored_bytes()),
+            history_group_bytes: sum.history_group_bytes.saturating_add(state.sizes.history_group_bytes),
+        })
+    }
+}
+
+fn has_max_message_count(group: &Group) -> bool {
+    group.get_compaction().is_some_and(|compaction| compaction.get_message_count() >= MAX_COMPACT_MESSAGES)
 }
 
 /// Returns what counts toward `max_bytes`.
@@ -71,24 +84,25 @@ impl Server<'_> {
 
     /// Drops as much of the history of the live group `name` as `send` needs, or refuses it.
     pub(super) fn make_room(&mut self, name: &GroupName, send: SendRef) -> Result<(), Refusal> {
-        self.reclaim_space();
         require(self.get_free_bytes() > 0, DiskFull)?;
-        let group = &self.state.groups[name];
         let share = self.get_lasting_space().get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE);
+        let group = &self.state.groups[name];
         let mut added_bytes = get_retained_size(send.key, send.payload);
-        let mut replaced = None;
-        if let Some((compaction, key)) = group.get_compaction().zip(send.key) {
-            replaced = compaction.find_latest(key);
-            require(replaced.is_some() || compaction.get_key_count() < MAX_GROUP_KEYS, TooManyKeys)?;
-        }
         let key_bytes = if send.idempotency_key.is_some() { KEY_ROW_BYTES } else { 0 };
-        // The replaced message stays if an ended membership is owed it, which is only worth a scan near a limit.
-        if let Some((sequence, replaced_bytes)) = replaced
-            && compute_excess(group, share, (added_bytes, key_bytes)) != [0; 2]
-            && !(group.get_compaction().is_some_and(|next| next.precedes_leave(sequence))
-                && group.is_owed_after_leave(sequence))
-        {
-            added_bytes = added_bytes.saturating_sub(replaced_bytes);
+        if let Some((compaction, key)) = group.get_compaction().zip(send.key) {
+            require(send.payload.is_empty() || compaction.has_room_for_value(key), TooManyKeys)?;
+            // The replaced message stays if an ended membership is owed it, which is only worth a scan near a limit.
+            let is_near_limit =
+                has_max_message_count(group) || compute_excess(group, share, (added_bytes, key_bytes)) != [0; 2];
+            let is_freed = |&(sequence, _): &(Sequence, u64)| {
+                is_near_limit && !(compaction.precedes_leave(sequence) && group.is_owed_after_leave(sequence))
+            };
+            if let Some((_, replaced_bytes)) = compaction.find_latest(key).filter(is_freed) {
+                added_bytes = added_bytes.saturating_sub(replaced_bytes);
+            } else if has_max_message_count(group) {
+                self.release_history(name, group.get_sizes().retained_bytes / 8);
+                require(!has_max_message_count(&self.state.groups[name]), TooManyCompactMessages)?;
+            }
         }
         let get_excess = |server: &Self| compute_excess(&server.state.groups[name], share, (added_bytes, key_bytes));
         if get_excess(self) == [0; 2] {
@@ -132,39 +146,31 @@ impl Server<'_> {
         }
     }
 
-    /// While space is short, shrinks the shard's histories to the free space, each in proportion, and folds deleted names.
-    pub(in crate::service) fn reclaim_space(&mut self) {
-        if self.context.now < self.service.calls.next_reclaim_time || !self.get_lasting_space().is_scarce() {
-            return;
-        }
-        self.service.calls.next_reclaim_time = self.context.now + RECLAIM_INTERVAL;
-        let free_bytes = self.get_lasting_space().get_free_bytes();
-        if self.state.header.generations.get_name_bytes() >= MIN_FOLDED_BYTES.max(free_bytes / 64) {
+    /// Shrinks the shard's histories by their part of the excess, and folds deleted names. Space must be scarce.
+    ///
+    /// A group can reach its share only once four fifths of the disk are used, so the live data must shrink to two thirds.
+    /// Dead rows count as live as far as they exceed an eighth, so no history outlasts a shortage that the estimate misses.
+    pub fn reclaim_space(&mut self, host_sizes: HostSizes) {
+        let space = self.get_lasting_space();
+        if self.state.header.generations.get_name_bytes() >= MIN_FOLDED_BYTES.max(space.get_free_bytes() / 64) {
             self.append_entry(Entry::FoldNames);
         }
-        self.request_scan(Scan::ShrinkHistories(HistoryScan::default()));
+        let live_bytes = space.used_bytes.saturating_sub(host_sizes.dead_bytes.min(space.capacity_bytes / 8));
+        let excess_bytes = live_bytes.saturating_sub(space.capacity_bytes / 3 * 2);
+        if excess_bytes > 0 && self.state.sizes.history_group_bytes > 0 {
+            let fraction = excess_bytes as f64 / host_sizes.history_group_bytes.max(1) as f64;
+            self.request_scan(Scan::ShrinkHistories { fraction });
+        }
     }
 
-    /// Returns the cursor of the next step.
-    pub(in crate::service) fn shrink_histories(
-        &mut self,
-        range: Range<HashPrefix>,
-        scan: &mut HistoryScan,
-    ) -> HashPrefix {
-        let histories = self.state.groups.iter_range(range.clone()).filter_map(|(name, group)| {
-            let byte_count = group.compute_history_bytes();
+    /// Frees `fraction` of the retained bytes of each group in `range`, as far as its history has them.
+    pub(in crate::service) fn shrink_histories(&mut self, range: Range<HashPrefix>, fraction: f64) {
+        let parts = self.state.groups.iter_range(range).filter_map(|(name, group)| {
+            let byte_count = (group.get_sizes().history_group_bytes as f64 * fraction).ceil() as u64;
             (byte_count > 0).then(|| (name.clone(), byte_count))
         });
-        let (histories, free_bytes): (Vec<_>, _) = (histories.collect(), self.get_lasting_space().get_free_bytes());
-        if scan.is_shrinking {
-            for (name, byte_count) in histories {
-                let kept_bytes = u128::from(byte_count) * u128::from(free_bytes) / u128::from(scan.total_bytes);
-                self.release_history(&name, u128::from(byte_count).saturating_sub(kept_bytes) as u64);
-            }
-            return range.end;
+        for (name, byte_count) in parts.collect::<Vec<_>>() {
+            self.release_history(&name, byte_count);
         }
-        scan.total_bytes += histories.iter().map(|(_, byte_count)| byte_count).sum::<u64>();
-        scan.is_shrinking = range.end == END_PREFIX && scan.total_bytes > free_bytes;
-        if scan.is_shrinking { 0 } else { range.end }
     }
 }

@@ -1,27 +1,49 @@
 //! Which messages of a compact group exist: each key's latest value, and the removals and replaced values still owed.
 
 use super::backlog::{SequenceRange, contains_sequence};
-use listcast_group::Sequence;
+use listcast_group::{MAX_GROUP_KEYS, Sequence};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
+type StoredCompaction =
+    (BTreeMap<String, Sequence>, BTreeMap<Sequence, u32>, BTreeMap<Sequence, Option<String>>, u64, Sequence);
+
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "StoredCompaction")]
 pub(crate) struct Compaction {
-    /// The latest message of each key that has a value, or whose removal is still owed.
+    /// The latest message of each key that has a value and, up to [`MAX_GROUP_KEYS`] in all, of the keys whose removal
+    /// is still owed. No later message replaces one of the other removals.
     latest: BTreeMap<String, Sequence>,
     /// The size of every message that exists.
     pub(super) sizes: BTreeMap<Sequence, u32>,
-    /// Those that exist only while they are owed: removals, with their key, and replaced messages.
+    /// Those that exist only while they are owed: removals, with their key in `latest` or else an empty one, and
+    /// replaced messages.
     transient: BTreeMap<Sequence, Option<String>>,
     pub(super) byte_count: u64,
     /// The group's last sequence at the latest leave. A message up to it may be the last value of an ended membership.
     pub(super) last_leave_sequence: Sequence,
+    /// The removals in `latest`.
+    #[serde(skip)]
+    latest_removals: BTreeSet<Sequence>,
+}
+
+impl From<StoredCompaction> for Compaction {
+    fn from((latest, sizes, transient, byte_count, last_leave_sequence): StoredCompaction) -> Self {
+        let latest_removals = latest.values().copied().filter(|sequence| transient.contains_key(sequence)).collect();
+        Self { latest, sizes, transient, byte_count, last_leave_sequence, latest_removals }
+    }
 }
 
 impl Compaction {
-    pub fn get_key_count(&self) -> usize {
-        self.latest.len()
+    /// Returns whether `key` has a value, or may get one.
+    pub fn has_room_for_value(&self, key: &str) -> bool {
+        self.latest.len().saturating_sub(self.latest_removals.len()) < MAX_GROUP_KEYS
+            || self.latest.get(key).is_some_and(|sequence| !self.latest_removals.contains(sequence))
+    }
+
+    pub fn get_message_count(&self) -> usize {
+        self.sizes.len()
     }
 
     /// Returns the sequence and the size of the latest message of `key`.
@@ -60,7 +82,10 @@ impl Compaction {
         self.sizes.insert(sequence, size);
         self.byte_count = self.byte_count.saturating_add(size.into());
         self.transient.extend(is_removal.then(|| (sequence, Some(key.into()))));
-        match self.latest.get_mut(key).map(|latest| std::mem::replace(latest, sequence)) {
+        self.latest_removals.extend(is_removal.then_some(sequence));
+        let replaced = self.latest.get_mut(key).map(|latest| std::mem::replace(latest, sequence));
+        replaced.iter().for_each(|replaced| _ = self.latest_removals.remove(replaced));
+        match replaced {
             None => _ = self.latest.insert(key.into(), sequence),
             Some(replaced) if replaced <= self.last_leave_sequence => _ = self.transient.insert(replaced, None),
             Some(replaced) => {
@@ -68,11 +93,18 @@ impl Compaction {
                 self.drop_message(replaced);
             }
         }
+        if self.latest.len() > MAX_GROUP_KEYS
+            && let Some(oldest) = self.latest_removals.pop_first()
+            && let Some(Some(removed_key)) = self.transient.get_mut(&oldest)
+        {
+            self.latest.remove(&std::mem::take(removed_key));
+        }
     }
 
     /// Drops the values of a deleted group, as soon as they are not owed.
     pub(super) fn clear_values(&mut self) {
         self.transient.extend(std::mem::take(&mut self.latest).into_values().map(|sequence| (sequence, None)));
+        self.latest_removals.clear();
     }
 
     /// Drops the removals outside `owed`, and the replaced messages that no ended membership is owed.
@@ -82,6 +114,7 @@ impl Compaction {
         };
         for (sequence, key) in self.transient.extract_if(.., is_obsolete).collect::<Vec<_>>() {
             key.into_iter().for_each(|key| _ = self.latest.remove(&key));
+            self.latest_removals.remove(&sequence);
             self.drop_message(sequence);
         }
     }

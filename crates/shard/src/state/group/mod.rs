@@ -80,6 +80,8 @@ pub(crate) struct Sizes {
     pub recipient_count: u64,
     pub message_count: u64,
     pub retained_bytes: u64,
+    /// `retained_bytes` if the group has a history, and otherwise 0.
+    pub history_group_bytes: u64,
     /// The size of the rows of idempotency keys.
     pub key_bytes: u64,
     /// The memory of the messages that have no row yet.
@@ -98,6 +100,7 @@ impl Sizes {
         replace(&mut self.recipient_count, old.recipient_count, new.recipient_count);
         replace(&mut self.message_count, old.message_count, new.message_count);
         replace(&mut self.retained_bytes, old.retained_bytes, new.retained_bytes);
+        replace(&mut self.history_group_bytes, old.history_group_bytes, new.history_group_bytes);
         replace(&mut self.key_bytes, old.key_bytes, new.key_bytes);
         replace(&mut self.unstored_bytes, old.unstored_bytes, new.unstored_bytes);
     }
@@ -148,10 +151,12 @@ impl Group {
 
     pub fn get_sizes(&self) -> Sizes {
         let compaction = self.get_compaction();
+        let retained_bytes = self.backlog.byte_count.saturating_add(compaction.map_or(0, |next| next.byte_count));
         Sizes {
             recipient_count: (self.members.len() + self.get_former_member_count()) as u64,
             message_count: self.backlog.message_count + compaction.map_or(0, |next| next.sizes.len() as u64),
-            retained_bytes: self.backlog.byte_count.saturating_add(compaction.map_or(0, |next| next.byte_count)),
+            retained_bytes,
+            history_group_bytes: self.get_history_start().map_or(0, |_| retained_bytes),
             key_bytes: self.keys.get_byte_count(),
             unstored_bytes: self.unstored_bytes,
         }
