@@ -245,6 +245,14 @@ pub enum ShardReport {
         /// The sender's epoch.
         epoch: Epoch,
     },
+    /// The activated primary's entries do not commit, or its disk has stalled. Repeated while that lasts, and shown by
+    /// `status`.
+    NoProgress {
+        /// The shard.
+        shard: ShardId,
+        /// The sender's epoch.
+        epoch: Epoch,
+    },
     /// A log of another history, as on an old or a foreign disk, rejects the sender's epoch, which must be raised.
     Superseded {
         /// The shard.

@@ -36,6 +36,7 @@ impl ShardTable {
             | ShardReport::Backlog { shard, epoch, .. }
             | ShardReport::BacklogMissing { shard, epoch }
             | ShardReport::Copying { shard, epoch }
+            | ShardReport::NoProgress { shard, epoch }
             | ShardReport::Superseded { shard, epoch, .. }
             | ShardReport::Oversized { shard, epoch } => (shard, epoch),
         };
@@ -73,6 +74,7 @@ impl ShardTable {
                         Some(Blockage { missing_replicas, best_holder: Some(from), report_time: draft.now });
                 }
             }
+            ShardReport::NoProgress { .. } => self.record_no_progress(draft.now, shard, epoch),
             ShardReport::Stalled { replica, .. } if assignment.target.contains(&replica) => {
                 self.mark_stalled(draft, replica.index);
                 self.dirty_shards.insert(shard);

@@ -10,7 +10,7 @@ use super::repair::find_eligible_peer;
 use super::slowness::SlownessReports;
 use crate::state::{SiteDistances, State};
 use listcast_directory::control::FromController;
-use listcast_directory::{Assignment, Directory, HostId, ShardDirective, ShardId};
+use listcast_directory::{Assignment, Directory, Epoch, HostId, ShardDirective, ShardId};
 use listcast_wire::{Endpoint, PeerIndex, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +21,8 @@ const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_WATCH_BACKOFF_EXPONENT: u32 = 4;
 /// Within this time, ring pings find the other peers of a host that has failed.
 const SILENT_HOST_DURATION: Duration = Duration::from_secs(10);
+/// A primary repeats `NoProgress` every second. An older report than this no longer describes the shard.
+const NO_PROGRESS_LIFETIME: Duration = Duration::from_secs(3);
 /// The limit on the assignments in one message.
 const MAX_DIRECTIVE_LENGTH: usize = 1024;
 
@@ -45,6 +47,8 @@ pub(super) struct ShardTable {
     pub slowness_reports: SlownessReports,
     /// These may have failed as a whole. Having lost their replicas, they would be the first to receive the substitutes.
     silent_hosts: BTreeMap<HostId, Time>,
+    /// The epoch and the expiry of each recent `NoProgress` report.
+    stuck_shards: BTreeMap<ShardId, (Epoch, Time)>,
     /// Shards that name a peer whose state has changed.
     pub dirty_shards: BTreeSet<ShardId>,
     /// Shards whose target an additional storage peer could improve.
@@ -162,7 +166,19 @@ impl ShardTable {
         self.silent_hosts.insert(host, now + SILENT_HOST_DURATION);
     }
 
+    pub fn record_no_progress(&mut self, now: Time, shard: ShardId, epoch: Epoch) {
+        self.stuck_shards.insert(shard, (epoch, now + NO_PROGRESS_LIFETIME));
+    }
+
+    /// Returns whether the primary of `assignment` reports that it makes no progress.
+    pub fn is_stuck(&self, now: Time, assignment: &Assignment) -> bool {
+        self.stuck_shards
+            .get(&assignment.shard)
+            .is_some_and(|&(epoch, expiry)| epoch == assignment.epoch && now < expiry)
+    }
+
     pub fn expire_penalties(&mut self, draft: &Draft) {
+        self.stuck_shards.retain(|_, (_, expiry)| draft.now < *expiry);
         self.schedule.has_new_candidate |=
             self.silent_hosts.extract_if(.., |_, deadline| *deadline <= draft.now).count() > 0;
         while let Some(index) =

@@ -16,6 +16,7 @@ enum ShardOutage {
     NoLiveReplica,
     Blocked,
     BacklogMissing,
+    NoProgress,
     NoQuorum,
     Recovering,
     NoController,
@@ -174,7 +175,9 @@ impl StatusBuilder<'_> {
         let write_quorum = directory.settings().get_write_quorum(assignment.get_members().len());
         let is_primary_live = directory.is_live(assignment.primary);
         if assignment.is_activated() && is_primary_live && live_count >= write_quorum {
-            self.shards?.find_blockage(self.now, assignment.shard).map(|_| ShardOutage::BacklogMissing)
+            let missing_backlog =
+                self.shards?.find_blockage(self.now, assignment.shard).map(|_| ShardOutage::BacklogMissing);
+            missing_backlog.or(self.shards?.is_stuck(self.now, assignment).then_some(ShardOutage::NoProgress))
         } else if self.shards.is_none() {
             Some(ShardOutage::NoController)
         } else if host_count < directory.get_replica_floor() {
@@ -205,6 +208,7 @@ impl StatusBuilder<'_> {
             ShardOutage::NoLiveReplica => "none of its replicas is live".to_owned(),
             ShardOutage::Blocked => "too few intact logs for a safe recovery".to_owned(),
             ShardOutage::BacklogMissing => "a part of its backlog is on no live peer".to_owned(),
+            ShardOutage::NoProgress => "the disks or links of its replicas make no progress".to_owned(),
             ShardOutage::NoQuorum => "too few live replicas for the write quorum".to_owned(),
             ShardOutage::Recovering => "its new primary is recovering".to_owned(),
             ShardOutage::NoController => "needs a new configuration, and the controllers have no leader".to_owned(),

@@ -24,6 +24,9 @@ use std::time::Duration;
 
 /// The interval at which an unanswered report to the controllers is repeated.
 const REPORT_INTERVAL: Duration = Duration::from_millis(300);
+/// A shard counts as unavailable once it has committed none of its released entries for this long.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+const NO_PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A primary that has stopped taking calls, so that another can take over.
 struct Resignation {
@@ -64,6 +67,8 @@ pub(crate) struct Primary {
     replacement_count: u32,
     /// When recovery or reconfiguration must be evaluated again.
     review_deadline: Option<Time>,
+    /// While the shard waits for a commit or for its disk, the commit index and when to report that.
+    awaited_progress: Option<(u64, Time)>,
     /// When the next repetition of a report is allowed.
     next_report_time: Time,
     /// The peers with a copy that the assignment does not name. They keep it while no live member has a complete one.
@@ -96,6 +101,7 @@ impl Primary {
             is_settled: false,
             replacement_count: 0,
             review_deadline: None,
+            awaited_progress: None,
             next_report_time: environment.context.now,
             unnamed_holders: Vec::new(),
             loss_acceptance_time: None,
@@ -213,6 +219,7 @@ impl Primary {
         if let Some(copy) = copy.as_mut().filter(|_| self.start_index.is_some()) {
             self.replicate_entries(environment, copy);
             self.advance_reconfiguration(environment, copy);
+            self.check_progress(environment, copy.commit_index);
             self.check_latency(environment);
             self.send_heartbeat(environment);
             is_waiting =
@@ -222,6 +229,23 @@ impl Primary {
         }
         self.continue_resignation(environment);
         is_waiting
+    }
+
+    /// Tells the controllers if the shard cannot serve, whatever the cause.
+    fn check_progress(&mut self, environment: &mut Environment, commit_index: u64) {
+        let (now, is_disk_stalled) = (environment.context.now, environment.host.disk_watch.is_stalled);
+        let is_waiting = self.is_activated() && (commit_index < self.batcher.released_index || is_disk_stalled);
+        let awaited = self.awaited_progress.take().filter(|(index, _)| *index == commit_index || is_disk_stalled);
+        if is_waiting {
+            let mut report_time = awaited.map_or(now + COMMIT_TIMEOUT, |(_, time)| time);
+            if report_time <= now {
+                report_time = now + NO_PROGRESS_INTERVAL;
+                let Assignment { shard, epoch, .. } = self.assignment;
+                environment.send_report(ShardReport::NoProgress { shard, epoch });
+            }
+            self.awaited_progress = Some((commit_index, report_time));
+            self.schedule_review(report_time);
+        }
     }
 
     fn send_heartbeat(&mut self, environment: &mut Environment) {

@@ -177,3 +177,16 @@ fn peer_whose_disk_has_recovered_substitutes_for_a_crashed_one_below_the_replica
     assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shard_count, 0);
     simulation.check_convergence()
 }
+
+#[test]
+fn shard_that_cannot_commit_counts_as_unavailable() -> TestResult {
+    let mut simulation = start_without_receiver(|configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1)
+    })?;
+    simulation.apply_fault(Fault::SetDiskCondition(list_replicas(&simulation)[0], DiskCondition::Stalled))?;
+    start_sends(&mut simulation, 1);
+    simulation.advance_time(SECOND * 10)?;
+    let status = simulation.query_cluster_status(SENDER)?.unwrap();
+    assert!(status.unavailable_shards[0].reason.contains("no progress"), "{status:?}");
+    simulation.check_convergence()
+}
