@@ -9,7 +9,7 @@ use crate::message::{Ack, Body, IntactLog, RequiredSpace, SnapshotPart, ToBackup
 use crate::persistence::delete_keys;
 use crate::snapshot::SnapshotReceiver;
 use listcast_directory::{Epoch, LogPosition, ShardId, ShardReport};
-use listcast_storage::Partition;
+use listcast_storage::{Partition, ReadId, ReadResult};
 use listcast_wire::{Endpoint, Lane, PeerIndex, Time};
 use std::collections::BTreeMap;
 
@@ -209,8 +209,28 @@ impl<M: StateMachine> Backup<M> {
             tracing::warn!(shard = %self.shard, number, "rejected a malformed snapshot part");
             return self.send_log(environment, copy.as_ref(), None);
         }
-        let ack = snapshot.create_ack();
-        self.send_message(environment, Lane::Data, ack);
+        self.send_snapshot_ack(environment);
+    }
+
+    /// Returns `result` unless a snapshot has waited for it.
+    pub fn handle_read(
+        &mut self,
+        environment: &mut Environment,
+        read_id: ReadId,
+        result: ReadResult,
+    ) -> Option<ReadResult> {
+        let Some(snapshot) = self.snapshot.as_mut().filter(|snapshot| snapshot.get_read_id() == Some(read_id)) else {
+            return Some(result);
+        };
+        snapshot.handle_read(environment.storage, result);
+        self.send_snapshot_ack(environment);
+        None
+    }
+
+    fn send_snapshot_ack(&self, environment: &mut Environment) {
+        if let Some(snapshot) = self.snapshot.as_ref().filter(|snapshot| snapshot.get_read_id().is_none()) {
+            self.send_message(environment, Lane::Data, snapshot.create_ack());
+        }
     }
 
     /// Sends the acknowledgment that is due. Returns whether another one waits for the disk.

@@ -22,7 +22,8 @@ pub(crate) struct ShardCopy<M> {
     pub commit_index: u64,
     /// Apart from holes, the storage has this log's live rows up to this index. Later ones may be only in memory.
     pub staged_index: u64,
-    /// The index that an import has given to all earlier rows, or 0.
+    /// The end of the log that was imported, or 0. The rows of its entries have [`crate::IMPORTED_ROW_INDEX`] or, after an
+    /// import by format version 2, this index.
     pub imported_index: u64,
     /// While a snapshot is being sent, the keys of the records that were staged.
     pub staged_keys: Option<Vec<Bytes>>,
@@ -155,7 +156,14 @@ impl<M: StateMachine> ShardCopy<M> {
     /// Returns the index up to which the rows in the storage are also those of the log `other`.
     pub fn get_reusable_index(&self, other: &LogHistory) -> u64 {
         let index = self.log.history.estimate_common_index(other, self.commit_index).min(self.staged_index);
-        if index < self.imported_index { 0 } else { index }
+        let is_same_import =
+            index >= self.imported_index && !self.log.history.is_epoch_longer_in(other, self.imported_index);
+        if is_same_import { index } else { 0 }
+    }
+
+    /// Returns whether the imported entries, if there are any, are known to be committed.
+    pub fn is_import_committed(&self) -> bool {
+        self.commit_index >= self.imported_index
     }
 
     /// Makes the present state durable once `checkpoint_count` checkpoints are complete.

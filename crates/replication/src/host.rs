@@ -248,6 +248,8 @@ impl<M: StateMachine> ReplicaHost<M> {
         {
             result = result.and_then(|result| primary.handle_read(read_id, result));
             self.touched.extend(result.is_none().then(|| get_replica_key(replica.shard)));
+        } else if let Some(Role::Backup(backup)) = table.find_by_hash(hash).map(|replica| &mut replica.role) {
+            result = result.and_then(|result| backup.handle_read(environment, read_id, result));
         }
         match result {
             Some(result) if result.is_complete => {

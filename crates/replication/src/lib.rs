@@ -33,4 +33,5 @@ pub use host::ReplicaHost;
 pub use message::ReplicaMessage;
 pub use persistence::import_copy;
 pub use primary::LogHandle;
+pub use snapshot::IMPORTED_ROW_INDEX;
 pub use state_machine::StateMachine;

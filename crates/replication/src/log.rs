@@ -82,6 +82,12 @@ impl LogHistory {
         Some(self.0.iter().find(|own| own.epoch == end.epoch)?.index.min(end.index))
     }
 
+    /// Returns whether `other` has more entries of the epoch that ends at `index` in this log.
+    pub fn is_epoch_longer_in(&self, other: &Self, index: u64) -> bool {
+        let mut ends = self.0.iter().filter(|own| index > 0 && own.index == index);
+        ends.any(|own| other.0.iter().any(|end| end.epoch == own.epoch && end.index > index))
+    }
+
     /// Returns whether this log has the entries up to `position`, which every later primary of its era has adopted.
     pub fn descends_from(&self, position: LogPosition) -> bool {
         let is_descendant = |own: &LogPosition| {

@@ -3,7 +3,7 @@
 use crate::log::{Batch, LogHistory};
 use bytes::Bytes;
 use listcast_directory::{Epoch, LogPosition, ShardId};
-use listcast_storage::{Region, Row, Space};
+use listcast_storage::{KeyRange, Region, Row, Space};
 use listcast_wire::{Endpoint, PeerIndex};
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +99,17 @@ pub(crate) enum SnapshotPart {
     DigestRequest { seed: u64, required_space: RequiredSpace },
     /// A piece of a sequence of encoded items. With `is_aligned`, it ends where an item does.
     Items { bytes: Bytes, is_aligned: bool },
+    /// Asks which of these imported rows the receiver lacks. Its ack has their digests.
+    RowDigests(Box<RowDigests>),
+}
+
+/// The imported rows that the sender of a snapshot has in `keys`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RowDigests {
+    pub keys: KeyRange,
+    /// The sender may lack rows of these keys.
+    pub holes: Vec<KeyRange>,
+    pub digests: Vec<[u8; 8]>,
 }
 
 /// A receiver without a copy refuses a snapshot unless it has this space.

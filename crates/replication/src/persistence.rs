@@ -95,8 +95,8 @@ impl<M: StateMachine> Partition for ShardCopy<M> {
     }
 }
 
-/// Stages a copy that was converted from another format, with `state` at `position`. The caller puts its rows at that index, and
-/// starts a checkpoint.
+/// Stages a copy that was converted from another format, with `state` at `position`. The caller puts its rows at
+/// [`crate::IMPORTED_ROW_INDEX`], and starts a checkpoint.
 pub fn import_copy<M: StateMachine>(storage: &mut dyn Storage, shard: ShardId, state: M, position: LogPosition) {
     let mut history = LogHistory::default();
     history.advance_to(position);

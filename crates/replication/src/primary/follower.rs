@@ -293,7 +293,8 @@ impl Follower {
             Mode::Probed(log) if log.is_some() || required_space.is_some() => {
                 environment.host.statistics.sent_snapshot_count += 1;
                 let seed = FxBuildHasher.hash_one((environment.context.local_id, now.0, *round_count));
-                let snapshot = SnapshotSender::new(copy, seed, required_space.unwrap_or_default());
+                let mut snapshot = SnapshotSender::new(copy, seed, required_space.unwrap_or_default());
+                snapshot.plan_comparison(copy, log.as_ref().map(|log| &log.history));
                 self.enter_mode(now, Mode::Snapshot(Box::new(snapshot)), 0);
                 (self.durable_index, self.is_complete, self.needs_snapshot) = (0, false, false);
             }

@@ -114,7 +114,11 @@ impl Primary {
         let ready = self.list_ready_followers(copy);
         // While the whole cluster stops, the configuration stays as large as it is.
         let is_cluster_stopping = environment.host.is_stopping && self.assignment.target.is_empty();
-        if self.proposal.is_none() && !is_cluster_stopping {
+        // The imported rows commit with the first configuration, so it waits for every replica that can have them all.
+        let is_comparing = !self.is_activated()
+            && !copy.is_import_committed()
+            && self.followers.iter().any(|next| next.is_installing() && !next.is_stalled);
+        if self.proposal.is_none() && !is_cluster_stopping && !is_comparing {
             self.propose_configuration(context, &ready, copy.commit_index);
         }
         let Assignment { shard, epoch, activation_count, .. } = self.assignment;

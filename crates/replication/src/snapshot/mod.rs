@@ -4,17 +4,19 @@
 //! them. A record that changes after it was sent is sent again in the next pass. The snapshot's position is that of the moment at which
 //! no change is left. Rows that are committed by then become a hole at the receiver; later ones are in the snapshot.
 
+mod imported_rows;
 mod receiver;
 mod sender;
 #[cfg(test)]
 mod tests;
 
+pub use imported_rows::IMPORTED_ROW_INDEX;
 pub(crate) use receiver::SnapshotReceiver;
 pub(crate) use sender::SnapshotSender;
 
 use crate::log::LogHistory;
 use bytes::Bytes;
-use listcast_storage::Row;
+use listcast_storage::{KeyRange, Row};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -26,6 +28,8 @@ enum Item {
     KnownRecord(usize),
     Row(Row),
     End(Summary),
+    /// The keys of the imported rows that the receiver lacks, and that the snapshot does not include.
+    OmittedRows(Vec<KeyRange>),
 }
 
 #[derive(Serialize, Deserialize)]

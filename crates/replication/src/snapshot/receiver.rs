@@ -1,5 +1,6 @@
 //! The backup's end of a snapshot. Nothing of it reaches the storage before all of it has arrived.
 
+use super::imported_rows::{IMPORTED_ROW_INDEX, RowDigestReceiver};
 use super::{Item, STAGING_COST_BYTES, STEP_BYTES, Summary, compute_digest};
 use crate::StateMachine;
 use crate::copy::{ShardCopy, get_shard_keys};
@@ -7,7 +8,7 @@ use crate::environment::Environment;
 use crate::message::{SnapshotPart, ToPrimary};
 use bytes::Bytes;
 use listcast_directory::ShardId;
-use listcast_storage::{Partition, Region, Row};
+use listcast_storage::{Partition, ReadId, ReadResult, Region, Row, Storage};
 use listcast_wire::take_decoded;
 
 /// The limit on one record, and on the uncommitted rows.
@@ -31,6 +32,8 @@ pub(crate) struct SnapshotReceiver<M> {
     encoded_items: Vec<u8>,
     rows: Vec<Row>,
     row_bytes: usize,
+    /// Present once the sender has begun to compare the imported rows.
+    imported_rows: Option<RowDigestReceiver>,
 }
 
 impl<M: StateMachine> SnapshotReceiver<M> {
@@ -47,6 +50,7 @@ impl<M: StateMachine> SnapshotReceiver<M> {
             encoded_items: Vec::new(),
             rows: Vec::new(),
             row_bytes: 0,
+            imported_rows: None,
         }
     }
 
@@ -54,10 +58,22 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         self.state.is_none()
     }
 
+    /// Returns the read for which the ack of the last part waits.
+    pub fn get_read_id(&self) -> Option<ReadId> {
+        self.imported_rows.as_ref()?.get_read_id()
+    }
+
+    pub fn handle_read(&mut self, storage: &mut dyn Storage, result: ReadResult) {
+        if let Some(imported_rows) = &mut self.imported_rows {
+            imported_rows.handle_read(storage, self.seed, result);
+        }
+    }
+
     pub fn create_ack(&self) -> ToPrimary {
+        let missing_digests = self.imported_rows.iter().flat_map(|imported_rows| &imported_rows.missing_digests);
         ToPrimary::SnapshotAck {
             part_count: self.part_count,
-            digests: self.digests[self.page_start..].to_vec(),
+            digests: self.digests[self.page_start..].iter().chain(missing_digests).copied().collect(),
             has_more_digests: self.digests.len() < self.known_keys.len() || self.key_cursor.is_some(),
         }
     }
@@ -70,7 +86,15 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         part: SnapshotPart,
     ) -> Option<()> {
         (self.part_count, self.page_start) = (self.part_count + 1, self.digests.len());
+        self.imported_rows.iter_mut().for_each(|imported_rows| imported_rows.missing_digests.clear());
         match part {
+            SnapshotPart::RowDigests(page) => {
+                let shard_keys = get_shard_keys(self.shard);
+                let is_valid = shard_keys.contains(&page.keys.start)
+                    && (&page.keys.start..=&shard_keys.end).contains(&&page.keys.end);
+                let imported_rows = is_valid.then(|| self.imported_rows.get_or_insert_default())?;
+                imported_rows.handle_page(environment.storage, *page);
+            }
             SnapshotPart::DigestRequest { seed, .. } => {
                 self.seed = seed;
                 self.key_cursor.take_if(|_| copy.is_none());
@@ -124,6 +148,7 @@ impl<M: StateMachine> SnapshotReceiver<M> {
                     self.row_bytes += size_of::<Row>() + row.key.len() + row.value.len();
                     self.rows.push(row);
                 }
+                Item::OmittedRows(ranges) => self.imported_rows.as_mut()?.holes.extend(ranges),
                 Item::End(summary) => return Some(Some(summary)),
             }
         }
@@ -144,7 +169,13 @@ impl<M: StateMachine> SnapshotReceiver<M> {
             old_copy.mark_staged();
             old_copy.get_reusable_index(&history)
         });
+        // A log that continues the sender's import needs no comparison, and keeps its later rows too.
+        let imported_rows = self.imported_rows.take().filter(|_| kept_index <= imported_index);
+        let kept_index = if imported_rows.is_some() { IMPORTED_ROW_INDEX } else { kept_index };
         let storage = &mut *environment.storage;
+        if let Some(imported_rows) = imported_rows {
+            imported_rows.install_rows(storage, &keys, &state, &self.rows);
+        }
         storage.delete_state(keys.clone());
         storage.discard_rows(Region { keys: keys.clone(), indexes: kept_index + 1..=u64::MAX });
         let included = Region { keys: keys.clone(), indexes: kept_index.max(omitted_index) + 1..=index };

@@ -1,8 +1,10 @@
 //! The primary's end of a snapshot.
 
+use super::imported_rows::{IMPORTED_ROW_INDEX, RowDigestSender};
 use super::{Item, STAGING_COST_BYTES, STEP_BYTES, Summary, compute_digest};
 use crate::StateMachine;
 use crate::copy::ShardCopy;
+use crate::log::LogHistory;
 use crate::message::{RequiredSpace, SnapshotPart};
 use bytes::Bytes;
 use listcast_storage::{Partition, Read, ReadId, ReadResult, Region, Storage};
@@ -17,11 +19,12 @@ const RUN_BYTES: usize = PART_BYTES * 3 / 4;
 const WINDOW_PART_COUNT: usize = 8;
 /// Further digests are ignored, so their records are sent whole.
 const MAX_DIGEST_COUNT: usize = 1 << 22;
-/// No log is this far from committed. An imported copy dates its whole backlog to its last entry, and can exceed it.
+/// No log is this far from committed. A copy that format version 2 has imported dates its whole backlog to one entry.
 const MAX_ROW_BYTES: usize = 32 << 20;
 
 enum Phase {
     Digests(RequiredSpace),
+    ImportedRows,
     Records,
     /// Reads the uncommitted rows of the regions, which the summary follows.
     Rows(Summary, Vec<Region>, Option<ReadId>),
@@ -34,6 +37,8 @@ pub(crate) struct SnapshotSender {
     /// The ordinal of each of the receiver's digests.
     known_records: FxHashMap<[u8; 8], usize>,
     digest_count: usize,
+    /// Present if the imported rows are compared.
+    imported_rows: Option<RowDigestSender>,
     /// The keys that this pass has yet to send.
     pending_keys: BTreeSet<Bytes>,
     /// The keys of the next pass.
@@ -71,6 +76,7 @@ impl SnapshotSender {
             seed,
             known_records: FxHashMap::default(),
             digest_count: 0,
+            imported_rows: None,
             is_between_passes: false,
             pass_bytes: 0,
             previous_pass_bytes: usize::MAX,
@@ -88,6 +94,15 @@ impl SnapshotSender {
             unsent_bytes: Bytes::new(),
             unacked_parts: VecDeque::new(),
             acked_count: 0,
+        }
+    }
+
+    /// Makes the snapshot compare the imported rows if they are not committed, or if the receiver's `history` does not
+    /// continue the same import.
+    pub fn plan_comparison<M: StateMachine>(&mut self, copy: &ShardCopy<M>, history: Option<&LogHistory>) {
+        let has_diverged = history.is_some_and(|other| copy.log.history.get_common_index(other) <= copy.imported_index);
+        if copy.imported_index > 0 && (has_diverged || !copy.is_import_committed()) {
+            self.imported_rows = Some(RowDigestSender::new(copy.get_keys(), self.seed));
         }
     }
 
@@ -113,8 +128,12 @@ impl SnapshotSender {
             self.digest_count += digests.len();
             self.known_records.extend(digests.into_iter().zip(first_ordinal..MAX_DIGEST_COUNT));
             if !has_more_digests {
-                self.phase = Phase::Records;
+                self.phase = if self.imported_rows.is_some() { Phase::ImportedRows } else { Phase::Records };
             }
+        } else if let (Phase::ImportedRows, Some(imported_rows)) = (&self.phase, &mut self.imported_rows)
+            && imported_rows.handle_answer(digests, &mut self.encoded_items)
+        {
+            self.phase = Phase::Records;
         }
         true
     }
@@ -129,9 +148,13 @@ impl SnapshotSender {
 
     pub fn is_reading(&self, read_id: ReadId) -> bool {
         matches!(self.phase, Phase::Rows(.., Some(id)) if id == read_id)
+            || self.imported_rows.as_ref().is_some_and(|imported_rows| imported_rows.is_reading(read_id))
     }
 
     pub fn handle_read(&mut self, result: ReadResult) {
+        if let (Phase::ImportedRows, Some(imported_rows)) = (&self.phase, &mut self.imported_rows) {
+            return imported_rows.handle_read(result);
+        }
         let Phase::Rows(summary, regions, read_id) = &mut self.phase else { return };
         *read_id = None;
         self.row_bytes += result.rows.iter().map(|row| row.key.len() + row.value.len()).sum::<usize>();
@@ -151,7 +174,8 @@ impl SnapshotSender {
         copy: &mut ShardCopy<M>,
     ) -> Option<(u64, SnapshotPart)> {
         let part = match self.phase {
-            Phase::Digests(_) if !self.unacked_parts.is_empty() => return None,
+            Phase::Digests(_) | Phase::ImportedRows if !self.unacked_parts.is_empty() => return None,
+            Phase::ImportedRows => SnapshotPart::RowDigests(self.imported_rows.as_mut()?.poll_page(storage)?.into()),
             Phase::Digests(required_space) => SnapshotPart::DigestRequest { seed: self.seed, required_space },
             _ if self.unacked_parts.len() >= WINDOW_PART_COUNT => return None,
             _ => {
@@ -222,8 +246,8 @@ impl SnapshotSender {
             imported_index: copy.imported_index,
             state_header,
         };
-        let region =
-            (commit_index < index).then(|| Region { keys: copy.get_keys(), indexes: commit_index + 1..=index });
+        let known_index = commit_index.max(if self.imported_rows.is_some() { IMPORTED_ROW_INDEX } else { 0 });
+        let region = (known_index < index).then(|| Region { keys: copy.get_keys(), indexes: known_index + 1..=index });
         (self.phase, self.index) = (Phase::Rows(summary, Vec::from_iter(region), None), Some(index));
         self.known_records = FxHashMap::default();
         self.final_bytes = self.encoded_runs.iter().map(Bytes::len).sum::<usize>() + self.encoded_items.len();

@@ -1,6 +1,6 @@
 //! Snapshots of a key-value state that changes during the transfer.
 
-use super::{SnapshotReceiver, SnapshotSender};
+use super::{IMPORTED_ROW_INDEX, SnapshotReceiver, SnapshotSender};
 use crate::StateMachine;
 use crate::copy::ShardCopy;
 use crate::environment::{Environment, HostState, Output};
@@ -10,7 +10,7 @@ use crate::message::{Body, ReplicaMessage, RequiredSpace, RowRequest, SnapshotPa
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
 use bytes::Bytes;
-use listcast_directory::{ClusterSettings, Context, Directory, NetworkConditions, ShardId};
+use listcast_directory::{ClusterSettings, Context, Directory, LogPosition, NetworkConditions, ShardId};
 use listcast_storage::{KeyRange, MemoryStorage, Partition, Read, Region, Storage, StorageError};
 use listcast_wire::encode;
 use proptest::prelude::*;
@@ -252,5 +252,97 @@ proptest! {
         let mut backup = TestReplica::new(&[[1, 1]]);
         let mut receiver = SnapshotReceiver::new(ShardId::ROOT, backup.copy.as_ref());
         backup.receive_part(&mut receiver, SnapshotPart::Items { bytes, is_aligned: true });
+    }
+}
+
+/// Returns a replica that has imported a log which ends at `position`, with a row of `value_bytes` for each of `entries`.
+fn import_replica(position: LogPosition, entries: &[(u32, u8)], value_bytes: usize) -> TestReplica {
+    let mut replica = TestReplica::new(&[]);
+    let copy = replica.copy.as_mut().unwrap();
+    copy.log.history.advance_to(position);
+    (copy.imported_index, copy.staged_index) = (position.index, position.index);
+    for &(number, value) in entries {
+        let key = [&[0; 8][..], &number.to_be_bytes()].concat();
+        replica.storage.put_row(&key, IMPORTED_ROW_INDEX, &vec![value; value_bytes]);
+    }
+    replica
+}
+
+/// Starts an epoch on `primary`, and transfers its snapshot. Returns the size of the items.
+fn transfer_first_snapshot(primary: &mut TestReplica, backup: &mut TestReplica) -> usize {
+    primary.append_entries(9, &[[1, 0]]);
+    let copy = primary.copy.as_mut().unwrap();
+    let mut sender = SnapshotSender::new(copy, 1, RequiredSpace::default());
+    sender.plan_comparison(copy, backup.copy.as_ref().map(|copy| &copy.log.history));
+    let (mut receiver, mut item_bytes) = (SnapshotReceiver::new(ShardId::ROOT, backup.copy.as_ref()), 0);
+    while !sender.is_installed() {
+        primary.storage.poll_read().into_iter().for_each(|(_, result)| sender.handle_read(result));
+        let Some((_, part)) = sender.poll_part(&mut primary.storage, copy) else { continue };
+        item_bytes += if let SnapshotPart::Items { bytes, .. } = &part { bytes.len() } else { 0 };
+        backup.receive_part(&mut receiver, part).unwrap();
+        while let Some((_, result)) = backup.storage.poll_read() {
+            receiver.handle_read(&mut backup.storage, result);
+        }
+        let ToPrimary::SnapshotAck { part_count, digests, has_more_digests } = receiver.create_ack() else { panic!() };
+        assert!(sender.handle_ack(part_count, digests, has_more_digests));
+    }
+    item_bytes
+}
+
+/// Returns the number and the first byte of each row of `import_replica`, whatever its index and the holes.
+fn list_imported_rows(replica: &mut TestReplica) -> Vec<(u32, u8)> {
+    replica.storage.fill_hole(&KeyRange::all().into());
+    replica.storage.start_read(Read::Scan(KeyRange::from_prefix(&[0; 8]).into()), usize::MAX);
+    let rows = replica.storage.poll_read().unwrap().1.rows;
+    rows.iter().map(|row| (u32::from_be_bytes(*row.key.last_chunk().unwrap()), row.value[0])).collect()
+}
+
+fn create_entries(numbers: impl Iterator<Item = u32>) -> Vec<(u32, u8)> {
+    numbers.map(|number| (number, 1)).collect()
+}
+
+#[test]
+fn imported_replica_receives_only_the_rows_that_differ_and_has_no_hole() {
+    let expected_rows = create_entries((0..1000).filter(|number| number % 300 != 0));
+    // It lacks some rows, has another value of one, and has some that the primary lacks.
+    let mut lagging_rows = create_entries((0..1010).filter(|number| number % 250 != 1));
+    lagging_rows[500].1 = 2;
+    for (epoch, index) in [(1, 40), (2, 40), (2, 60)] {
+        let mut primary = import_replica(LogPosition { epoch: 2, index: 50 }, &expected_rows, 40_000);
+        let mut backup = import_replica(LogPosition { epoch, index }, &lagging_rows, 40_000);
+        assert_eq!(backup.copy.as_ref().unwrap().get_reusable_index(&primary.copy.as_ref().unwrap().log.history), 0);
+        assert!(transfer_first_snapshot(&mut primary, &mut backup) < 6 * 40_000);
+        assert_eq!(backup.storage.get_holes(), []);
+        assert_eq!(list_imported_rows(&mut backup), expected_rows);
+    }
+}
+
+#[test]
+fn imported_replica_that_lacks_too_much_keeps_its_rows_and_has_holes_for_the_others() {
+    let is_held = |number: &u32| number % 10 < 3;
+    let mut primary = import_replica(LogPosition { epoch: 2, index: 50 }, &create_entries(0..100), 1 << 20);
+    let held_rows = create_entries((0..100).filter(is_held));
+    let mut backup = import_replica(LogPosition { epoch: 1, index: 40 }, &held_rows, 1 << 20);
+    transfer_first_snapshot(&mut primary, &mut backup);
+    let (holes, rows) = (backup.storage.get_holes().to_vec(), list_imported_rows(&mut backup));
+    assert!(rows.len() < 100 && held_rows.iter().all(|row| rows.contains(row)));
+    for number in 0..100u32 {
+        let key = [&[0; 8][..], &number.to_be_bytes()].concat();
+        assert_ne!(rows.contains(&(number, 1)), holes.iter().any(|hole| hole.contains(&key, IMPORTED_ROW_INDEX)));
+    }
+}
+
+#[test]
+fn imported_rows_in_a_hole_of_the_sender_stay_and_too_many_unmatched_ones_become_a_hole() {
+    let mut primary = import_replica(LogPosition { epoch: 2, index: 50 }, &create_entries((10..2000).step_by(2)), 1);
+    let get_key = |number: u32| [&[0; 8][..], &number.to_be_bytes()].concat();
+    primary.storage.add_hole(Region { keys: KeyRange::from_inclusive(&get_key(0), &get_key(9)), indexes: 1..=1 });
+    let mut backup = import_replica(LogPosition { epoch: 1, index: 40 }, &create_entries(0..2000), 1);
+    transfer_first_snapshot(&mut primary, &mut backup);
+    let (holes, rows) = (backup.storage.get_holes().to_vec(), list_imported_rows(&mut backup));
+    for number in 0..2000 {
+        let is_in_hole = holes.iter().any(|hole| hole.contains(&get_key(number), IMPORTED_ROW_INDEX));
+        assert_eq!(is_in_hole, !(10..523).contains(&number), "{number}");
+        assert_eq!(rows.contains(&(number, 1)), number < 10 || (number % 2 == 0 && !is_in_hole), "{number}");
     }
 }

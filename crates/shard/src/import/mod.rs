@@ -16,6 +16,7 @@ use itertools::Itertools;
 use listcast_directory::LogPosition;
 use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Sequence};
+use listcast_replication::IMPORTED_ROW_INDEX;
 use listcast_storage::{ImportTarget, StorageError, Version1Storage};
 use listcast_wire::{PeerId, encode};
 use replay::OldCopy;
@@ -29,9 +30,6 @@ const MAX_SPAN_MILLIS: u64 = 1 << 22;
 type MessageDigests = BTreeMap<GroupName, Vec<(Sequence, u64)>>;
 
 /// The [`Conversion`](listcast_storage::Conversion) of a node's shards.
-///
-/// The old rows have no log index, so each gets its copy's last one. A replica that was behind thus finds every row in
-/// the hole that its snapshot leaves.
 pub fn import_shards(source: &dyn Version1Storage, target: &mut dyn ImportTarget) -> Result<(), StorageError> {
     for mut copy in source::load_copies(source)? {
         copy.groups.values_mut().for_each(format::Group::trim_messages);
@@ -64,7 +62,7 @@ fn import_groups(
                 group.backlog.push_message(sequence, get_retained_size(None, payload), clock, MAX_SPAN_MILLIS);
                 digests.push((sequence, rows::hash_message(None, payload)));
                 let message = Message { sequence, sender: PeerId(sender), key: None, payload: payload.clone() };
-                rows::put_message(target.get_storage()?, name, copy.summary.index, &message);
+                rows::put_message(target.get_storage()?, name, IMPORTED_ROW_INDEX, &message);
             }
             Ok(())
         };
@@ -124,7 +122,7 @@ fn import_deleted_names(
     })?;
     last_sequences.extend(copy.logged_rows.iter().filter_map(|(name, logged)| Some((name.clone(), logged.tombstone?))));
     for (name, last_sequence) in last_sequences.into_iter().filter(|(name, _)| !copy.groups.contains_key(name)) {
-        state.put_deleted_name(target.get_storage()?, copy.summary.index, &name, last_sequence);
+        state.put_deleted_name(target.get_storage()?, IMPORTED_ROW_INDEX, &name, last_sequence);
     }
     Ok(())
 }
@@ -136,7 +134,7 @@ fn import_idempotency_keys(
     state: &mut ShardState,
     target: &mut dyn ImportTarget,
 ) -> Result<(), StorageError> {
-    let (index, first_generation) = (copy.summary.index, copy.summary.key_generation.saturating_sub(1));
+    let (index, first_generation) = (IMPORTED_ROW_INDEX, copy.summary.key_generation.saturating_sub(1));
     let mut import_key = |name: &GroupName, sender, key: &str, sequence| {
         state.header.generations.record_key(index);
         let digest = digests.get(name).and_then(|digests| {
