@@ -8,7 +8,7 @@ use reqwest::{Method, StatusCode, header::AUTHORIZATION};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fs, path::PathBuf, time::Duration};
 
-/// Long enough for a node that was started a moment ago.
+/// For a data directory that no node has used. It is long enough for one that was started a moment ago.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, clap::Args)]
@@ -99,7 +99,9 @@ impl ConnectionArguments {
         };
         options.role = role;
         options.timeout = self.timeout;
-        options.connect_timeout = CONNECT_TIMEOUT;
+        let is_unused = |directory: &PathBuf| self.api.is_none() && !directory.join(role.token_file_name()).exists();
+        options.connect_timeout =
+            if self.data_directory.as_ref().is_some_and(is_unused) { CONNECT_TIMEOUT } else { self.timeout };
         Ok(options)
     }
 

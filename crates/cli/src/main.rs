@@ -9,6 +9,7 @@ mod commands;
 mod configuration;
 mod connection;
 mod expected_settings;
+mod line_printer;
 mod log_queue;
 mod member_list;
 mod output;

@@ -9,9 +9,10 @@ use std::{
 };
 
 const MAX_WORD_HEX_DIGITS: usize = 8;
+const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
 
 /// Reads one peer ID or `self` per line from `path`, or from standard input for `-`. `None` stands for `self`.
-/// Header lines, other columns, quotes and `#` comments are ignored.
+/// Header lines, other columns, quotes and `#` comments are ignored. A line that may or may not list a peer is refused.
 pub fn read_member_list(path: &Path) -> anyhow::Result<Vec<Option<PeerId>>> {
     let mut bytes = Vec::new();
     let result = match path == Path::new("-") {
@@ -24,15 +25,25 @@ pub fn read_member_list(path: &Path) -> anyhow::Result<Vec<Option<PeerId>>> {
 }
 
 fn parse_member_list(text: &str) -> anyhow::Result<Vec<Option<PeerId>>> {
-    let mut members = Vec::new();
+    let (mut members, mut has_column_names) = (Vec::new(), false);
     for (line_number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
-        let content = remove_comment(line);
+        let Some(content) = remove_comment(line) else {
+            bail!(
+                "line {line_number} names a peer after a '#' that may or may not start a comment; start a comment line with \"# \", or remove the '#'"
+            );
+        };
         let fields: Vec<_> = split_fields(content).collect();
         let peers: Vec<PeerId> = fields.iter().filter_map(|field| field.parse().ok()).collect();
         match peers[..] {
             [peer] => members.push(Some(peer)),
-            [] if fields.first().is_some_and(|field| field.eq_ignore_ascii_case("self")) => members.push(None),
-            [] if fields.is_empty() || (members.is_empty() && is_header(&fields)) => {}
+            [] if fields.is_empty() => {}
+            [] if has_self_column(content) && !fields.iter().any(|field| resembles_peer_id(field)) => {
+                members.push(None)
+            }
+            [] if members.is_empty() && !has_column_names && is_header(&fields) => {
+                // A title or a `sep=` line may precede the names of the columns.
+                has_column_names = content.split(DELIMITERS).filter(|column| !column.trim().is_empty()).count() > 1;
+            }
             [] => bail!("line {line_number}: a peer ID must be 32 hex digits, got {:?}", content.trim()),
             _ => bail!("line {line_number} has {} peer IDs; expected one per line", peers.len()),
         }
@@ -51,22 +62,51 @@ fn split_fields(line: &str) -> impl Iterator<Item = &str> {
     line.split(|character: char| !character.is_alphanumeric()).filter(|field| !field.is_empty())
 }
 
-/// A `#` before the line's peer ID, as in `Player #1,ID`, belongs to another column. A damaged ID counts as one.
-fn remove_comment(line: &str) -> &str {
-    if line.trim_start().starts_with('#') {
-        return "";
+fn resembles_peer_id(field: &str) -> bool {
+    count_hex_digits(field) > 3 * MAX_WORD_HEX_DIGITS
+}
+
+fn has_self_column(text: &str) -> bool {
+    text.split(DELIMITERS).any(|column| column.trim().trim_matches(['"', '\'']).trim().eq_ignore_ascii_case("self"))
+}
+
+/// A damaged ID counts as a peer.
+fn has_peer(text: &str) -> bool {
+    has_self_column(text) || split_fields(text).any(resembles_peer_id)
+}
+
+/// Returns `None` if the line's only peer follows a `#` that may start either a comment or a column's text.
+fn remove_comment(line: &str) -> Option<&str> {
+    if let Some(comment) = line.trim_start().strip_prefix('#').map(|rest| rest.trim_start_matches('#')) {
+        // `#general,ID` and `#N/A,ID` may be rows.
+        let first_column = comment.split(DELIMITERS).next().unwrap_or_default();
+        return (comment.starts_with(' ') || has_peer(first_column) || !has_peer(comment)).then_some("");
     }
-    let has_peer = |part: &str| {
-        part.trim().eq_ignore_ascii_case("self")
-            || split_fields(part).any(|field| count_hex_digits(field) > 3 * MAX_WORD_HEX_DIGITS)
+    let mut indexes = line.match_indices('#').map(|(index, _)| index);
+    let Some(index) = indexes.find(|&index| !is_part_of_name(&line[..index], &line[index + 1..])) else {
+        return Some(line);
     };
-    line.split(" #").find(|part| has_peer(part)).unwrap_or(line)
+    let (content, comment) = (&line[..index], &line[index + 1..]);
+    (has_peer(content) || !has_peer(comment)).then_some(content)
+}
+
+/// Returns whether the `#` between `before` and `after` is that of a column such as `Player #1` or `C#`.
+fn is_part_of_name(before: &str, after: &str) -> bool {
+    let Some((number, _)) = after.split_once(DELIMITERS) else { return false };
+    let number = number.trim_end_matches('"');
+    let follows_word = if number.is_empty() { before } else { before.trim_end() }.ends_with(char::is_alphanumeric);
+    follows_word
+        && !has_peer(before)
+        && number.len() <= MAX_WORD_HEX_DIGITS
+        && number.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 /// Returns whether `fields` are words, and not a damaged peer ID or one that a spreadsheet has converted to a number.
 fn is_header(fields: &[&str]) -> bool {
     fields.iter().any(|field| count_hex_digits(field) < field.len())
-        && fields.iter().all(|field| count_hex_digits(field) <= MAX_WORD_HEX_DIGITS)
+        && fields
+            .iter()
+            .all(|field| count_hex_digits(field) <= MAX_WORD_HEX_DIGITS && !field.eq_ignore_ascii_case("self"))
 }
 
 #[cfg(test)]
@@ -110,6 +150,43 @@ mod tests {
                 "{line}"
             );
         }
+    }
+
+    #[test]
+    fn line_that_may_or_may_not_list_a_peer_is_refused() {
+        let (peer, other) = ("ab".repeat(16), "cd".repeat(16));
+        for line in [
+            format!("Bob, # removed, was {other}"),
+            format!("Bob # removed,{other}"),
+            format!("Bob,#{other}"),
+            format!("Bob,#12,{other}"),
+            format!("\"# {other}, left in March\""),
+            format!("#N/A,{other}"),
+            format!("#general\t{other}"),
+            format!("self,{}", &other[1..]),
+            "Bob,#self".to_owned(),
+            "Self-hosted relays".to_owned(),
+        ] {
+            for (text, prefix) in [(format!("{line}\n{peer}"), "line 1"), (format!("{peer}\n{line}"), "line 2")] {
+                assert!(parse_member_list(&text).unwrap_err().to_string().starts_with(prefix), "{text}");
+            }
+        }
+    }
+
+    #[test]
+    fn commented_peers_are_not_listed() {
+        let (peer, other) = ("ab".repeat(16), "cd".repeat(16));
+        let text = format!("#{other}\n#{other},Bob\n# Bob,{other}\n#self\n#name,peer\nC#,{peer},#{other}");
+        assert_eq!(parse_member_list(&text).unwrap(), [Some(PeerId([0xab; 16]))]);
+    }
+
+    #[test]
+    fn first_row_is_not_taken_for_a_header() {
+        let peer = "ab".repeat(16);
+        let members = parse_member_list(&format!("name,peer\nAda,self\nBob,{peer}")).unwrap();
+        assert_eq!(members, [None, Some(PeerId([0xab; 16]))]);
+        let error = parse_member_list(&format!("name,peer\nAda,#N/A\nBob,{peer}")).unwrap_err();
+        assert!(error.to_string().starts_with("line 2"));
     }
 
     #[test]

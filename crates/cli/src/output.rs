@@ -72,6 +72,15 @@ impl Output {
     }
 }
 
+/// Appends `effect` to `error`, for a command of several operations. Its outcome is then no longer a refusal.
+pub fn mark_partial_effect(error: anyhow::Error, effect: impl Display) -> anyhow::Error {
+    let message = format!("{error:#}; {effect}");
+    match error.downcast::<OperationError>() {
+        Ok(error) => OperationError { outcome: Outcome::Unknown, message, ..error }.into(),
+        Err(_) => anyhow::anyhow!(message),
+    }
+}
+
 /// A reader such as `head` has seen enough.
 pub fn ignore_broken_pipe(result: anyhow::Result<()>) -> anyhow::Result<()> {
     let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;

@@ -9,6 +9,8 @@ use std::io;
 pub struct UnreadOutput {
     /// An upper bound on the bytes that are still in the kernel's buffer. It is 0 for a file or a terminal.
     pub byte_count: u64,
+    /// Whether the output is a pipe or a socket.
+    pub is_buffered: bool,
     /// Whether the reader has closed its end, and so will never read them.
     pub is_reader_closed: bool,
 }
@@ -31,7 +33,11 @@ pub fn measure_unread_output() -> io::Result<UnreadOutput> {
         }
         _ => 0,
     };
-    Ok(UnreadOutput { byte_count, is_reader_closed })
+    Ok(UnreadOutput {
+        byte_count,
+        is_buffered: matches!(file_type, FileType::Fifo | FileType::Socket),
+        is_reader_closed,
+    })
 }
 
 #[cfg(target_os = "linux")]

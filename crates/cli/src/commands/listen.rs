@@ -2,9 +2,9 @@
 
 use crate::{
     connection::ConnectionArguments,
+    line_printer::LinePrinter,
     output::{Output, escape_bytes, escape_json, ignore_broken_pipe},
     signal::StopSignal,
-    unread_output::measure_unread_output,
 };
 use anyhow::{Context, ensure};
 use clap::builder::FalseyValueParser;
@@ -12,15 +12,12 @@ use listcast_client::{
     Client, Event, GapReason, GroupName, OperationError, Role, Sequence, SubscribeOptions, Subscription,
 };
 use listcast_frames::json::encode_event;
-use std::{collections::VecDeque, io, time::Duration};
-use tokio::{
-    io::AsyncWriteExt,
-    time::{self, Instant},
-};
+use std::time::Duration;
+use tokio::time;
 
 const BATCH_EVENT_COUNT: usize = 256;
-/// The kernel does not signal that a pipe has become empty.
-const READER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// After a stop signal, a reader that pauses for this time is not waited for.
+const STOP_READER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct ListenArguments {
@@ -46,97 +43,57 @@ pub struct ListenArguments {
     connection: ConnectionArguments,
 }
 
-/// Acknowledges an event only once its line has left the pipe, because a reader may exit without reading it.
-struct Acknowledger {
-    client: Client,
-    /// The events in the kernel's buffer, each with the output offset of the end of its line.
-    unread_events: VecDeque<(u64, Event)>,
-    written_byte_count: u64,
-}
-
 pub async fn run_listen(mut arguments: ListenArguments, output: Output) -> anyhow::Result<()> {
     let mut options = arguments.connection.create_options(Role::Application)?;
     options.acks_membership_events = false;
-    let timeout = options.timeout;
     let client = Client::connect(options).await.map_err(OperationError::from)?;
     let options = SubscribeOptions { cursors: std::mem::take(&mut arguments.cursors), takeover: arguments.takeover };
     let mut subscription =
         if arguments.shared { client.subscribe_shared().await } else { client.subscribe(options).await }?;
     let mut stop_signal = StopSignal::install()?;
-    let mut acknowledger = Acknowledger { client, unread_events: VecDeque::new(), written_byte_count: 0 };
-    let printing = async {
-        print_events(&mut acknowledger, &mut subscription, &arguments, output).await?;
-        acknowledger.wait_for_reader(timeout).await
-    };
-    let result = tokio::select! {
-        result = printing => result,
-        () = stop_signal.wait() => acknowledger.ack_read_events().map(drop),
-    };
-    acknowledger.client.close().await?;
+    let mut printer = LinePrinter::new(client.clone())?;
+    let result = print_events(&mut printer, &mut subscription, &mut stop_signal, &arguments, output).await;
+    let result = result.and(printer.finish().await);
+    client.close().await?;
     ignore_broken_pipe(result)
 }
 
 async fn print_events(
-    acknowledger: &mut Acknowledger,
+    printer: &mut LinePrinter,
     subscription: &mut Subscription,
+    stop_signal: &mut StopSignal,
     arguments: &ListenArguments,
     output: Output,
 ) -> anyhow::Result<()> {
-    let mut stdout = tokio::io::stdout();
-    let mut remaining_count = arguments.count.unwrap_or(usize::MAX);
-    while remaining_count > 0 {
-        let mut events = Vec::new();
+    let (mut remaining_count, timeout) = (arguments.count.unwrap_or(usize::MAX), arguments.connection.timeout);
+    while remaining_count > 0 || !printer.is_written() {
+        printer.ack_read_events()?;
+        let room = if arguments.shared && !arguments.no_ack { printer.get_room() } else { BATCH_EVENT_COUNT };
+        let (limit, mut events) = (room.min(remaining_count), Vec::new());
         tokio::select! {
-            result = subscription.recv_many(&mut events, remaining_count.min(BATCH_EVENT_COUNT)) => { result?; }
-            () = time::sleep(READER_POLL_INTERVAL), if !acknowledger.unread_events.is_empty() => {}
+            biased;
+            () = stop_signal.wait() => {
+                printer.discard_unwritten_lines();
+                // What the reader has not read by then stays unacknowledged.
+                let drained = time::timeout(timeout, printer.wait_for_reader(STOP_READER_TIMEOUT)).await;
+                return drained.map_or(Ok(()), |result| result.map(drop));
+            }
+            result = subscription.recv_many(&mut events, limit), if limit > 0 && printer.is_written() => { result?; }
+            result = printer.advance() => result?,
         }
-        acknowledger.ack_read_events()?;
-        events.retain(|event| {
-            arguments.groups.is_empty() || event.group().is_none_or(|group| arguments.groups.contains(group))
-        });
-        remaining_count -= events.iter().filter(|event| matches!(event, Event::Message { .. })).count();
-        let mut text = String::new();
         for event in events {
-            text = text + &format_event(&event, output) + "\n";
-            if !arguments.no_ack {
-                acknowledger.unread_events.push_back((acknowledger.written_byte_count + text.len() as u64, event));
+            if arguments.groups.is_empty() || event.group().is_none_or(|group| arguments.groups.contains(group)) {
+                remaining_count -= usize::from(matches!(event, Event::Message { .. }));
+                printer.push_line(&format_event(&event, output), (!arguments.no_ack).then_some(event));
             }
         }
-        stdout.write_all(text.as_bytes()).await?;
-        stdout.flush().await?;
-        acknowledger.written_byte_count += text.len() as u64;
     }
+    let event_count = tokio::select! {
+        result = printer.wait_for_reader(timeout) => result?,
+        () = stop_signal.wait() => 0,
+    };
+    ensure!(event_count == 0, "nothing has read the output for {timeout:?}; {event_count} events stay unacknowledged");
     Ok(())
-}
-
-impl Acknowledger {
-    /// Returns the number of bytes that have been read. Fails with `BrokenPipe` if the reader has exited.
-    fn ack_read_events(&mut self) -> anyhow::Result<u64> {
-        let unread = measure_unread_output()?;
-        let read_byte_count = self.written_byte_count.saturating_sub(unread.byte_count);
-        while let Some((_, event)) = self.unread_events.pop_front_if(|(offset, _)| *offset <= read_byte_count) {
-            self.client.ack_message(&event);
-        }
-        ensure!(!unread.is_reader_closed, io::Error::from(io::ErrorKind::BrokenPipe));
-        Ok(read_byte_count)
-    }
-
-    /// Waits until the reader has read everything, or has made no progress for `timeout`.
-    async fn wait_for_reader(&mut self, timeout: Duration) -> anyhow::Result<()> {
-        let (mut last_byte_count, mut progress_time) = (self.ack_read_events()?, Instant::now());
-        while let event_count @ 1.. = self.unread_events.len() {
-            ensure!(
-                progress_time.elapsed() < timeout,
-                "nothing has read the output for {timeout:?}; {event_count} events stay unacknowledged"
-            );
-            time::sleep(READER_POLL_INTERVAL).await;
-            let byte_count = self.ack_read_events()?;
-            if byte_count > last_byte_count {
-                (last_byte_count, progress_time) = (byte_count, Instant::now());
-            }
-        }
-        Ok(())
-    }
 }
 
 pub fn format_event(event: &Event, output: Output) -> String {

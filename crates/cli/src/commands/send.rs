@@ -1,6 +1,9 @@
 //! `listcast send`.
 
-use crate::{connection::ConnectionArguments, output::Output};
+use crate::{
+    connection::ConnectionArguments,
+    output::{Output, mark_partial_effect},
+};
 use anyhow::{Context, anyhow};
 use clap::builder::FalseyValueParser;
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
@@ -13,11 +16,13 @@ use std::{
     os::unix::ffi::OsStringExt,
     path::PathBuf,
 };
-use tokio::sync::mpsc;
+use tokio::{io::AsyncWriteExt, sync::mpsc};
 
 /// Above any cluster's payload limit. It keeps an endless input from exhausting memory.
 const MAX_INPUT_BYTES: u64 = 2 << 20;
 const MAX_PIPELINED_LINES: usize = 512;
+const MAX_PIPELINED_BYTES: usize = 16 << 20;
+const OUTPUT_BUFFER_BYTES: usize = 8 << 10;
 
 #[derive(clap::Args)]
 pub struct SendArguments {
@@ -69,47 +74,69 @@ async fn send_lines(
     mut lines: mpsc::Receiver<io::Result<Vec<u8>>>,
     output: Output,
 ) -> anyhow::Result<()> {
-    let mut stdout = io::BufWriter::new(io::stdout());
+    let (mut stdout, mut text, mut is_output_open) = (tokio::io::stdout(), Vec::new(), true);
     let mut sends = FuturesOrdered::new();
-    let (mut line_count, mut max_saved_bytes, mut max_sent_bytes) = (0u64, None, None);
+    let (mut line_count, mut max_saved_bytes, mut max_sent_bytes, mut pipelined_bytes) = (0u64, None, None, 0);
     let (mut failure, mut later_saved_lines, mut later_unknown_lines) = (None, Vec::new(), Vec::new());
+    let mut saved_prefix_count = 0;
     loop {
-        if lines.is_empty() {
-            stdout.flush()?;
+        let is_idle = lines.is_empty() || (failure.is_some() && sends.is_empty());
+        if is_output_open && !text.is_empty() && (is_idle || text.len() >= OUTPUT_BUFFER_BYTES) {
+            // A blocking write would stop the client's task, which runs on this thread.
+            if let Err(error) = stdout.write_all(&std::mem::take(&mut text)).await.and(stdout.flush().await) {
+                is_output_open = false;
+                failure.get_or_insert(anyhow!("cannot write the output: {error}"));
+            }
         }
         // A line that is longer than all saved ones may exceed the payload limit, so nothing is pipelined behind it.
-        let has_room = failure.is_none() && sends.len() < MAX_PIPELINED_LINES && max_sent_bytes <= max_saved_bytes;
+        let has_room = failure.is_none()
+            && sends.len() < MAX_PIPELINED_LINES
+            && pipelined_bytes < MAX_PIPELINED_BYTES
+            && max_sent_bytes <= max_saved_bytes;
         tokio::select! {
             biased;
             Some(line) = lines.recv(), if has_room => match line.context("cannot read the input") {
                 Ok(line) => {
                     line_count += 1;
-                    let (line_number, byte_count) = (line_count, Some(line.len()));
-                    max_sent_bytes = max_sent_bytes.max(byte_count);
+                    let (line_number, byte_count) = (line_count, line.len());
+                    max_sent_bytes = max_sent_bytes.max(Some(byte_count));
+                    pipelined_bytes += byte_count;
                     sends.push_back(client.send(group, line).map(move |result| (line_number, byte_count, result)));
                 }
                 Err(error) => failure = Some(error),
             },
-            Some((line_number, byte_count, result)) = sends.next() => match result {
-                Ok(sequence) => {
-                    max_saved_bytes = max_saved_bytes.max(byte_count);
-                    later_saved_lines.extend(failure.is_some().then_some(line_number));
-                    write_sequence(&mut stdout, group, sequence, output)?;
+            Some((line_number, byte_count, result)) = sends.next() => {
+                pipelined_bytes -= byte_count;
+                match result {
+                    Ok(sequence) => {
+                        max_saved_bytes = max_saved_bytes.max(Some(byte_count));
+                        if line_number == saved_prefix_count + 1 {
+                            saved_prefix_count = line_number;
+                        } else {
+                            later_saved_lines.push(line_number);
+                        }
+                        write_sequence(&mut text, group, sequence, output)?;
+                    }
+                    Err(error) if failure.is_none() => {
+                        failure = Some(anyhow!(error).context(format!("line {line_number}")));
+                    }
+                    Err(error) => later_unknown_lines.extend((error.outcome == Outcome::Unknown).then_some(line_number)),
                 }
-                Err(error) if failure.is_none() => failure = Some(anyhow!(error).context(format!("line {line_number}"))),
-                Err(error) => later_unknown_lines.extend((error.outcome == Outcome::Unknown).then_some(line_number)),
-            },
+            }
             else => break,
         }
     }
-    stdout.flush()?;
-    match failure {
-        None => Ok(()),
-        Some(error) if later_saved_lines.is_empty() && later_unknown_lines.is_empty() => Err(error),
-        Some(error) => Err(error.context(format!(
-            "lines {later_saved_lines:?} are saved, and lines {later_unknown_lines:?} may be, after a failure"
-        ))),
+    let Some(mut error) = failure else { return Ok(()) };
+    if saved_prefix_count > 0 {
+        error = mark_partial_effect(error, format!("lines 1 to {saved_prefix_count} are saved"));
     }
+    if !later_saved_lines.is_empty() || !later_unknown_lines.is_empty() {
+        let effect = format!(
+            "after the failure, lines {later_saved_lines:?} are saved, and lines {later_unknown_lines:?} may be"
+        );
+        error = mark_partial_effect(error, effect);
+    }
+    Err(error)
 }
 
 /// Reads on a thread of its own, so that results are printed while the input blocks.

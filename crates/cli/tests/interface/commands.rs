@@ -180,7 +180,8 @@ async fn send_lines_keeps_the_order_and_stops_at_an_oversized_line() {
     fs::write(&path, format!("{numbers}{}\n{numbers}", "x".repeat(4097))).unwrap();
     run_json(&cluster, &["group", "create", "room", "--member", "self"]).await;
     let output = run_on_node(&cluster, &["send", "room", "--lines", "--file", path.to_str().unwrap()]).await;
-    assert_failure(&output, 3, "(payload_too_large): line 2001");
+    assert_failure(&output, 4, "(payload_too_large): line 2001");
+    assert_failure(&output, 4, "lines 1 to 2000 are saved");
     assert_eq!(run_json(&cluster, &["group", "show", "room"]).await[0]["last_sequence"], 2000);
     let text = get_stdout(run_on_node(&cluster, &["listen", "--count", "2000"]).await);
     assert!(text.lines().filter_map(|line| Some(line.split_once(": ")?.1)).eq(numbers.lines()));

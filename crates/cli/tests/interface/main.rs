@@ -5,6 +5,7 @@ mod commands;
 mod connections;
 mod group_features;
 mod http;
+mod pipelines;
 mod positions;
 mod shared_subscriptions;
 mod startup;

@@ -1,10 +1,13 @@
 //! `listcast group members` and `listcast group sync`.
 
 use super::GroupArguments;
-use crate::{member_list::read_member_list, output::Output};
+use crate::{
+    member_list::read_member_list,
+    output::{Output, mark_partial_effect},
+};
 use anyhow::Context;
-use futures_util::{TryFutureExt, TryStreamExt, stream};
-use listcast_client::{BacklogHolder, Client, GroupName, MemberInfo, Operation, OperationError};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use listcast_client::{BacklogHolder, Client, GroupName, MemberInfo, Operation, OperationError, Outcome};
 use listcast_frames::json::MemberBody;
 use listcast_group::MAX_PAGE_LENGTH;
 use serde_json::json;
@@ -63,8 +66,7 @@ pub async fn sync_members(
     // The leaves go first, so that the group stays within its member limit.
     let leaves = removed.iter().map(|&peer| Operation::Leave { peer: Some(peer) });
     let changes = leaves.chain(added.iter().map(|&peer| Operation::Join { peer: Some(peer) }));
-    stream::iter(changes.map(Ok))
-        .try_for_each_concurrent(MAX_PIPELINED_CHANGES, |change| client.submit(group.clone(), change).map_ok(drop))
+    apply_changes(&client, group, changes)
         .await
         .context("the members are not fully synchronized; running the command again is safe")?;
     let (added_count, removed_count, member_count) = (added.len(), removed.len(), expected.len());
@@ -73,6 +75,27 @@ pub async fn sync_members(
         &result,
         format!("added {added_count} and removed {removed_count}; {group:?} has {member_count} members"),
     )?)
+}
+
+/// Pipelines `changes`. After a failure it submits no further one, and awaits the outcomes of those in flight.
+async fn apply_changes(
+    client: &Client,
+    group: &GroupName,
+    mut changes: impl Iterator<Item = Operation>,
+) -> anyhow::Result<()> {
+    let (mut results, mut failure, mut has_effect) = (FuturesUnordered::new(), None, false);
+    loop {
+        let room = if failure.is_none() { MAX_PIPELINED_CHANGES - results.len() } else { 0 };
+        results.extend(changes.by_ref().take(room).map(|change| client.submit(group.clone(), change)));
+        let Some(result) = results.next().await else { break };
+        has_effect |= !result.as_ref().is_err_and(|error| error.outcome == Outcome::Refused);
+        failure = failure.or(result.err());
+    }
+    match failure {
+        None => Ok(()),
+        Some(error) if has_effect => Err(mark_partial_effect(error.into(), "other changes may have taken effect")),
+        Some(error) => Err(error.into()),
+    }
 }
 
 async fn list_all_members(client: &Client, group: &GroupName) -> Result<Vec<MemberInfo>, OperationError> {
