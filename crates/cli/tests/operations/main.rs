@@ -6,6 +6,7 @@ mod drain;
 mod extra_replica;
 mod feature_fixture;
 mod fixture;
+mod lagging_fixture;
 mod load;
 mod monitoring;
 mod outages;
