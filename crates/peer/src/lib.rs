@@ -14,6 +14,7 @@ mod message;
 mod network;
 mod options;
 mod peer;
+mod queued_frames;
 mod status;
 
 pub use counters::{add_counters, get_counter_help};

@@ -1,11 +1,12 @@
 //! Addressing and encoding on top of the transport, with a loopback for messages to the local process.
 
 use crate::message::Message;
+use crate::queued_frames::QueuedFrames;
 use bytes::Bytes;
 use listcast_directory::control::{Recipient, Sender};
 use listcast_directory::{Context, Directory};
 use listcast_forward::Forwarder;
-use listcast_group::protocol::ToShard;
+use listcast_group::protocol::{ToMember, ToShard};
 use listcast_transport::{Destination, Source, Transport};
 use listcast_wire::{DestinationSet, Endpoint, Lane, Time};
 use serde::Serialize;
@@ -24,6 +25,7 @@ pub(crate) struct Network {
     loopback: VecDeque<Message>,
     /// The bodies of local multicasts that list the local process. Each flush empties it.
     local_multicasts: VecDeque<Bytes>,
+    queued_frames: QueuedFrames,
     buffer: Vec<u8>,
 }
 
@@ -36,6 +38,7 @@ impl Network {
             local_address,
             loopback: VecDeque::new(),
             local_multicasts: VecDeque::new(),
+            queued_frames: QueuedFrames::default(),
             buffer: Vec::new(),
         }
     }
@@ -51,7 +54,7 @@ impl Network {
     }
 
     /// Returns false if the transport's queue is full.
-    pub fn send_to_endpoint(&mut self, context: &Context, to: Endpoint, lane: Lane, message: Message) -> bool {
+    pub fn send_to_endpoint(&mut self, context: &Context, to: Endpoint, lane: Lane, mut message: Message) -> bool {
         if to == context.local {
             self.loopback.push_back(message);
             return true;
@@ -61,7 +64,27 @@ impl Network {
             Message::ToShard(ToShard::Reports(_)) | Message::ReportsToRelay(_) | Message::MergedReports(_)
         );
         self.report_frame_count += u64::from(is_report);
-        self.send_message(context.now, Some(context.directory), Destination::Admitted(to), lane, &message)
+        let (directory, destination) = (Some(context.directory), Destination::Admitted(to));
+        if !self.queued_frames.remove_copies(to, &mut message) {
+            return true;
+        }
+        if matches!(message, Message::ToMember(ToMember::Answers(_)))
+            && !self.transport.has_room_for_repairable_frame(to, lane)
+        {
+            return false;
+        }
+        if !lane.is_reliable() || !QueuedFrames::is_repeatable(&message) {
+            return self.send_message(context.now, directory, destination, lane, &message);
+        }
+        let frame = self.encode_value(&message);
+        self.queued_frames.add_frame(to, &message, frame.clone());
+        self.transport.send_frame(context.now, directory, destination, lane, frame).is_ok()
+    }
+
+    /// Frees the frames that the transport has delivered.
+    #[inline]
+    pub fn release_frames(&mut self) {
+        self.queued_frames.release_frames(self.transport.get_queued_bytes());
     }
 
     /// Uses the admitted link if `directory` has the recipient's process as live, and its address otherwise. An
@@ -154,4 +177,91 @@ impl Network {
 
 fn is_listed(directory: &Directory, endpoint: Endpoint) -> bool {
     directory.get_peer(endpoint.index).is_some_and(|record| record.incarnation == endpoint.incarnation)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_directory::{ClusterSettings, NetworkConditions, testing::create_admission};
+    use listcast_group::credit::Credit;
+    use listcast_group::delivery::{FetchAnswer, GroupStatus, MessageBatch};
+    use listcast_group::protocol::{self, Call};
+    use listcast_group::{Operation, Response};
+    use listcast_transport::{ClusterSecret, Identity};
+    use listcast_wire::{PeerId, PeerIndex};
+
+    fn get_endpoint(index: u32) -> Endpoint {
+        Endpoint { index: PeerIndex(index), incarnation: 1 }
+    }
+
+    /// Runs `test` on peer 0 of 100, none of which acknowledges anything.
+    fn run_with_network(test: impl FnOnce(&mut Network, &Context)) {
+        let mut directory = Directory::new([1; 16], ClusterSettings::default());
+        directory.apply_changes((0..100).map(|index| create_admission(index, "main", index)).collect()).unwrap();
+        let mut transport = Transport::new(Identity::from_seed([1; 32]), ClusterSecret::from_bytes(b"secret"), [2; 32]);
+        transport.set_local_endpoint(get_endpoint(0));
+        let (local, local_id, network) = (get_endpoint(0), PeerId([0; 16]), &NetworkConditions::UNMEASURED);
+        let context = Context { now: Time(0), directory: &directory, local, local_id, network };
+        test(&mut Network::new(transport, "192.0.2.1:1".parse().unwrap()), &context);
+    }
+
+    fn create_call(counter: u64) -> Message {
+        let (group, operation) = ("room".parse().unwrap(), Operation::Describe);
+        let call = Call { counter, previous: None, floor: 1, session: None, is_operator: false, group, operation };
+        Message::ToShard(ToShard::Call(call))
+    }
+
+    fn create_reply(counter: u64) -> Message {
+        let result = Ok(Response::Sent { sequence: 1 });
+        Message::ToMember(ToMember::Reply { counter, result, fan_out: None, credit: Credit::INITIAL })
+    }
+
+    fn create_answer(id: u64) -> Message {
+        let status = GroupStatus {
+            group: "room".parse().unwrap(),
+            log_index: 1,
+            last_sequence: 1,
+            acknowledged: Default::default(),
+            expired_through: 0,
+            purged_through: 0,
+            intervals: Default::default(),
+        };
+        let payload = vec![0; 256 << 10].into();
+        let messages = vec![protocol::Message { sequence: 1, sender: PeerId([0; 16]), key: None, payload }];
+        let batch = MessageBatch { after: 0, through: 1, messages };
+        Message::ToMember(ToMember::Answers(vec![FetchAnswer { id, status, batch, lost_range: None }]))
+    }
+
+    #[test]
+    fn repetition_is_queued_only_once_its_first_copy_has_left_the_transport() {
+        for create_message in [create_call, create_reply, create_answer] {
+            run_with_network(|network, context| {
+                for (index, id) in [(1, 1), (1, 1), (1, 2), (2, 1)] {
+                    assert!(network.send_to_endpoint(context, get_endpoint(index), Lane::Data, create_message(id)));
+                }
+                assert_eq!(network.transport.statistics().frames_sent, 3);
+                let mut now = context.now;
+                while network.transport.get_queued_bytes() > 0 {
+                    while network.transport.poll_transmit(now, Some(context.directory), &mut Vec::new()).is_some() {}
+                    now = network.transport.poll_timeout().unwrap();
+                    network.transport.handle_timeout(now, Some(context.directory));
+                    while network.transport.poll_event().is_some() {}
+                }
+                network.send_to_endpoint(&Context { now, ..*context }, get_endpoint(1), Lane::Data, create_message(1));
+                assert_eq!(network.transport.statistics().frames_sent, 4);
+            });
+        }
+    }
+
+    #[test]
+    fn answers_to_slow_neighbors_leave_room_for_other_neighbors_and_for_replies() {
+        run_with_network(|network, context| {
+            for (id, index) in (0..400).zip((1..20).cycle()) {
+                network.send_to_endpoint(context, get_endpoint(index), Lane::Bulk, create_answer(id));
+            }
+            assert!(network.send_to_endpoint(context, get_endpoint(20), Lane::Bulk, create_answer(0)));
+            assert!(network.send_to_endpoint(context, get_endpoint(1), Lane::Bulk, create_reply(0)));
+            assert!(!network.transport.has_room_for_repairable_frame(get_endpoint(1), Lane::LastHop));
+        });
+    }
 }

@@ -15,6 +15,10 @@ const FRAME_OVERHEAD: usize = 64;
 const NEIGHBOR_LIMIT: usize = 16 << 20;
 /// The total over all neighbors and lanes at which a lane refuses frames. Lower priorities are refused first.
 const TOTAL_LIMITS: [usize; 3] = [96 << 20, 80 << 20, 48 << 20];
+/// Above the first total, only a neighbor with less than the reserve gets further repairable frames, up to the second.
+pub(crate) const REPAIRABLE_SHARED_LIMIT: usize = 16 << 20;
+pub(crate) const REPAIRABLE_TOTAL_LIMIT: usize = 42 << 20;
+pub(crate) const REPAIRABLE_NEIGHBOR_RESERVE: usize = 16 << 10;
 
 /// A part of a frame that was assigned to a segment.
 pub(crate) struct Fragment {
@@ -70,6 +74,11 @@ impl SendQueue {
         *total_bytes += charge;
         queue.frames.push_back(frame);
         Ok(())
+    }
+
+    /// Returns the size of the frames that are queued or unacknowledged.
+    pub fn get_charged_bytes(&self) -> usize {
+        self.lanes.iter().map(|queue| queue.charged_bytes).sum()
     }
 
     pub fn has_frames(&self) -> bool {

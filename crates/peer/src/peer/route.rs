@@ -24,6 +24,7 @@ impl Peer {
     /// Runs the due timers and the work that inputs and storage progress have made possible. Events go to `sink`.
     pub fn flush(&mut self, now: Time, sink: &mut dyn EventSink) {
         self.network.transport.handle_timeout(now, self.cluster.get_directory());
+        self.network.release_frames();
         self.publish_conditions();
         self.forwarder.handle_timeout(now);
         self.forwarder.has_subscriber = self.member.has_subscriber();
@@ -178,6 +179,9 @@ impl Peer {
         let mut has_directory_work = false;
         while let Some((output, context)) = self.forwarder.poll_output().zip(self.cluster.get_context(now)) {
             match output {
+                // The reconciler repairs a multicast. Another next hop would be behind the same slow link.
+                ForwardOutput::Send { to, lane, .. }
+                    if lane != Lane::Control && !self.network.transport.has_room_for_repairable_frame(to, lane) => {}
                 ForwardOutput::Send { to, lane, frame } => {
                     let (directory, destination) = (Some(context.directory), Destination::Admitted(to));
                     if self.network.transport.send_frame(now, directory, destination, lane, frame.clone()).is_err() {

@@ -22,6 +22,7 @@ use crate::neighbor_table::{NeighborId, NeighborTable};
 use crate::packet::{KeyId, Token, encode_endpoint};
 use crate::receiver::ReassemblyUsage;
 use crate::redundancy::Redundancy;
+use crate::send_queue::{REPAIRABLE_NEIGHBOR_RESERVE, REPAIRABLE_SHARED_LIMIT, REPAIRABLE_TOTAL_LIMIT};
 use crate::staging::Staging;
 use crate::{ClusterSecret, Identity, Source, TransportEvent, TransportStatistics};
 use bytes::Bytes;
@@ -232,6 +233,22 @@ impl Transport {
     pub fn iter_unacknowledged_frames(&self, endpoint: Endpoint) -> impl Iterator<Item = &Bytes> {
         let link = self.neighbors.find_admitted(endpoint).and_then(|id| self.neighbors[id].link.as_ref());
         link.into_iter().flat_map(|link| link.sender.iter_frames()).map(|(_, frame)| frame)
+    }
+
+    /// Returns the size of the reliable frames to all neighbors that are queued or unacknowledged.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    /// Returns whether there is room for a frame that its receiver can fetch later. Such frames to slow neighbors leave room
+    /// for those to other neighbors, and all of them for replication and replies.
+    pub fn has_room_for_repairable_frame(&self, to: Endpoint, lane: Lane) -> bool {
+        if self.queued_bytes < REPAIRABLE_SHARED_LIMIT {
+            return true;
+        }
+        let link = self.neighbors.find_admitted(to).and_then(|id| self.neighbors[id].link.as_ref());
+        link.is_none_or(|link| link.sender.queue.get_charged_bytes() < REPAIRABLE_NEIGHBOR_RESERVE)
+            && (self.queued_bytes < REPAIRABLE_TOTAL_LIMIT || !lane.is_reliable())
     }
 
     /// Returns the counters and the current sizes.
