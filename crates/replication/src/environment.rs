@@ -54,7 +54,7 @@ pub(crate) struct HostState {
     pub statistics: ReplicationStatistics,
     pub scheduler: Scheduler,
     pub disk_watch: DiskWatch,
-    /// Whether a shard with a replica on this host has refused a group for its share of the space.
+    /// Whether a shard with a replica on this host has refused a group for its share since the space became scarce.
     pub has_refused_share: bool,
     pub row_request_count: u64,
     /// Whether an appended record is waited for.

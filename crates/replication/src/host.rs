@@ -185,6 +185,7 @@ impl<M: StateMachine> ReplicaHost<M> {
                 break;
             }
         }
+        self.state.has_refused_share = self.state.has_refused_share && storage.get_space().is_scarce();
         let query = self.evacuation.poll_query(context.now, self.table.iter_copies().map(|copy| copy.shard));
         self.state.outputs.extend(query.map(Output::ToController));
         if self.state.is_stopping {
@@ -287,7 +288,7 @@ impl<M: StateMachine> ReplicaHost<M> {
         timeouts.into_iter().flatten().chain(self.timers.get_earliest()).min()
     }
 
-    /// Returns whether a shard with a replica on this host has refused a group for its share of the space.
+    /// Returns whether a shard with a replica on this host has refused a group for its share since the space became scarce.
     pub fn has_refused_share(&self) -> bool {
         self.state.has_refused_share
     }

@@ -6,6 +6,7 @@ use listcast_group::{
     CreateOptions, ErrorCode, GroupOrder, GroupSettings, MAX_COMPACT_MESSAGES, MAX_GROUP_KEYS, Operation, Response,
     SendOptions,
 };
+use listcast_storage::StorageHealth;
 
 const QUOTA_BYTES: u64 = 8 << 20;
 
@@ -213,4 +214,21 @@ fn history_of_other_groups_gives_way_before_a_backlog_is_refused() {
         saved_count += 1;
     }
     assert_eq!(harness.host.statistics().retained_messages, saved_count, "the history is gone at the first refusal");
+}
+
+#[test]
+fn storage_is_full_only_until_the_refused_backlog_is_gone() {
+    let mut harness = Harness::new(DAY);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    fill_group(&mut harness, "room");
+    assert_eq!(harness.host.get_storage_health(), StorageHealth::Full);
+    harness.call_group("room", Operation::Purge).unwrap();
+    harness.advance_time(30 * SECOND);
+    for name in ["first", "second"] {
+        harness.create_group(name, &[OFFLINE_PEER], GroupSettings::default());
+        (0..830).for_each(|_| _ = harness.call_group(name, create_send()).unwrap());
+    }
+    harness.advance_time(30 * SECOND);
+    assert!(harness.get_stored_bytes() > QUOTA_BYTES / 4 * 3);
+    assert_eq!(harness.host.get_storage_health(), StorageHealth::Healthy);
 }
