@@ -4,12 +4,12 @@
 use crate::protocol::{Intervals, Message};
 use crate::{GroupName, Position, SendRef, Sequence};
 use bytes::Bytes;
-use listcast_wire::{DestinationSet, PeerId, PeerIndex, encode_into, get_encoded_length};
+use listcast_wire::{DestinationSet, PeerId, PeerIndex, Threshold, ThresholdKind, encode_into, get_encoded_length};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// In a smaller cluster, members report directly to each primary.
-pub const MIN_RELAYED_PEER_COUNT: usize = 32;
+pub const MIN_RELAYED_PEER_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Cluster, 32, 5);
 /// The time for which a relay collects reports.
 pub const REPORT_MERGE_DELAY: Duration = Duration::from_millis(250);
 

@@ -7,6 +7,7 @@ mod identifiers;
 mod rate_budget;
 mod rice_code;
 mod round_trip;
+mod thresholds;
 mod time;
 mod timers;
 
@@ -16,5 +17,6 @@ pub use destination_set::{DestinationSet, RelaySeed};
 pub use identifiers::{DirectoryVersion, Endpoint, Incarnation, Lane, PairMac, ParsePeerIdError, PeerId, PeerIndex};
 pub use rate_budget::RateBudget;
 pub use round_trip::RoundTripEstimator;
+pub use thresholds::{Threshold, ThresholdKind};
 pub use time::Time;
 pub use timers::{TimerBatches, Timers};

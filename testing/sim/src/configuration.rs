@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use listcast_directory::ClusterSettings;
+use listcast_wire::ThresholdKind;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
@@ -147,6 +148,8 @@ pub struct RunConfiguration {
     pub large_payload_probability: f64,
     /// Whether the workload purges groups, and changes their `retention_ms` and `max_bytes`.
     pub changes_group_settings: bool,
+    /// The thresholds that are lowered, on the thread that creates the simulation. `worker_count` must then be 1.
+    pub lowered_thresholds: Vec<ThresholdKind>,
     /// The kinds of fault to draw from.
     pub fault_kinds: Vec<FaultKind>,
     /// The number of faults to draw.
@@ -177,6 +180,7 @@ impl RunConfiguration {
             workload_interval: Duration::from_millis(100),
             large_payload_probability: 0.02,
             changes_group_settings: false,
+            lowered_thresholds: Vec::new(),
             fault_kinds: Vec::new(),
             fault_count: 0,
             overlaps_destructive_faults: false,
@@ -249,6 +253,7 @@ impl RunConfiguration {
             overlaps_destructive_faults: random.random_bool(0.25),
             storage_size_shift: choose_value(random, &[0, 8, 11, 14]),
             changes_group_settings: random.random_bool(0.4),
+            lowered_thresholds: ThresholdKind::ALL.into_iter().filter(|_| random.random_bool(0.3)).collect(),
             ..Self::new(seed, 0, 0)
         };
         // An old image is the one rolled-back disk, so it overlaps no other loss.

@@ -49,6 +49,7 @@ impl Simulation {
 
     /// Returns a simulation without machines.
     pub(crate) fn new(configuration: RunConfiguration) -> Self {
+        listcast_wire::ThresholdKind::set_lowered(&configuration.lowered_thresholds);
         Self {
             history: History {
                 retention_settings: vec![RetentionSetting::new(configuration.settings.retention, Time(0))],

@@ -9,7 +9,7 @@ use listcast_directory::control::{
     AdmissionRequest, FromController, MAX_NAME_BYTES, Recipient, Refusal, Sender, ToController,
 };
 use listcast_directory::{Change, Directory, DirectoryPosition, HostId, PeerRecord, PeerState};
-use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex, Time};
+use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex, Threshold, ThresholdKind, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -23,7 +23,7 @@ const MAX_DIVERGED_PEER_COUNT: usize = 64;
 const SNAPSHOT_SOURCE_COUNT: usize = 5;
 const SAME_HOST_SOURCE_COUNT: usize = 2;
 /// From this size on, a process downloads the directory before its admission.
-const LARGE_DIRECTORY_PEER_COUNT: u32 = 256;
+const LARGE_DIRECTORY_PEER_COUNT: Threshold<u32> = Threshold::new(ThresholdKind::Cluster, 256, 5);
 
 pub(super) struct Roster {
     free_indexes: BTreeSet<PeerIndex>,
@@ -134,7 +134,7 @@ impl Roster {
                 }
                 record.get_endpoint(index)
             }
-            _ if !request.has_directory && self.index_limit >= LARGE_DIRECTORY_PEER_COUNT => {
+            _ if !request.has_directory && self.index_limit >= LARGE_DIRECTORY_PEER_COUNT.get() => {
                 return Ok(FromController::FetchDirectory {
                     cluster_id: draft.directory.cluster_id(),
                     snapshot_sources,

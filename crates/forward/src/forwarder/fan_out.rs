@@ -6,12 +6,12 @@ use crate::frame::{Header, Route, encode_data};
 use crate::split::split_destinations;
 use bytes::Bytes;
 use listcast_directory::{Context, HostId, Location, PeerState, SiteId};
-use listcast_wire::{DestinationSet, Endpoint, Lane, RelaySeed};
+use listcast_wire::{DestinationSet, Endpoint, Lane, RelaySeed, Threshold, ThresholdKind};
 use std::cell::OnceCell;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// From this size on, the acknowledgments of a multicast to all peers cost more than its rare repairs.
-const MIN_UNACKNOWLEDGED_PEER_COUNT: usize = 1024;
+const MIN_UNACKNOWLEDGED_PEER_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Cluster, 1024, 5);
 
 /// Why a peer is avoided as a relay, from the best to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,7 +125,7 @@ impl Forwarder {
         // The loss of a frame that goes no further costs one receiver a repair, and nobody else anything.
         let is_leaf = match *route {
             Route::Direct if payload.header.is_cluster_wide => {
-                context.directory.peer_count() >= MIN_UNACKNOWLEDGED_PEER_COUNT
+                context.directory.peer_count() >= MIN_UNACKNOWLEDGED_PEER_COUNT.get()
             }
             Route::Direct => payload.header.lane == Lane::Data && payload.header.trace.is_none(),
             Route::List(_) => false,

@@ -82,7 +82,7 @@ fn find_relay(context: &Context) -> Option<Endpoint> {
         (4 * context.directory.shard_count()).next_power_of_two().clamp(MIN_BLOCK_LENGTH, MAX_BLOCK_LENGTH) as u32;
     let start = context.local.index.0 / block_length * block_length;
     let middle = start.midpoint(context.directory.index_limit().min(start + block_length));
-    let is_relayed = context.directory.live_peer_count() >= MIN_RELAYED_PEER_COUNT;
+    let is_relayed = context.directory.live_peer_count() >= MIN_RELAYED_PEER_COUNT.get();
     is_relayed.then(|| context.directory.iter_live_successors(PeerIndex(middle)).next())?
 }
 

@@ -9,9 +9,10 @@ use crate::state::archive::Locator;
 use crate::state::entry::{CallEntry, ClockMillis, Effect, Entry};
 use crate::state::group::{Group, Recipient, get_tick_millis};
 use crate::state::hash_ordered_map::HashPrefix;
-use crate::state::member_page::MAX_PAGE_MEMBER_COUNT;
+use crate::state::member_page::{MAX_PAGE_MEMBER_COUNT, PAGE_MEMBER_COUNT};
 use itertools::Itertools;
 use listcast_group::{GroupName, Operation};
+use listcast_wire::{Threshold, ThresholdKind};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use std::time::Duration;
 /// The delay of the review after a change, and of the next question to a live peer whether it has stalled.
 const SHORT_DELAY_MILLIS: u64 = 250;
 /// The recipients that the reviews of one step look at, unless one group has more. A group counts as 16.
-const STEP_RECIPIENT_COUNT: u64 = 4096;
+const STEP_RECIPIENT_COUNT: Threshold<u64> = Threshold::new(ThresholdKind::Scan, 4096, 1);
 const MAX_ARCHIVED_COUNT: usize = 64 * MAX_PAGE_MEMBER_COUNT;
 
 #[derive(Default)]
@@ -193,14 +194,14 @@ impl Server<'_> {
     /// Runs one step of the reviews that are due, and returns whether more may be due.
     pub(super) fn run_reviews(&mut self) -> bool {
         let (clock, mut recipient_count) = (self.state.header.clock, 0);
-        while recipient_count < STEP_RECIPIENT_COUNT
+        while recipient_count < STEP_RECIPIENT_COUNT.get()
             && let Some(name) = self.service.reviews.pop_due(clock)
         {
             let is_due =
                 self.state.groups.get(&name).is_some_and(|next| (1..=clock).contains(&next.review_clock.get()));
             recipient_count += if is_due { 16 + self.review_group(&name) } else { 1 };
         }
-        recipient_count >= STEP_RECIPIENT_COUNT
+        recipient_count >= STEP_RECIPIENT_COUNT.get()
     }
 
     /// Returns the number of recipients that it has looked at.
@@ -276,7 +277,7 @@ impl Server<'_> {
         let mut peers = list_peers(&mut group.iter_members());
         let first_absent_clock = peers.iter().map(|&(_, clock)| clock).min();
         if first_absent_clock.is_some_and(|clock| !group.is_partial_page_due(clock, &self.state.header)) {
-            peers.truncate(peers.len() - peers.len() % MAX_PAGE_MEMBER_COUNT);
+            peers.truncate(peers.len() - peers.len() % PAGE_MEMBER_COUNT.get());
         }
         peers.extend(list_peers(&mut group.iter_former_members()));
         let Some(&(first_peer, _)) = peers.first() else { return false };

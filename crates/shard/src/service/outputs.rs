@@ -68,7 +68,7 @@ impl Server<'_> {
     /// Like [`Self::append_lazy_entry`], but leaves the clock as it is.
     pub(super) fn append_untimed_entry(&mut self, mut entry: Entry) {
         let bytes = entry.encode();
-        if bytes.len() > MAX_ENTRY_BYTES
+        if bytes.len() > MAX_ENTRY_BYTES.get()
             && let Some(second_half) = entry.split_off_half()
         {
             return [entry, second_half].into_iter().for_each(|half| self.append_untimed_entry(half));

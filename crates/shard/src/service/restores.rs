@@ -10,16 +10,16 @@ use crate::state::rows;
 use listcast_directory::DirectoryUpdate;
 use listcast_group::GroupName;
 use listcast_storage::{Read, ReadId, ReadResult};
-use listcast_wire::{PeerId, PeerIndex, Time};
+use listcast_wire::{PeerId, PeerIndex, Threshold, ThresholdKind, Time};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// The locators whose recipients share an entry. Only one batch is in flight, so no result can be out of date.
-const BATCH_LOCATOR_COUNT: usize = 512;
+const BATCH_LOCATOR_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 512, 2);
 /// The delay after a read that no replica could answer, and while the log is backlogged.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-const SCAN_STEP_PEER_COUNT: u32 = 4096;
+const SCAN_STEP_PEER_COUNT: Threshold<u32> = Threshold::new(ThresholdKind::Scan, 4096, 2);
 
 #[derive(Default)]
 pub(super) struct Restores {
@@ -101,7 +101,8 @@ impl Server<'_> {
     /// Covers the arrivals that this primary has not seen, for one step from `first_index`. Returns the next index.
     pub(super) fn restore_live_peers(&mut self, first_index: u32) -> Option<u32> {
         let (directory, index_limit) = (self.context.directory, self.context.directory.index_limit());
-        let end_index = (self.state.archive.len() > 0).then(|| index_limit.min(first_index + SCAN_STEP_PEER_COUNT))?;
+        let end_index =
+            (self.state.archive.len() > 0).then(|| index_limit.min(first_index + SCAN_STEP_PEER_COUNT.get()))?;
         let records = (first_index..end_index).filter_map(|index| directory.get_peer(PeerIndex(index)));
         records.filter(|record| record.is_live()).for_each(|record| _ = self.restore_peer(record.peer_id));
         (end_index < index_limit).then_some(end_index)
@@ -163,7 +164,7 @@ impl Server<'_> {
             return;
         }
         let mut batch = Vec::new();
-        while batch.len() < BATCH_LOCATOR_COUNT
+        while batch.len() < BATCH_LOCATOR_COUNT.get()
             && let Some(locator) = self.pop_queued_locator()
         {
             if self.state.archive.contains(locator) {
@@ -180,7 +181,7 @@ impl Server<'_> {
             self.service.restores.reads.insert(id, row.iter().map(|(_, locator)| *locator).collect());
         }
         let restores = &mut self.service.restores;
-        if restores.queue.is_empty() && restores.queue.capacity() > BATCH_LOCATOR_COUNT {
+        if restores.queue.is_empty() && restores.queue.capacity() > BATCH_LOCATOR_COUNT.get() {
             (restores.queue, restores.queued) = Default::default();
         }
     }

@@ -7,12 +7,13 @@ use super::calls::Listing;
 use super::decommissions::Removal;
 use crate::state::group::Sizes;
 use crate::state::hash_ordered_map::END_PREFIX;
-use listcast_wire::Time;
+use listcast_wire::{Threshold, ThresholdKind, Time};
 use std::collections::VecDeque;
 use std::mem::discriminant;
 use std::time::Duration;
 
-const STEP_INTERVAL: Duration = Duration::from_micros(250);
+const STEP_INTERVAL: Threshold<Duration> =
+    Threshold::new(ThresholdKind::Scan, Duration::from_micros(250), Duration::from_millis(10));
 const BACKLOGGED_STEP_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) enum Scan {
@@ -77,7 +78,7 @@ impl Server<'_> {
         }
         let is_backlogged = self.is_backlogged();
         self.service.scans.next_step_time =
-            self.context.now + if is_backlogged { BACKLOGGED_STEP_INTERVAL } else { STEP_INTERVAL };
+            self.context.now + if is_backlogged { BACKLOGGED_STEP_INTERVAL } else { STEP_INTERVAL.get() };
         if let Some((scan, cursor)) = self.service.scans.queue.pop_front_if(|_| !is_backlogged) {
             self.run_step(scan, cursor);
         }

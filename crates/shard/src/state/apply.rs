@@ -4,7 +4,7 @@ use super::archive::{ArchivedRecipient, Locator};
 use super::entry::{CallEntry, ClockMillis, Effect, Entry, GroupProgress, MAX_COUNTER};
 use super::group::{Group, Lifecycle, StoredMessage};
 use super::hash_ordered_map::END_PREFIX;
-use super::member_page::{MAX_PAGE_MEMBER_COUNT, encode_page};
+use super::member_page::{PAGE_MEMBER_COUNT, encode_page};
 use super::notices::OwedNotice;
 use super::{Header, RecordKey, ShardState, rows};
 use itertools::Itertools;
@@ -186,7 +186,7 @@ impl ShardState {
         former_members.retain(|&(peer, _)| !self.archive.contains(Locator::for_former_member(name, peer)));
         let find_number = |first_number| self.archive.find_free_page_number(name, first_number);
         let page_numbers = std::iter::successors(find_number(0), |number| find_number(number + 1));
-        let pages = members.chunks(MAX_PAGE_MEMBER_COUNT).zip(page_numbers).collect_vec();
+        let pages = members.chunks(PAGE_MEMBER_COUNT.get()).zip(page_numbers).collect_vec();
         let (mut former_values, mut page_values) = (Vec::new(), Vec::new());
         self.update_group((storage, index), name, |group, header| {
             let mut archive_peers = |peers: &[(PeerId, ClockMillis)], page_number| {

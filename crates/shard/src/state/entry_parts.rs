@@ -2,9 +2,10 @@
 
 use super::entry::{Entry, GroupProgress};
 use listcast_group::GroupName;
+use listcast_wire::{Threshold, ThresholdKind};
 
 /// A larger entry is divided, unless it is a call, whose limits keep it within a frame.
-pub(crate) const MAX_ENTRY_BYTES: usize = 1 << 20;
+pub(crate) const MAX_ENTRY_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 1 << 20, 32);
 
 fn take_second_half<T>(items: &mut Vec<T>) -> Option<Vec<T>> {
     (items.len() > 1).then(|| items.split_off(items.len() / 2))

@@ -4,7 +4,7 @@
 use hashbrown::HashTable;
 use listcast_directory::ShardId;
 use listcast_group::GroupName;
-use listcast_wire::PeerId;
+use listcast_wire::{PeerId, Threshold, ThresholdKind};
 use std::ops::{Index, Range};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,9 +14,9 @@ pub(crate) const PREFIX_BITS: u32 = 28;
 /// Greater than every [`HashPrefix`].
 pub(crate) const END_PREFIX: HashPrefix = 1 << PREFIX_BITS;
 
-const MAX_PARTITION_LENGTH: usize = 512;
+const MAX_PARTITION_LENGTH: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 512, 2);
 /// A step of a scan has about this many entries.
-const STEP_LENGTH: usize = 1024;
+const STEP_LENGTH: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 1024, 1);
 
 const _: () = assert!(PREFIX_BITS >= ShardId::MAX_DEPTH);
 
@@ -148,9 +148,9 @@ impl<K: HashOrdered, V> HashOrderedMap<K, V> {
     {
         let (mut partition_index, index) = self.search_key(key);
         let index = index.unwrap_or_else(|| {
-            if self.partitions[partition_index].entries.len() >= MAX_PARTITION_LENGTH {
+            if self.partitions[partition_index].entries.len() >= MAX_PARTITION_LENGTH.get() {
                 let mut prefixes: Vec<_> = self.partitions[partition_index].slots.iter().map(|slot| slot.0).collect();
-                self.add_boundary(*prefixes.select_nth_unstable(MAX_PARTITION_LENGTH / 2).1);
+                self.add_boundary(*prefixes.select_nth_unstable(MAX_PARTITION_LENGTH.get() / 2).1);
                 partition_index = self.find_partition_index(key.get_prefix());
             }
             self.length += 1;
@@ -197,7 +197,7 @@ impl<K: HashOrdered, V> HashOrderedMap<K, V> {
         let mut ends = self.partitions.iter().zip(&self.boundaries).skip(self.find_partition_index(cursor));
         let last = ends.find(|(partition, _)| {
             entry_count += partition.entries.len();
-            entry_count >= STEP_LENGTH
+            entry_count >= STEP_LENGTH.get()
         });
         cursor..last.map_or(END_PREFIX, |(_, &end)| end)
     }
@@ -274,7 +274,7 @@ mod tests {
         let (mut cursor, mut visited_keys) = (0, Vec::new());
         while cursor < END_PREFIX {
             let range = map.get_step_range(cursor);
-            assert!(map.iter_range(range.clone()).count() < STEP_LENGTH + MAX_PARTITION_LENGTH);
+            assert!(map.iter_range(range.clone()).count() < STEP_LENGTH.get() + MAX_PARTITION_LENGTH.get());
             cursor = range.end;
             visited_keys.extend(map.iter_range(range).map(|(key, _)| *key).filter(|key| *key < 20));
             for key in 20..10_000 {

@@ -6,9 +6,11 @@ use super::archive::ArchivedRecipient;
 use super::group::Recipient;
 use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{GroupName, Position};
-use listcast_wire::{encode_into, take_decoded};
+use listcast_wire::{Threshold, ThresholdKind, encode_into, take_decoded};
 
 pub(crate) const MAX_PAGE_MEMBER_COUNT: usize = 64;
+/// The number of members in a new page.
+pub(crate) const PAGE_MEMBER_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, MAX_PAGE_MEMBER_COUNT, 2);
 const NUMBER_COUNT: usize = 8;
 /// The bit of the mask which says that the member's ended intervals follow, and the bit of each number.
 const ENDED_INTERVALS_FLAG: u16 = 1 << 7;

@@ -3,12 +3,12 @@
 use super::entry::ClockMillis;
 use super::hash_ordered_map::{END_PREFIX, HashPrefix, PREFIX_BITS};
 use listcast_directory::ShardId;
-use listcast_wire::PeerId;
+use listcast_wire::{PeerId, Threshold, ThresholdKind};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A step of a scan has about this many notices.
-const STEP_LENGTH: usize = 1024;
+const STEP_LENGTH: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 1024, 0);
 /// The cursor of a scan is the first bits of a peer ID.
 const CURSOR_SHIFT: u32 = u128::BITS - PREFIX_BITS;
 
@@ -70,7 +70,7 @@ impl Notices {
     pub fn list_keys(&self, cursor: HashPrefix) -> (Vec<NoticeKey>, Option<HashPrefix>) {
         let first_peer = PeerId((u128::from(cursor) << CURSOR_SHIFT).to_be_bytes());
         let keys = self.records.range((first_peer, 0)..).map(|(&key, _)| key);
-        let last_cursor = keys.clone().nth(STEP_LENGTH).map_or(END_PREFIX, |(peer, _)| get_cursor(peer));
+        let last_cursor = keys.clone().nth(STEP_LENGTH.get()).map_or(END_PREFIX, |(peer, _)| get_cursor(peer));
         (
             keys.take_while(|&(peer, _)| get_cursor(peer) <= last_cursor).collect(),
             Some(last_cursor + 1).filter(|&next| next < END_PREFIX),

@@ -1,9 +1,10 @@
 //! A sorted set in chunks. Unlike a B-tree, it takes hardly more memory than its items, whether it has six or millions.
 
+use listcast_wire::{Threshold, ThresholdKind};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 use smallvec::SmallVec;
 
-const MAX_CHUNK_LENGTH: usize = 256;
+const MAX_CHUNK_LENGTH: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 256, 2);
 
 pub(crate) trait Keyed {
     type Key: Ord + Copy;
@@ -70,8 +71,8 @@ impl<T: Keyed> SortedSet<T> {
         }
         chunk.insert(index, item);
         self.length += 1;
-        if chunk.len() > MAX_CHUNK_LENGTH {
-            let upper_half = chunk.split_off(MAX_CHUNK_LENGTH / 2);
+        if chunk.len() > MAX_CHUNK_LENGTH.get() {
+            let upper_half = chunk.split_off(MAX_CHUNK_LENGTH.get() / 2);
             chunk.shrink_to_fit();
             self.chunks.insert(chunk_index + 1, upper_half);
         }
@@ -105,8 +106,8 @@ impl<T: Keyed> SortedSet<T> {
     /// The keys of `items` must ascend strictly.
     pub fn from_sorted(items: Vec<T>) -> Self {
         let (length, mut remaining) = (items.len(), items.into_iter());
-        let chunks =
-            (0..length.div_ceil(MAX_CHUNK_LENGTH)).map(|_| remaining.by_ref().take(MAX_CHUNK_LENGTH).collect());
+        let chunks = (0..length.div_ceil(MAX_CHUNK_LENGTH.get()))
+            .map(|_| remaining.by_ref().take(MAX_CHUNK_LENGTH.get()).collect());
         Self { chunks: chunks.collect(), length }
     }
 

@@ -5,13 +5,13 @@ use crate::state::ShardState;
 use crate::state::group::Group;
 use crate::state::hash_ordered_map::{HashOrdered, HashPrefix};
 use listcast_group::GroupName;
-use listcast_wire::PeerId;
+use listcast_wire::{PeerId, Threshold, ThresholdKind};
 use std::collections::BTreeSet;
 
-pub(super) const MIN_SWEEP_LENGTH: usize = 4096;
+pub(super) const MIN_SWEEP_LENGTH: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 4096, 1);
 const SWEEP_STEP_LENGTH: usize = 512;
 /// A group with more recipients has one key, which every arrival looks at, instead of one for each of them.
-const MAX_INDEXED_RECIPIENT_COUNT: u64 = 1024;
+const MAX_INDEXED_RECIPIENT_COUNT: Threshold<u64> = Threshold::new(ThresholdKind::Scan, 1024, 3);
 /// Takes the place of the peer in such a key.
 const ANY_PEER: HashPrefix = HashPrefix::MAX;
 
@@ -27,7 +27,7 @@ pub(super) struct LagIndex {
 
 impl LagIndex {
     pub fn insert_group(&mut self, peer: PeerId, name: &GroupName, group: &Group) {
-        let is_large = group.get_sizes().recipient_count > MAX_INDEXED_RECIPIENT_COUNT;
+        let is_large = group.get_sizes().recipient_count > MAX_INDEXED_RECIPIENT_COUNT.get();
         let key = (if is_large { ANY_PEER } else { peer.get_prefix() }, name.get_prefix());
         self.sweep_debt += 2 * usize::from(self.keys.insert(key));
     }
@@ -42,7 +42,7 @@ impl LagIndex {
     /// Drops some obsolete keys, if there are more keys than `state` has recipients in memory.
     pub fn sweep_entries(&mut self, state: &ShardState) {
         let step_length = SWEEP_STEP_LENGTH.max(std::mem::take(&mut self.sweep_debt));
-        if self.keys.len() <= MIN_SWEEP_LENGTH.max(state.sizes.recipient_count as usize / 4 * 5) {
+        if self.keys.len() <= MIN_SWEEP_LENGTH.get().max(state.sizes.recipient_count as usize / 4 * 5) {
             return;
         }
         let examined: Vec<_> = self.keys.range(self.sweep_cursor..).take(step_length + 1).copied().collect();

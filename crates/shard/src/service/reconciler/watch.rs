@@ -91,7 +91,7 @@ pub(super) fn is_peer_behind(group: &Group, peer: PeerId) -> bool {
 pub(super) fn get_report_timeout(context: &Context, size_class: SizeClass) -> Duration {
     let peer_count = context.directory.live_peer_count();
     let period = get_report_period(peer_count, context.directory.settings().retention);
-    let merge_delay = if peer_count >= MIN_RELAYED_PEER_COUNT { REPORT_MERGE_DELAY } else { Duration::ZERO };
+    let merge_delay = if peer_count >= MIN_RELAYED_PEER_COUNT.get() { REPORT_MERGE_DELAY } else { Duration::ZERO };
     period * size_class.get_report_stride() + merge_delay + TRANSIT_ALLOWANCE + 2 * context.network.queueing_delay
 }
 
@@ -135,7 +135,7 @@ impl Watches {
 
     /// Drops some watches without a check whose members are gone, if the table has doubled since the last sweep.
     pub fn sweep_watches(&mut self, is_behind: impl Fn(PeerId, &GroupName) -> bool) {
-        if self.sweep_cursor > 0 || self.groups.len() >= MIN_SWEEP_LENGTH.max(2 * self.swept_count) {
+        if self.sweep_cursor > 0 || self.groups.len() >= MIN_SWEEP_LENGTH.get().max(2 * self.swept_count) {
             let range = self.groups.get_step_range(self.sweep_cursor);
             self.sweep_cursor = range.end % END_PREFIX;
             let obsolete = self.groups.iter_range(range).filter(|(name, watch)| {

@@ -8,13 +8,13 @@ use crate::state::archive::ArchivedRecipient;
 use crate::state::entry::{ClockMillis, MAX_COUNTER};
 use crate::state::generations::NOTICE_PERIOD_COUNT;
 use listcast_group::{GroupName, Sequence};
-use listcast_wire::{PeerId, encode};
+use listcast_wire::{PeerId, Threshold, ThresholdKind, encode};
 use serde::{Deserialize, Serialize};
 
 /// The clock is at most this much out of date when an entry is appended.
 pub(crate) const CLOCK_PRECISION_MILLIS: u64 = 100;
 /// A group with more former members archives them without waiting for their messages to expire.
-const MAX_FORMER_MEMBER_COUNT: usize = 256;
+const MAX_FORMER_MEMBER_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 256, 1);
 
 /// Returns the largest step of the clock while something waits for `period_millis`.
 pub(crate) fn get_tick_millis(period_millis: u64) -> u64 {
@@ -252,13 +252,14 @@ impl Group {
     /// Returns whether a former member has just made their number a multiple of [`MAX_FORMER_MEMBER_COUNT`] or, in a
     /// large group, of a sixteenth of its size. A scan of the recipients then takes constant time per leave.
     pub fn is_archiving_due(&self) -> bool {
-        let step = (self.get_sizes().recipient_count as usize / 16).next_power_of_two().max(MAX_FORMER_MEMBER_COUNT);
+        let step =
+            (self.get_sizes().recipient_count as usize / 16).next_power_of_two().max(MAX_FORMER_MEMBER_COUNT.get());
         self.get_former_member_count() > 0 && self.get_former_member_count().is_multiple_of(step)
     }
 
     /// Returns whether `recipient` may leave memory while its peer is absent.
     pub fn can_archive(&self, recipient: &Recipient, header: &Header) -> bool {
-        let is_crowded = self.get_former_member_count() >= MAX_FORMER_MEMBER_COUNT;
+        let is_crowded = self.get_former_member_count() >= MAX_FORMER_MEMBER_COUNT.get();
         let first_range = recipient.iter_owed_ranges(0, Sequence::MAX).next();
         if self.get_compaction().is_some() && first_range.is_some_and(|(_, last)| last < Sequence::MAX) {
             // The hold does not retain the replaced values that an ended membership is owed.
