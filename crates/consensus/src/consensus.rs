@@ -2,6 +2,7 @@
 
 use crate::configuration::RaftId;
 use crate::contacts::Contacts;
+use crate::descent::SEED_ROUND;
 use crate::disk::Disk;
 use crate::instance::Instance;
 use crate::joining::IncomingSnapshot;
@@ -122,6 +123,8 @@ pub struct Consensus<M: StateMachine> {
     pub(crate) recovery: Option<Box<Recovery>>,
     pub(crate) incoming_snapshot: IncomingSnapshot,
     pub(crate) challenges: Challenges,
+    /// When a leader without other voters next asks its seeds whether the group has grown without it.
+    pub(crate) seed_query_time: Option<Time>,
     /// The highest version that a peer has seen published, before and after the final ID.
     pub(crate) announced_versions: [u64; 2],
     pub(crate) has_forked: bool,
@@ -152,6 +155,7 @@ impl<M: StateMachine> Consensus<M> {
             recovery: None,
             incoming_snapshot: IncomingSnapshot::default(),
             challenges: Challenges::new(),
+            seed_query_time: None,
             announced_versions: [0; 2],
             has_forked: false,
         };
@@ -269,6 +273,9 @@ impl<M: StateMachine> Consensus<M> {
             }
             Body::Report { round, report, member_addresses } => {
                 self.handle_report(now, origin, round, *report);
+                if round == SEED_ROUND && self.seed_query_time.is_some() {
+                    self.query_other_nodes(&member_addresses, 0);
+                }
                 self.query_addresses(member_addresses);
             }
             Body::Dismissal(dismissal) if self.environment.final_id.is_none() || message.final_id.is_some() => {
@@ -299,6 +306,7 @@ impl<M: StateMachine> Consensus<M> {
         self.run_survey(now)?;
         self.flush_instance(now)?;
         self.query_candidates();
+        self.query_seeds(now);
         Ok(())
     }
 
@@ -326,6 +334,7 @@ impl<M: StateMachine> Consensus<M> {
         let deadlines = [
             self.instance.as_ref().map(|instance| instance.poll_timeout()),
             self.survey.as_ref().map(|survey| survey.deadline),
+            self.seed_query_time,
             self.fenced.and_then(|fenced| fenced.pending_reply).map(|(_, deadline)| deadline),
         ];
         deadlines.into_iter().flatten().min()

@@ -8,6 +8,13 @@ use crate::log::Log;
 use crate::message::{Body, Report};
 use crate::{Consensus, Descent, FinalId, HistoryPosition, Origin, StateMachine};
 use listcast_wire::Time;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+const SEED_QUERY_INTERVAL: Duration = Duration::from_secs(5);
+/// The round of the queries to seeds. The members that their answers name are queried too.
+pub(crate) const SEED_ROUND: u64 = u64::MAX;
+const MAX_QUERIED_ADDRESS_COUNT: usize = 32;
 
 impl<M: StateMachine> Log<M> {
     /// Returns the position of the applied state, if that is committed and may be of the group's history.
@@ -58,6 +65,25 @@ impl<M: StateMachine> Consensus<M> {
             tracing::warn!("this controller's log is from when it was the only one, and is not used");
             self.has_forked = true;
             self.supersede_log(self.environment.final_id);
+        }
+    }
+
+    /// Lets a sole voter that has started without a network find a larger group, which may no longer contact it.
+    pub(crate) fn query_seeds(&mut self, now: Time) {
+        let options = &self.environment.options;
+        let is_alone = self.is_leader() && self.get_log().is_some_and(|log| log.configuration.voters.len() == 1);
+        if !is_alone || options.seeds.iter().all(|&seed| seed == options.address) {
+            self.seed_query_time = None;
+        } else if now >= *self.seed_query_time.get_or_insert(now + SEED_QUERY_INTERVAL) {
+            self.seed_query_time = Some(now + SEED_QUERY_INTERVAL);
+            self.query_other_nodes(&options.seeds.clone(), SEED_ROUND);
+        }
+    }
+
+    pub(crate) fn query_other_nodes(&mut self, addresses: &[SocketAddr], round: u64) {
+        let local_address = self.environment.options.address;
+        for &address in addresses.iter().filter(|&&address| address != local_address).take(MAX_QUERIED_ADDRESS_COUNT) {
+            self.send_query(address, round, None);
         }
     }
 

@@ -14,6 +14,8 @@ use tokio::task::JoinHandle;
 /// The interval between saves doubles from the minimum to the maximum, because a cluster changes most when it is new.
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INTERVAL: Duration = Duration::from_secs(60);
+/// A directory of up to this many peers is saved at every version.
+const MAX_EAGER_PEER_COUNT: usize = 64;
 /// A save is also due at this size of unsaved deltas. The peer retains twice as much, and without them the file is rewritten.
 const MAX_UNSAVED_BYTES: u64 = 384 << 10;
 
@@ -50,9 +52,12 @@ impl HintWriter {
     pub(crate) fn save_if_due(&mut self, peer: &Peer, now: Time) -> Option<Time> {
         let directory = peer.get_directory()?;
         if self.seen_version.replace(directory.version()) != self.seen_version {
-            // A history can fork only where a generation starts, so a new one is saved at once.
+            // A stopped cluster's backup forks where a generation starts, so a new one is saved at once. Images of running
+            // nodes fork at any version. In a large cluster, many other peers have saved one of the lost versions.
             let generation_id = directory.get_position().map(|position| position.generation_id);
-            if std::mem::replace(&mut self.generation_id, generation_id) != generation_id {
+            if std::mem::replace(&mut self.generation_id, generation_id) != generation_id
+                || directory.peer_count() <= MAX_EAGER_PEER_COUNT
+            {
                 (self.earliest_save_time, self.backoff) = (now, Backoff::default());
             }
         }

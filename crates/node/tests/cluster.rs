@@ -227,3 +227,21 @@ async fn whole_cluster_restarts_from_its_disks() {
     }
     cluster.abort_nodes().await;
 }
+
+/// A crashed peer can refuse restored controllers only with a version that it has stored.
+#[tokio::test]
+async fn small_cluster_stores_every_version_of_its_directory() {
+    let cluster = TestCluster::start(3).await;
+    let read_directory = || fs::read(cluster.get_data_directory(2).join("directory.log")).ok();
+    run_with_timeout(async {
+        for hour_count in 1..=10 {
+            let stored = read_directory();
+            cluster.nodes[0].set_retention(std::time::Duration::from_secs(3600 * hour_count)).await.unwrap();
+            while read_directory() == stored {
+                tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+            }
+        }
+    })
+    .await;
+    cluster.abort_nodes().await;
+}

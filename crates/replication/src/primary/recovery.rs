@@ -6,7 +6,7 @@ use crate::environment::Environment;
 use crate::log::{Batch, LogHistory};
 use crate::persistence::delete_keys;
 use crate::{Event, StateMachine};
-use listcast_directory::{Configuration, Directory, LogPosition, ShardReport};
+use listcast_directory::{Configuration, Context, Directory, LogPosition, ShardReport};
 use listcast_storage::Region;
 use listcast_wire::Endpoint;
 use std::time::Duration;
@@ -14,6 +14,9 @@ use std::time::Duration;
 /// Recovery waits at least this long for live replicas beyond its quorum, which tolerates more rollbacks.
 const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(150);
 const BLOCKED_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A sole replica has its position recorded at most this often, and all shards together once per the second interval.
+const MIN_POSITION_INTERVAL: Duration = Duration::from_millis(100);
+const POSITION_INTERVAL_PER_SHARD: Duration = Duration::from_millis(5);
 
 /// A log that is neither absent nor damaged.
 #[derive(Clone, Copy)]
@@ -108,6 +111,27 @@ impl Primary {
         } else {
             self.resignation = Some(Resignation { successor: Some(best.holder), deadline: context.now });
         }
+    }
+
+    /// Moves the start of a configuration without other members up to `commit_index`. No other log can show that this
+    /// one was rolled back, so only the controllers can, if they are on other disks. No commit waits for them.
+    pub(super) fn record_sole_position(&mut self, context: &Context, commit_index: u64) {
+        let is_outdated = |active: &&Configuration| {
+            active.members == [context.local]
+                && active.start.index < commit_index
+                && active.accepted_loss_epoch.is_none()
+        };
+        let Some(active) = self.assignment.active.as_ref().filter(is_outdated) else { return };
+        if self.proposal.is_some() || !self.is_activated() || context.directory.controllers().len() < 2 {
+            return;
+        }
+        let interval = MIN_POSITION_INTERVAL.max(POSITION_INTERVAL_PER_SHARD * context.directory.shard_count() as u32);
+        if context.now < self.phase_start + interval {
+            return self.schedule_review(self.phase_start + interval);
+        }
+        self.proposal =
+            Some(Configuration { start: LogPosition { index: commit_index, ..active.start }, ..active.clone() });
+        (self.is_settled, self.next_report_time) = (false, context.now);
     }
 
     /// Starts a shard that has never served. An old image of the first node is in that state too, so no log is touched

@@ -296,3 +296,35 @@ fn controller_log_that_a_restore_has_undone_does_not_block_the_next_start() -> T
     simulation.heal_faults()?;
     simulation.wait_until_healthy()
 }
+
+#[test]
+fn image_of_the_founder_alone_finds_a_cluster_that_no_longer_contacts_it() -> TestResult {
+    let mut simulation = Simulation::start(RunConfiguration::new(1, 1, 0))?;
+    let image = simulation.capture_image(0);
+    simulation.apply_fault(Fault::Start(0))?;
+    (1..10).try_for_each(|_| simulation.add_peer(true).map(drop))?;
+    simulation.wait_until_healthy()?;
+    simulation.restore_image(0, &image)?;
+    simulation.advance_time(SECOND * 60)?;
+    start_without_network(&mut simulation, 0)?;
+    simulation.advance_time(SECOND * 60)?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn only_replica_refuses_after_a_rollback_within_its_epoch_until_an_operator_accepts_the_loss() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1);
+    })?;
+    let replica = simulation.find_primary(GROUP).unwrap();
+    simulation.apply_fault(Fault::BackUpDisk(replica))?;
+    save_messages(&mut simulation, GROUP, 3)?;
+    simulation.advance_time(MILLISECOND * 200)?;
+    apply_faults(&mut simulation, [Fault::DamageDisk(replica, DiskDamage::RollBack), Fault::Start(replica)])?;
+    simulation.advance_time(SECOND * 10)?;
+    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shard_count, 1);
+    simulation.recover_cluster(SENDER)?;
+    let saved = save_messages(&mut simulation, GROUP, 3)?;
+    assert_delivery(&mut simulation, GROUP, &saved);
+    Ok(())
+}
