@@ -204,6 +204,44 @@ test("a narrow window needs no horizontal scrolling", async () => {
   await page.setViewportSize({ width: 1200, height: 600 });
 });
 
+test("the lag counts the stored messages that a member is owed", async () => {
+  const [peerId, member] = [nodes.at(-1).peer_id, `--peer=${nodes.at(-1).peer_id}`];
+  const waitForLag = (lag) => retryUntilPassed(async () => assert.equal((await readRows("#members"))[0]?.[2], lag));
+  runCommand(nodes[0], "group", "create", "rejoined", `--member=${peerId}`);
+  for (let index = 0; index < 3; index++) await sendMessage("rejoined");
+  runCommand(nodes[0], "group", "leave", "rejoined", member);
+  runCommand(nodes[0], "group", "join", "rejoined", member);
+  await inspectGroup("rejoined");
+  await waitForLag("3");
+  runCommand(nodes[0], "group", "purge", "rejoined");
+  await sendMessage("rejoined");
+  await waitForLag("1");
+});
+
+test("each member that is not up is marked", async () => {
+  const members = Array.from({ length: 20 }, (_, index) => `--member=${index.toString(16).padStart(32, "e")}`);
+  runCommand(nodes[0], "group", "create", "departed", `--member=${nodes[0].peer_id}`, ...members);
+  await inspectGroup("departed");
+  await retryUntilPassed(async () => {
+    const rows = await readRows("#members");
+    assert.deepEqual([rows.length, rows.filter(([member]) => member.endsWith(" down")).length], [21, 20]);
+  });
+});
+
+test("a listed group opens with its exact name, or is marked as deleted", async () => {
+  for (const name of [" two  spaces", "gone"]) {
+    runCommand(nodes[0], "group", "create", name, `--member=${nodes.at(-1).peer_id}`);
+    await sendMessage(name);
+  }
+  runCommand(nodes[0], "group", "delete", "gone");
+  await page.getByRole("button", { name: "Largest backlogs" }).click();
+  await page.locator("#groups td", { hasText: "gone (deleted)" }).waitFor();
+  const button = page.locator("#groups button", { hasText: "two spaces" });
+  assert.equal(await button.innerText(), " two  spaces");
+  await button.click();
+  await page.getByRole("heading", { name: "Members of two spaces" }).waitFor();
+});
+
 test("group, site and host names stay text", async () => {
   const relay = startRelay("relay", MARKUP, `--host=host${MARKUP}`);
   const badge = page.locator("#peers tr", { hasText: MARKUP }).locator(".peer", { hasText: `host${MARKUP}` });
@@ -217,6 +255,7 @@ test("group, site and host names stay text", async () => {
   assert.equal(await page.locator("img").count(), 0);
   relay.kill();
   await page.locator("#peers .peer.down").waitFor();
+  await page.locator("#health .warning", { hasText: "Storage is healthy" }).waitFor();
   await page.emulateMedia({ colorScheme: "dark" });
   await saveScreenshot("markup");
 });
@@ -229,7 +268,7 @@ test("unavailable shards and an incomplete trace are shown", async () => {
   await alterAnswer("**/v1/cluster", (cluster) => ({
     ...cluster,
     unavailable_shard_count: 2,
-    unavailable_shards: [outage, outage],
+    unavailable_shards: [8, 11].map((shard) => ({ ...outage, shard })),
   }));
   await alterAnswer("**/trace", (trace) => {
     const relay = trace.hops.find((hop) => hop.hop_count === 1 && hop.destination_count === 3);
@@ -238,7 +277,7 @@ test("unavailable shards and an incomplete trace are shown", async () => {
   await inspectGroup("lobby");
   await page.locator(".tree g.incomplete", { hasText: "no report" }).waitFor();
   await page.getByText("No report from 1 of the members").waitFor();
-  const expected = [["2", `none of its replicas is live; awaits ${nodes[1].peer_id.slice(0, 8)}`]];
+  const expected = [["8, 11", `none of its replicas is live; awaits ${nodes[1].peer_id.slice(0, 8)}`]];
   await retryUntilPassed(async () => assert.deepEqual(await readRows("#shards"), expected));
   await saveScreenshot("degraded");
   await page.unrouteAll({ behavior: "wait" });
@@ -276,7 +315,7 @@ test("up to 100 peers that were down stay after their removal, unless they are l
   assert.equal(await badge.count(), 0);
   await page.unrouteAll({ behavior: "wait" });
   await page.reload();
-  await page.locator("#health .good").waitFor();
+  await page.locator("#health", { hasText: /^(Healthy|Storage is healthy)/ }).waitFor();
 });
 
 test("a paused node is shown as unknown, and a blocked request delays no other panel", async () => {
@@ -292,7 +331,7 @@ test("a paused node is shown as unknown, and a blocked request delays no other p
   }
   await page.route("**/members", () => {});
   await inspectGroup("lobby");
-  await page.locator("#health .good").waitFor();
+  await page.locator("#health", { hasText: /^(Healthy|Storage is healthy)/ }).waitFor();
   assert.deepEqual(await readRows("#members"), []);
   await page.unrouteAll();
 });
@@ -342,12 +381,13 @@ test("a node that reaches no other shows nothing as healthy", async () => {
   } finally {
     for (const node of nodes.slice(1)) process.kill(node.process_id, "SIGCONT");
   }
-  await page.locator("#health .good").waitFor();
+  await page.locator("#health", { hasText: /^(Healthy|Storage is healthy)/ }).waitFor();
 });
 
 test("an outage of the controllers and of the node is shown", async () => {
   for (const node of nodes.slice(1)) process.kill(node.process_id, "SIGKILL");
   await page.locator("#health", { hasText: /^(Failing|Unknown)/ }).waitFor();
+  await page.locator("#health", { hasText: "peers down: unknown" }).waitFor();
   await retryUntilPassed(assertNothingIsGreen);
   assert.ok((await page.locator("#peers .peer").count()) >= PEER_COUNT);
   process.kill(nodes[0].process_id, "SIGKILL");

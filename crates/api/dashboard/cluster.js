@@ -43,7 +43,7 @@ export async function fetchPeers() {
 }
 
 /** Returns the class and the text that summarize `cluster`. */
-export function summarizeCluster(cluster) {
+export function summarizeCluster(cluster, hasDownPeers) {
   const formatPeer = ({ peer_id, host, address }) => `${shortenPeerId(peer_id)} (${host || address || "unknown host"})`;
   const failures = [
     cluster.outage && `the controllers have no leader: ${cluster.outage.reason}`,
@@ -55,7 +55,8 @@ export function summarizeCluster(cluster) {
   if (failures.length) return ["bad", `Failing: ${failures.join("; ")}`];
   if (cluster.under_replicated_shard_count)
     return ["warning", `Degraded: ${cluster.under_replicated_shard_count} shards lack replicas`];
-  return ["good", `Healthy: it can lose ${cluster.tolerated_host_loss_count} more hosts`];
+  const tolerance = `it can lose ${cluster.tolerated_host_loss_count} more hosts`;
+  return hasDownPeers ? ["warning", `Storage is healthy: ${tolerance}`] : ["good", `Healthy: ${tolerance}`];
 }
 
 /** Without a `cluster` that has a leader, nothing marks a peer down, so "up" is only its last known state. */
@@ -102,10 +103,10 @@ export function describeShards(cluster) {
   const outages = Map.groupBy(cluster.unavailable_shards, ({ reason, awaited_peers }) =>
     [reason, ...awaited_peers.toSorted().map((peerId) => `awaits ${shortenPeerId(peerId)}`)].join("; "),
   );
-  const rows = Array.from(outages, ([cause, shards]) => [formatInteger(shards.length), cause]);
+  const rows = Array.from(outages, ([cause, shards]) => [shards.map(({ shard }) => shard).join(", "), cause]);
   return [
     createElement("div", { class: "tiles" }, tiles),
     createNote("Controllers: ", ...controllers),
-    ...(rows.length ? [createTable(["shards", "cause"], rows)] : []),
+    ...(rows.length ? [createTable(["shard IDs", "cause"], rows)] : []),
   ];
 }

@@ -8,49 +8,85 @@ export function formatGroupPath(name) {
   return `v1/groups/${encodeURIComponent(name)}`;
 }
 
+/** Keeps the URL short. */
+const PEER_PAGE_LENGTH = 250;
+/** A summary lists at most this many peers that are owed messages. */
+const MAX_BACKLOG_HOLDER_COUNT = 16;
+
+/** Returns those of `peerIds` that the directory does not have as down or removed. */
+async function fetchLivePeerIds(peerIds) {
+  const requests = [];
+  for (let index = 0; index < peerIds.length; index += PEER_PAGE_LENGTH) {
+    requests.push(fetchJson(`v1/peers?host_names=false&peer_ids=${peerIds.slice(index, index + PEER_PAGE_LENGTH)}`));
+  }
+  const peers = (await Promise.all(requests)).flatMap((page) => page.peers);
+  return new Set(peers.filter((peer) => peer.state !== "down").map((peer) => peer.peer_id));
+}
+
 export async function fetchGroup(name) {
   // The summary is read last, so that no cursor is beyond its last sequence.
   const page = await fetchJson(`${formatGroupPath(name)}/members`);
-  return { name, page, summary: await fetchJson(formatGroupPath(name)) };
+  const [summary, livePeerIds] = await Promise.all([
+    fetchJson(formatGroupPath(name)),
+    fetchLivePeerIds(page.members.map((member) => member.peer_id)),
+  ]);
+  return { name, page, summary, livePeerIds };
 }
 
 /** The peers that hold the backlog come from the summary, because they may be on no first page, or have left. */
-export function describeMembers({ name, page, summary }) {
+export function describeMembers({ name, page, summary, livePeerIds }) {
   const peers = new Map();
-  for (const { peer_id, cursor, first_sequence } of page.members) {
-    peers.set(peer_id, {
-      cursor: formatInteger(cursor),
-      lag: summary.last_sequence - Math.max(cursor, first_sequence - 1),
-      note: "",
-    });
+  const holders = summary.backlog_holders;
+  // A member that is not among the holders is owed no more than the last of them.
+  const maxLag = holders.length < MAX_BACKLOG_HOLDER_COUNT ? 0 : holders.at(-1).owed_message_count;
+  for (const { peer_id, cursor } of page.members) {
+    const isLive = livePeerIds.has(peer_id);
+    // An absent member is never listed as a holder.
+    const maxOwedCount = !isLive && summary.absent_member_count ? summary.retained_message_count : maxLag;
+    const lag = Math.min(maxOwedCount, summary.last_sequence - cursor);
+    peers.set(peer_id, { cursor: formatInteger(cursor), lag, isBound: lag > 0, note: isLive ? "" : " down" });
   }
-  for (const { peer_id, owed_message_count, is_member, is_live } of summary.backlog_holders) {
+  for (const { peer_id, owed_message_count, is_member, is_live } of holders) {
     const note = (is_member ? "" : " left") + (is_live ? "" : " down");
-    peers.set(peer_id, { cursor: "–", lag: owed_message_count, ...peers.get(peer_id), note });
+    peers.set(peer_id, { cursor: peers.get(peer_id)?.cursor ?? "–", lag: owed_message_count, isBound: false, note });
   }
   const rows = [...peers]
-    .sort(([, first], [, second]) => second.lag - first.lag)
-    .map(([peerId, { cursor, lag, note }]) => [[createPeerId(peerId), note], cursor, formatInteger(lag)]);
+    .sort(([, first], [, second]) => second.lag - first.lag || first.isBound - second.isBound)
+    .map(([peerId, { cursor, lag, isBound, note }]) => [
+      [createPeerId(peerId), note],
+      cursor,
+      (isBound ? "≤ " : "") + formatInteger(lag),
+    ]);
   const listed = page.next_after ? ` (the first ${page.members.length} and those with most lag are listed)` : "";
   const facts = [
     `Members: ${formatInteger(summary.member_count)}${listed}.`,
     `Absent members: ${formatInteger(summary.absent_member_count)}.`,
     `Last sequence: ${formatInteger(summary.last_sequence)}.`,
     `Stored messages: ${formatInteger(summary.retained_message_count)}.`,
-    "The lag is the number of messages that a member has not acknowledged.",
+    "The lag is the number of stored messages that a member has not acknowledged.",
   ];
   const table = createTable(["member", "cursor", "lag"], rows);
   return [createElement("h3", {}, `Members of ${name}`), table, createNote(facts.join(" "))];
 }
 
-export function describeGroups({ groups }) {
+/** A name is a button, because text that is copied may lose its spaces. */
+function createGroupName({ name, deleted }, inspectGroup) {
+  if (deleted) return [createElement("span", { class: "name" }, name), " (deleted)"];
+  const button = createElement("button", { class: "name", type: "button" }, name);
+  button.addEventListener("click", () => inspectGroup(name));
+  return button;
+}
+
+export function describeGroups({ groups }, inspectGroup) {
   const rows = groups.map((group) => [
-    group.name,
+    createGroupName(group, inspectGroup),
     formatInteger(group.member_count),
     formatInteger(group.retained_bytes),
     formatInteger(group.history_bytes),
     formatInteger(group.idempotency_key_bytes),
     group.send_rate === undefined ? "–" : formatInteger(group.send_rate),
   ]);
-  return createTable(["group", "members", "retained bytes", "history bytes", "key bytes", "sends/s"], rows);
+  const table = createTable(["group", "members", "retained bytes", "history bytes", "key bytes", "sends/s"], rows);
+  const note = "A deleted group retains what its former members are owed, until it expires or is purged.";
+  return groups.some((group) => group.deleted) ? [table, createNote(note)] : table;
 }

@@ -39,12 +39,16 @@ function renderPage() {
     for (const selector of ["#health", ...panels.keys()]) replaceContent(selector);
     return;
   }
+  const downCount = peerList.currentValue?.downCount ?? "0";
   const [className, summary] = cluster.currentValue
-    ? summarizeCluster(cluster.value)
+    ? summarizeCluster(cluster.value, downCount !== "0")
     : ["unknown", `Unknown: ${cluster.error?.message ?? "no answer yet"}`];
   const age = cluster.value ? ` · last report ${cluster.ageSeconds} s ago` : [];
-  const downCount = peerList.currentValue?.downCount ?? "0";
-  const down = downCount === "0" ? [] : [" · ", createElement("span", { class: "bad" }, `peers down: ${downCount}`)];
+  // Only a leader of the controllers marks a peer down.
+  const isCountKnown = cluster.currentValue && !cluster.value.outage;
+  const downText = `peers down: ${isCountKnown ? downCount : "unknown"}`;
+  const down =
+    downCount === "0" && !cluster.value?.outage ? [] : [" · ", createElement("span", { class: "bad" }, downText)];
   replaceContent("#health", createElement("strong", { class: className }, summary), down, age);
   for (const [selector, [poller, describeValue]] of panels) {
     replaceContent(
@@ -112,7 +116,8 @@ handleSubmit("#login", (token) => {
   refreshPage();
 });
 for (const button of document.querySelectorAll("[data-sort]")) {
-  const createList = async () => describeGroups(await fetchJson(`v1/groups?limit=10&sort=${button.dataset.sort}`));
+  const createList = async () =>
+    describeGroups(await fetchJson(`v1/groups?limit=10&sort=${button.dataset.sort}`), inspectGroup);
   button.addEventListener("click", () => showSnapshot("#groups", button.textContent, createList));
 }
 addEventListener("hashchange", loadToken);
