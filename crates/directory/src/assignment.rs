@@ -4,7 +4,7 @@
 //! each configuration. Every message may be lost, repeated or reordered; the replica side repeats its requests.
 
 use crate::loss::StoredConfiguration;
-use crate::{ClusterSettings, Directory, Epoch, ShardId};
+use crate::{ClusterSettings, Directory, Epoch, PeerState, ShardId};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerIndex};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -46,16 +46,23 @@ impl Configuration {
         self.members.iter().copied().filter(|member| !self.incomplete_members.contains(member))
     }
 
-    /// Sets the former members of the configuration that follows `previous`.
-    pub fn inherit_former_members(&mut self, previous: &Self, directory: &Directory) {
-        if !self.incomplete_members.is_empty() || self.members.len() < directory.get_replica_target() {
-            let is_former = |holder: &&Endpoint| {
-                directory.get_peer(holder.index).is_some()
-                    && self.members.iter().all(|member| member.index != holder.index)
-            };
-            let holders = previous.former_members.iter().chain(&previous.members);
-            self.former_members = holders.filter(is_former).take(MAX_FORMER_MEMBER_COUNT).copied().collect();
-        }
+    /// Sets the former members of the configuration that follows `previous`. A shard that `needs_extra_replica` also keeps
+    /// a member that has stopped, unless another has taken its place.
+    pub fn inherit_former_members(&mut self, previous: &Self, directory: &Directory, needs_extra_replica: bool) {
+        let is_short = !self.incomplete_members.is_empty() || self.members.len() < directory.get_replica_target();
+        let lacks_extra_replica =
+            needs_extra_replica && self.members.len() <= directory.settings().replica_count.into();
+        let is_former = |holder: &&Endpoint| {
+            let Some(record) = directory.get_peer(holder.index) else { return false };
+            let has_stopped = record.state != PeerState::Up || record.incarnation != holder.incarnation;
+            let is_replacement =
+                |member: &Endpoint| directory.get_peer(member.index).is_some_and(|next| next.host == record.host);
+            let is_extra_replica =
+                lacks_extra_replica && record.is_storage && has_stopped && !self.members.iter().any(is_replacement);
+            (is_short || is_extra_replica) && self.members.iter().all(|member| member.index != holder.index)
+        };
+        let holders = previous.former_members.iter().chain(&previous.members);
+        self.former_members = holders.filter(is_former).take(MAX_FORMER_MEMBER_COUNT).copied().collect();
     }
 
     /// Returns whether `other` differs at most in its start.

@@ -1,7 +1,7 @@
 //! What the replicated log needs from the state that it replicates.
 
 use bytes::Bytes;
-use listcast_directory::ShardId;
+use listcast_directory::{ClusterSettings, ShardId};
 use listcast_storage::{Storage, StorageError};
 
 /// The deterministic state of one shard. It has three parts:
@@ -59,6 +59,9 @@ pub trait StateMachine: Sized {
 
     /// Estimates the size of the records and the live rows.
     fn estimate_stored_bytes(&self) -> u64;
+
+    /// Returns whether the rows take so long to copy that the shard should have one replica more than `settings` say.
+    fn needs_extra_replica(&self, settings: &ClusterSettings, has_extra_replica: bool) -> bool;
 
     /// Returns whether the row can still be needed. A dead row stays dead.
     fn is_row_live(&self, key: &[u8], index: u64) -> bool;

@@ -54,7 +54,7 @@ impl ShardTable {
             (active.members, active.start) = (vec![primary], LogPosition::default());
         }
         active.incomplete_members.retain(|member| active.members.contains(member));
-        active.inherit_former_members(&previous, &draft.directory);
+        active.inherit_former_members(&previous, &draft.directory, false);
         active.former_members.retain(|former| former.index != primary.index);
         assignment.active = Some(active);
         let records = missing_replicas.iter().filter_map(|replica| draft.directory.get_peer(replica.index));

@@ -119,7 +119,7 @@ impl Primary {
             && !copy.is_import_committed()
             && self.followers.iter().any(|next| next.is_installing() && !next.is_stalled);
         if self.proposal.is_none() && !is_cluster_stopping && !is_comparing {
-            self.propose_configuration(context, &ready, copy.commit_index);
+            self.propose_configuration(context, &ready, copy);
         }
         let Assignment { shard, epoch, activation_count, .. } = self.assignment;
         if let Some(configuration) = self.proposal.clone() {
@@ -197,7 +197,7 @@ impl Primary {
         members
     }
 
-    fn propose_configuration(&mut self, context: &Context, ready: &[Endpoint], commit_index: u64) {
+    fn propose_configuration<M: StateMachine>(&mut self, context: &Context, ready: &[Endpoint], copy: &ShardCopy<M>) {
         let members = self.choose_members(context, ready);
         let start_index = members.iter().map(|&member| self.get_durable_index(context, member)).min();
         if members.len() < context.directory.get_replica_floor() || start_index < self.start_index {
@@ -207,7 +207,11 @@ impl Primary {
         let start = LogPosition { epoch: self.assignment.epoch, index: start_index.unwrap_or(0) };
         let mut configuration = Configuration { members, start, incomplete_members, ..Configuration::default() };
         let active = self.assignment.active.as_ref();
-        active.iter().for_each(|active| configuration.inherit_former_members(active, context.directory));
+        let settings = context.directory.settings();
+        let needs_extra_replica = copy.state.needs_extra_replica(settings, self.assignment.has_extra_replica(settings));
+        active
+            .iter()
+            .for_each(|active| configuration.inherit_former_members(active, context.directory, needs_extra_replica));
         // An activation clears an accepted loss, so that a later loss needs the operator's consent again.
         if self.is_activated()
             && !self.assignment.is_loss_accepted()
@@ -224,7 +228,7 @@ impl Primary {
             return self.schedule_review(activation_deadline);
         }
         // What is committed must be on a write quorum of the new members before a recovery can rely on them alone.
-        if self.get_quorum_index(context, &configuration) >= commit_index {
+        if self.get_quorum_index(context, &configuration) >= copy.commit_index {
             self.proposal = Some(configuration);
             self.next_report_time = context.now;
         }

@@ -7,6 +7,7 @@ use crate::state::group::Sizes;
 use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
 use listcast_directory::ShardReport;
 use listcast_group::GroupName;
+use listcast_replication::StateMachine;
 use listcast_wire::Time;
 use std::ops::Range;
 use std::time::Duration;
@@ -30,9 +31,6 @@ const BATCHED_CALL_COUNT: u32 = 3;
 const GROUPS_PER_BUSY_WINDOW: usize = 4096;
 /// Beyond this many shards per peer, a split for load finds no idle peer to move to.
 const MAX_BUSY_SHARDS_PER_PEER: usize = 1;
-/// A backlog gets an extra replica once its messages could have this size, which takes minutes to copy. It loses the
-/// replica below half of that. See journal/extra-replica.md.
-const EXTRA_REPLICA_BACKLOG_BYTES: u64 = 4 << 30;
 
 #[derive(Default)]
 pub(super) struct LoadMeter {
@@ -74,12 +72,10 @@ impl Server<'_> {
         self.log.get_assignment().has_extra_replica(self.context.directory.settings())
     }
 
-    /// Asks for an extra replica while the backlog is large. A cluster without replication gets none.
-    fn review_replica_count(&mut self, message_count: u64) {
-        let settings = self.context.directory.settings();
-        let threshold = EXTRA_REPLICA_BACKLOG_BYTES >> u32::from(self.has_extra_replica());
+    /// Asks for an extra replica while the backlog is large.
+    fn review_replica_count(&mut self) {
         let needs_extra_replica =
-            settings.replica_count > 1 && message_count.saturating_mul(settings.max_payload_bytes.into()) >= threshold;
+            self.state.needs_extra_replica(self.context.directory.settings(), self.has_extra_replica());
         if needs_extra_replica != self.has_extra_replica() {
             let (shard, epoch) = (self.state.shard, self.log.get_assignment().epoch);
             self.environment.send_report(ShardReport::Backlog { shard, epoch, needs_extra_replica });
@@ -93,7 +89,7 @@ impl Server<'_> {
                 self.context.now + WINDOW.max(SCAN_INTERVAL_PER_GROUP * self.state.groups.len() as u32);
             self.request_scan(Scan::FindLargestGroup(Sizes::default()));
         }
-        self.review_replica_count(self.state.sizes.message_count);
+        self.review_replica_count();
     }
 
     fn is_oversized_without(&self, group_sizes: Sizes) -> bool {

@@ -7,7 +7,7 @@ use super::hash_ordered_map::{END_PREFIX, HashPrefix, get_hash_prefix};
 use super::rows::{self, kind};
 use super::{Header, RecordKey, ShardState};
 use bytes::Bytes;
-use listcast_directory::ShardId;
+use listcast_directory::{ClusterSettings, ShardId};
 use listcast_group::GroupName;
 use listcast_replication::StateMachine;
 use listcast_storage::{Storage, StorageError};
@@ -22,6 +22,10 @@ const ARCHIVED_BYTES: u64 = 64;
 const NOTICE_BYTES: u64 = 40;
 /// At least the size of the defaults of the fields that a value of format version 2 lacks.
 const MAX_PADDING_BYTES: usize = 32;
+
+/// A backlog gets an extra replica once its messages could have this size, which takes minutes to copy. It loses the
+/// replica below half of that. See journal/extra-replica.md.
+const EXTRA_REPLICA_BACKLOG_BYTES: u64 = 4 << 30;
 
 /// The cursors of [`StateMachine::list_record_keys`] at which the callers, the locators and the notices start.
 const FIRST_CALLER_CURSOR: u64 = END_PREFIX as u64;
@@ -260,6 +264,12 @@ impl StateMachine for ShardState {
                 + ARCHIVED_BYTES * self.archive.len() as u64
                 + self.header.generations.get_name_bytes(),
         )
+    }
+
+    /// A cluster without replication gets none.
+    fn needs_extra_replica(&self, settings: &ClusterSettings, has_extra_replica: bool) -> bool {
+        let max_backlog_bytes = self.sizes.message_count.saturating_mul(settings.max_payload_bytes.into());
+        settings.replica_count > 1 && max_backlog_bytes >= EXTRA_REPLICA_BACKLOG_BYTES >> u32::from(has_extra_replica)
     }
 
     fn is_row_live(&self, key: &[u8], index: u64) -> bool {

@@ -61,6 +61,8 @@ impl FileStorage {
     }
 
     fn open_on_disk(directory: PathBuf, options: FileStorageOptions, disk: Arc<dyn Disk>) -> Result<Self, OpenError> {
+        // The free space, and the location of a damaged storage, are those of a link's target.
+        let directory = if directory.is_symlink() { directory.canonicalize().unwrap_or(directory) } else { directory };
         let opened = Box::new(open::open_directory(&directory, &disk)?);
         let shared = Arc::new(Shared::new(directory, disk, options.on_progress));
         shared.store_statistics(opened.engine.statistics);

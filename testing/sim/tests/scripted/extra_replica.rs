@@ -58,3 +58,21 @@ fn lost_replicas_of_a_large_backlog_are_each_copied_once() -> TestResult {
     assert_eq!(count_messages(&simulation, RECEIVER), BACKLOG_COUNT);
     Ok(())
 }
+
+#[test]
+fn restarted_holder_of_a_large_backlog_keeps_its_copy() -> TestResult {
+    let (mut simulation, storage_peers) = start_with_backlog(1)?;
+    let holders = list_holders(&simulation, &storage_peers);
+    for peer in storage_peers.into_iter().filter(|peer| !holders.contains(peer)) {
+        simulation.decommission_peer(peer)?;
+    }
+    for &holder in &holders {
+        simulation.apply_fault(Fault::Drain(holder))?;
+        simulation.advance_time(SECOND * 10)?;
+        simulation.apply_fault(Fault::Start(holder))?;
+        simulation.advance_time(SECOND * 70)?;
+        assert_eq!(list_holders(&simulation, &holders), holders);
+        assert!(simulation.get_counter(holder, "shard_received_copy_bytes") < 10_000);
+    }
+    simulation.check_convergence()
+}

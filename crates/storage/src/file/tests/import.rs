@@ -60,3 +60,19 @@ fn row_store_in_an_unknown_format_is_an_error_that_sets_nothing_aside() {
     assert!(import_version_1(&directory, copy_unchanged).unwrap_err().to_string().contains("rows.redb"));
     assert_eq!(fs::read(directory.join("rows.redb")).unwrap(), [1; 4096]);
 }
+
+#[test]
+fn linked_storage_is_converted_at_its_target_also_after_an_interruption() {
+    let parent = tempfile::tempdir().unwrap();
+    let (link, disk) = (parent.path().join("storage"), parent.path().join("disk"));
+    fs::create_dir(&disk).unwrap();
+    write_old_log(&disk.join("target"), 0);
+    std::os::unix::fs::symlink("disk/target/", &link).unwrap();
+    import_version_1(&link, copy_unchanged).unwrap();
+    assert!(link.is_symlink());
+    fs::rename(disk.join("target"), disk.join("target.converted")).unwrap();
+    write_old_log(&disk.join("target.replaced"), 0);
+    import_version_1(&link, copy_unchanged).unwrap();
+    assert_eq!(read_contents(&mut open_storage(&link)).records, [b"old"]);
+    assert_eq!([parent.path(), &disk].map(|directory| directory.read_dir().unwrap().count()), [2, 1]);
+}

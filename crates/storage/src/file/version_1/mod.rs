@@ -9,22 +9,36 @@ use super::shared::RETRY_INTERVAL;
 use super::{FileStorage, FileStorageOptions, OpenError};
 use crate::{Conversion, ImportTarget, Storage, StorageError};
 use reader::{ReadError, Reader};
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::{fs, io, thread};
 
 const CHECKPOINT_BYTES: u64 = 32 << 20;
+const MAX_LINK_COUNT: usize = 40;
 
 /// Converts the storage in `directory` if it has format version 1. That needs as much free space as its rows take.
 pub fn import_version_1(directory: &Path, convert: Conversion) -> Result<(), OpenError> {
-    import_directory(directory, convert).map_err(|cause| OpenError::Io { path: directory.into(), cause })
+    import_directory(&follow_links(directory), convert).map_err(|cause| OpenError::Io { path: directory.into(), cause })
+}
+
+/// Returns the target of a symbolic link, so that a storage stays on its disk. After a crash, the target may be absent.
+fn follow_links(path: &Path) -> PathBuf {
+    let read_link = |link: &PathBuf| Some(get_parent(link).join(link.read_link().ok()?).components().collect());
+    std::iter::successors(Some(path.to_owned()), read_link).take(MAX_LINK_COUNT).last().unwrap_or_default()
 }
 
 fn import_directory(directory: &Path, convert: Conversion) -> io::Result<()> {
     let [converted, replaced] = ["converted", "replaced"].map(|extension| directory.with_added_extension(extension));
     let files = FileDirectory::new(directory, Arc::new(SystemDisk));
     if read_version(&files)? == Some(1) {
+        if directory.metadata()?.dev() != get_parent(directory).metadata()?.dev() {
+            return Err(io::Error::other(
+                "a mount point cannot be replaced by its conversion from disk format version 1; move its files into a \
+                 subdirectory, mount the disk elsewhere, and link to that subdirectory",
+            ));
+        }
         tracing::info!(?directory, "converting a storage of disk format version 1");
         remove_directory_if_present(&converted)?;
         remove_directory_if_present(&replaced)?;
