@@ -1,5 +1,6 @@
 //! The receiving side of one member, against a scripted primary.
 
+mod absence;
 mod acks;
 mod fetches;
 mod harness;
