@@ -40,6 +40,29 @@ async fn assert_backlog_intact(cluster: &LocalCluster, member_index: usize) {
     }
 }
 
+/// Asserts that the member receives the messages up to `last_sequence`, `lost` gaps for the sequences that a forced recovery
+/// has skipped, and then a new message.
+pub async fn assert_backlog_precedes_skip(cluster: &LocalCluster, member_index: usize, last_sequence: u64) {
+    cluster.wait_until_ready(member_index).await.unwrap();
+    let http = HttpClient::new(cluster, member_index);
+    let result = http.call_ok("POST /v1/groups/room/messages?timeout_ms=50000", "later").await;
+    let new_sequence = result["sequence"].as_u64().unwrap();
+    assert!((1 << 45..1 << 53).contains(&new_sequence), "{new_sequence}");
+    let mut socket = JsonSocket::connect(cluster, member_index).await;
+    socket.call_ok(json!({"op": "subscribe"})).await;
+    for sequence in 1..=last_sequence {
+        assert_eq!(socket.read_message().await["sequence"], sequence);
+    }
+    let mut next_sequence = last_sequence + 1;
+    while next_sequence < new_sequence {
+        let gap = socket.read_frame().await;
+        assert_eq!((&gap["reason"], &gap["first_sequence"]), (&json!("lost"), &json!(next_sequence)), "{gap}");
+        next_sequence = gap["last_sequence"].as_u64().unwrap() + 1;
+    }
+    let message = socket.read_message().await;
+    assert_eq!((&message["sequence"], &message["payload"]), (&json!(next_sequence), &json!("bGF0ZXI=")));
+}
+
 async fn wait_for_status(cluster: &LocalCluster, index: usize, condition: impl Fn(&Value) -> bool) -> Value {
     let mut status = Value::Null;
     wait_until(async || {
@@ -156,7 +179,7 @@ async fn minority_continues_only_with_accepted_data_loss() {
     assert_failure(&run_on_node(&cluster, 0, &["cluster", "recover"]).await, 3, "--accept-data-loss");
     parse_results(&run_on_node(&cluster, 0, &["cluster", "recover", "--accept-data-loss"]).await);
     // Two of five disks meet every write quorum of four.
-    assert_backlog_intact(&cluster, 0).await;
+    assert_backlog_precedes_skip(&cluster, 0, MESSAGE_COUNT).await;
     for index in 2..5 {
         cluster.restart_node(index).await.unwrap();
     }
@@ -181,7 +204,7 @@ async fn cold_backup_is_restored_while_a_peer_without_storage_runs() {
     (0..3).for_each(|index| cluster.spawn_node(index).unwrap());
     wait_for_status_text(&cluster, 3, &["but a peer has seen".into()]).await;
     parse_results(&run_on_node(&cluster, 3, &["cluster", "recover", "--accept-data-loss"]).await);
-    assert_backlog_intact(&cluster, 0).await;
+    assert_backlog_precedes_skip(&cluster, 0, MESSAGE_COUNT).await;
     wait_until(async || http.call("GET /v1/groups/after-backup", "").await.0 == 404).await;
 }
 

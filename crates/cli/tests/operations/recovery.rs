@@ -1,6 +1,7 @@
 //! Forcing the recovery of a shard whose disks are gone.
 
 use crate::{
+    outages::assert_backlog_precedes_skip,
     parse_results, run_on_node,
     support::{
         HttpClient, JsonSocket, assert_failure, assert_refused, create_command, create_options, run_command, wait_until,
@@ -65,9 +66,8 @@ async fn blocked_shard_serves_again_only_after_forced_recovery() {
     let storage_directory = fs::metadata(cluster.get_data_directory(2).join("shards")).unwrap();
     assert_eq!(storage_directory.permissions().mode() & 0o777, 0o700);
     // The write quorum of the first message had two disks, of which at most one was erased.
-    assert_eq!(http.call_ok("POST /v1/groups/room/messages", "after").await, json!({"sequence": 2}));
+    assert_backlog_precedes_skip(&cluster, 0, 1).await;
     let mut socket = JsonSocket::connect(&cluster, 0).await;
-    socket.call_ok(json!({"op": "subscribe"})).await;
+    socket.call_ok(json!({"op": "subscribe", "takeover": true})).await;
     assert_eq!(socket.read_message().await["payload"], "YmVmb3Jl");
-    assert_eq!(socket.read_message().await["payload"], "YWZ0ZXI=");
 }
