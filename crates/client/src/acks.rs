@@ -113,6 +113,10 @@ impl AckTable {
         self.flush_id == Some(id) || self.requests.contains_key(&id)
     }
 
+    pub fn get_request(&self, id: u64) -> Option<(GroupName, Sequence)> {
+        self.requests.get(&id).cloned()
+    }
+
     /// Returns false if the command has to be retried after a delay.
     pub fn handle_answer(&mut self, id: u64, error: Option<OperationError>) -> bool {
         let Some((group, sequence)) = self.requests.remove(&id) else {

@@ -1,7 +1,9 @@
 //! The unresolved calls of a client: their order, retries, deadlines and outcomes.
 
 use listcast_frames::{Command, MAX_FRAME_BYTES, MAX_TIMEOUT, Reply, binary};
-use listcast_group::{ErrorCode, Operation, OperationError, Outcome, Request, SessionId, SessionTag};
+use listcast_group::{
+    ErrorCode, GroupName, Operation, OperationError, Outcome, Request, Sequence, SessionId, SessionTag,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -12,7 +14,8 @@ use tokio::{sync::oneshot, time::Instant};
 const MAX_TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
 /// The size that a node counts for a request without its payload, key and members.
 const COMMAND_OVERHEAD_BYTES: usize = 1024;
-/// A node refuses requests to a stalled shard beyond 16 MiB.
+/// A node refuses requests to a stalled shard beyond 16 MiB. The limit only applies to the latest run of calls to one
+/// group, because a call to any other group may be for a shard that answers.
 const MAX_WRITTEN_BYTES: usize = 12 << 20;
 
 pub(crate) type CallResult = Result<Reply, OperationError>;
@@ -24,6 +27,9 @@ pub(crate) struct CallTable {
     /// The calls below this ID have been written to the current connection.
     next_unsent_id: u64,
     byte_count: usize,
+    /// The group of the latest call, the first ID of the run of calls to it, and the written size of that run.
+    run_group: Option<GroupName>,
+    run_first_id: u64,
     written_byte_count: usize,
     max_call_count: usize,
     max_byte_count: usize,
@@ -44,6 +50,8 @@ impl CallTable {
             deadlines,
             next_unsent_id: 0,
             byte_count: 0,
+            run_group: None,
+            run_first_id: 0,
             written_byte_count: 0,
             max_call_count,
             max_byte_count,
@@ -75,11 +83,25 @@ impl CallTable {
                 format!("the client has {} unresolved operations of {} bytes", self.calls.len(), self.byte_count);
             return Err(OperationError::refused(ErrorCode::Overloaded, message));
         }
+        let group = if let Command::Request(request) = &command { Some(&request.group) } else { None };
+        if group != self.run_group.as_ref() {
+            (self.run_group, self.run_first_id, self.written_byte_count) = (group.cloned(), id, 0);
+        }
         let (result_sender, result_receiver) = oneshot::channel();
         self.byte_count += size;
         self.deadlines.insert((deadline, id));
         self.calls.insert(id, Call { command, deadline, attempt_count: 0, result_sender });
         Ok(result_receiver)
+    }
+
+    /// Returns the group and the sequence of the call `id`, if it is an ack.
+    pub fn get_ack(&self, id: u64) -> Option<(GroupName, Sequence)> {
+        get_ack_position(&self.calls.get(&id)?.command)
+    }
+
+    /// Notes that the call `id` may take effect even if it is never written.
+    pub fn record_attempt(&mut self, id: u64) {
+        self.calls.entry(id).and_modify(|call| call.attempt_count += 1);
     }
 
     pub fn mark_all_unsent(&mut self) {
@@ -111,7 +133,9 @@ impl CallTable {
                 return;
             }
             self.next_unsent_id = id + 1;
-            self.written_byte_count += COMMAND_OVERHEAD_BYTES + estimate_size(&call.command);
+            if id >= self.run_first_id {
+                self.written_byte_count += COMMAND_OVERHEAD_BYTES + estimate_size(&call.command);
+            }
             if call.deadline <= now {
                 continue;
             }
@@ -132,6 +156,10 @@ impl CallTable {
     }
 
     pub fn resolve_call(&mut self, id: u64, mut result: CallResult) {
+        // The node may be stopping. The next connection repeats an ack, unless it times out first.
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) && self.get_ack(id).is_some() {
+            return;
+        }
         let Some(call) = self.remove_call(id) else { return };
         if let Err(error) = &mut result
             && call.attempt_count > 1
@@ -162,10 +190,19 @@ impl CallTable {
         let call = self.calls.remove(&id)?;
         self.deadlines.remove(&(call.deadline, id));
         self.byte_count -= estimate_size(&call.command);
-        if id < self.next_unsent_id {
+        if (self.run_first_id..self.next_unsent_id).contains(&id) {
             self.written_byte_count -= COMMAND_OVERHEAD_BYTES + estimate_size(&call.command);
         }
         Some(call)
+    }
+}
+
+pub(crate) fn get_ack_position(command: &Command) -> Option<(GroupName, Sequence)> {
+    match command {
+        Command::Request(Request { group, operation: Operation::Ack { sequence, .. }, .. }) => {
+            Some((group.clone(), *sequence))
+        }
+        _ => None,
     }
 }
 

@@ -2,8 +2,8 @@
 
 use crate::{acks::AckTable, progress::GroupProgress};
 use listcast_frames::{Command, binary, get_event_cost};
-use listcast_group::{ErrorCode, Event, GroupName, OperationError, SubscribeOptions};
-use rustc_hash::FxHashMap;
+use listcast_group::{ErrorCode, Event, GapReason, GroupName, OperationError, SubscribeOptions};
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::{
     collections::{BTreeSet, VecDeque},
     task::{Poll, Waker},
@@ -23,16 +23,23 @@ pub(crate) struct Inbox {
     pub id: u64,
     phase: Phase,
     pub has_started: bool,
+    pub has_requested_takeover: bool,
     takeover: bool,
     is_shared: bool,
     /// The groups that another shared subscriber gets once the application has processed what it has read.
     releasing_groups: BTreeSet<GroupName>,
     unsent_releases: Vec<GroupName>,
+    /// The groups whose running handlers delay the `unsubscribe` of a closed shared subscription.
+    pub draining_groups: FxHashSet<GroupName>,
+    /// The groups whose buffered events are still to be dropped, in one pass for many releases.
+    discarded_groups: FxHashSet<GroupName>,
+    /// The progress of the previous subscription, which acks apply to until this one has started.
+    previous_groups: FxHashMap<GroupName, GroupProgress>,
     /// Lets the node tell this subscription's own dead connection from another subscriber.
     subscriber_id: u64,
     /// Bounded by `window_bytes` plus one batch of the node.
     events: VecDeque<InboxItem>,
-    pub groups: FxHashMap<GroupName, GroupProgress>,
+    groups: FxHashMap<GroupName, GroupProgress>,
     window_bytes: u64,
     consumed_bytes: u64,
     waker: Option<Waker>,
@@ -46,16 +53,22 @@ enum Phase {
 }
 
 impl Inbox {
-    pub fn new(id: u64, options: SubscribeOptions, is_shared: bool, window_bytes: u64) -> Self {
+    pub fn new(id: u64, options: SubscribeOptions, is_shared: bool, window_bytes: u64, previous: Option<Self>) -> Self {
         let create_progress = |(group, cursor)| (group, GroupProgress::with_cursor(cursor));
         Self {
             id,
             phase: Phase::Unsent,
             has_started: false,
+            has_requested_takeover: false,
             takeover: options.takeover,
             is_shared,
             releasing_groups: BTreeSet::new(),
             unsent_releases: Vec::new(),
+            draining_groups: FxHashSet::default(),
+            discarded_groups: FxHashSet::default(),
+            previous_groups: previous
+                .map(|inbox| if inbox.has_started { inbox.groups } else { inbox.previous_groups })
+                .unwrap_or_default(),
             subscriber_id: rand::random(),
             events: VecDeque::new(),
             groups: options.cursors.into_iter().map(create_progress).collect(),
@@ -69,22 +82,46 @@ impl Inbox {
         matches!(self.phase, Phase::Ended(_))
     }
 
+    /// Returns the progress that an ack of `group` applies to.
+    pub fn get_progress(&mut self, group: &GroupName) -> Option<&mut GroupProgress> {
+        if self.has_started { self.groups.get_mut(group) } else { self.previous_groups.get_mut(group) }
+    }
+
+    /// Ends the subscription at the application's request.
+    pub fn close(&mut self, error: OperationError) {
+        if self.is_shared && matches!(self.phase, Phase::Active) {
+            let unprocessed = self.groups.iter().filter(|(_, progress)| !progress.is_processed());
+            self.draining_groups = unprocessed.map(|(group, _)| group.clone()).collect();
+        }
+        self.handle_error(error);
+    }
+
     pub fn handle_disconnect(&mut self) {
         if !self.has_ended() {
             self.phase = Phase::Unsent;
         }
         self.releasing_groups.clear();
         self.unsent_releases.clear();
+        self.draining_groups.clear();
         if self.is_shared {
             self.discard_events(|_| true);
         }
     }
 
     pub fn begin_release(&mut self, group: GroupName) {
-        if matches!(self.phase, Phase::Active) {
-            self.discard_events(|name| *name == group);
+        if matches!(self.phase, Phase::Active) || !self.draining_groups.is_empty() {
+            self.discarded_groups.insert(group.clone());
             self.releasing_groups.insert(group.clone());
             self.try_release(&group);
+        }
+    }
+
+    /// Stops waiting for the acks that a release or an `unsubscribe` needs.
+    pub fn abandon_handlers(&mut self) {
+        self.draining_groups.clear();
+        for group in std::mem::take(&mut self.releasing_groups) {
+            self.groups.remove(&group);
+            self.unsent_releases.push(group);
         }
     }
 
@@ -99,6 +136,13 @@ impl Inbox {
         is_due
     }
 
+    fn drop_discarded_events(&mut self) {
+        if !self.discarded_groups.is_empty() {
+            let groups = std::mem::take(&mut self.discarded_groups);
+            self.discard_events(|group| groups.contains(group));
+        }
+    }
+
     fn discard_events(&mut self, is_selected: impl Fn(&GroupName) -> bool) {
         self.events.retain(|InboxItem { event, .. }| {
             let is_discarded = event.group().is_some_and(&is_selected);
@@ -110,13 +154,17 @@ impl Inbox {
     pub fn has_commands(&self) -> bool {
         match self.phase {
             Phase::Unsent => true,
-            Phase::Active => self.is_credit_due() || !self.unsent_releases.is_empty(),
-            Phase::Requested | Phase::Ended(_) => false,
+            Phase::Active => {
+                self.is_credit_due() || !self.unsent_releases.is_empty() || !self.discarded_groups.is_empty()
+            }
+            Phase::Ended(_) => !self.draining_groups.is_empty() && !self.unsent_releases.is_empty(),
+            Phase::Requested => false,
         }
     }
 
     /// Appends a credit grant and the releases to `frame`, or the subscribe command and its cursors to `queued_frames`.
     pub fn write_commands(&mut self, frame: &mut Vec<u8>, queued_frames: &mut VecDeque<Vec<u8>>) {
+        self.drop_discarded_events();
         if matches!(self.phase, Phase::Unsent) {
             return self.write_subscribe(queued_frames);
         }
@@ -134,6 +182,7 @@ impl Inbox {
         if matches!(self.phase, Phase::Requested) {
             self.phase = Phase::Active;
             self.has_started = true;
+            self.previous_groups = FxHashMap::default();
             self.wake_application();
         }
     }
@@ -151,6 +200,11 @@ impl Inbox {
     pub fn push_item(&mut self, item: InboxItem) {
         // An event before the subscribe result belongs to an earlier subscription on this connection.
         if matches!(self.phase, Phase::Active) {
+            if !self.discarded_groups.is_empty()
+                && item.event.group().is_some_and(|group| self.discarded_groups.contains(group))
+            {
+                self.drop_discarded_events();
+            }
             // This moves an empty ring back to its first slot, which is the only one in the cache.
             if self.events.is_empty() {
                 self.events.clear();
@@ -172,6 +226,7 @@ impl Inbox {
 
     /// Returns the next event and records it in its group's progress.
     pub fn take_event(&mut self, acks: &mut AckTable) -> Option<Event> {
+        self.drop_discarded_events();
         loop {
             let InboxItem { event, is_confirmation } = self.events.pop_front()?;
             self.consumed_bytes += get_event_cost(&event);
@@ -201,6 +256,7 @@ impl Inbox {
         self.discard_events(|_| true);
         self.consumed_bytes = 0;
         self.phase = Phase::Requested;
+        self.has_requested_takeover |= self.takeover;
         let mut cursors = self
             .groups
             .iter()
@@ -238,7 +294,12 @@ impl Inbox {
                 return false;
             }
             Event::Message { sequence, .. } => progress.record_delivery(sequence, sequence),
-            Event::Gap { first_sequence, last_sequence, .. } => progress.record_delivery(first_sequence, last_sequence),
+            Event::Gap { first_sequence, last_sequence, reason, .. } => {
+                progress.record_delivery(first_sequence, last_sequence);
+                if reason == GapReason::Acknowledged {
+                    progress.mark_processed(first_sequence, last_sequence);
+                }
+            }
             Event::Joined { event_id, .. } | Event::Left { event_id, .. } if event_id > progress.event_id => {
                 progress.event_id = event_id;
             }

@@ -12,7 +12,7 @@ pub(crate) struct GroupProgress {
     /// The highest sequence that an event has shown to exist.
     pub verified_sequence: Sequence,
     /// No delivered message up to this sequence is unprocessed.
-    processed_sequence: Sequence,
+    pub processed_sequence: Sequence,
     /// The processed ranges behind an unprocessed message.
     ranges: BinaryHeap<Reverse<(Sequence, Sequence)>>,
 }

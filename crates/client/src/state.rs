@@ -3,12 +3,12 @@
 use crate::{
     ClientOptions,
     acks::AckTable,
-    calls::{CallResult, CallTable},
+    calls::{CallResult, CallTable, get_ack_position},
     inbox::{Inbox, InboxItem},
 };
 use bytes::Buf;
 use listcast_frames::{Command, Reply, ServerItem, binary};
-use listcast_group::{ErrorCode, Event, GroupName, OperationError, Sequence, SessionId, SubscribeOptions};
+use listcast_group::{ErrorCode, Event, GroupName, OperationError, Response, Sequence, SessionId, SubscribeOptions};
 use std::{collections::VecDeque, sync::LazyLock, task::Waker, time::Duration};
 use tokio::{
     sync::{oneshot, watch},
@@ -19,6 +19,10 @@ use tokio::{
 const TARGET_FRAME_BYTES: usize = 64 << 10;
 /// The delay before an admission probe or an ack that the node has refused is repeated.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered.
+const ACK_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_ID: u64 = 1;
 
 /// Whether a client's operations reach an admitted node.
@@ -57,6 +61,8 @@ pub struct State {
     /// Frames that precede the next commands: the pages of cursors, and their subscribe command.
     queued_frames: VecDeque<Vec<u8>>,
     is_unsubscribe_due: bool,
+    handover_deadline: Option<Instant>,
+    ack_wait_deadline: Option<Instant>,
     last_id: u64,
     /// The first session that the node issued. It outlives connections and restarts of the node.
     session: Option<SessionId>,
@@ -82,6 +88,8 @@ impl State {
             inbox: None,
             queued_frames: VecDeque::new(),
             is_unsubscribe_due: false,
+            handover_deadline: None,
+            ack_wait_deadline: None,
             last_id: PROBE_ID,
             session: None,
             admission: Admission::ProbeAt(now),
@@ -96,8 +104,12 @@ impl State {
         command: Command,
         deadline: Instant,
     ) -> Result<oneshot::Receiver<CallResult>, OperationError> {
-        let id = self.allocate_id()?;
-        self.calls.insert_call(id, command, deadline)
+        let (id, ack) = (self.allocate_id()?, get_ack_position(&command));
+        let receiver = self.calls.insert_call(id, command, deadline)?;
+        if ack.is_some_and(|(group, sequence)| self.mark_delivered(&group, 0, sequence)) {
+            self.calls.record_attempt(id);
+        }
+        Ok(receiver)
     }
 
     /// Marks a range of sequences as processed. A cumulative ack has `first_sequence` 0.
@@ -105,17 +117,38 @@ impl State {
         if self.is_finished() {
             return tracing::error!(?group, last_sequence, "an ack after the client's end is not saved");
         }
-        let progress = self.inbox.as_mut().and_then(|inbox| inbox.groups.get_mut(group));
-        if let Some(progress) = progress.filter(|progress| (1..=progress.verified_sequence).contains(&last_sequence)) {
-            if let Some(sequence) = progress.mark_processed(first_sequence, last_sequence) {
-                self.record_ack(group, sequence, 0);
-            }
-            if self.inbox.as_mut().is_some_and(|inbox| inbox.try_release(group)) {
-                self.driver_waker.wake_by_ref();
-            }
-        } else if first_sequence == 0 {
+        if !self.mark_delivered(group, first_sequence, last_sequence) && first_sequence == 0 {
             self.acks.record_request(group.clone(), last_sequence);
             self.schedule_acks(Instant::now());
+        }
+    }
+
+    /// Marks a range as processed. Returns false, without an effect, if the subscription has not delivered it.
+    fn mark_delivered(&mut self, group: &GroupName, first_sequence: Sequence, last_sequence: Sequence) -> bool {
+        let Some(inbox) = &mut self.inbox else { return false };
+        let Some(progress) =
+            inbox.get_progress(group).filter(|progress| (1..=progress.verified_sequence).contains(&last_sequence))
+        else {
+            return false;
+        };
+        let sequence = progress.mark_processed(first_sequence, last_sequence);
+        let is_drained = progress.is_processed() && inbox.draining_groups.remove(group);
+        if inbox.try_release(group) || is_drained {
+            self.driver_waker.wake_by_ref();
+        }
+        if let Some(sequence) = sequence {
+            self.record_ack(group, sequence, 0);
+        }
+        true
+    }
+
+    /// Marks what has been delivered up to an ack that the shard has accepted.
+    fn confirm_ack(&mut self, group: &GroupName, sequence: Sequence) {
+        if let Some(progress) = self.inbox.as_mut().and_then(|inbox| inbox.get_progress(group))
+            && sequence > progress.processed_sequence
+        {
+            let last_sequence = sequence.min(progress.verified_sequence);
+            self.mark_delivered(group, 0, last_sequence);
         }
     }
 
@@ -137,14 +170,19 @@ impl State {
                 return Err(OperationError::refused(ErrorCode::SubscriberExists, "this client has a subscription"));
             }
             inbox.wake_application();
+            // The node would keep the previous subscriber if it refuses the new one.
+            self.is_unsubscribe_due = true;
         }
-        self.inbox = Some(Inbox::new(id, options, is_shared, self.options.subscription_window_bytes));
+        self.inbox =
+            Some(Inbox::new(id, options, is_shared, self.options.subscription_window_bytes, self.inbox.take()));
+        (self.handover_deadline, self.ack_wait_deadline) = (None, None);
         Ok(id)
     }
 
     pub fn end_subscription(&mut self, id: u64, error: OperationError) {
         if let Some(inbox) = self.get_inbox(id).filter(|inbox| !inbox.has_ended()) {
-            inbox.handle_error(error);
+            inbox.close(error);
+            self.handover_deadline = (!inbox.draining_groups.is_empty()).then(|| Instant::now() + HANDOVER_TIMEOUT);
             (self.is_unsubscribe_due, self.acks.is_flush_due) = (true, true);
             self.schedule_acks(Instant::now());
         }
@@ -208,7 +246,13 @@ impl State {
     /// Returns the first time after `now` at which [`Self::handle_timeout`] or [`Self::take_frame`] has work.
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
         let write_deadline = if let Admission::ProbeAt(time) = self.admission { Some(time) } else { self.ack_deadline };
-        let deadlines = [self.calls.get_next_deadline(), self.close_deadline, write_deadline];
+        let deadlines = [
+            self.calls.get_next_deadline(),
+            self.close_deadline,
+            self.handover_deadline,
+            self.ack_wait_deadline,
+            write_deadline,
+        ];
         deadlines.into_iter().flatten().filter(|deadline| *deadline > now).min()
     }
 
@@ -289,6 +333,7 @@ impl State {
                 ServerItem::Release { group } => {
                     if let Some(inbox) = &mut self.inbox {
                         inbox.begin_release(group);
+                        self.handover_deadline = Some(now + HANDOVER_TIMEOUT);
                     }
                 }
                 ServerItem::Result { id, reply } => self.handle_result(now, id, Ok(reply))?,
@@ -324,14 +369,24 @@ impl State {
     }
 
     fn write_commands(&mut self, now: Instant, frame: &mut Vec<u8>) {
+        if self.handover_deadline.take_if(|deadline| *deadline <= now).is_some()
+            && let Some(inbox) = &mut self.inbox
+        {
+            inbox.abandon_handlers();
+        }
+        let can_unsubscribe =
+            self.is_unsubscribe_due && self.inbox.as_ref().is_none_or(|inbox| inbox.draining_groups.is_empty());
         // The acks go first: the next subscription resumes after them.
-        let inbox = self
-            .inbox
-            .as_mut()
-            .filter(|inbox| inbox.has_commands() && (inbox.has_started || !self.acks.has_requests()));
+        let ack_wait = ACK_WAIT_TIMEOUT.min(self.options.timeout / 2);
+        let inbox = self.inbox.as_mut().filter(|inbox| {
+            inbox.has_commands()
+                && (inbox.has_started
+                    || !self.acks.has_requests()
+                    || *self.ack_wait_deadline.get_or_insert(now + ack_wait) <= now)
+        });
         if inbox.is_some()
             || self.calls.has_writable()
-            || self.is_unsubscribe_due
+            || can_unsubscribe
             || self.ack_deadline.is_some_and(|deadline| deadline <= now)
         {
             self.acks.is_flush_due |= self.refusal.is_some();
@@ -341,7 +396,8 @@ impl State {
                 return;
             }
         }
-        if std::mem::take(&mut self.is_unsubscribe_due) {
+        if can_unsubscribe {
+            self.is_unsubscribe_due = false;
             binary::encode_command(binary::NO_ID, &Command::Unsubscribe, frame);
         }
         if let Some(inbox) = inbox {
@@ -363,9 +419,18 @@ impl State {
                 Err(error) => inbox.handle_error(error),
             }
         } else if self.acks.has_command(id) {
+            if let Some((group, sequence)) = self.acks.get_request(id).filter(|_| result.is_ok()) {
+                self.confirm_ack(&group, sequence);
+                self.ack_wait_deadline = None;
+            }
             let delay = if self.acks.handle_answer(id, result.err()) { Duration::ZERO } else { RETRY_DELAY };
             self.schedule_acks(now + delay);
         } else {
+            if let Ok(Reply::Response(Response::Acked { .. })) = result
+                && let Some((group, sequence)) = self.calls.get_ack(id)
+            {
+                self.confirm_ack(&group, sequence);
+            }
             self.calls.resolve_call(id, result);
         }
         Ok(())

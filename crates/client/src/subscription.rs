@@ -4,7 +4,7 @@ use crate::{
     Client,
     state::{State, create_closed_error},
 };
-use listcast_group::{ErrorCode, Event, OperationError, SubscribeOptions};
+use listcast_group::{ErrorCode, Event, OperationError, Outcome, SubscribeOptions};
 use std::{
     future::poll_fn,
     task::Poll,
@@ -14,7 +14,8 @@ use std::{
 /// The longest time for which a backlog keeps the client's task from running on the same thread.
 const YIELD_INTERVAL: Duration = Duration::from_millis(5);
 
-/// The events of all of the peer's groups. It resumes after reconnects. Dropping it unsubscribes.
+/// The events of all of the peer's groups. It resumes after reconnects. Dropping it unsubscribes. A shared one keeps
+/// its groups until what it has returned is acknowledged, for at most 60 s, or until the client is closed.
 pub struct Subscription {
     client: Client,
     id: u64,
@@ -32,10 +33,20 @@ impl Subscription {
         let client = subscription.client.clone();
         let shared = client.shared();
         let started = subscription.wait_for_value(|state| state.get_inbox(id)?.has_started.then_some(()));
-        tokio::time::timeout(shared.options.timeout, started).await.unwrap_or_else(|_| {
+        let result = tokio::time::timeout(shared.options.timeout, started).await.unwrap_or_else(|_| {
             let message = format!("the subscription timed out: {}", shared.lock_state().get_outage_cause());
             Err(OperationError::refused(ErrorCode::Unavailable, message))
-        })?;
+        });
+        if let Err(mut error) = result {
+            let mut state = shared.lock_state();
+            state.end_subscription(id, create_closed_error());
+            if error.code == ErrorCode::Unavailable
+                && state.get_inbox(id).is_some_and(|inbox| inbox.has_requested_takeover)
+            {
+                error.outcome = Outcome::Unknown;
+            }
+            return Err(error);
+        }
         Ok(subscription)
     }
 

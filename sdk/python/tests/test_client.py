@@ -7,9 +7,11 @@ import functools
 import hmac
 import json
 import re
+import threading
 
 import listcast
 import pytest
+from listcast._inbox import Inbox
 from websockets.asyncio.server import serve
 from websockets.exceptions import ConnectionClosedError
 from websockets.utils import accept_key
@@ -260,3 +262,33 @@ def test_timed_out_connect_closes_its_socket():
             writer.close()
 
     asyncio.run(run_test())
+
+
+@run_with_node
+async def test_calls_of_two_threads_keep_their_order(node, client):
+    thread = threading.Thread(target=client.send, args=["room", b"\x01"])
+    thread.start()
+    thread.join()
+    sequence = client.send("room", b"\x02")
+    await node.accept_command("session", session="1-1")
+    assert [(await node.accept_command("send", sequence=1))["payload"] for _ in range(2)] == ["AQ==", "Ag=="]
+    await sequence
+
+
+def test_many_releases_scan_the_buffered_events_once():
+    class CountingEvent:
+        read_count = 0
+
+        @property
+        def group(self):
+            self.read_count += 1
+            return "room"
+
+    event = CountingEvent()
+    inbox = Inbox(1, {}, {"shared": True}, listcast.Limits(), None, None)
+    inbox.handle_started()
+    inbox.handle_event(event)
+    for group in [*map(str, range(100)), "room"]:
+        inbox.begin_release(group)
+    assert inbox.take_event() is None
+    assert event.read_count < 10

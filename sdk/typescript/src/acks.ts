@@ -100,6 +100,10 @@ export class AckTable {
     return id === this.#flushId || this.#requests.has(id);
   }
 
+  getRequest(id: number): [group: string, sequence: number] | undefined {
+    return this.#requests.get(id);
+  }
+
   /** Returns false if the command has to be retried after a delay. */
   handleAnswer(frame: AnswerFrame): boolean {
     const request = this.#requests.get(frame.id);

@@ -8,6 +8,8 @@ const TYPE_CHECKS = {
   "a string": (value: unknown) => typeof value === "string",
   "a boolean": (value: unknown) => typeof value === "boolean",
   "a number": (value: unknown) => typeof value === "number",
+  "a non-negative number": (value: unknown) => typeof value === "number" && value >= 0,
+  "a function": (value: unknown) => typeof value === "function",
   "an integer": Number.isSafeInteger,
   "an integer or null": (value: unknown) => value === null || Number.isSafeInteger(value),
   "an array of strings": (value: unknown) => Array.isArray(value) && value.every((item) => typeof item === "string"),

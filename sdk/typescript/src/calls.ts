@@ -3,11 +3,14 @@ import { RefusedError, UnknownOutcomeError } from "./errors.js";
 import type { AnswerFrame, ResultFrame } from "./frames.js";
 import type { Limits } from "./options.js";
 
-const MAX_TIMEOUT_MS = 3_600_000;
+export const MAX_TIMEOUT_MS = 3_600_000;
 /** The node's timeout ends this much before the client's, because the node knows more about the outcome. */
 const MAX_TIMEOUT_MARGIN_MS = 100;
 const MAX_REQUEST_BYTES = 16 << 20;
-/** A node refuses requests to a stalled shard beyond 16 MiB, and counts at least `MIN_CALL_BYTES` for each. */
+/**
+ * A node refuses requests to a stalled shard beyond 16 MiB, and counts at least `MIN_CALL_BYTES` for each. The limit only
+ * applies to the latest run of calls to one group, because a call to any other group may be for a shard that answers.
+ */
 const MAX_WRITTEN_BYTES = 12 << 20;
 const MIN_CALL_BYTES = 1024;
 /** These refusals describe one attempt only. The others come from the shard, which checks for earlier attempts first. */
@@ -19,11 +22,23 @@ const ATTEMPT_ERROR_CODES = new Set(["unavailable", "overloaded", "session_expir
  */
 export type CallKind = "write" | "idempotent" | "read" | "local";
 
+export interface CallRequest {
+  readonly kind: CallKind;
+  readonly group: string | undefined;
+  /** The members of the JSON object that all attempts share. */
+  readonly fields: string;
+  /** The time for which a request for receipts may wait in addition to its timeout. */
+  readonly waitMs?: number | undefined;
+  /** Runs once the call is queued. Returns whether the request may take effect even if the call is never written. */
+  readonly handleQueued?: (() => boolean) | undefined;
+}
+
 interface Call {
   readonly id: number;
   readonly kind: CallKind;
-  /** The members of the JSON object that all attempts share. */
   readonly fields: string;
+  readonly waitMs: number | undefined;
+  readonly timeoutMs: number;
   readonly deadline: number;
   readonly timer: NodeJS.Timeout;
   readonly resolve: (frame: ResultFrame) => void;
@@ -41,6 +56,9 @@ export class CallTable {
   /** The calls that have not been written to the current connection, in call order. */
   #unsentCalls = new Set<Call>();
   #byteCount = 0;
+  /** The group of the latest call, the first ID of the run of calls to it, and the written size of that run. */
+  #runGroup: string | undefined;
+  #runFirstId = 0;
   #writtenByteCount = 0;
 
   constructor(limits: Limits, handleExpiry: () => void) {
@@ -58,23 +76,26 @@ export class CallTable {
 
   insertCall<T>(
     id: number,
-    kind: CallKind,
-    fields: string,
+    { kind, group, fields, waitMs, handleQueued }: CallRequest,
     timeoutMs: number,
     decodeResult: (frame: ResultFrame) => T,
   ): Promise<T> {
     return new Promise((resolve, reject) => {
       this.#checkLimits(fields.length, timeoutMs);
+      if (group !== this.#runGroup) [this.#runGroup, this.#runFirstId, this.#writtenByteCount] = [group, id, 0];
+      const totalMs = timeoutMs + (waitMs ?? 0);
       const call: Call = {
         id,
         kind,
         fields,
-        deadline: performance.now() + timeoutMs,
+        waitMs,
+        timeoutMs,
+        deadline: performance.now() + totalMs,
         // After a blocked event loop, timers run before the socket is read.
-        timer: setTimeout(() => setImmediate(() => this.#expireCall(call)), timeoutMs),
+        timer: setTimeout(() => setImmediate(() => this.#expireCall(call)), totalMs),
         resolve: (frame) => resolve(decodeResult(frame)),
         reject,
-        attemptCount: 0,
+        attemptCount: handleQueued?.() ? 1 : 0,
       };
       this.#calls.set(id, call);
       this.#unsentCalls.add(call);
@@ -96,22 +117,27 @@ export class CallTable {
       if (!connection.isWritable || (session === undefined && call.kind !== "local")) return;
       if (this.#writtenByteCount >= MAX_WRITTEN_BYTES) return;
       this.#unsentCalls.delete(call);
-      this.#writtenByteCount += MIN_CALL_BYTES + call.fields.length;
-      const remainingMs = call.deadline - now;
-      if (remainingMs <= 0) continue;
+      if (call.id >= this.#runFirstId) this.#writtenByteCount += MIN_CALL_BYTES + call.fields.length;
+      if (call.deadline <= now) continue;
+      // The time of earlier attempts counts against the wait first.
+      const waitMs = Math.min(call.waitMs ?? 0, Math.max(0, call.deadline - now - call.timeoutMs));
+      const waitField = waitMs > 0 ? `,"wait_ms":${Math.ceil(waitMs)}` : "";
+      const remainingMs = call.deadline - now - waitMs;
       const timeoutMs = Math.ceil(remainingMs - Math.min(MAX_TIMEOUT_MARGIN_MS, remainingMs / 10));
       const isRetry = call.attemptCount++ > 0;
       const tag =
         call.kind === "write"
           ? `,"session":{"id":${session},"counter":${call.id},"floor":${floor},"retry":${isRetry}}`
           : "";
-      connection.writeFrame(`{"id":${call.id},"timeout_ms":${timeoutMs}${tag},${call.fields}}`);
+      connection.writeFrame(`{"id":${call.id},"timeout_ms":${timeoutMs}${waitField}${tag},${call.fields}}`);
     }
   }
 
   resolveCall(frame: AnswerFrame): void {
     const call = this.#calls.get(frame.id);
     if (call === undefined) return;
+    // The node may be stopping. The next connection repeats the call, unless it times out first.
+    if (call.kind === "idempotent" && frame.type === "error" && frame.code === "unavailable") return;
     if (frame.type === "result") {
       call.resolve(frame);
     } else {
@@ -164,7 +190,9 @@ export class CallTable {
   #removeCall(call: Call): void {
     clearTimeout(call.timer);
     this.#calls.delete(call.id);
-    if (!this.#unsentCalls.delete(call)) this.#writtenByteCount -= MIN_CALL_BYTES + call.fields.length;
+    if (!this.#unsentCalls.delete(call) && call.id >= this.#runFirstId) {
+      this.#writtenByteCount -= MIN_CALL_BYTES + call.fields.length;
+    }
     this.#byteCount -= call.fields.length;
   }
 }

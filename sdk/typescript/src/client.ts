@@ -1,6 +1,7 @@
 import { checkPosition, checkType, convertOptions, convertPayload, type OptionTypes } from "./arguments.js";
-import type { CallKind } from "./calls.js";
+import { type CallKind, MAX_TIMEOUT_MS } from "./calls.js";
 import { Driver } from "./driver.js";
+import { RefusedError } from "./errors.js";
 import * as frames from "./frames.js";
 import { openFirstConnection } from "./handshake.js";
 import { type ClientOptions, resolveLimits } from "./options.js";
@@ -83,7 +84,7 @@ export class Client {
     };
     // Base64 needs no escaping, so JSON.stringify would only scan and copy it.
     const fields = `${JSON.stringify(command).slice(1, -1)},"payload":"${bytes.toString("base64")}"`;
-    return this.#driver.startCall("write", fields, options?.timeoutMs, frames.decodeSequence);
+    return this.#driver.startCall({ kind: "write", group, fields }, options?.timeoutMs, frames.decodeSequence);
   }
 
   /** Creates a group and returns the sequence of its first message. */
@@ -153,9 +154,13 @@ export class Client {
   /** Reads who has yet to acknowledge a message. */
   getReceipts(group: string, sequence: number, options: ReceiptOptions = {}): Promise<Receipts> {
     const command = { op: "receipts", group, sequence: checkType("sequence", sequence, "an integer") };
-    const timeoutMs = (options.waitMs ?? 0) + (options.timeoutMs ?? this.#driver.limits.timeoutMs);
-    const types = { ...PAGE_TYPES, waitMs: "an integer" } as const;
-    return this.#startCall("read", command, { ...options, timeoutMs }, types, frames.decodeObject<Receipts>);
+    const { waitMs, ...pageOptions } = checkType("options", options, "an object");
+    if (checkType("waitMs", waitMs ?? 0, "an integer") < 0 || (waitMs ?? 0) > MAX_TIMEOUT_MS) {
+      return Promise.reject(
+        new RefusedError("invalid_request", `waitMs must be 0 to ${MAX_TIMEOUT_MS}, got ${waitMs}`),
+      );
+    }
+    return this.#startCall("read", command, pageOptions, PAGE_TYPES, frames.decodeObject<Receipts>, waitMs);
   }
 
   /** Reads one page of the cluster's groups. */
@@ -177,12 +182,15 @@ export class Client {
 
   /**
    * Marks one message or gap as processed. The group's cursor advances only over those that all are. It does nothing
-   * for other events, which the client acknowledges by itself.
+   * for other events, which the client acknowledges by itself, unless `acksMembershipEvents` is false.
    */
   ackMessage(event: GroupEvent): void {
     checkType("event.type", event?.type, "a string");
     if (event.type === "message") this.#driver.recordProcessed(event.group, event.sequence, event.sequence);
     if (event.type === "gap") this.#driver.recordProcessed(event.group, event.firstSequence, event.lastSequence);
+    if (this.#driver.limits.acksMembershipEvents) return;
+    if (event.type === "joined" || event.type === "left") this.#driver.ackEvent(event.group, event.eventId);
+    if (event.type === "long_absence") this.#driver.ackEvent("long_absence", 0);
   }
 
   /**
@@ -197,7 +205,8 @@ export class Client {
   /** Acknowledges like {@link ack}, and resolves once the cursor is replicated. */
   ackDurably(group: string, sequence: number, options: CallOptions = {}): Promise<void> {
     checkType("sequence", sequence, "an integer");
-    return this.#startCall("idempotent", { op: "ack", group, sequence }, options, {}, frames.decodeNothing);
+    convertOptions(options, {});
+    return this.#driver.startDurableAck(checkType("group", group, "a string"), sequence, options.timeoutMs);
   }
 
   /** Reads the object of `GET /v1/status`. */
@@ -220,13 +229,14 @@ export class Client {
 
   #startCall<T, Options extends CallOptions>(
     kind: CallKind,
-    command: object,
+    command: { op: string; group?: string; [field: string]: unknown },
     options: Options,
     optionTypes: OptionTypes<Options>,
     decodeResult: (frame: frames.ResultFrame) => T,
+    waitMs?: number,
   ): Promise<T> {
     if ("group" in command) checkType("group", command.group, "a string");
     const fields = JSON.stringify({ ...command, ...convertOptions(options, optionTypes) }).slice(1, -1);
-    return this.#driver.startCall(kind, fields, options.timeoutMs, decodeResult);
+    return this.#driver.startCall({ kind, group: command.group, fields, waitMs }, options.timeoutMs, decodeResult);
   }
 }

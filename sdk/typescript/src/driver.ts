@@ -1,5 +1,5 @@
 import { AckTable } from "./acks.js";
-import { type CallKind, CallTable } from "./calls.js";
+import { type CallRequest, CallTable } from "./calls.js";
 import type { Connection } from "./connection.js";
 import { describeError, type OperationError, RefusedError, UnknownOutcomeError } from "./errors.js";
 import { type AnswerFrame, decodeEvent, type EventFrame, type ReleaseFrame, type ResultFrame } from "./frames.js";
@@ -11,6 +11,10 @@ import type { ConnectionState } from "./types.js";
 const PROBE_ID = 1;
 /** The delay before an admission probe or an ack that the node has refused is repeated. */
 const RETRY_DELAY_MS = 50;
+/** A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered. */
+const ACK_WAIT_TIMEOUT_MS = 1000;
+/** The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers. */
+const HANDOVER_TIMEOUT_MS = 60_000;
 
 const openDrivers = new Set<Driver>();
 process.on("exit", () => {
@@ -38,6 +42,9 @@ export class Driver {
   #probeTimer: NodeJS.Timeout | undefined;
   #ackTimer: NodeJS.Timeout | undefined;
   #closeTimer: NodeJS.Timeout | undefined;
+  #handoverTimer: NodeJS.Timeout | undefined;
+  #ackWaitTimer: NodeJS.Timeout | undefined;
+  #isAckWaitOver = false;
   #isFlushScheduled = false;
   #isUnsubscribeDue = false;
   /** Why new operations are refused: the client is closing, or has failed permanently. */
@@ -57,27 +64,34 @@ export class Driver {
   }
 
   startCall<T>(
-    kind: CallKind,
-    fields: string,
+    request: CallRequest,
     timeoutMs: number | undefined,
     decodeResult: (frame: ResultFrame) => T,
   ): Promise<T> {
     if (this.#refusal) return Promise.reject(this.#refusal);
     this.scheduleFlush();
-    return this.#calls.insertCall(++this.#lastId, kind, fields, timeoutMs ?? this.limits.timeoutMs, decodeResult);
+    return this.#calls.insertCall(++this.#lastId, request, timeoutMs ?? this.limits.timeoutMs, decodeResult);
   }
 
   /** Marks a range of sequences as processed. A cumulative ack has `firstSequence` 0. */
   recordProcessed(group: string, firstSequence: number, lastSequence: number): void {
     if (this.#finished.signal.aborted) throw this.#refusal;
-    const progress = this.#inbox?.groups.get(group);
-    if (progress !== undefined && lastSequence > 0 && lastSequence <= progress.verifiedSequence) {
-      if (progress.markProcessed(firstSequence, lastSequence)) this.#acks.recordAck(group, progress.processedSequence);
-      if (this.#inbox?.releasingGroups.has(group)) this.scheduleFlush();
-    } else if (firstSequence === 0) {
+    if (!this.#markDelivered(group, firstSequence, lastSequence) && firstSequence === 0) {
       this.#acks.recordRequest(group, lastSequence);
       this.scheduleFlush();
     }
+  }
+
+  startDurableAck(group: string, sequence: number, timeoutMs: number | undefined): Promise<void> {
+    const fields = JSON.stringify({ op: "ack", group, sequence }).slice(1, -1);
+    const handleQueued = () => this.#markDelivered(group, 0, sequence);
+    const request = { kind: "idempotent", group, fields, handleQueued } as const;
+    return this.startCall(request, timeoutMs, () => this.#confirmAck(group, sequence));
+  }
+
+  ackEvent(group: string, eventId: number): void {
+    if (this.#finished.signal.aborted) throw this.#refusal;
+    this.#acks.recordAck(group, 0, eventId);
     this.startAckTimer();
   }
 
@@ -93,23 +107,29 @@ export class Driver {
     if (this.#inbox !== undefined && this.#inbox.error === undefined) {
       if (!fields.takeover) throw new RefusedError("subscriber_exists", "this client has a subscription");
       this.#inbox.handleError(new RefusedError("taken_over", "another subscription of this client took over"));
+      // The node would keep the previous subscriber if it refuses the new one.
+      this.#isUnsubscribeDue = true;
     }
-    const inbox = new Inbox(++this.#lastId, cursors, fields, this.limits.subscriptionWindowBytes, this.#acks);
+    const inbox = new Inbox(++this.#lastId, cursors, fields, this.limits, this.#acks, this.#inbox);
     this.#inbox = inbox;
+    this.#resetAckWait();
     this.scheduleFlush();
     await inbox.waitForChange(AbortSignal.timeout(Math.ceil(this.limits.timeoutMs)));
     if (inbox.hasStarted) return inbox;
     const error = inbox.error;
     this.endSubscription(inbox);
-    throw error ?? new RefusedError("unavailable", `the subscription timed out: ${this.#calls.describeOutage()}`);
+    if (error !== undefined && error.code !== "unavailable") throw error;
+    const message = error?.message ?? `the subscription timed out: ${this.#calls.describeOutage()}`;
+    throw new (inbox.hasRequestedTakeover ? UnknownOutcomeError : RefusedError)("unavailable", message);
   }
 
   endSubscription(inbox: Inbox): void {
-    if (this.#inbox === inbox && inbox.error === undefined) {
-      this.#isUnsubscribeDue = this.#acks.isFlushDue = true;
-      this.scheduleFlush();
-    }
+    const isActive = this.#inbox === inbox && inbox.error === undefined;
     inbox.close();
+    if (!isActive) return;
+    this.#isUnsubscribeDue = this.#acks.isFlushDue = true;
+    this.scheduleFlush();
+    if (inbox.drainingGroups.size > 0) this.#startHandoverTimer();
   }
 
   async close(): Promise<void> {
@@ -135,6 +155,51 @@ export class Driver {
     queueMicrotask(() => process.nextTick(() => this.#flush()));
   }
 
+  /** Marks a range as processed. Returns false, without an effect, if the subscription has not delivered it. */
+  #markDelivered(group: string, firstSequence: number, lastSequence: number): boolean {
+    const inbox = this.#inbox;
+    const progress = inbox?.ackedGroups.get(group);
+    if (!inbox || !progress || lastSequence <= 0 || lastSequence > progress.verifiedSequence) return false;
+    if (progress.markProcessed(firstSequence, lastSequence)) {
+      this.#acks.recordAck(group, progress.processedSequence);
+      this.startAckTimer();
+    }
+    if (progress.isProcessed && (inbox.drainingGroups.delete(group) || inbox.releasingGroups.has(group))) {
+      this.scheduleFlush();
+    }
+    return true;
+  }
+
+  /** Marks what has been delivered up to an ack that the shard has accepted. */
+  #confirmAck(group: string, sequence: number): void {
+    const progress = this.#inbox?.ackedGroups.get(group);
+    if (progress !== undefined && sequence > progress.processedSequence) {
+      this.#markDelivered(group, 0, Math.min(sequence, progress.verifiedSequence));
+    }
+  }
+
+  #startHandoverTimer(): void {
+    const abandonHandlers = () => {
+      this.#inbox?.abandonHandlers();
+      this.scheduleFlush();
+    };
+    this.#handoverTimer = this.#handoverTimer?.refresh() ?? setTimeout(abandonHandlers, HANDOVER_TIMEOUT_MS).unref();
+  }
+
+  #resetAckWait(): void {
+    clearTimeout(this.#ackWaitTimer);
+    this.#ackWaitTimer = undefined;
+    this.#isAckWaitOver = false;
+  }
+
+  #startAckWait(): void {
+    const endWait = () => {
+      this.#isAckWaitOver = true;
+      this.scheduleFlush();
+    };
+    this.#ackWaitTimer ??= setTimeout(endWait, Math.min(ACK_WAIT_TIMEOUT_MS, this.limits.timeoutMs / 2)).unref();
+  }
+
   #flush(): void {
     this.#isFlushScheduled = false;
     if (this.#finished.signal.aborted) return;
@@ -156,11 +221,13 @@ export class Driver {
     }
     // The acks go first: the next subscription resumes after them.
     this.#acks.writeCommands(connection);
-    if (this.#isUnsubscribeDue) {
+    const inbox = this.#inbox;
+    if (this.#isUnsubscribeDue && !inbox?.drainingGroups.size) {
       this.#isUnsubscribeDue = false;
       connection.writeFrame('{"op":"unsubscribe"}');
     }
-    if (this.#inbox?.hasStarted || !this.#acks.hasRequests) this.#inbox?.writeCommands(connection);
+    if (!inbox || inbox.hasStarted || !this.#acks.hasRequests || this.#isAckWaitOver) inbox?.writeCommands(connection);
+    else this.#startAckWait();
     this.#calls.writeCalls(connection, this.#session);
   }
 
@@ -233,6 +300,7 @@ export class Driver {
     if (this.#finished.signal.aborted) return;
     if (frame.type === "release") {
       this.#inbox?.beginRelease(frame.group);
+      this.#startHandoverTimer();
       this.scheduleFlush();
     } else if (frame.type !== "result" && frame.type !== "error") {
       const event = decodeEvent(frame);
@@ -240,6 +308,11 @@ export class Driver {
     } else if (frame.type === "error" && frame.op === "ack" && frame.group !== undefined) {
       this.#acks.handleRefusal(frame.group, frame);
     } else if (frame.id !== undefined && this.#acks.hasCommand(frame.id)) {
+      const request = this.#acks.getRequest(frame.id);
+      if (request !== undefined && frame.type === "result") {
+        this.#confirmAck(...request);
+        this.#resetAckWait();
+      }
       if (this.#acks.handleAnswer(frame)) this.scheduleFlush();
       else setTimeout(() => this.scheduleFlush(), RETRY_DELAY_MS);
     } else {

@@ -3,6 +3,7 @@ import type { AckTable } from "./acks.js";
 import type { Connection } from "./connection.js";
 import { RefusedError } from "./errors.js";
 import { getEventCost, type LeftConfirmed } from "./frames.js";
+import type { Limits } from "./options.js";
 import { GroupProgress } from "./progress.js";
 import type { GroupEvent } from "./types.js";
 
@@ -11,6 +12,7 @@ const PAGE_CURSOR_COUNT = 512;
 /** One subscription across any number of connections: its buffered events, its credit and its groups' progress. */
 export class Inbox {
   hasStarted = false;
+  hasRequestedTakeover = false;
   /** Why the subscription has ended. */
   error: RefusedError | undefined;
   /** Whether the application ended it, by closing the subscription or the client. */
@@ -18,6 +20,13 @@ export class Inbox {
   readonly groups = new Map<string, GroupProgress>();
   /** The groups that another shared subscriber gets once the application has processed what it has read. */
   readonly releasingGroups = new Set<string>();
+  /** The groups whose running handlers delay the `unsubscribe` of a closed shared subscription. */
+  readonly drainingGroups = new Set<string>();
+  /** The progress that acks apply to. It is that of the previous subscription until this one has started. */
+  ackedGroups: ReadonlyMap<string, GroupProgress>;
+  /** The groups whose buffered events are still to be dropped, in one pass for many releases. */
+  readonly #discardedGroups = new Set<string | undefined>();
+  readonly #acksMembershipEvents: boolean;
   #phase: "unsent" | "requested" | "active" = "unsent";
   readonly #fields: Record<string, unknown>;
   readonly #acks: AckTable;
@@ -32,11 +41,14 @@ export class Inbox {
     readonly id: number,
     cursors: Iterable<[string, number]>,
     fields: object,
-    windowBytes: number,
+    limits: Limits,
     acks: AckTable,
+    previous: Inbox | undefined,
   ) {
     for (const [group, cursor] of cursors) this.groups.set(group, new GroupProgress(cursor));
-    this.#windowBytes = windowBytes;
+    this.ackedGroups = previous?.ackedGroups ?? new Map();
+    this.#windowBytes = limits.subscriptionWindowBytes;
+    this.#acksMembershipEvents = limits.acksMembershipEvents;
     // `subscriber_id` lets the node tell this subscription's own dead connection from another subscriber.
     this.#fields = { ...fields, subscriber_id: randomInt(2 ** 48 - 1), credit: this.#windowBytes };
     this.#acks = acks;
@@ -48,8 +60,9 @@ export class Inbox {
 
   /** Writes the subscribe command or the due credit grant and releases. */
   writeCommands(connection: Connection): void {
+    this.#dropDiscardedEvents();
+    if (this.error === undefined || this.drainingGroups.size > 0) this.#writeReleases(connection);
     if (this.error !== undefined) return;
-    this.#writeReleases(connection);
     if (this.#phase === "unsent") {
       this.#writeSubscribe(connection);
     } else if (this.#phase === "active" && this.isCreditDue) {
@@ -61,19 +74,27 @@ export class Inbox {
   handleDisconnect(): void {
     this.#phase = "unsent";
     this.releasingGroups.clear();
+    this.drainingGroups.clear();
     if (this.#fields.shared) this.#discardEvents(({ group }) => group !== undefined);
   }
 
   beginRelease(group: string): void {
     if (this.#phase !== "active") return;
-    this.#discardEvents((event) => event.group === group);
+    this.#discardedGroups.add(group);
     this.releasingGroups.add(group);
+  }
+
+  /** Stops waiting for the acks that a release or an `unsubscribe` needs. */
+  abandonHandlers(): void {
+    this.drainingGroups.clear();
+    for (const group of this.releasingGroups) this.groups.delete(group);
   }
 
   handleStarted(): void {
     this.#phase = "active";
     this.#fields.takeover = false;
     this.hasStarted = true;
+    this.ackedGroups = this.groups;
     this.#notifyWaiters();
   }
 
@@ -88,18 +109,23 @@ export class Inbox {
   handleEvent(event: GroupEvent | LeftConfirmed): void {
     // An event before the subscribe result belongs to an earlier subscription on this connection.
     if (this.#phase === "active" && this.error === undefined) {
+      if (this.#discardedGroups.has(event.group)) this.#dropDiscardedEvents();
       this.#newEvents.push(event);
       this.#notifyWaiters();
     }
   }
 
   close(): void {
+    if (this.error === undefined && this.#fields.shared && this.#phase === "active") {
+      for (const [group, progress] of this.groups) if (!progress.isProcessed) this.drainingGroups.add(group);
+    }
     this.isClosed ||= this.error === undefined;
     this.handleError(new RefusedError("unavailable", "the subscription is closed"));
   }
 
   /** Returns the next buffered event and records it in its group's progress. */
   takeEvent(): GroupEvent | undefined {
+    this.#dropDiscardedEvents();
     for (;;) {
       if (this.#reversedEvents.length === 0) {
         [this.#reversedEvents, this.#newEvents] = [this.#newEvents.reverse(), this.#reversedEvents];
@@ -129,6 +155,12 @@ export class Inbox {
     for (const finishWait of this.#waiters) finishWait();
   }
 
+  #dropDiscardedEvents(): void {
+    if (this.#discardedGroups.size === 0) return;
+    this.#discardEvents(({ group }) => this.#discardedGroups.has(group));
+    this.#discardedGroups.clear();
+  }
+
   #discardEvents(isSelected: (event: GroupEvent | LeftConfirmed) => boolean): void {
     const events = [...this.#reversedEvents.reverse(), ...this.#newEvents];
     for (const event of events.filter(isSelected)) this.#consumedBytes += getEventCost(event);
@@ -138,8 +170,7 @@ export class Inbox {
 
   #writeReleases(connection: Connection): void {
     for (const group of this.releasingGroups) {
-      const progress = this.groups.get(group);
-      if (progress !== undefined && progress.processedSequence < progress.verifiedSequence) continue;
+      if (this.groups.get(group)?.isProcessed === false) continue;
       this.releasingGroups.delete(group);
       this.groups.delete(group);
       connection.writeFrame(JSON.stringify({ op: "release", group }));
@@ -151,6 +182,7 @@ export class Inbox {
     this.#discardEvents(({ group }) => group !== undefined);
     this.#consumedBytes = 0;
     this.#phase = "requested";
+    this.hasRequestedTakeover ||= Boolean(this.#fields.takeover);
     let page: [string, number][] = [];
     for (const [group, { cursor }] of this.#fields.shared ? [] : this.groups) {
       if (cursor === undefined || page.push([group, cursor]) < PAGE_CURSOR_COUNT) continue;
@@ -170,7 +202,7 @@ export class Inbox {
   /** Returns false for an event that the application has received already. */
   #recordEvent(event: GroupEvent): boolean {
     if (event.type === "long_absence") {
-      this.#acks.recordAck("long_absence", 0, 0);
+      if (this.#acksMembershipEvents) this.#acks.recordAck("long_absence", 0, 0);
       return true;
     }
     let progress = this.groups.get(event.group);
@@ -183,11 +215,14 @@ export class Inbox {
       // After a reconnect, a shared subscription resumes behind the acks.
       if (this.#fields.shared && lastSequence <= progress.verifiedSequence) return false;
       progress.recordDelivery(event.type === "gap" ? event.firstSequence : lastSequence, lastSequence);
+      if (event.type === "gap" && event.reason === "acknowledged") {
+        progress.markProcessed(event.firstSequence, lastSequence);
+      }
       return true;
     }
     if (event.eventId <= progress.eventId) return false;
     progress.eventId = event.eventId;
-    this.#acks.recordAck(event.group, 0, event.eventId);
+    if (this.#acksMembershipEvents) this.#acks.recordAck(event.group, 0, event.eventId);
     return true;
   }
 }

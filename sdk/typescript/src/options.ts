@@ -1,5 +1,6 @@
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
+import { convertOptions } from "./arguments.js";
 import { describeError, RefusedError } from "./errors.js";
 import type { ConnectionState } from "./types.js";
 
@@ -23,6 +24,8 @@ export interface Limits {
   maxPendingBytes: number;
   /** The size of the events that the node may send ahead of the application. Default: 256 KiB. */
   subscriptionWindowBytes: number;
+  /** Whether reading a membership event acknowledges it. Otherwise it needs `ackMessage`. Default: true. */
+  acksMembershipEvents: boolean;
 }
 
 export type ClientOptions = Target &
@@ -31,8 +34,27 @@ export type ClientOptions = Target &
     onStateChange?: (state: ConnectionState, cause: string | undefined) => void;
   };
 
+const OPTION_TYPES = {
+  address: "a string",
+  token: "a string",
+  dataDirectory: "a string",
+  connectTimeoutMs: "a non-negative number",
+  ackDelayMs: "a non-negative number",
+  maxPendingOperations: "a non-negative number",
+  maxPendingBytes: "a non-negative number",
+  subscriptionWindowBytes: "an integer",
+  acksMembershipEvents: "a boolean",
+  onStateChange: "a function",
+} as const;
+
+/** Throws a `TypeError` for an unknown option, a wrong type, or a target that is missing or ambiguous. */
 export function resolveLimits(options: Partial<Limits>): Limits {
+  const fields = convertOptions<object>(options, OPTION_TYPES);
+  if (["address", "token"].some((name) => name in fields === "data_directory" in fields)) {
+    throw new TypeError("connect needs either address and token, or dataDirectory");
+  }
   return {
+    acksMembershipEvents: options.acksMembershipEvents ?? true,
     timeoutMs: options.timeoutMs ?? 10_000,
     connectTimeoutMs: options.connectTimeoutMs ?? 10_000,
     ackDelayMs: options.ackDelayMs ?? 500,
@@ -42,9 +64,13 @@ export function resolveLimits(options: Partial<Limits>): Limits {
   };
 }
 
+function hasDataDirectory(target: Target): target is { dataDirectory: string } {
+  return "dataDirectory" in target && typeof target.dataDirectory === "string";
+}
+
 /** Returns the API's `HOST:PORT` and its bearer token. */
 export async function loadCredentials(target: Target): Promise<{ address: string; token: string }> {
-  const { address, token } = "dataDirectory" in target ? await readDataDirectory(target.dataDirectory) : target;
+  const { address, token } = hasDataDirectory(target) ? await readDataDirectory(target.dataDirectory) : target;
   const hostAndPort = /^(?:(?:http|ws):\/\/)?([^/\s]+:\d+)(?:\/v1\/stream)?\/?$/.exec(String(address).trim())?.[1];
   if (hostAndPort === undefined || !URL.canParse(`ws://${hostAndPort}`)) {
     const message = `address must be HOST:PORT or an http:// or ws:// URL with a port, got ${JSON.stringify(address)}`;

@@ -12,6 +12,10 @@ export class GroupProgress {
   /** @param cursor The last message or gap that the application has read, or the cursor that it gave. */
   constructor(public cursor?: number) {}
 
+  get isProcessed(): boolean {
+    return this.processedSequence >= this.verifiedSequence;
+  }
+
   recordDelivery(firstSequence: number, lastSequence: number): void {
     // The subscription does not deliver the sequences in between, so no handler marks them.
     if (firstSequence > this.verifiedSequence + 1) this.markProcessed(this.verifiedSequence + 1, firstSequence - 1);

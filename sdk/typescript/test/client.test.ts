@@ -175,3 +175,17 @@ test("each change of the connection's state is reported", async (context) => {
   await client.close();
   assert.deepEqual(states, ["connected", "connecting", "closed"]);
 });
+
+test("connect refuses unknown options and wrong types", async () => {
+  const dataDirectory = "absent";
+  for (const options of [
+    { dataDirectory, timeout: 60_000 },
+    { dataDirectory, clusterId: "1" },
+    { dataDirectory, timeoutMs: "60000" },
+    { dataDirectory, ackDelayMs: Number.NaN },
+    { dataDirectory, address: "127.0.0.1:1", token: "token" },
+    { address: "127.0.0.1:1" },
+  ]) {
+    await assert.rejects(Client.connect({ connectTimeoutMs: 0, ...options } as never), TypeError);
+  }
+});

@@ -95,6 +95,9 @@ class AckTable:
     def has_command(self, command_id: int) -> bool:
         return command_id == self._flush_id or command_id in self._requests
 
+    def get_request(self, command_id: int) -> tuple[str, int] | None:
+        return self._requests.get(command_id)
+
     def handle_answer(self, command_id: int, error: ErrorFrame | None) -> bool:
         """Returns False if the command has to be retried after a delay."""
         if command_id == self._flush_id:

@@ -9,7 +9,7 @@ from typing import Any, Literal
 
 from ._connection import Connection
 from ._errors import OperationError, RefusedError, UnknownOutcomeError
-from ._frames import ErrorFrame
+from ._frames import ErrorFrame, encode_command
 from ._options import Limits
 
 MIN_TIMEOUT = 0.001
@@ -17,7 +17,8 @@ MAX_TIMEOUT = 3600.0
 # The node's timeout ends this much before the client's, because the node knows more about the outcome.
 MAX_TIMEOUT_MARGIN = 0.1
 MAX_REQUEST_BYTES = 16 << 20
-# A node refuses requests to a stalled shard beyond 16 MiB, and counts at least `MIN_CALL_BYTES` for each.
+# A node refuses requests to a stalled shard beyond 16 MiB, and counts at least `MIN_CALL_BYTES` for each. The limit
+# only applies to the latest run of calls to one group, because any other group may be on a shard that answers.
 MAX_WRITTEN_BYTES = 12 << 20
 MIN_CALL_BYTES = 1024
 # These refusals describe one attempt only. The others come from the shard, which checks for earlier attempts first.
@@ -38,6 +39,9 @@ class Call:
     future: asyncio.Future[Any]
     deadline: float
     timer: asyncio.TimerHandle
+    timeout: float
+    # The time for which a request for receipts may wait in addition to `timeout`.
+    wait: float | None
     attempt_count: int = 0
 
     @property
@@ -58,6 +62,9 @@ class CallTable:
         # The calls that have not been written to the current connection.
         self._unsent_calls: OrderedDict[int, Call] = OrderedDict()
         self._byte_count = 0
+        # The group of the latest call, the first ID of the run of calls to it, and the written size of that run.
+        self._run_group: object = None
+        self._run_first_id = 0
         self._written_byte_count = 0
 
     @property
@@ -73,16 +80,21 @@ class CallTable:
         call_id: int,
         future: asyncio.Future[Any],
         kind: CallKind,
-        command: bytes,
+        command: dict[str, object],
         timeout: float,
         decode_result: Callable[[bytes], Any],
-    ) -> None:
-        fields = command[1:]
+        wait: float | None,
+    ) -> Call:
+        fields = encode_command(command)[1:]
         self._check_limits(len(fields), timeout)
-        deadline = self._loop.time() + timeout
+        if (group := command.get("group")) != self._run_group:
+            self._run_group, self._run_first_id, self._written_byte_count = group, call_id, 0
+        deadline = self._loop.time() + timeout + (wait or 0)
         timer = self._loop.call_at(deadline, self._expire_call, call_id)
-        self._calls[call_id] = self._unsent_calls[call_id] = Call(kind, fields, decode_result, future, deadline, timer)
+        call = Call(kind, fields, decode_result, future, deadline, timer, timeout, wait)
+        self._calls[call_id] = self._unsent_calls[call_id] = call
         self._byte_count += len(fields)
+        return call
 
     def mark_all_unsent(self) -> None:
         self._unsent_calls = self._calls.copy()
@@ -96,13 +108,21 @@ class CallTable:
             if session is None and next(iter(self._unsent_calls.values())).kind != "local":
                 return
             call_id, call = self._unsent_calls.popitem(last=False)
-            self._written_byte_count += MIN_CALL_BYTES + len(call.fields)
+            if call_id >= self._run_first_id:
+                self._written_byte_count += MIN_CALL_BYTES + len(call.fields)
             remaining = call.deadline - now
             if remaining <= 0:
                 continue
+            tag = b""
+            if call.wait is not None:
+                # The time of earlier attempts counts against the wait first.
+                wait = min(call.wait, max(0, remaining - call.timeout))
+                remaining -= wait
+                tag = b',"wait_ms":%d' % math.ceil(1000 * wait)
             timeout_ms = math.ceil(1000 * (remaining - min(MAX_TIMEOUT_MARGIN, remaining / 10)))
             is_retry = b"true" if call.attempt_count else b"false"
-            tag = SESSION_FORMAT % (session, call_id, floor, is_retry) if call.kind == "write" else b""
+            if call.kind == "write":
+                tag = SESSION_FORMAT % (session, call_id, floor, is_retry)
             call.attempt_count += 1
             connection.write_frame(b'{"id":%d,"timeout_ms":%d%b,%b' % (call_id, timeout_ms, tag, call.fields))
 
@@ -117,6 +137,9 @@ class CallTable:
 
     def reject_call(self, call_id: int, frame: ErrorFrame) -> None:
         if (call := self._calls.get(call_id)) is None:
+            return
+        if call.kind == "idempotent" and frame.code == "unavailable":
+            # The node may be stopping. The next connection repeats the call, unless it times out first.
             return
         has_earlier_effect = call.attempt_count > 1 and call.has_effect and frame.code in ATTEMPT_ERROR_CODES
         error_type = RefusedError if frame.outcome == "refused" and not has_earlier_effect else UnknownOutcomeError
@@ -160,7 +183,7 @@ class CallTable:
     def _remove_call(self, call_id: int) -> Call:
         call = self._calls.pop(call_id)
         call.timer.cancel()
-        if self._unsent_calls.pop(call_id, None) is None:
+        if self._unsent_calls.pop(call_id, None) is None and call_id >= self._run_first_id:
             self._written_byte_count -= MIN_CALL_BYTES + len(call.fields)
         self._byte_count -= len(call.fields)
         return call

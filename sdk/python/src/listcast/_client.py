@@ -7,7 +7,9 @@ from typing import Any, Literal, Self
 
 from . import _frames
 from ._arguments import check_cursors, check_position, check_type, convert_payload, create_command, list_peers
+from ._calls import MAX_TIMEOUT
 from ._driver import Driver
+from ._errors import RefusedError
 from ._future import OperationFuture
 from ._handshake import open_first_connection
 from ._options import Credentials, Limits, Target
@@ -18,6 +20,7 @@ from ._types import (
     Gap,
     GroupInfo,
     GroupPage,
+    LongAbsence,
     MemberPage,
     Message,
     MessagePage,
@@ -198,11 +201,10 @@ class Client:
         timeout: float | None = None,
     ) -> OperationFuture[Receipts]:
         """Reads who has yet to acknowledge a message, after waiting up to `wait` seconds until nobody has."""
-        command = create_command(
-            op="receipts", group=group, sequence=sequence, wait_ms=round(1000 * wait), after=after, limit=limit
-        )
-        total_timeout = wait + (self._driver.limits.timeout if timeout is None else timeout)
-        return self._driver.start_call("read", command, total_timeout, _frames.decode_receipts)
+        if not 0 <= wait <= MAX_TIMEOUT:
+            raise RefusedError("invalid_request", f"wait must be 0 to {MAX_TIMEOUT} s, got {wait}")
+        command = create_command(op="receipts", group=group, sequence=sequence, after=after, limit=limit)
+        return self._driver.start_call("read", command, timeout, _frames.decode_receipts, wait)
 
     def list_groups(
         self,
@@ -240,7 +242,8 @@ class Client:
     def ack_message(self, event: Event) -> None:
         """Marks one message or gap as processed. The group's cursor advances only over those that all are.
 
-        It does nothing for other events, which the client acknowledges by itself.
+        It does nothing for other events, which the client acknowledges by itself, unless
+        `Limits.acks_membership_events` is False.
         """
         if isinstance(event, Message):
             self._driver.record_processed(event.group, event.sequence, event.sequence)
@@ -248,6 +251,9 @@ class Client:
             self._driver.record_processed(event.group, event.first_sequence, event.last_sequence)
         elif not isinstance(event, Event):
             raise TypeError(f"event must be an event of the subscription, got {type(event).__name__}")
+        elif not self._driver.limits.acks_membership_events:
+            group, event_id = ("long_absence", 0) if isinstance(event, LongAbsence) else (event.group, event.event_id)
+            self._driver.ack_event(group, event_id)
 
     def ack(self, group: str, sequence: int) -> None:
         """Acknowledges all messages of `group` up to `sequence`. Concurrent handlers need `ack_message` instead.
@@ -259,8 +265,9 @@ class Client:
 
     def ack_durably(self, group: str, sequence: int, *, timeout: float | None = None) -> OperationFuture[None]:
         """Acknowledges like `ack`, and completes once the cursor is replicated."""
-        command = create_command(op="ack", group=group, sequence=sequence)
-        return self._driver.start_call("idempotent", command, timeout, _frames.decode_nothing)
+        check_type("group", group, str)
+        check_type("sequence", sequence, int)
+        return self._driver.start_durable_ack(group, sequence, timeout)
 
     def get_status(self, *, timeout: float | None = None) -> OperationFuture[dict[str, Any]]:
         """Reads the object of `GET /v1/status`."""

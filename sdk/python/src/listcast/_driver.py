@@ -3,12 +3,14 @@
 import asyncio
 import itertools
 import threading
+from collections import deque
 from collections.abc import Callable, Mapping
+from functools import partial
 
 from msgspec import json
 
 from ._acks import LOGGER, AckTable
-from ._calls import CallKind, CallTable
+from ._calls import Call, CallKind, CallTable
 from ._connection import Connection
 from ._errors import OperationError, RefusedError, UnknownOutcomeError
 from ._frames import ErrorFrame, Release, ResultFrame, decode_frame, decode_scalar_result, encode_command
@@ -21,6 +23,10 @@ from ._types import ConnectionState, StateListener
 PROBE_ID = 1
 # The delay before an admission probe or an ack that the node has refused is repeated.
 RETRY_DELAY = 0.05
+# A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered.
+ACK_WAIT_TIMEOUT = 1.0
+# The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
+HANDOVER_TIMEOUT = 60.0
 
 
 class Driver:
@@ -30,6 +36,8 @@ class Driver:
         self.state: ConnectionState = "connecting"
         self.loop = asyncio.get_running_loop()
         self._thread_id = threading.get_ident()
+        # What other threads have called. It precedes anything that the event loop's thread calls later.
+        self._deferred_actions: deque[Callable[[], object]] = deque()
         self._target = target
         self.limits = limits
         self._listener = listener
@@ -45,6 +53,9 @@ class Driver:
         self._is_ack_scheduled = False
         self._is_probe_due = True
         self._is_unsubscribe_due = False
+        self._ack_wait_timer: asyncio.TimerHandle | None = None
+        self._is_ack_wait_over = False
+        self._handover_timer: asyncio.TimerHandle | None = None
         # Why new operations are refused: the client is closing, or has failed permanently.
         self._refusal: RefusedError | None = None
         self._close_timer: asyncio.TimerHandle | None = None
@@ -58,34 +69,37 @@ class Driver:
         command: dict[str, object],
         timeout: float | None,
         decode_result: Callable[[bytes], Result],
+        wait: float | None = None,
     ) -> OperationFuture[Result]:
-        if timeout is not None and not isinstance(timeout, (int, float)):
-            raise TypeError(f"timeout must be a number of seconds, got {type(timeout).__name__}")
         future: OperationFuture[Result] = OperationFuture(loop=self.loop)
-        arguments = future, kind, command, self.limits.timeout if timeout is None else timeout, decode_result
-        if threading.get_ident() == self._thread_id:
-            self._insert_call(*arguments)
-        else:
-            self.loop.call_soon_threadsafe(self._insert_call, *arguments)
+        self.run_in_order(self._insert_call, future, kind, command, self._resolve_timeout(timeout), decode_result, wait)
         return future
+
+    def start_durable_ack(self, group: str, sequence: int, timeout: float | None) -> OperationFuture[None]:
+        future: OperationFuture[None] = OperationFuture(loop=self.loop)
+        self.run_in_order(self._insert_durable_ack, future, group, sequence, self._resolve_timeout(timeout))
+        return future
+
+    def run_in_order(self, action: Callable[..., object], *arguments: object) -> None:
+        """Runs `action` in the event loop's thread, after all that any thread has passed before."""
+        if threading.get_ident() == self._thread_id:
+            self._run_deferred_actions()
+            action(*arguments)
+        else:
+            self._deferred_actions.append(partial(action, *arguments))
+            self.loop.call_soon_threadsafe(self._run_deferred_actions)
+
+    def ack_event(self, group: str, event_id: int) -> None:
+        if self._is_finished:
+            self._check_open()
+        self.run_in_order(self._acks.record_ack, group, 0, event_id)
+        self.run_in_order(self.start_ack_timer)
 
     def record_processed(self, group: str, first_sequence: int, last_sequence: int) -> None:
         """Marks a range of sequences as processed. A cumulative ack has `first_sequence` 0."""
         if self._is_finished:
             self._check_open()
-        if threading.get_ident() != self._thread_id:
-            self.loop.call_soon_threadsafe(self.record_processed, group, first_sequence, last_sequence)
-            return
-        progress = self._inbox.groups.get(group) if self._inbox else None
-        if progress is not None and 0 < last_sequence <= progress.verified_sequence:
-            if progress.mark_processed(first_sequence, last_sequence):
-                self._acks.record_ack(group, progress.processed_sequence)
-            if self._inbox is not None and group in self._inbox.releasing_groups:
-                self.schedule_flush()
-        elif first_sequence == 0:
-            self._acks.record_request(group, last_sequence)
-            self.schedule_flush()
-        self.start_ack_timer()
+        self.run_in_order(self._apply_ack, group, first_sequence, last_sequence)
 
     def start_ack_timer(self) -> None:
         if not self._is_ack_scheduled:
@@ -93,6 +107,7 @@ class Driver:
             self.loop.call_later(self.limits.ack_delay, self._handle_ack_timer)
 
     async def start_subscription(self, cursors: Mapping[str, int], options: dict[str, object]) -> Inbox:
+        self._run_deferred_actions()
         self._check_open()
         if self._inbox is not None and self._inbox.error is None:
             if self._inbox.is_abandoned:
@@ -100,8 +115,10 @@ class Driver:
             elif not options.get("takeover"):
                 raise RefusedError("subscriber_exists", "this client has a subscription")
             self._inbox.handle_error(RefusedError("taken_over", "another subscription of this client took over"))
-        window_bytes = self.limits.subscription_window_bytes
-        self._inbox = inbox = Inbox(next(self._ids), cursors, options, window_bytes, self._acks)
+            # The node would keep the previous subscriber if it refuses the new one.
+            self._is_unsubscribe_due = True
+        self._inbox = inbox = Inbox(next(self._ids), cursors, options, self.limits, self._acks, self._inbox)
+        self._reset_ack_wait()
         self.schedule_flush()
         try:
             async with asyncio.timeout(self.limits.timeout):
@@ -112,15 +129,22 @@ class Driver:
             self.end_subscription(inbox)
             if isinstance(error, TimeoutError):
                 message = f"the subscription timed out: {self._calls.describe_outage()}"
-                raise RefusedError("unavailable", message) from None
-            raise
+            elif isinstance(error, RefusedError) and error.code == "unavailable":
+                message = error.message
+            else:
+                raise
+            error_type = UnknownOutcomeError if inbox.has_requested_takeover else RefusedError
+            raise error_type("unavailable", message) from None
         return inbox
 
     def end_subscription(self, inbox: Inbox) -> None:
-        if self._inbox is inbox and inbox.error is None:
+        is_active = self._inbox is inbox and inbox.error is None
+        inbox.close()
+        if is_active:
             self._is_unsubscribe_due = self._acks.is_flush_due = True
             self.schedule_flush()
-        inbox.close()
+            if inbox.draining_groups:
+                self._start_handover_timer(inbox)
 
     async def close(self) -> None:
         self._begin_close()
@@ -144,13 +168,77 @@ class Driver:
         command: dict[str, object],
         timeout: float,
         decode_result: Callable[[bytes], Result],
-    ) -> None:
+        wait: float | None = None,
+    ) -> Call | None:
+        self.schedule_flush()
         try:
             self._check_open()
-            self._calls.insert_call(next(self._ids), future, kind, encode_command(command), timeout, decode_result)
+            return self._calls.insert_call(next(self._ids), future, kind, command, timeout, decode_result, wait)
         except RefusedError as error:
             if not future.done():
                 future.set_exception(error)
+            return None
+
+    def _insert_durable_ack(self, future: OperationFuture[None], group: str, sequence: int, timeout: float) -> None:
+        command = {"op": "ack", "group": group, "sequence": sequence}
+        call = self._insert_call(future, "idempotent", command, timeout, lambda _: self._confirm_ack(group, sequence))
+        if call is not None and self._mark_delivered(group, 0, sequence):
+            # The ack table also writes it, so it may take effect even if this call is never written.
+            call.attempt_count += 1
+
+    def _resolve_timeout(self, timeout: float | None) -> float:
+        if timeout is not None and not isinstance(timeout, (int, float)):
+            raise TypeError(f"timeout must be a number of seconds, got {type(timeout).__name__}")
+        return self.limits.timeout if timeout is None else timeout
+
+    def _run_deferred_actions(self) -> None:
+        # The count is fixed, so that other threads cannot keep the event loop here.
+        for _ in range(len(self._deferred_actions)):
+            self._deferred_actions.popleft()()
+
+    def _apply_ack(self, group: str, first_sequence: int, last_sequence: int) -> None:
+        if self._is_finished:
+            LOGGER.error("an ack of group %r after the client's end is not saved", group)
+        elif not self._mark_delivered(group, first_sequence, last_sequence) and first_sequence == 0:
+            self._acks.record_request(group, last_sequence)
+            self.schedule_flush()
+
+    def _mark_delivered(self, group: str, first_sequence: int, last_sequence: int) -> bool:
+        """Marks a range as processed. Returns False, without an effect, if the subscription has not delivered it."""
+        if (inbox := self._inbox) is None or (progress := inbox.acked_groups.get(group)) is None:
+            return False
+        if not 0 < last_sequence <= progress.verified_sequence:
+            return False
+        if progress.mark_processed(first_sequence, last_sequence):
+            self._acks.record_ack(group, progress.processed_sequence)
+            self.start_ack_timer()
+        if (group in inbox.releasing_groups or group in inbox.draining_groups) and progress.is_processed:
+            inbox.draining_groups.discard(group)
+            self.schedule_flush()
+        return True
+
+    def _confirm_ack(self, group: str, sequence: int) -> None:
+        """Marks what has been delivered up to an ack that the shard has accepted."""
+        progress = self._inbox.acked_groups.get(group) if self._inbox else None
+        if progress is not None and sequence > progress.processed_sequence:
+            self._mark_delivered(group, 0, min(sequence, progress.verified_sequence))
+
+    def _reset_ack_wait(self) -> None:
+        if self._ack_wait_timer is not None:
+            self._ack_wait_timer.cancel()
+        self._ack_wait_timer, self._is_ack_wait_over = None, False
+
+    def _handle_ack_wait_timer(self) -> None:
+        self._is_ack_wait_over = True
+        self.schedule_flush()
+
+    def _start_handover_timer(self, inbox: Inbox) -> None:
+        if self._handover_timer is not None:
+            self._handover_timer.cancel()
+        self._handover_timer = self.loop.call_later(HANDOVER_TIMEOUT, self._handle_handover_timer, inbox)
+
+    def _handle_handover_timer(self, inbox: Inbox) -> None:
+        inbox.abandon_handlers()
         self.schedule_flush()
 
     def _check_open(self) -> None:
@@ -158,6 +246,7 @@ class Driver:
             raise RefusedError(self._refusal.code, self._refusal.message)
 
     def _begin_close(self) -> None:
+        self._run_deferred_actions()
         self._refusal = self._refusal or RefusedError("unavailable", "the client is closed")
         if self._inbox is not None:
             self.end_subscription(self._inbox)
@@ -226,11 +315,15 @@ class Driver:
             return
         # The acks go first: the next subscription resumes after them.
         self._acks.write_commands(connection)
-        if self._is_unsubscribe_due:
+        inbox = self._inbox
+        if self._is_unsubscribe_due and not (inbox and inbox.draining_groups):
             self._is_unsubscribe_due = False
             connection.write_frame(encode_command({"op": "unsubscribe"}))
-        if self._inbox is not None and (self._inbox.has_started or not self._acks.has_requests):
-            self._inbox.write_commands(connection)
+        if inbox is not None and (inbox.has_started or not self._acks.has_requests or self._is_ack_wait_over):
+            inbox.write_commands(connection)
+        elif inbox is not None and self._ack_wait_timer is None:
+            delay = min(ACK_WAIT_TIMEOUT, self.limits.timeout / 2)
+            self._ack_wait_timer = self.loop.call_later(delay, self._handle_ack_wait_timer)
         self._calls.write_calls(connection, self._session)
 
     async def _run_until_finished(self) -> None:
@@ -285,6 +378,7 @@ class Driver:
                 return
             if isinstance(frame, Release):
                 self._inbox.begin_release(frame.group)
+                self._start_handover_timer(self._inbox)
                 self.schedule_flush()
             else:
                 self._inbox.handle_event(frame)
@@ -298,6 +392,9 @@ class Driver:
         elif self._inbox is not None and frame.id == self._inbox.command_id:
             self._handle_subscribe_answer(self._inbox, error)
         elif self._acks.has_command(frame.id):
+            if error is None and (request := self._acks.get_request(frame.id)) is not None:
+                self._confirm_ack(*request)
+                self._reset_ack_wait()
             self.loop.call_later(0 if self._acks.handle_answer(frame.id, error) else RETRY_DELAY, self.schedule_flush)
             return
         elif error is None:

@@ -11,6 +11,7 @@ from ._acks import AckTable
 from ._connection import Connection
 from ._errors import RefusedError
 from ._frames import LeftConfirmed, encode_command
+from ._options import Limits
 from ._progress import GroupProgress
 from ._types import Event, Gap, LongAbsence, Message
 
@@ -23,10 +24,17 @@ class Inbox:
     """One subscription of the application, across any number of connections."""
 
     def __init__(
-        self, command_id: int, cursors: Mapping[str, int], options: dict[str, object], window_bytes: int, acks: AckTable
+        self,
+        command_id: int,
+        cursors: Mapping[str, int],
+        options: dict[str, object],
+        limits: Limits,
+        acks: AckTable,
+        previous: "Inbox | None",
     ) -> None:
         self.command_id = command_id
         self.has_started = False
+        self.has_requested_takeover = False
         # Why the subscription has ended.
         self.error: RefusedError | None = None
         # Whether the application ended it, by closing the subscription or the client.
@@ -37,10 +45,17 @@ class Inbox:
         self.groups = defaultdict(GroupProgress, {group: GroupProgress(cursor) for group, cursor in cursors.items()})
         # The groups that another shared subscriber gets once the application has processed what it has read.
         self.releasing_groups: set[str] = set()
+        # The groups whose running handlers delay the `unsubscribe` of a closed shared subscription.
+        self.draining_groups: set[str] = set()
+        # The progress that acks apply to. It is that of the previous subscription until this one has started.
+        self.acked_groups: Mapping[str, GroupProgress] = previous.acked_groups if previous else {}
+        # The groups whose buffered events are still to be dropped, in one pass for many releases.
+        self._discarded_groups: set[str] = set()
+        self._acks_membership_events = limits.acks_membership_events
         self._is_shared = bool(options.get("shared"))
         self._acks = acks
         self._phase: Literal["unsent", "requested", "active"] = "unsent"
-        self._window_bytes = max(window_bytes, 2)
+        self._window_bytes = max(limits.subscription_window_bytes, 2)
         # `subscriber_id` lets the node tell this subscription's own dead connection from another subscriber.
         self._options = options | {"subscriber_id": secrets.randbits(63), "credit": self._window_bytes}
         # Bounded by the window plus one batch of the node.
@@ -50,9 +65,11 @@ class Inbox:
 
     def write_commands(self, connection: Connection) -> None:
         """Writes the subscribe command or the due credit grant and releases."""
+        self._drop_discarded_events()
+        if self.error is None or self.draining_groups:
+            self._write_releases(connection)
         if self.error is not None:
             return
-        self._write_releases(connection)
         if self._phase == "unsent":
             self._write_subscribe(connection)
         elif self._phase == "active" and self.is_credit_due:
@@ -65,20 +82,27 @@ class Inbox:
     def handle_disconnect(self) -> None:
         self._phase = "unsent"
         self.releasing_groups.clear()
+        self.draining_groups.clear()
         if self._is_shared:
             self._discard_group_events()
 
     def begin_release(self, group: str) -> None:
         if self._phase == "active":
-            self._consumed_bytes += sum(get_event_cost(event) for event in self._events if event.group == group)
-            self._events = deque(event for event in self._events if event.group != group)
+            self._discarded_groups.add(group)
             self.is_credit_due = True
             self.releasing_groups.add(group)
+
+    def abandon_handlers(self) -> None:
+        """Stops waiting for the acks that a release or an `unsubscribe` needs."""
+        self.draining_groups.clear()
+        for group in self.releasing_groups:
+            self.groups.pop(group, None)
 
     def handle_started(self) -> None:
         self._phase = "active"
         self._options["takeover"] = False
         self.has_started = True
+        self.acked_groups = self.groups
         self._changed.set()
 
     def handle_error(self, error: RefusedError) -> None:
@@ -92,16 +116,22 @@ class Inbox:
     def handle_event(self, event: Event | LeftConfirmed) -> None:
         # An event before the subscribe result belongs to an earlier subscription on this connection.
         if self._phase == "active" and self.error is None:
+            if event.group in self._discarded_groups:
+                self._drop_discarded_events()
             if not self._events:
                 self._changed.set()
             self._events.append(event)
 
     def close(self) -> None:
+        if self.error is None and self._is_shared and self._phase == "active":
+            self.draining_groups = {group for group, progress in self.groups.items() if not progress.is_processed}
         self.is_closed |= self.error is None
         self.handle_error(RefusedError("unavailable", "the subscription is closed"))
 
     def take_event(self) -> Event | None:
         """Returns the next buffered event and records it in its group's progress."""
+        if self._discarded_groups:
+            self._drop_discarded_events()
         while self._events:
             item = self._events.popleft()
             self._consumed_bytes += get_event_cost(item)
@@ -119,7 +149,8 @@ class Inbox:
     def _record_event(self, event: Event | LeftConfirmed) -> Event | None:
         """Returns `event`, unless it is a repeat or only for the library."""
         if isinstance(event, LongAbsence):
-            self._acks.record_ack("long_absence", 0)
+            if self._acks_membership_events:
+                self._acks.record_ack("long_absence", 0)
             return event
         progress = self.groups[event.group]
         if isinstance(event, (Message, Gap)):
@@ -132,6 +163,8 @@ class Inbox:
             if self._is_shared and last_sequence <= progress.verified_sequence:
                 return None
             progress.record_delivery(first_sequence, last_sequence)
+            if isinstance(event, Gap) and event.reason == "acknowledged":
+                progress.mark_processed(first_sequence, last_sequence)
             return event
         if isinstance(event, LeftConfirmed):
             if progress.event_id <= event.event_id:
@@ -141,15 +174,22 @@ class Inbox:
         if event.event_id <= progress.event_id:
             return None
         progress.event_id = event.event_id
-        self._acks.record_ack(event.group, 0, event.event_id)
+        if self._acks_membership_events:
+            self._acks.record_ack(event.group, 0, event.event_id)
         return event
+
+    def _drop_discarded_events(self) -> None:
+        if groups := self._discarded_groups:
+            self._consumed_bytes += sum(get_event_cost(event) for event in self._events if event.group in groups)
+            self._events = deque(event for event in self._events if event.group not in groups)
+            groups.clear()
 
     def _discard_group_events(self) -> None:
         self._events = deque(event for event in self._events if isinstance(event, LongAbsence))
 
     def _write_releases(self, connection: Connection) -> None:
         for group in list(self.releasing_groups):
-            if self.groups[group].processed_sequence >= self.groups[group].verified_sequence:
+            if self.groups[group].is_processed:
                 self.releasing_groups.remove(group)
                 del self.groups[group]
                 connection.write_frame(encode_command({"op": "release", "group": group}))
@@ -158,6 +198,7 @@ class Inbox:
         # The node repeats the buffered events of groups: the cursors cover only what the application has received.
         self._discard_group_events()
         self._phase = "requested"
+        self.has_requested_takeover |= bool(self._options.get("takeover"))
         groups = {} if self._is_shared else self.groups
         cursors = ((group, progress.cursor) for group, progress in groups.items() if progress.cursor is not None)
         while len(page := dict(itertools.islice(cursors, PAGE_CURSOR_COUNT))) == PAGE_CURSOR_COUNT:

@@ -26,6 +26,8 @@ class Limits:
     """The encoded size of unresolved operations beyond which a call is refused as `overloaded`."""
     subscription_window_bytes: int = 256 << 10
     """The size of the events that the node may send ahead of the application."""
+    acks_membership_events: bool = True
+    """Whether reading a membership event acknowledges it. Otherwise it needs `ack_message`."""
 
 
 @dataclass(frozen=True)

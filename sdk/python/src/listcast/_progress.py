@@ -17,6 +17,10 @@ class GroupProgress:
     # A heap of the processed ranges behind an unprocessed message.
     _ranges: list[tuple[int, int]] | None = None
 
+    @property
+    def is_processed(self) -> bool:
+        return self.processed_sequence >= self.verified_sequence
+
     def record_delivery(self, first_sequence: int, last_sequence: int) -> None:
         if first_sequence > self.verified_sequence + 1:
             # The subscription does not deliver these sequences, so no handler marks them.

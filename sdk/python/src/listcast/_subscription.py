@@ -50,8 +50,12 @@ class Subscription:
             await inbox.wait_for_change()
 
     def close(self) -> None:
-        """Unsubscribes. The next subscription resumes after the acks."""
-        self._driver.end_subscription(self._inbox)
+        """Unsubscribes. The next subscription resumes after the acks.
+
+        A shared subscription keeps its groups until what it has returned is acknowledged, for at most 60 s, or until
+        the client is closed.
+        """
+        self._driver.run_in_order(self._driver.end_subscription, self._inbox)
 
     def __aiter__(self) -> AsyncIterator[Event]:
         return EventIterator(self, self._inbox)

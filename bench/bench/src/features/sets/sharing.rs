@@ -1,9 +1,10 @@
 //! Shared subscriptions.
 
-use super::{SMALL_PAYLOAD_BYTES, ack_groups, create_backlogs, create_names, delivery::DeliveryChecker};
+use super::{SMALL_PAYLOAD_BYTES, build_calls, create_backlogs, create_names, delivery::DeliveryChecker};
 use crate::features::fixture::Fixture;
 use crate::features::interface::Interface;
 use anyhow::Result;
+use listcast_group::{Operation, Sequence};
 
 const SMALL_GROUP_COUNT: usize = 40;
 const LARGE_GROUP_COUNT: usize = 10_000;
@@ -32,7 +33,9 @@ async fn measure_failover(fixture: &mut Fixture<'_>, prefix: &str, group_count: 
     checker.receive_messages(&mut fixture.interface, message_count).await?;
     let feature = format!("take over from a killed worker, {group_count} × {MESSAGES_PER_GROUP} messages");
     fixture.record_time(&feature, fixture.get_elapsed(start));
+    // A client keeps its shared groups until it has acknowledged their messages itself.
+    let ack = Operation::Ack { sequence: MESSAGES_PER_GROUP as Sequence, event_id: 0 };
+    fixture.interface.run_calls(build_calls(&groups, &ack)).await?;
     fixture.interface.unsubscribe().await?;
-    fixture.wait_for_subscribers(0).await?;
-    ack_groups(fixture, &groups, MESSAGES_PER_GROUP).await
+    fixture.wait_for_subscribers(0).await
 }

@@ -1,0 +1,13 @@
+# Bug 705: A shared worker that closed repeated the messages of its running handlers
+
+**Found by.** A model that tested the clients, commands and examples.
+
+**How it showed.** The other worker received all 3 messages, and the cursor stayed 0.
+
+**Cause.** Closing the subscription wrote `unsubscribe` at once, which moves the groups.
+
+**Fix.** A closed shared subscription returns no event, answers releases, and writes `unsubscribe` once all that it has returned is acknowledged.
+
+**Cost.** A worker that closes its subscription with an unacknowledged message, and keeps its client, holds its groups for 60 s. Closing the client gives them up at once, so a worker awaits its handlers first. The benchmark of sharing now acknowledges before it unsubscribes.
+
+**Test.** `test_closed_shared_subscription_keeps_its_groups_until_its_handlers_finish` in sdk/conformance.

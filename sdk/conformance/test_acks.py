@@ -1,0 +1,81 @@
+"""Every kind of ack counts toward a group's progress, and a shared group moves only after its holder's acks."""
+
+import pytest
+
+from cluster import wait_until
+from test_consumers import start_consumer
+from test_scenarios import receive_sequences, send_messages
+
+
+def start_workers(environment):
+    """Returns a worker that has received its join, at index 0, and three messages, and a second worker."""
+    first, second = environment.connect_member(), environment.connect_client()
+    send_messages(first, environment.group, 3)
+    first.call("subscribe", shared=True)
+    assert receive_sequences(first, 3) == [1, 2, 3]
+    second.call("subscribe", shared=True)
+    return first, second
+
+
+def ack_messages(client, *indexes):
+    for index in indexes:
+        client.call("ack_message", index=index)
+
+
+def test_ack_message_continues_after_ack_durably(environment):
+    client = start_consumer(environment, 3)
+    client.call("ack_durably", group=environment.group, sequence=1)
+    ack_messages(client, 2, 3)
+    client.call("close")
+    assert environment.get_cursor() == 3
+
+
+@pytest.mark.parametrize("op", ["ack", "ack_durably"])
+def test_ack_message_continues_after_an_ack_beyond_the_received_messages(environment, op):
+    client, group = start_consumer(environment, 1), environment.group
+    send_messages(client, group, 2)
+    wait_until(lambda: environment.node.get_metric("stream_events_total") == 4, "the node to send all messages")
+    client.call(op, group=group, sequence=2)
+    assert receive_sequences(client, 2) == [2, 3]
+    ack_messages(client, 2, 3)
+    client.call("close")
+    assert environment.get_cursor() == 3
+
+
+def test_ack_message_continues_after_an_ignored_acknowledged_gap(environment):
+    client, group = environment.connect_member(), environment.group
+    send_messages(client, group, 3)
+    client.call("ack_durably", group=group, sequence=2)
+    client.call("subscribe", cursors={group: 1})
+    gap, message = client.call("receive", count=2)
+    assert (gap["reason"], message["sequence"]) == ("acknowledged", 3)
+    ack_messages(client, 1)
+    client.call("close")
+    assert environment.get_cursor() == 3
+
+
+def test_ack_durably_lets_a_shared_group_move(environment):
+    first, second = environment.connect_client(), environment.connect_client()
+    groups = [environment.group, f"{environment.group}-other"]
+    for group in groups:
+        first.call("create", group=group, members=[environment.node.peer_id], open=False)
+        send_messages(first, group, 1)
+    first.call("subscribe", shared=True)
+    receive_sequences(first, 2)
+    for group in groups:
+        first.call("ack_durably", group=group, sequence=1)
+    second.call("subscribe", shared=True)
+    for group in groups:
+        send_messages(first, group, 1)
+    # Without a release, the group would move after 60 s.
+    assert second.start_call("receive", count=1).result(45)["result"][0]["sequence"] == 2
+
+
+def test_closed_shared_subscription_keeps_its_groups_until_its_handlers_finish(environment):
+    first, second = start_workers(environment)
+    first.call("unsubscribe")
+    send_messages(first, environment.group, 1)
+    ack_messages(first, 3, 1, 2)
+    assert receive_sequences(second, 1) == [4]
+    first.call("close")
+    assert environment.get_cursor() == 3
