@@ -169,22 +169,23 @@ class Browser:
             if header[0] == "id":
                 self.last_event_id = header[2]
                 self.messages.append(json.loads(data[2]))
+            elif header[2] == "gap":
+                self.messages.append(int(data[2]))
             else:
                 self.online_users = json.loads(data[2])
 
 
 def test_user_misses_and_repeats_nothing_across_gateways(cluster):
-    def start_gateway(index):
-        return start_process(
-            "node", REPOSITORY / "examples/gateway/dist/gateway.js", cluster.nodes[index].data_directory, "0"
-        )
-
     def post_messages(url, numbers):
         for number in numbers:
             HTTP_CLIENT.open(f"{url}/messages?user=bob&text={number}", b"", TIMEOUT).close()
 
     alice, bob = Browser("alice"), Browser("bob")
-    with start_gateway(0) as first_gateway, start_gateway(1) as second_gateway, ThreadPoolExecutor() as executor:
+    with (
+        start_gateway(cluster.nodes[0]) as first_gateway,
+        start_gateway(cluster.nodes[1]) as second_gateway,
+        ThreadPoolExecutor() as executor,
+    ):
         [first_url], [second_url] = read_lines(first_gateway, 1), read_lines(second_gateway, 1)
         post_messages(second_url, range(150))
         posting = executor.submit(post_messages, second_url, range(150, 450))
@@ -197,7 +198,7 @@ def test_user_misses_and_repeats_nothing_across_gateways(cluster):
         posting.result()
         assert alice.messages == [f"bob: {number}" for number in range(450)]
 
-        with start_gateway(0) as restarted_gateway, bob.connect(read_lines(restarted_gateway, 1)[0]):
+        with start_gateway(cluster.nodes[0]) as restarted_gateway, bob.connect(read_lines(restarted_gateway, 1)[0]):
             bob.read_until(lambda: bob.online_users == ["bob"] and bob.messages == alice.messages)
             with alice.connect(second_url):
                 bob.read_until(lambda: bob.online_users == ["alice", "bob"])
@@ -255,3 +256,88 @@ def test_shared_workers_apply_each_deposit_once_through_sigkill(cluster, tmp_pat
             lambda: not any(group["retained_bytes"] for group in node.get_json("/v1/groups")["groups"]), "the last acks"
         )
     assert read_balance() == (1 + round_count * batch_size) * len(groups)
+
+
+def start_gateway(node):
+    return start_process("node", REPOSITORY / "examples/gateway/dist/gateway.js", node.data_directory, "0")
+
+
+def test_gateway_gives_an_existing_room_a_history_and_reports_a_gap(cluster):
+    node, alice = cluster.nodes[0], Browser("alice")
+    node.run_command("group", "create", "room", "--open")
+    with start_gateway(cluster.nodes[1]) as gateway:
+        assert gateway.wait() == 1, "a gateway that cannot add the history has started"
+    node.run_command("group", "leave", "room", "--peer", cluster.nodes[1].peer_id)
+    with start_gateway(node) as gateway:
+        [url] = read_lines(gateway, 1)
+        node.run_command("send", "room", "--lines", input="1\n2\n")
+        wait_until(lambda: node.get_json("/v1/groups/room/members")["members"][0]["cursor"] == 2, "the gateway's ack")
+        assert node.get_json("/v1/groups/room")["history_ms"] > 0
+        with alice.connect(url):
+            alice.read_until(lambda: len(alice.messages) == 2)
+        node.run_command("send", "room", "--lines", input="3\n4\n5\n")
+        node.run_command("group", "purge", "room")
+        node.run_command("send", "room", "6")
+        with alice.connect(url):
+            alice.read_until(lambda: "6" in alice.messages)
+    assert alice.messages == ["1", "2", 3, "6"]
+
+
+def test_gateway_reads_the_presence_list_again_after_a_rejoin(cluster):
+    admin, node, viewer = cluster.nodes[0], cluster.nodes[1], Browser("viewer")
+    admin.run_command("group", "create", "room-presence", "--open", "--compact")
+    admin.run_command("send", "room-presence", "--key", "other/1", "alice")
+    with start_gateway(node) as gateway, viewer.connect(read_lines(gateway, 1)[0]):
+        viewer.read_until(lambda: viewer.online_users == ["alice", "viewer"])
+        admin.run_command("group", "leave", "room-presence", "--peer", node.peer_id)
+        admin.run_command("send", "room-presence", "--key", "other/1", "")
+        admin.run_command("group", "join", "room-presence", "--peer", node.peer_id)
+        admin.run_command("send", "room-presence", "--key", "other/2", "bob")
+        viewer.read_until(lambda: "bob" in viewer.online_users)
+        assert viewer.online_users == ["bob", "viewer"]
+
+
+def test_gateway_removes_a_user_who_left_during_an_outage_of_its_node(cluster):
+    node, alice = cluster.add_member(), Browser("alice")
+    with start_gateway(node) as gateway:
+        [url] = read_lines(gateway, 1)
+        with alice.connect(url):
+            alice.read_until(lambda: alice.online_users == ["alice"])
+            node.stop()
+        # The second of these sends times out after the first removal has.
+        for _ in range(2):
+            with pytest.raises(OSError):
+                HTTP_CLIENT.open(f"{url}/messages?text=", b"", TIMEOUT)
+        node.start()
+        wait_until(lambda: not node.get_json("/v1/groups/room-presence/state")["entries"], "the removal")
+
+
+def test_chat_leaves_the_membership_events_of_other_groups(cluster):
+    node = cluster.nodes[0]
+    node.run_command("group", "create", "orders", "--member", "self")
+    node.run_command("group", "leave", "orders")
+    with start_process("node", REPOSITORY / "examples/chat/dist/chat.js", node.data_directory, "lobby", "ada") as chat:
+        chat.stdin.write("hello\n")
+        assert read_lines(chat, 2) == ["* joined lobby", "#1 ada: hello"]
+        chat.stdin.close()
+        assert chat.wait() == 0
+    with start_process(cluster.executable, "listen", "--data-dir", node.data_directory) as listener:
+        assert read_lines(listener, 2) == ['"orders" joined; first sequence 1', '"orders" left; last sequence 0']
+
+
+def test_consumer_applies_the_deposits_of_a_deleted_group(cluster, tmp_path):
+    node, script = cluster.nodes[0], REPOSITORY / "examples/sqlite-consumer/consumer.py"
+    node.run_command("group", "create", "january", "--member", "self")
+    node.run_command("send", "january", "--lines", input='{"account": "a", "amount": 1}\n' * 2)
+    node.run_command("group", "delete", "january")
+    with start_process(sys.executable, script, node.data_directory, "january", tmp_path / "ledger.db") as consumer:
+        assert read_lines(consumer, 2) == ["applied 1", "applied 2"]
+
+
+def test_host_reads_every_tick_before_it_sends_one(cluster):
+    node, script = cluster.nodes[0], REPOSITORY / "examples/host-migration/host.py"
+    node.run_command("group", "create", "match", "--member", "self")
+    node.run_command("send", "match", "--lines", input="tick\n" * 50)
+    with start_process(sys.executable, script, node.data_directory, "match") as host:
+        assert read_lines(host, 1) == ["sent tick 51"]
+        wait_until(lambda: node.get_json("/v1/groups/match/members")["members"][0]["cursor"] >= 50, "the host's ack")

@@ -9,7 +9,7 @@ if (!dataDirectory || !room || !userName) {
   process.exit(2);
 }
 
-const client = await Client.connect({ dataDirectory });
+const client = await Client.connect({ dataDirectory, acksMembershipEvents: false });
 try {
   await client.createGroup(room, { open: true });
 } catch (error) {

@@ -7,10 +7,13 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
-import { Client, type CreateOptions, type MessageInfo, RefusedError } from "listcast";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, type CreateOptions, type MessageInfo, OperationError, RefusedError } from "listcast";
 
 const ROOM = "room";
 const PRESENCE = "room-presence";
+const HISTORY_MS = 24 * 3600 * 1000;
+const RETRY_DELAY_MS = 500;
 /** A browser with more unsent bytes is disconnected, and then catches up from the history. */
 const MAX_BUFFERED_BYTES = 4 << 20;
 const PAGE = readFileSync(new URL("../index.html", import.meta.url));
@@ -28,21 +31,37 @@ if (!dataDirectory || !port) {
   process.exit(2);
 }
 
-const client = await Client.connect({ dataDirectory });
+const client = await Client.connect({ dataDirectory, acksMembershipEvents: false });
 const browsers = new Set<Browser>();
 /** The user of each connection to any gateway, by `PEER_ID/CONNECTION_ID`. */
 const onlineUsers = new Map<string, string>();
+/** The last change that `onlineUsers` was read with. */
+let presenceSequence = 0;
 let lastRoomSequence = 0;
+let isReady = false;
 
-await joinGroup(ROOM, { historyMs: 24 * 3600 * 1000 });
-await joinGroup(PRESENCE, { compact: true });
-const subscription = await client.subscribe({ cursors: { [PRESENCE]: await loadPresence() }, takeover: true });
-// The connections of this gateway's previous process have ended with it.
-const staleKeys = [...onlineUsers.keys()].filter((key) => key.startsWith(client.peerId));
-await Promise.all(staleKeys.map((key) => client.send(PRESENCE, "", { key })));
-
-const server = createServer((request, response) => handleRequest(request, response).catch(() => response.destroy()));
+// The port is bound first, so that a failed start does not end the gateway that has it.
+const server = createServer((request, response) => {
+  if (isReady) handleRequest(request, response).catch(() => response.destroy());
+  else response.destroy();
+});
 await once(server.listen(Number(port), "127.0.0.1"), "listening");
+
+await joinGroup(ROOM, { historyMs: HISTORY_MS });
+// A room that existed may have no history, without which an ack drops messages that a browser has yet to get.
+if ((await client.describeGroup(ROOM)).historyMs === 0) {
+  await client.updateGroup(ROOM, { historyMs: HISTORY_MS }).catch((cause) => {
+    throw new Error(`group "${ROOM}" has no history; run "listcast group update ${ROOM} --history 24h" as its admin`, {
+      cause,
+    });
+  });
+}
+await joinGroup(PRESENCE, { compact: true });
+const subscription = await client.subscribe({ takeover: true });
+await loadPresence();
+// The connections of this gateway's previous process have ended with it.
+await Promise.all([...onlineUsers.keys()].filter((key) => key.startsWith(client.peerId)).map(removePresence));
+isReady = true;
 console.log(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
 
 for await (const event of subscription) {
@@ -52,9 +71,12 @@ for await (const event of subscription) {
       if (event.sequence === browser.cursor + 1 && !browser.isCatchingUp) writeMessage(browser, event);
       else if (event.sequence > browser.cursor) catchUp(browser).catch(() => browser.response.destroy());
     }
-  } else if (event.group === PRESENCE && (event.type === "message" || event.type === "gap")) {
-    if (event.type === "message") applyPresence(event);
-    else await loadPresence();
+  } else if (event.type === "message" && event.group === PRESENCE) {
+    if (event.sequence > presenceSequence) applyPresence(event);
+    browsers.forEach(writePresence);
+  } else if (event.group === PRESENCE || event.type === "long_absence") {
+    // A gap, and the time between two memberships, hide changes.
+    await retryUntilAnswered(loadPresence).catch(console.error);
     browsers.forEach(writePresence);
   }
   // The history keeps the messages for browsers, so the ack need not wait for them.
@@ -68,16 +90,36 @@ async function joinGroup(group: string, options: CreateOptions): Promise<void> {
   await client.join(group);
 }
 
-/** Reads the presence list, and returns the sequence after which its messages have to be applied. */
-async function loadPresence(): Promise<number> {
+/** Repeats an idempotent operation for as long as the node or the shard is unavailable. */
+async function retryUntilAnswered<T>(startOperation: () => Promise<T>): Promise<T> {
+  for (;;) {
+    try {
+      return await startOperation();
+    } catch (error) {
+      const isTransient =
+        error instanceof OperationError &&
+        (error.outcome === "unknown" || ["unavailable", "overloaded"].includes(error.code));
+      if (!isTransient || client.connectionState === "failed") throw error;
+    }
+    await sleep(RETRY_DELAY_MS);
+  }
+}
+
+function removePresence(key: string): Promise<number> {
+  return retryUntilAnswered(() => client.send(PRESENCE, "", { key }));
+}
+
+async function loadPresence(): Promise<void> {
   let page = await client.readState(PRESENCE);
   const { lastSequence } = page;
-  onlineUsers.clear();
-  for (;;) {
-    page.entries.forEach(applyPresence);
-    if (page.nextAfter === null) return lastSequence;
+  const entries = [...page.entries];
+  while (page.nextAfter !== null) {
     page = await client.readState(PRESENCE, { after: page.nextAfter });
+    entries.push(...page.entries);
   }
+  presenceSequence = lastSequence;
+  onlineUsers.clear();
+  entries.forEach(applyPresence);
 }
 
 function applyPresence({ key = "", payload }: MessageInfo): void {
@@ -102,7 +144,7 @@ async function streamEvents(user: string, cursor: number, response: ServerRespon
   const key = `${client.peerId}/${crypto.randomUUID()}`;
   response.writeHead(200, { "content-type": "text/event-stream" }).on("close", () => {
     browsers.delete(browser);
-    client.send(PRESENCE, "", { key }).catch(console.error);
+    removePresence(key).catch(console.error);
   });
   browsers.add(browser);
   await Promise.all([client.send(PRESENCE, user, { key }), catchUp(browser)]);
@@ -115,7 +157,9 @@ async function catchUp(browser: Browser): Promise<void> {
   while (browser.isCatchingUp) {
     if (browser.response.writableNeedDrain) await once(browser.response, "drain");
     const page = await client.readMessages(ROOM, { after: browser.cursor });
-    browser.cursor = Math.max(browser.cursor, page.firstAvailableSequence - 1);
+    const missedCount = page.firstAvailableSequence - 1 - browser.cursor;
+    if (missedCount > 0 && browser.cursor > 0) writeEvent(browser, "event: gap", missedCount);
+    browser.cursor += Math.max(0, missedCount);
     for (const message of page.messages) writeMessage(browser, message);
     browser.isCatchingUp = page.nextAfter !== null || browser.cursor < lastRoomSequence;
   }

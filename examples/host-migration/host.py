@@ -7,6 +7,7 @@ sent with its expected sequence, so a host never builds on a state that it has n
 import argparse
 import asyncio
 import itertools
+import sys
 from contextlib import suppress
 
 import listcast
@@ -15,32 +16,73 @@ TICK_INTERVAL = 0.05
 HOST_TIMEOUT = 1.0
 
 
-async def wait_for_silence(client: listcast.Client, match: str) -> None:
-    with suppress(TimeoutError):
-        async with await client.subscribe() as subscription, asyncio.timeout(HOST_TIMEOUT) as timeout:
-            async for event in subscription:
-                if event.group == match:
-                    client.ack_message(event)
-                    timeout.reschedule(asyncio.get_running_loop().time() + HOST_TIMEOUT)
+class TickReader:
+    """Follows the match. `last_sequence` is the last tick that this peer has seen."""
+
+    def __init__(self, client: listcast.Client, subscription: listcast.Subscription, match: str, cursor: int) -> None:
+        self._client, self._subscription, self._match, self.last_sequence = client, subscription, match, cursor
+
+    async def read_event(self) -> None:
+        while (event := await self._subscription.receive()).group != self._match:
+            pass
+        if isinstance(event, listcast.Message):
+            self.last_sequence = event.sequence
+        elif isinstance(event, listcast.Gap) and event.reason == "acknowledged":
+            self.last_sequence = event.last_sequence
+        elif isinstance(event, listcast.Gap):
+            sys.exit(f"ticks {event.first_sequence} to {event.last_sequence} are lost: {event.reason}")
+        elif isinstance(event, listcast.Left) and event.last_sequence >= self.last_sequence:
+            self._client.ack_message(event)
+            raise listcast.RefusedError("not_member", f"this peer was removed from {self._match!r}")
+        self._client.ack_message(event)
+
+    async def wait_for_silence(self) -> None:
+        with suppress(TimeoutError):
+            while True:
+                await asyncio.wait_for(self.read_event(), HOST_TIMEOUT)
 
 
-async def send_ticks(client: listcast.Client, match: str) -> None:
-    for sequence in itertools.count((await client.describe_group(match)).last_sequence + 1):
+async def read_cursor(client: listcast.Client, match: str) -> int:
+    """Returns the sequence after which this peer receives the match's ticks."""
+    after = None
+    while True:
+        page = await client.list_members(match, after=after)
+        for member in page.members:
+            if member.peer_id == client.peer_id:
+                return max(member.cursor, member.first_sequence - 1)
+        if (after := page.next_after) is None:
+            raise listcast.RefusedError("not_member", f"this peer is not a member of {match!r}")
+
+
+async def become_host(client: listcast.Client, match: str, is_standby: bool) -> int:
+    """Returns the last tick, once this peer has seen it."""
+    admins, cursor = (await client.describe_group(match)).admins, await read_cursor(client, match)
+    async with await client.subscribe(cursors={match: cursor}) as subscription:
+        reader = TickReader(client, subscription, match, cursor)
+        if is_standby:
+            await reader.wait_for_silence()
+            await client.replace_admins(match, [client.peer_id], expected_admins=admins)
+            for peer in set(admins) - {client.peer_id}:
+                await client.leave(match, peer=peer)
+        # The silence may have been that of this peer's own node.
+        last_sequence = (await client.describe_group(match)).last_sequence
+        while reader.last_sequence < last_sequence:
+            await reader.read_event()
+        return reader.last_sequence
+
+
+async def send_ticks(client: listcast.Client, match: str, seen_sequence: int) -> None:
+    for sequence in itertools.count(seen_sequence + 1):
         await client.send(match, f"tick {sequence}", expected_sequence=sequence)
         print(f"sent tick {sequence}", flush=True)
         await asyncio.sleep(TICK_INTERVAL)
 
 
 async def run_host(data_directory: str, match: str, is_standby: bool) -> None:
-    async with await listcast.connect(data_directory=data_directory) as client:
+    limits = listcast.Limits(acks_membership_events=False)
+    async with await listcast.connect(data_directory=data_directory, limits=limits) as client:
         try:
-            if is_standby:
-                admins = (await client.describe_group(match)).admins
-                await wait_for_silence(client, match)
-                await client.replace_admins(match, [client.peer_id], expected_admins=admins)
-                for peer in set(admins) - {client.peer_id}:
-                    await client.leave(match, peer=peer)
-            await send_ticks(client, match)
+            await send_ticks(client, match, await become_host(client, match, is_standby))
         except listcast.RefusedError as error:
             if error.code not in ("admins_conflict", "forbidden", "not_member", "sequence_conflict"):
                 raise

@@ -2,6 +2,7 @@
 
 Each message is JSON: {"account": "alice", "amount": 5}. One transaction advances the group's cursor and stores the
 deposit, and does nothing if the cursor has passed the message. The ack follows the commit, and only releases it.
+One cursor suffices because this loop applies one message at a time. docs/clients.md has the recipe for concurrent ones.
 """
 
 import argparse
@@ -61,12 +62,25 @@ def load_cluster_id(database: sqlite3.Connection, client: listcast.Client) -> st
     return str(row[0])
 
 
+async def join_group(client: listcast.Client, group: str) -> None:
+    try:
+        await client.join(group)
+    except listcast.RefusedError as error:
+        if error.code not in ("group_not_found", "forbidden"):
+            raise
+        # A membership that has ended may still be owed deposits.
+        print(f"cannot join {group!r}: {error.message}", file=sys.stderr)
+
+
 async def consume_deposits(
     data_directory: str, groups: list[str], database: sqlite3.Connection, is_shared: bool
 ) -> None:
-    async with await listcast.connect(data_directory=data_directory) as client:
-        await asyncio.gather(*map(client.join, groups))
-        cursors, cluster_id = read_cursors(database), load_cluster_id(database, client)
+    limits = listcast.Limits(acks_membership_events=False)
+    async with await listcast.connect(data_directory=data_directory, limits=limits) as client:
+        cursors = read_cursors(database)
+        # A group with a cursor has been joined, and a second join would undo a removal.
+        await asyncio.gather(*(join_group(client, group) for group in groups if group not in cursors))
+        cluster_id = load_cluster_id(database, client)
         if is_shared:
             subscription = await client.subscribe(cluster_id=cluster_id, shared=True)
         else:
@@ -78,8 +92,11 @@ async def consume_deposits(
         async for event in subscription:
             if isinstance(event, listcast.LongAbsence):
                 print("deposits of memberships that have ended may be lost", file=sys.stderr)
+                client.ack_message(event)
             if event.group not in groups:
                 continue
+            if isinstance(event, listcast.Left):
+                print(f"the membership in {event.group!r} has ended", file=sys.stderr)
             # A gap below the cursor only has deposits that the previous process applied and acknowledged.
             if isinstance(event, listcast.Gap) and event.last_sequence > read_cursors(database).get(event.group, 0):
                 sys.exit(f"deposits {event.first_sequence} to {event.last_sequence} are lost: {event.reason}")
