@@ -6,7 +6,7 @@ use listcast_frames::{binary, json};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(text) = str::from_utf8(input) {
-        _ = json::decode_command(text);
+        _ = json::decode_command(text, listcast_wire::PeerId([0; 16]));
     }
     let mut frame = Bytes::copy_from_slice(input);
     while !frame.is_empty() {

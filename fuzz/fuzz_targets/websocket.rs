@@ -1,7 +1,7 @@
 //! The bytes of a WebSocket connection to a running peer, in each protocol.
 #![no_main]
 
-use listcast_connection::{Dispatcher, Protocol, Stream};
+use listcast_connection::{Dispatcher, Protocol, Stream, StreamState};
 use listcast_fuzz::harness::Harness;
 use std::io;
 
@@ -18,6 +18,14 @@ impl Stream for SilentStream {
 
     fn is_dead(&mut self) -> bool {
         false
+    }
+
+    fn is_silent(&mut self, _: std::time::Duration) -> bool {
+        false
+    }
+
+    fn poll_state(&mut self) -> StreamState {
+        StreamState::default()
     }
 }
 

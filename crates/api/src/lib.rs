@@ -7,6 +7,7 @@
 //! - Connections that have shown no token are limited in number and in time.
 
 mod http;
+mod limits;
 mod listener;
 mod metrics;
 mod server;

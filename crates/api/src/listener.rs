@@ -1,13 +1,19 @@
 //! Accepts HTTP connections, and limits those that have shown no token in number and in time.
 
-use crate::state::ApiState;
+use crate::{limits::Limits, state::ApiState};
 use axum::{Extension, Router};
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use listcast_auth::Role;
+use listcast_connection::ClientProbe;
+use listcast_group::OperationError;
+use listcast_node::poll_socket_state;
 use listcast_unix_socket::UnixStream;
-use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
-use std::{collections::VecDeque, io, os::fd::AsRawFd, pin::pin, sync::Arc, time::Duration};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::sync::{Arc, OnceLock, Weak};
+use std::{collections::VecDeque, io, pin::pin, time::Duration};
 use tokio::net::{TcpListener, TcpStream, UnixListener};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::{either::Either, sync::CancellationToken};
@@ -17,8 +23,8 @@ use tower_layer::Layer;
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time that a connection has before it makes room for a newer one, and to finish a response after its timeout.
 const GRACE_PERIOD: Duration = Duration::from_millis(250);
-/// Such connections of one listener may use a quarter of the process's descriptors, and at most this many.
-const MAX_UNAUTHENTICATED_COUNT: u64 = 1024;
+/// Limits the head of a request, and what a connection buffers of a body.
+const MAX_BUFFER_BYTES: usize = 32 << 10;
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(3)).with_retries(5);
 const MAX_PROBE_INTERVAL_MILLISECONDS: libc::c_int = 5000;
@@ -30,13 +36,30 @@ pub(crate) enum Listener {
     Unix(UnixListener),
 }
 
-/// An extension of each request, through which the middleware lifts the limits of the request's connection.
-#[derive(Clone, Default)]
-pub(crate) struct PendingAuthentication(CancellationToken);
+/// An extension of each request. It does not keep the connection open.
+#[derive(Clone)]
+pub(crate) struct HttpConnection(Weak<ConnectionState>);
 
-impl PendingAuthentication {
-    pub fn mark_authenticated(&self) {
-        self.0.cancel();
+struct ConnectionState {
+    /// A duplicate, because the HTTP server owns the socket.
+    socket: OwnedFd,
+    /// Cancelled when the connection is authenticated or ends.
+    resolved: CancellationToken,
+    permit: OnceLock<OwnedSemaphorePermit>,
+}
+
+impl HttpConnection {
+    /// Replaces the limits of a connection without a token by those of `role`.
+    pub fn mark_authenticated(&self, limits: &Limits, role: Role) -> Result<(), OperationError> {
+        if let Some(state) = self.0.upgrade().filter(|state| state.permit.get().is_none()) {
+            drop(state.permit.set(limits.reserve_connection(role)?));
+            state.resolved.cancel();
+        }
+        Ok(())
+    }
+
+    pub fn create_probe(self) -> ClientProbe {
+        Arc::new(move || self.0.upgrade().is_none_or(|state| poll_socket_state(&state.socket).has_ended))
     }
 }
 
@@ -50,18 +73,19 @@ struct NewConnection {
 impl Listener {
     /// Serves connections until it is cancelled.
     pub async fn serve_connections(self, state: Arc<ApiState>, router: Router) {
-        let limit = MAX_UNAUTHENTICATED_COUNT.min(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4);
+        let limit = state.limits.max_unauthenticated_count;
         let mut new_connections = VecDeque::<NewConnection>::new();
         let (mut error_count, mut eviction_count) = (0u64, 0u64);
         loop {
             match self.accept_socket().await {
-                Ok(socket) => {
-                    let authentication = PendingAuthentication::default();
-                    let resolved = authentication.0.clone();
+                Ok((duplicate, socket)) => {
+                    let resolved = CancellationToken::new();
+                    let connection =
+                        ConnectionState { socket: duplicate, resolved: resolved.clone(), permit: OnceLock::new() };
                     let task = state.tasks.spawn(serve_connection(
                         socket,
                         router.clone(),
-                        authentication,
+                        connection.into(),
                         state.stopped.clone(),
                     ));
                     new_connections.retain(|connection| !connection.resolved.is_cancelled());
@@ -79,7 +103,7 @@ impl Listener {
                     sleep(GRACE_PERIOD).await;
                 }
             }
-            if new_connections.len() as u64 > limit
+            if new_connections.len() > limit
                 && let Some(oldest) = new_connections.pop_front()
                 && timeout_at(oldest.accept_time + GRACE_PERIOD, oldest.resolved.cancelled()).await.is_err()
             {
@@ -92,31 +116,31 @@ impl Listener {
         }
     }
 
-    async fn accept_socket(&self) -> io::Result<Socket> {
+    /// Returns a duplicate of the socket's descriptor, and the socket.
+    async fn accept_socket(&self) -> io::Result<(OwnedFd, Socket)> {
         match self {
-            Self::Unix(listener) => listener.accept().await?.0.try_into().map(Either::Right),
+            Self::Unix(listener) => {
+                let (stream, _) = listener.accept().await?;
+                Ok((stream.as_fd().try_clone_to_owned()?, Either::Right(stream.try_into()?)))
+            }
             Self::Tcp(listener) => {
                 let (stream, _) = listener.accept().await?;
                 stream.set_nodelay(true)?;
                 // Keepalives end the subscription of an idle client whose machine has vanished.
                 SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
                 limit_probe_interval(&stream);
-                Ok(Either::Left(stream))
+                Ok((stream.as_fd().try_clone_to_owned()?, Either::Left(stream)))
             }
         }
     }
 }
 
-async fn serve_connection(
-    socket: Socket,
-    router: Router,
-    authentication: PendingAuthentication,
-    stopped: CancellationToken,
-) {
-    let resolved = authentication.0.clone();
+async fn serve_connection(socket: Socket, router: Router, state: Arc<ConnectionState>, stopped: CancellationToken) {
+    let resolved = &state.resolved;
     let _guard = resolved.drop_guard_ref();
-    let service = TowerToHyperService::new(Extension(authentication).layer(router));
-    let builder = hyper::server::conn::http1::Builder::new();
+    let service = TowerToHyperService::new(Extension(HttpConnection(Arc::downgrade(&state))).layer(router));
+    let mut builder = hyper::server::conn::http1::Builder::new();
+    builder.max_buf_size(MAX_BUFFER_BYTES);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service).with_upgrades());
     tokio::select! {
         _ = &mut connection => return,

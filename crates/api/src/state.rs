@@ -1,6 +1,6 @@
 //! What all connections share.
 
-use crate::metrics::Metrics;
+use crate::{limits::Limits, metrics::Metrics};
 use listcast_auth::{Authenticator, Tokens};
 use listcast_node::Node;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,6 +9,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 pub(crate) struct ApiState {
     pub node: Node,
     pub metrics: Metrics,
+    pub limits: Limits,
     pub is_draining: AtomicBool,
     /// Cancelled once the node has stopped.
     pub stopped: CancellationToken,
@@ -21,6 +22,7 @@ impl ApiState {
         Self {
             node,
             metrics: Metrics::new(),
+            limits: Limits::new(),
             is_draining: AtomicBool::new(false),
             stopped: CancellationToken::new(),
             tasks: TaskTracker::new(),

@@ -52,6 +52,7 @@ async fn hand_over_socket(node: Node, upgrade: OnUpgrade, protocol: Protocol, ro
 pub(crate) fn create_hooks(state: &Arc<ApiState>) -> ConnectionHooks {
     let (metrics_state, query_state) = (Arc::downgrade(state), Arc::downgrade(state));
     ConnectionHooks {
+        max_connection_count: state.limits.max_stream_count,
         observe_request: Box::new(move |kind, duration, result| {
             metrics_state.upgrade().inspect(|state| state.metrics.record_request(kind, duration, result));
         }),

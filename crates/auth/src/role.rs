@@ -9,7 +9,7 @@ pub type Tokens = BTreeMap<Role, String>;
 /// The rights of a token. Each role includes the lower ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
-    /// Reads metrics, status, peers and group summaries, but no payload.
+    /// Reads metrics, status, peers, group summaries, member lists and traces, but no payload or receipts.
     Monitor,
     /// Acts as the node's peer.
     Application,
@@ -34,10 +34,17 @@ impl Role {
     pub fn required_for(method: &str, path: &str) -> Self {
         let segments: Vec<_> = path.split('?').next().unwrap_or(path).split('/').skip(1).take(4).collect();
         match (matches!(method, "GET" | "HEAD"), segments.as_slice()) {
-            (true, ["v1", "groups", _, "messages" | "state"]) | (false, ["v1", "groups", ..]) => Self::Application,
+            (true, ["v1", "groups", _, "messages" | "state" | "receipts"]) | (false, ["v1", "groups", ..]) => {
+                Self::Application
+            }
             (true, _) => Self::Monitor,
             (false, _) => Self::Operator,
         }
+    }
+
+    /// Returns the number of open connections, of at most `max_count`, from which one with this role is refused.
+    pub fn get_connection_limit(self, max_count: usize) -> usize {
+        if self == Self::Monitor { max_count - max_count / 4 } else { max_count }
     }
 
     /// Refuses as `forbidden` unless this role includes `required_role`.

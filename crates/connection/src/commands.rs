@@ -1,12 +1,13 @@
 //! Checks a connection's commands and applies them to the peer.
 
-use crate::requests::{Caller, ConnectionCall};
+use crate::order::Presence;
+use crate::requests::{Caller, ConnectionCall, create_lost_acks_error, is_change, is_wait};
 use crate::subscription::Subscriber;
-use crate::window::{Decision, MIN_REQUEST_BYTES, estimate_bytes};
+use crate::window::{Decision, MIN_REQUEST_BYTES, REPEATED_SHOW_BYTES, estimate_bytes};
 use crate::writer::CommandId;
 use crate::{ConnectionId, Dispatcher, Stream, reject_request};
 use listcast_auth::Role;
-use listcast_frames::{Command, MAX_CURSOR_COUNT, OperationKind, Reply, ServerItem, refuse_invalid, validate_timeout};
+use listcast_frames::{Command, MAX_CURSOR_COUNT, OperationKind, Reply, refuse_invalid, validate_timeout};
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence};
 use listcast_peer::Peer;
 use listcast_wire::Time;
@@ -21,12 +22,12 @@ enum Progress {
     Answer(Reply),
     /// The command has no answer, or gets it later.
     Applied,
-    /// The command is in `waiting_command`.
+    /// The command is the first of `waiting_commands`.
     Waiting,
 }
 
 impl<S: Stream> Dispatcher<S> {
-    /// Returns false if the command has to wait for room in the connection's window.
+    /// Returns false if the command has to wait. It is then the first of the connection's waiting commands.
     pub(crate) fn dispatch_command(
         &mut self,
         peer: &mut Peer,
@@ -71,10 +72,7 @@ impl<S: Stream> Dispatcher<S> {
             Command::Ack { group, sequence, event_id } => {
                 connection.has_unflushed_acks = true;
                 self.subscribers.observe_ack(peer, &group, sequence, event_id);
-                match self.subscribers.check_ack(id, &group) {
-                    Ok(()) => peer.record_ack(now, id, &group, sequence, event_id),
-                    Err(error) => connection.writer.push_item(ServerItem::AckError { group, sequence, error }),
-                }
+                peer.record_ack(now, id, &group, sequence, event_id);
                 return Ok(Progress::Applied);
             }
             Command::Release(group) => {
@@ -111,9 +109,14 @@ impl<S: Stream> Dispatcher<S> {
                     self.check_time = Some(now);
                 }
             }
+            Command::FlushAcks { .. } if mem::take(&mut connection.has_lost_acks) => {
+                return Err(create_lost_acks_error());
+            }
             Command::Session => {
                 let cluster_id = format_cluster_id(peer).unwrap_or_default();
-                return Ok(Progress::Answer(Reply::Session { id: peer.create_session(now)?, cluster_id }));
+                let id = peer.create_session(now)?;
+                connection.has_session = true;
+                return Ok(Progress::Answer(Reply::Session { id, cluster_id }));
             }
             command => return self.start_command(peer, now, id, command_id.clone(), command),
         }
@@ -138,28 +141,56 @@ impl<S: Stream> Dispatcher<S> {
             _ => (None, DOCUMENT_BYTES),
         };
         let kind = request.map(|request| OperationKind::from(&request.operation));
-        let has_session = request.is_some_and(|request| request.session.is_some());
-        if kind.is_some_and(|kind| kind != OperationKind::Ack) {
+        let is_read = kind == Some(OperationKind::Read) || matches!(command, Command::Cluster | Command::Trace(_));
+        let has_session =
+            request.is_some_and(|request| request.session.is_some()) || (is_read && connection.has_session);
+        if is_read || request.is_some_and(is_change) {
             if has_session && !connection.is_interrupted && !peer.is_serving() {
                 (connection.is_interrupted, self.check_time) = (true, Some(now));
             }
             if connection.is_interrupted {
+                connection.has_dropped_change |= connection.is_client_gone && !is_read;
                 return Ok(Progress::Applied);
             }
         }
-        if let Some(request) = request.filter(|_| kind == Some(OperationKind::Ack)) {
-            self.subscribers.check_ack(connection_id, &request.group)?;
+        if connection.has_dropped_change || (connection.is_client_gone && kind.is_none()) {
+            return Ok(Progress::Applied);
         }
+        connection.has_unflushed_acks |= kind == Some(OperationKind::Ack);
+        let shown_hash =
+            request.filter(|request| request.operation == Operation::Describe).map(|request| request.group.get_hash());
+        let byte_count = match request {
+            // The peer limits the number of waits, and they say nothing about the shard's progress.
+            Some(request) if is_wait(request) => 0,
+            _ if shown_hash.is_some_and(|hash| self.requests.show_counts.contains_key(&hash)) => REPEATED_SHOW_BYTES,
+            _ => byte_count,
+        };
         let target = request
             .zip(peer.get_directory())
             .map(|(request, directory)| directory.find_shard(request.group.get_hash()));
         if let Some(&time) = self.requests.success_times.get(&target) {
             connection.window.record_progress(target, time);
         }
-        match connection.window.decide_request(now, target, self.requests.busy_connection_count) {
+        let mut decision = match byte_count {
+            _ if connection.is_output_full() => Decision::Wait,
+            0 => Decision::Submit,
+            _ => connection.window.decide_request(now, target, self.requests.busy_connection_count),
+        };
+        if let Some(request) = request.filter(|request| decision == Decision::Submit && is_change(request)) {
+            match self.requests.changes.check_presence(now, connection_id, connection, &request.group) {
+                Presence::Present => self.requests.changes.record_change(connection_id, &request.group),
+                Presence::Unknown => decision = Decision::Wait,
+                Presence::Gone => {
+                    connection.handle_client_gone(now);
+                    connection.has_dropped_change = true;
+                    return Ok(Progress::Applied);
+                }
+            }
+        }
+        match decision {
             Decision::Submit => {}
             Decision::Wait => {
-                connection.waiting_command = Some(Box::new((command_id, command)));
+                connection.waiting_commands.push_front(command_id, command);
                 return Ok(Progress::Waiting);
             }
             Decision::Refuse => {
@@ -168,7 +199,16 @@ impl<S: Stream> Dispatcher<S> {
                 return Err(if let Some(request) = request { reject_request(request, error) } else { error });
             }
         }
-        let call = ConnectionCall { connection_id, command_id, start_time: now, target, byte_count, kind, has_session };
+        let call = ConnectionCall {
+            connection_id,
+            command_id,
+            start_time: now,
+            target,
+            byte_count,
+            kind,
+            has_session,
+            shown_hash,
+        };
         let is_operator = connection.role == Role::Operator;
         let token = self.start_call(call);
         match command {
@@ -191,10 +231,7 @@ fn get_required_role(command: &Command) -> Role {
         Command::Request(request)
             if matches!(
                 request.operation,
-                Operation::Describe
-                    | Operation::ListMembers { .. }
-                    | Operation::GetReceipts { .. }
-                    | Operation::ListGroups(_)
+                Operation::Describe | Operation::ListMembers { .. } | Operation::ListGroups(_)
             ) =>
         {
             Role::Monitor

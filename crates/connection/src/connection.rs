@@ -1,18 +1,28 @@
 //! One WebSocket connection: its stream, its two buffers and its closing handshake.
 
+use crate::order::PresenceCheck;
 use crate::reader::{FramingError, Input, Reader};
+use crate::usage::Usage;
+use crate::waiting::{WaitingCommands, is_ack};
 use crate::window::RequestWindow;
 use crate::writer::{CommandId, Writer};
 use crate::{Protocol, Stream};
 use listcast_auth::Role;
 use listcast_frames::Command;
-use listcast_group::{GroupName, OperationError, Sequence};
-use listcast_wire::Time;
+use listcast_group::{EventId, GroupName, OperationError, Sequence};
+use listcast_wire::{PeerId, Time};
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::{io::ErrorKind, time::Duration};
 use tungstenite::protocol::frame::coding::CloseCode;
 
-/// While this much output is unwritten, no command is read.
+/// While this much output is unwritten, no request starts.
 const MAX_OUTPUT_BYTES: usize = 1 << 20;
+/// While this much is, nothing is read. The results of a full window fit below it.
+const MAX_OUTPUT_BYTES_FOR_READS: usize = 32 << 20;
+/// After a read of this size, the client's machine may have had more to send than the stream took.
+const BACKLOG_READ_BYTES: usize = 16 << 10;
+/// A connection that has more unread input at its end is assumed to have an ack in it.
+const MAX_DISCARDED_READ_COUNT: usize = 64;
 /// The time that a client has to read the last output and to answer the close frame.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -27,8 +37,8 @@ pub(crate) enum Step {
     Read,
     /// The stream has no more bytes for now.
     Idle,
-    /// The client must read its answers first.
-    Paused,
+    /// The client has answered the ping with this number.
+    Pong(u64),
     Ended,
 }
 
@@ -38,15 +48,31 @@ pub(crate) struct Connection<S> {
     pub reader: Reader,
     pub window: RequestWindow,
     pub role: Role,
-    /// The command that waits for room in `window`.
-    pub waiting_command: Option<Box<(CommandId, Command)>>,
+    pub waiting_commands: WaitingCommands,
+    /// The tokens of its waits for receipts, which end with it.
+    pub wait_tokens: FxHashSet<u64>,
+    /// Its part of the dispatcher's totals.
+    pub usage: Usage,
+    pub presence: PresenceCheck,
+    /// Whether the next command may have been sent long ago.
+    pub has_input_backlog: bool,
+    pub is_client_gone: bool,
+    /// Whether a change was dropped because the client has gone. No later request may then take effect.
+    pub has_dropped_change: bool,
+    /// Whether the peer has stopped with unsaved acks since the connection's last `flush_acks`.
+    pub has_lost_acks: bool,
+    /// `listcast.binary.v1` cannot acknowledge a `left`. Each group's last one, and the number of the ping behind it.
+    pub unconfirmed_leaves: FxHashMap<GroupName, (EventId, u64)>,
+    pub ping_count: u64,
     /// The pages for the next subscription, or why one is missing.
     pub cursors: Result<Vec<(GroupName, Sequence)>, OperationError>,
     /// Whether requests are left unanswered, because the client retries them on its next connection.
     pub is_interrupted: bool,
+    /// Whether the client has asked for a session, and so repeats its unanswered reads too.
+    pub has_session: bool,
     pub has_unflushed_acks: bool,
     pub heartbeat_timeout: Option<Duration>,
-    /// The last time at which input was read, or was not asked for.
+    /// The last time at which input was read, or was not asked for although the client was reading.
     pub input_time: Time,
     pub is_queued_for_input: bool,
     pub is_queued_for_output: bool,
@@ -63,9 +89,19 @@ impl<S: Stream> Connection<S> {
             reader: Reader::new(protocol),
             window: RequestWindow::default(),
             role,
-            waiting_command: None,
+            waiting_commands: WaitingCommands::default(),
+            wait_tokens: FxHashSet::default(),
+            usage: Usage::default(),
+            presence: PresenceCheck::default(),
+            has_input_backlog: false,
+            is_client_gone: false,
+            has_dropped_change: false,
+            has_lost_acks: false,
+            unconfirmed_leaves: FxHashMap::default(),
+            ping_count: 0,
             cursors: Ok(Vec::new()),
             is_interrupted: false,
+            has_session: false,
             has_unflushed_acks: false,
             heartbeat_timeout: None,
             input_time: now,
@@ -77,18 +113,22 @@ impl<S: Stream> Connection<S> {
         }
     }
 
-    pub fn advance_input(&mut self, now: Time) -> Step {
-        if self.writer.get_pending_bytes() >= MAX_OUTPUT_BYTES && !self.writer.is_closed() {
-            return Step::Paused;
-        }
-        if let Some(waiting) = self.waiting_command.take() {
-            return Step::Command(waiting.0, waiting.1);
-        }
+    /// Returns whether the client must read its answers before another request starts.
+    pub fn is_output_full(&self) -> bool {
+        self.writer.get_pending_bytes() >= MAX_OUTPUT_BYTES && !self.writer.is_closed()
+    }
+
+    pub fn can_read(&self, read_ahead_bytes: usize) -> bool {
+        self.waiting_commands.has_room(read_ahead_bytes)
+            && (self.writer.get_pending_bytes() < MAX_OUTPUT_BYTES_FOR_READS || self.writer.is_closed())
+    }
+
+    pub fn advance_input(&mut self, now: Time, local_id: PeerId, read_ahead_bytes: usize) -> Step {
         // Closing a socket with unread input would reset it, and the client might not get the close frame.
         if self.is_close_received || self.is_input_invalid {
             self.reader.discard_input();
         }
-        match self.reader.take_input() {
+        match self.reader.take_input(local_id) {
             Ok(Some(Input::Command(id, command))) => return Step::Command(id, command),
             Ok(Some(Input::Malformed(malformed))) => {
                 if malformed.is_cursor_page {
@@ -97,22 +137,25 @@ impl<S: Stream> Connection<S> {
                 self.writer.push_answer(malformed.id, Err(malformed.error));
             }
             Ok(Some(Input::Ping(payload))) => self.writer.push_pong(payload),
+            Ok(Some(Input::Pong(payload))) => return Step::Pong(payload.try_into().map_or(0, u64::from_le_bytes)),
             Ok(Some(Input::Skipped)) => {}
             Ok(Some(Input::Close)) => {
                 self.is_close_received = true;
                 return Step::Close;
             }
-            Ok(None) => return self.read_stream(now),
+            Ok(None) => return self.read_stream(now, read_ahead_bytes),
             Err(error) => self.reject_input(now, error),
         }
         Step::Continue
     }
 
-    fn read_stream(&mut self, now: Time) -> Step {
-        match self.stream.read_into(self.reader.prepare_buffer()) {
+    fn read_stream(&mut self, now: Time, read_ahead_bytes: usize) -> Step {
+        let buffer = self.reader.prepare_buffer(read_ahead_bytes);
+        match self.stream.read_into(buffer) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Step::Idle,
             Ok(0) | Err(_) => Step::Ended,
-            Ok(_) => {
+            Ok(byte_count) => {
+                self.has_input_backlog = byte_count >= BACKLOG_READ_BYTES || buffer.len() == buffer.capacity();
                 self.input_time = now;
                 Step::Read
             }
@@ -127,19 +170,55 @@ impl<S: Stream> Connection<S> {
                 Ok(byte_count @ 1..) => self.writer.consume_output(byte_count),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 // The input may still hold the client's last acks.
-                Ok(0) | Err(_) => {
-                    self.writer.discard_output();
-                    self.begin_close(now, CloseCode::Abnormal, "");
-                }
+                Ok(0) | Err(_) => self.handle_client_gone(now),
             }
             has_progress = true;
         }
         has_progress
     }
 
+    /// Stops the output and the requests. The remaining input is still read for its acks.
+    pub fn handle_client_gone(&mut self, now: Time) {
+        self.is_client_gone = true;
+        self.writer.discard_output();
+        self.begin_close(now, CloseCode::Abnormal, "");
+    }
+
+    /// Makes the next check of the connections remove this one.
+    pub fn drop_client(&mut self, now: Time) {
+        self.handle_client_gone(now);
+        self.close_deadline = Some(now);
+    }
+
     pub fn reject_input(&mut self, now: Time, FramingError(code, reason): FramingError) {
         self.is_input_invalid = true;
+        self.reader.discard_input();
+        self.waiting_commands = WaitingCommands::default();
         self.begin_close(now, code, reason);
+    }
+
+    /// Drops the input that has arrived and has not been applied. Returns whether it may have had an ack.
+    pub fn discard_commands(&mut self, now: Time, local_id: PeerId) -> bool {
+        self.stream.poll_state();
+        let (mut has_ack, mut read_count) = (std::mem::take(&mut self.waiting_commands).has_ack(), 0);
+        while !has_ack && read_count < MAX_DISCARDED_READ_COUNT {
+            match self.advance_input(now, local_id, BACKLOG_READ_BYTES << 4) {
+                Step::Command(_, command) => has_ack = is_ack(&command),
+                Step::Read => read_count += 1,
+                Step::Idle | Step::Ended => return false,
+                Step::Close | Step::Continue | Step::Pong(_) => {}
+            }
+        }
+        true
+    }
+
+    /// Returns whether the deadline has passed. Input that this node has yet to read postpones a heartbeat's.
+    pub fn has_expired(&mut self, now: Time, read_ahead_bytes: usize) -> bool {
+        let is_due = |connection: &Self| connection.get_deadline().is_some_and(|deadline| deadline <= now);
+        if is_due(self) && self.can_read(read_ahead_bytes) && self.stream.poll_state().has_input {
+            self.input_time = now;
+        }
+        is_due(self)
     }
 
     pub fn begin_close(&mut self, now: Time, code: CloseCode, reason: &str) {

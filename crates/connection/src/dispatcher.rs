@@ -1,25 +1,23 @@
 //! Owns the connections, and decides which of them reads or writes next.
 
 use crate::connection::{Connection, Step};
-use crate::reader::FramingError;
 use crate::requests::Requests;
 use crate::subscription::Subscribers;
+use crate::usage::Usage;
 use crate::window::STALL_TIMEOUT;
 use crate::{ConnectionId, Protocol, Stream, StreamStatistics};
 use listcast_auth::Role;
-use listcast_frames::MAX_FRAME_BYTES;
 use listcast_group::{ErrorCode, OperationError, SubscriberId};
 use listcast_peer::Peer;
-use listcast_wire::Time;
+use listcast_wire::{PeerId, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::{mem, time::Duration};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 const MAX_CONNECTION_COUNT: usize = 4096;
-/// The limit of the incomplete messages of all connections. Only one with a large message is closed for it.
-const MAX_INPUT_BYTES: usize = 2 * MAX_FRAME_BYTES;
-const LARGE_MESSAGE_BYTES: usize = 1 << 20;
+/// At a stop, the peer takes requests for at most this time while shared subscribers finish their messages.
+const DRAIN_DELAY: Duration = Duration::from_secs(1);
 /// The steps of one connection in one turn. A read counts as `READ_STEP_COUNT`.
 const TURN_STEP_COUNT: usize = 1024;
 const READ_STEP_COUNT: usize = 128;
@@ -42,7 +40,13 @@ pub struct Dispatcher<S> {
     output_queue: ConnectionQueue,
     pub(crate) resume_time: Option<Time>,
     pub(crate) check_time: Option<Time>,
+    pub(crate) usage: Usage,
+    max_connection_count: usize,
     last_connection_number: u32,
+    /// When the peer's drain begins at the latest.
+    drain_time: Option<Time>,
+    /// The ID of the peer that has stopped last.
+    stopped_peer_id: Option<PeerId>,
 }
 
 impl<S> Default for Dispatcher<S> {
@@ -57,7 +61,11 @@ impl<S> Default for Dispatcher<S> {
             output_queue,
             resume_time,
             check_time,
+            usage: Usage::default(),
+            max_connection_count: MAX_CONNECTION_COUNT,
             last_connection_number: 0,
+            drain_time: None,
+            stopped_peer_id: None,
         }
     }
 }
@@ -73,6 +81,11 @@ impl<S: Stream> Dispatcher<S> {
         }
     }
 
+    /// Lowers the limit of the number of connections to `count`.
+    pub fn limit_connections(&mut self, count: usize) {
+        self.max_connection_count = MAX_CONNECTION_COUNT.min(count);
+    }
+
     /// Adds a stream whose WebSocket handshake is complete. `input` holds the bytes that were read past the handshake.
     pub fn add_connection(
         &mut self,
@@ -84,9 +97,10 @@ impl<S: Stream> Dispatcher<S> {
         input: &[u8],
     ) {
         let mut connection = Connection::new(now, stream, protocol, role);
-        connection.reader.prepare_buffer().extend_from_slice(input);
-        if self.connections.len() >= MAX_CONNECTION_COUNT {
-            connection.begin_close(now, CloseCode::Again, &format!("the node has {MAX_CONNECTION_COUNT} connections"));
+        connection.reader.prepare_buffer(0).extend_from_slice(input);
+        let limit = role.get_connection_limit(self.max_connection_count);
+        if self.connections.len() >= limit {
+            connection.begin_close(now, CloseCode::Again, &format!("the node has {limit} connections"));
             connection.write_stream(now);
             return;
         }
@@ -119,13 +133,19 @@ impl<S: Stream> Dispatcher<S> {
                     self.resume_time = Some(self.resume_time.map_or(resume_time, |time| time.min(resume_time)));
                     self.handle_ready(id);
                 }
+                self.update_usage(now, id);
             }
         }
         if self.check_time.is_some_and(|time| time <= now) {
             self.check_connections(peer, now);
         }
+        self.cancel_abandoned_waits(peer, now);
+        if self.subscribers.is_draining {
+            self.advance_drain(peer, now);
+        }
         self.update_absence_notice(peer, now);
         self.resume_subscribers(peer);
+        self.subscribers.reservations.end_overdue(peer, now);
         if self.subscribers.sharing.is_some() {
             self.advance_sharing(peer, now);
         }
@@ -140,11 +160,17 @@ impl<S: Stream> Dispatcher<S> {
         while let Some(id) = self.output_queue.pop() {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.is_queued_for_output = false;
+            let was_output_full = connection.is_output_full();
             if connection.write_stream(now) && connection.is_queued_for_input {
                 self.resume_time = Some(now);
+                if was_output_full {
+                    connection.input_time = now;
+                }
             }
             if connection.is_finished() {
-                self.remove_connection(id);
+                self.remove_connection(now, id);
+            } else {
+                self.update_usage(now, id);
             }
         }
         if self.can_resume_subscriber() {
@@ -157,28 +183,51 @@ impl<S: Stream> Dispatcher<S> {
         let sharing = self.subscribers.sharing.as_ref();
         let sharing_time =
             sharing.and_then(|sharing| sharing.poll_timeout().into_iter().chain(self.get_group_resume_time()).min());
-        [self.resume_time, self.check_time, sharing_time].into_iter().flatten().min()
+        let (reservation_time, wait_time) =
+            (self.subscribers.reservations.poll_timeout(), self.requests.wait_check_time);
+        [self.resume_time, self.check_time, sharing_time, reservation_time, wait_time, self.drain_time]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Begins an orderly stop. The shared subscribers are asked to release their groups, and the peer's drain waits for
+    /// their acks, because any of them may get a group after the restart.
+    pub fn begin_drain(&mut self, now: Time) {
+        (self.subscribers.is_draining, self.drain_time) = (true, Some(now + DRAIN_DELAY));
+        self.request_all_releases(now);
+    }
+
+    #[cold]
+    fn advance_drain(&mut self, peer: &mut Peer, now: Time) {
+        let are_acks_expected = self.subscribers.sharing.as_ref().is_some_and(|sharing| sharing.awaits_release());
+        if self.drain_time.take_if(|time| !are_acks_expected || *time <= now).is_some() {
+            peer.begin_drain(now);
+        }
+        peer.set_acks_expected(are_acks_expected);
     }
 
     /// Ends everything that waits for a peer which has stopped. The connections may go on with its replacement.
     pub fn handle_peer_stopped(&mut self, peer: &Peer, now: Time) {
         self.end_subscriptions(OperationError::refused(ErrorCode::Unavailable, "the node stopped or restarted"));
         self.interrupt_requests(now);
-        for id in self.find_connections(|connection| connection.has_unflushed_acks && peer.has_unsaved_acks()) {
-            if let Some(connection) = self.modify_connection(id) {
-                connection.begin_close(now, CloseCode::Error, "acks may be unsaved: the node stops or restarts");
-            }
+        self.stopped_peer_id = Some(peer.peer_id());
+        if peer.has_unsaved_acks() {
+            self.report_lost_acks();
+            self.close_connections(now, peer.peer_id(), true, |connection| connection.has_unflushed_acks);
         }
         // An image of the founder rejoins the real cluster, whose ID its clients must check before they acknowledge.
         let has_forked =
             peer.needs_restart() && peer.get_directory().is_some_and(|directory| directory.final_id().is_none());
-        self.close_connections(now, if has_forked { |_| true } else { |connection| connection.is_interrupted });
+        self.close_connections(now, peer.peer_id(), false, |connection| has_forked || connection.is_interrupted);
         self.write_streams(now);
     }
 
-    /// Sends each connection a close frame. Returns whether all output is written; otherwise, call it again.
+    /// Follows [`Self::handle_peer_stopped`], and sends each connection a close frame. Returns whether all output is written; otherwise, call it again.
     pub fn shut_down(&mut self, now: Time) -> bool {
-        self.close_connections(now, |_| true);
+        if let Some(peer_id) = self.stopped_peer_id {
+            self.close_connections(now, peer_id, false, |_| true);
+        }
         self.write_streams(now);
         self.connections.values().all(|connection| connection.writer.get_pending_bytes() == 0)
     }
@@ -204,63 +253,75 @@ impl<S: Stream> Dispatcher<S> {
     /// Gives one connection a turn. Returns when it needs the next one, unless its stream will report that.
     #[inline(never)]
     fn read_commands(&mut self, peer: &mut Peer, now: Time, id: ConnectionId) -> Option<Time> {
-        let mut step_count = 0;
+        let (local_id, read_ahead_bytes) = (peer.peer_id(), self.get_read_ahead_bytes());
+        // The first waiting command is tried once per turn.
+        let (mut step_count, mut is_blocked) = (0, false);
         while step_count < TURN_STEP_COUNT {
             step_count += 1;
             let connection = self.modify_connection(id)?;
             connection.is_queued_for_input = false;
-            match connection.advance_input(now) {
-                Step::Command(command_id, command) => {
-                    if !self.dispatch_command(peer, now, id, command_id, command) {
-                        return self.pause_connection(now, id);
-                    }
+            if !is_blocked && let Some((command_id, command)) = connection.waiting_commands.pop_front() {
+                connection.has_input_backlog = true;
+                is_blocked = !self.dispatch_command(peer, now, id, command_id, command);
+                continue;
+            }
+            if !is_blocked && mem::take(&mut connection.waiting_commands.has_close_frame) {
+                self.handle_close_frame(peer, now, id);
+                continue;
+            }
+            if !connection.can_read(read_ahead_bytes) {
+                // A client that reads nothing is the cause of this pause, so its heartbeat's timeout keeps running.
+                if !connection.is_output_full() {
+                    connection.input_time = now;
                 }
-                Step::Close => self.handle_close_frame(peer, now, id),
+                return Some(get_retry_time(now));
+            }
+            match connection.advance_input(now, local_id, read_ahead_bytes) {
+                Step::Command(command_id, command) if connection.waiting_commands.can_overtake(&command) => {
+                    is_blocked |= !self.dispatch_command(peer, now, id, command_id, command);
+                }
+                Step::Command(command_id, command) => connection.waiting_commands.push_back(command_id, command),
+                Step::Close => connection.waiting_commands.has_close_frame = true,
+                Step::Pong(ping_number) => self.confirm_leaves(peer, now, id, ping_number),
                 Step::Continue => {}
                 Step::Read => {
                     step_count += READ_STEP_COUNT;
-                    if connection.reader.get_buffered_bytes() > LARGE_MESSAGE_BYTES {
-                        self.enforce_input_limit(now, id);
-                    }
+                    self.update_usage(now, id);
                 }
-                Step::Idle => return None,
-                Step::Paused => return self.pause_connection(now, id),
+                Step::Idle => return is_blocked.then(|| get_retry_time(now)),
                 Step::Ended => {
-                    self.unsubscribe(peer, id);
-                    self.remove_connection(id);
+                    self.disconnect_subscriber(peer, now, id);
+                    self.remove_connection(now, id);
                 }
             }
         }
         Some(now)
     }
 
-    fn pause_connection(&mut self, now: Time, id: ConnectionId) -> Option<Time> {
-        self.connections.get_mut(&id)?.input_time = now;
-        // A multiple of the interval, so that other wake-ups do not move the driver's timer.
-        Some(Time((now.0 + 1).next_multiple_of(STALL_TIMEOUT.as_micros() as u64)))
-    }
-
-    fn enforce_input_limit(&mut self, now: Time, id: ConnectionId) {
-        let input_bytes: usize =
-            self.connections.values().map(|connection| connection.reader.get_buffered_bytes()).sum();
-        if let Some(connection) = self.connections.get_mut(&id).filter(|_| input_bytes > MAX_INPUT_BYTES) {
-            connection
-                .reject_input(now, FramingError(CloseCode::Again, "too many large messages are arriving at once"));
-        }
-    }
-
-    fn remove_connection(&mut self, id: ConnectionId) {
-        let is_busy = self.connections.remove(&id).is_some_and(|connection| !connection.window.is_empty());
-        self.requests.busy_connection_count -= usize::from(is_busy);
+    fn remove_connection(&mut self, now: Time, id: ConnectionId) {
+        let Some(connection) = self.connections.remove(&id) else { return };
+        self.requests.busy_connection_count -= usize::from(!connection.window.is_empty());
+        self.usage.replace_part(connection.usage, Usage::default());
+        self.requests.abandon_waits(now, connection.wait_tokens);
     }
 
     fn find_connections(&mut self, mut predicate: impl FnMut(&mut Connection<S>) -> bool) -> ConnectionQueue {
         self.connections.iter_mut().filter_map(|(&id, connection)| predicate(connection).then_some(id)).collect()
     }
 
-    fn close_connections(&mut self, now: Time, predicate: fn(&mut Connection<S>) -> bool) {
-        for id in self.find_connections(predicate) {
-            if let Some(connection) = self.modify_connection(id) {
+    /// Closes with 1001 only those that have no unsaved ack, and no unread one.
+    fn close_connections(
+        &mut self,
+        now: Time,
+        local_id: PeerId,
+        has_unsaved_acks: bool,
+        predicate: impl Fn(&Connection<S>) -> bool,
+    ) {
+        for id in self.find_connections(|connection| !connection.writer.is_closed() && predicate(connection)) {
+            let Some(connection) = self.modify_connection(id) else { continue };
+            if (has_unsaved_acks && connection.has_unflushed_acks) || connection.discard_commands(now, local_id) {
+                connection.begin_close(now, CloseCode::Error, "acks may be unsaved: the node stops or restarts");
+            } else {
                 connection.begin_close(now, CloseCode::Away, "the node stops or restarts");
             }
         }
@@ -270,17 +331,29 @@ impl<S: Stream> Dispatcher<S> {
     fn check_connections(&mut self, peer: &mut Peer, now: Time) {
         // A draining node still answers the earlier requests, and closes the connections when it has stopped.
         if !peer.get_roles().is_draining {
-            self.close_connections(now, |connection| connection.is_interrupted);
+            let has_unsaved_acks = peer.has_unsaved_acks();
+            self.close_connections(now, peer.peer_id(), has_unsaved_acks, |connection| connection.is_interrupted);
         }
-        let has_expired =
-            |connection: &Connection<S>| connection.get_deadline().is_some_and(|deadline| deadline <= now);
-        for id in self.find_connections(|connection| has_expired(connection) || connection.stream.is_dead()) {
+        let read_ahead_bytes = self.get_read_ahead_bytes();
+        for connection in self.connections.values_mut().filter(|connection| !connection.can_read(read_ahead_bytes)) {
+            if connection.stream.poll_state().has_ended {
+                connection.handle_client_gone(now);
+            }
+        }
+        for id in self
+            .find_connections(|connection| connection.has_expired(now, read_ahead_bytes) || connection.stream.is_dead())
+        {
             tracing::info!("closing an API connection whose client does not answer");
-            self.unsubscribe(peer, id);
-            self.remove_connection(id);
+            self.disconnect_subscriber(peer, now, id);
+            self.remove_connection(now, id);
         }
         let latest_time = now + LIVENESS_CHECK_INTERVAL;
         let deadlines = self.connections.values().map(|connection| connection.get_deadline().unwrap_or(latest_time));
         self.check_time = deadlines.min().map(|deadline| deadline.min(latest_time));
     }
+}
+
+/// Returns a multiple of the interval, so that other wake-ups do not move the driver's timer.
+fn get_retry_time(now: Time) -> Time {
+    Time((now.0 + 1).next_multiple_of(STALL_TIMEOUT.as_micros() as u64))
 }

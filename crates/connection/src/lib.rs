@@ -4,20 +4,26 @@
 //! it buffers. An embedded application's commands take the same path as those of a connection.
 //!
 //! Invariants:
-//! - A connection's commands reach the peer in the order sent, and each request gets at most one answer.
+//! - A connection's requests reach the peer in the order sent, and each gets at most one answer. Only acks without an ID,
+//!   credit and heartbeats overtake a request that waits.
+//! - A change whose client has gone does not follow another client's change of that group.
 //! - Each connection has one output buffer, which the member writes events into, so nothing overtakes.
 //! - Writing an event confirms nothing. Only the application's ack does.
-//! - A client that stops reading holds a bounded amount of memory, and loses nothing.
+//! - What the connections hold is counted against totals. A client that stops reading loses no event.
 //! - A connection that takes no more requests still takes acks, until its input ends.
 
 mod absence;
 mod commands;
 mod connection;
 mod dispatcher;
+mod order;
 mod reader;
 mod requests;
+mod reservations;
 mod sharing;
 mod subscription;
+mod usage;
+mod waiting;
 mod window;
 mod writer;
 
@@ -29,7 +35,7 @@ pub use subscription::EventQueue;
 use documented::DocumentedFields;
 use listcast_frames::{OperationKind, Reply, binary, binary_v1};
 use listcast_group::{OperationError, Response};
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 /// Names a connection, or an embedded application's subscription.
 pub type ConnectionId = listcast_group::SubscriberId;
@@ -40,6 +46,18 @@ pub type Callback = Box<dyn FnOnce(CommandResult) + Send + Sync>;
 /// Receives the kind, the duration and the outcome of each request of a connection.
 pub type RequestObserver = Box<dyn Fn(OperationKind, Duration, &Result<Response, OperationError>) + Send + Sync>;
 
+/// Returns whether the client of a request that did not come through a [`Stream`] has closed its connection.
+pub type ClientProbe = Arc<dyn Fn() -> bool + Send + Sync>;
+
+/// What the operating system knows of a stream, whatever has been read from it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StreamState {
+    /// Whether [`Stream::read_into`] would return bytes or the end.
+    pub has_input: bool,
+    /// Whether the client has closed or reset its end.
+    pub has_ended: bool,
+}
+
 /// A byte stream that returns `WouldBlock` instead of waiting. Its owner then calls [`Dispatcher::handle_ready`].
 pub trait Stream {
     /// Appends at most the spare capacity of `buffer`, and returns the number of bytes, or 0 at the end of the stream.
@@ -48,6 +66,10 @@ pub trait Stream {
     fn write_from(&mut self, bytes: &[u8]) -> io::Result<usize>;
     /// Returns whether the other end's machine has stopped answering. It is called every few seconds.
     fn is_dead(&mut self) -> bool;
+    /// Returns whether written bytes are unacknowledged, and the other end's machine has sent nothing for `duration`.
+    fn is_silent(&mut self, duration: Duration) -> bool;
+    /// Returns the present state, even if the owner has not yet called [`Dispatcher::handle_ready`] for it.
+    fn poll_state(&mut self) -> StreamState;
 }
 
 /// The encoding of a connection's messages.

@@ -1,8 +1,10 @@
 //! Turns a connection's input into commands. Frames are unmasked and joined in the buffer that they were read into.
 
 use crate::Protocol;
+use crate::usage::measure_buffer;
 use crate::writer::CommandId;
 use listcast_frames::{Command, MAX_FRAME_BYTES, MalformedCommand, binary, binary_v1, json, refuse_invalid};
+use listcast_wire::PeerId;
 use std::{io::Cursor, ops::Range};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
@@ -16,8 +18,9 @@ pub(crate) enum Input<'a> {
     Command(CommandId, Command),
     Malformed(MalformedCommand<CommandId>),
     Ping(&'a [u8]),
+    Pong(&'a [u8]),
     Close,
-    /// A pong, an empty message or a fragment.
+    /// An empty message or a fragment.
     Skipped,
 }
 
@@ -42,8 +45,20 @@ impl Reader {
         Self { protocol, buffer, frame_offset, message, is_text, is_fragment_expected }
     }
 
-    pub fn get_buffered_bytes(&self) -> usize {
-        self.buffer.len()
+    pub fn get_held_bytes(&self) -> usize {
+        measure_buffer(&self.buffer)
+    }
+
+    /// Frees the parsed input and the spare capacity.
+    pub fn release_capacity(&mut self) {
+        self.drop_parsed_input();
+        self.buffer.shrink_to_fit();
+    }
+
+    fn drop_parsed_input(&mut self) {
+        self.buffer.drain(self.message.end..self.frame_offset);
+        self.buffer.drain(..self.message.start);
+        (self.frame_offset, self.message) = (self.message.len(), 0..self.message.len());
     }
 
     pub fn discard_input(&mut self) {
@@ -51,29 +66,27 @@ impl Reader {
     }
 
     /// Drops the parsed input, and returns the buffer with spare capacity. [`Self::take_input`] must be exhausted.
-    pub fn prepare_buffer(&mut self) -> &mut Vec<u8> {
+    pub fn prepare_buffer(&mut self, max_read_bytes: usize) -> &mut Vec<u8> {
         let is_buffer_full = self.buffer.len() == self.buffer.capacity();
-        self.buffer.drain(self.message.end..self.frame_offset);
-        self.buffer.drain(..self.message.start);
-        (self.frame_offset, self.message) = (self.message.len(), 0..self.message.len());
+        self.drop_parsed_input();
         if self.buffer.capacity() > 4 * MAX_READ_BYTES && self.buffer.len() < MAX_READ_BYTES {
             self.buffer.shrink_to(MAX_READ_BYTES);
         }
-        let target_bytes = if is_buffer_full { MAX_READ_BYTES.min(2 * self.buffer.capacity()) } else { 0 };
+        let target_bytes = if is_buffer_full { max_read_bytes.min(2 * self.buffer.capacity()) } else { 0 };
         self.buffer.reserve(target_bytes.saturating_sub(self.buffer.len()).max(MIN_READ_BYTES));
         &mut self.buffer
     }
 
-    /// Returns the next input, or `None` if that needs more bytes.
-    pub fn take_input(&mut self) -> Result<Option<Input<'_>>, FramingError> {
+    /// Returns the next input, or `None` if that needs more bytes. `local_id` is the peer that `self` names.
+    pub fn take_input(&mut self, local_id: PeerId) -> Result<Option<Input<'_>>, FramingError> {
         if !self.is_fragment_expected && !self.message.is_empty() {
-            return self.decode_command().map(Some);
+            return self.decode_command(local_id).map(Some);
         }
         let Some((header, payload)) = self.parse_frame()? else { return Ok(None) };
         match (header.opcode, self.is_fragment_expected) {
             (OpCode::Control(Control::Ping), _) => return Ok(Some(Input::Ping(&self.buffer[payload]))),
             (OpCode::Control(Control::Close), _) => return Ok(Some(Input::Close)),
-            (OpCode::Control(_), _) => return Ok(Some(Input::Skipped)),
+            (OpCode::Control(_), _) => return Ok(Some(Input::Pong(&self.buffer[payload]))),
             (OpCode::Data(kind @ (Data::Text | Data::Binary)), false) => {
                 (self.message, self.is_text) = (payload, kind == Data::Text);
             }
@@ -87,7 +100,7 @@ impl Reader {
         if self.is_fragment_expected || (self.message.is_empty() && self.protocol != Protocol::Json) {
             return Ok(Some(Input::Skipped));
         }
-        self.decode_command().map(Some)
+        self.decode_command(local_id).map(Some)
     }
 
     /// Returns the header and the unmasked payload of the next frame, once it is complete.
@@ -114,7 +127,7 @@ impl Reader {
         Ok(Some((header, range)))
     }
 
-    fn decode_command(&mut self) -> Result<Input<'static>, FramingError> {
+    fn decode_command(&mut self, local_id: PeerId) -> Result<Input<'static>, FramingError> {
         let mut bytes = &self.buffer[self.message.clone()];
         let input = match self.protocol {
             Protocol::Binary => create_input(binary::take_command(&mut bytes)),
@@ -122,7 +135,7 @@ impl Reader {
             Protocol::Json if self.is_text => {
                 let text = str::from_utf8(std::mem::take(&mut bytes));
                 let text = text.map_err(|_| FramingError(CloseCode::Invalid, "a text message is not UTF-8"))?;
-                create_input(json::decode_command(text))
+                create_input(json::decode_command(text, local_id))
             }
             Protocol::Json => {
                 bytes = &[];
@@ -161,13 +174,13 @@ mod tests {
     fn read_inputs(bytes: &[u8], chunk_bytes: usize) -> Result<Vec<String>, FramingError> {
         let (mut reader, mut inputs) = (Reader::new(Protocol::Json), Vec::new());
         for chunk in bytes.chunks(chunk_bytes) {
-            reader.prepare_buffer().extend_from_slice(chunk);
-            while let Some(input) = reader.take_input()? {
+            reader.prepare_buffer(MAX_READ_BYTES).extend_from_slice(chunk);
+            while let Some(input) = reader.take_input(PeerId([0; 16]))? {
                 match input {
                     Input::Command(_, command) => inputs.push(format!("{command:?}")),
                     Input::Ping(payload) => inputs.push(format!("ping {payload:?}")),
                     Input::Malformed(malformed) => inputs.push(malformed.error.message),
-                    Input::Close | Input::Skipped => {}
+                    Input::Pong(_) | Input::Close | Input::Skipped => {}
                 }
             }
         }

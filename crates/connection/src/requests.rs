@@ -1,18 +1,21 @@
 //! The one table of commands in flight, and the return of their results.
 
+use crate::order::ChangeLog;
 use crate::window::Target;
 use crate::writer::CommandId;
-use crate::{Callback, CommandResult, ConnectionId, Dispatcher, RequestObserver, Stream};
+use crate::{Callback, ClientProbe, CommandResult, ConnectionId, Dispatcher, RequestObserver, Stream};
 use listcast_frames::{Command, OperationKind, Reply, ServerItem};
-use listcast_group::{ErrorCode, GroupName, OperationError, Request, Sequence, SubscriberId};
+use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence, SubscriberId};
 use listcast_peer::{Notice, Peer};
 use listcast_wire::Time;
 use rustc_hash::FxHashMap;
-use std::{collections::VecDeque, time::Duration};
+use std::collections::{VecDeque, hash_map::Entry};
+use std::time::Duration;
 use tungstenite::protocol::frame::coding::CloseCode;
 
 /// The source of an embedded application's acks.
 const LOCAL_ID: ConnectionId = SubscriberId(0);
+const WAIT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) enum Caller {
     Local(Callback),
@@ -26,9 +29,12 @@ pub(crate) struct ConnectionCall {
     pub command_id: CommandId,
     pub start_time: Time,
     pub target: Target,
+    /// Its part of the window. Only a wait for receipts has none.
     pub byte_count: usize,
     pub kind: Option<OperationKind>,
     pub has_session: bool,
+    /// The hash of the group whose summary it reads.
+    pub shown_hash: Option<u64>,
 }
 
 #[derive(Default)]
@@ -42,6 +48,13 @@ pub(crate) struct Requests {
     pub queries: VecDeque<(u64, Command)>,
     observer: Option<RequestObserver>,
     local_ack_error: Option<OperationError>,
+    pub changes: ChangeLog,
+    /// The number of unanswered requests for the summary of each group, by its hash.
+    pub show_counts: FxHashMap<u64, usize>,
+    /// The waits for receipts of HTTP clients, and those whose connection has ended, by token.
+    probed_waits: FxHashMap<u64, ClientProbe>,
+    abandoned_waits: Vec<u64>,
+    pub wait_check_time: Option<Time>,
 }
 
 impl Requests {
@@ -50,19 +63,76 @@ impl Requests {
         self.callers.insert(self.last_token, caller);
         self.last_token
     }
+
+    pub fn abandon_waits(&mut self, now: Time, tokens: impl IntoIterator<Item = u64>) {
+        self.abandoned_waits.extend(tokens);
+        if !self.abandoned_waits.is_empty() {
+            self.wait_check_time = Some(now);
+        }
+    }
 }
 
 impl<S: Stream> Dispatcher<S> {
     /// Starts an embedded application's request.
     pub fn submit_locally(&mut self, peer: &mut Peer, now: Time, request: Request, callback: Callback) {
         self.subscribers.observe_request(peer, &request);
+        // A new connection checks its client anyway.
+        if !self.connections.is_empty() && is_change(&request) {
+            self.requests.changes.record_change(LOCAL_ID, &request.group);
+        }
         peer.submit_request(now, self.requests.add_caller(Caller::Local(callback)), request);
+    }
+
+    /// Starts the request of an HTTP client. A change is refused if that has gone, because it may have sent a later one
+    /// that has already started. A wait for receipts ends when it goes.
+    pub fn submit_for_client(
+        &mut self,
+        peer: &mut Peer,
+        now: Time,
+        request: Request,
+        callback: Callback,
+        is_client_gone: ClientProbe,
+    ) {
+        if is_change(&request) && is_client_gone() {
+            return callback(Err(reject_request(&request, create_client_gone_error())));
+        }
+        let is_wait = is_wait(&request);
+        self.submit_locally(peer, now, request, callback);
+        if is_wait {
+            self.requests.probed_waits.insert(self.requests.last_token, is_client_gone);
+            self.requests.wait_check_time.get_or_insert(now + WAIT_CHECK_INTERVAL);
+        }
+    }
+
+    pub(crate) fn cancel_abandoned_waits(&mut self, peer: &mut Peer, now: Time) {
+        if self.requests.wait_check_time.is_none_or(|time| now < time) {
+            return;
+        }
+        let Requests { callers, probed_waits, abandoned_waits, wait_check_time, .. } = &mut self.requests;
+        probed_waits.retain(|token, _| callers.contains_key(token));
+        abandoned_waits.extend(probed_waits.extract_if(|_, is_client_gone| is_client_gone()).map(|(token, _)| token));
+        *wait_check_time = (!probed_waits.is_empty()).then(|| now + WAIT_CHECK_INTERVAL);
+        for token in std::mem::take(abandoned_waits) {
+            peer.cancel_query(token);
+            self.complete_command(now, token, Err(create_client_gone_error()));
+        }
+    }
+
+    /// Returns whether an embedded application's ack was refused or lost, and no flush has reported that.
+    pub fn has_unreported_ack_error(&self) -> bool {
+        self.requests.local_ack_error.is_some()
+    }
+
+    /// Makes the next flush of the embedded application and of each connection fail.
+    pub(crate) fn report_lost_acks(&mut self) {
+        self.requests.local_ack_error = Some(create_lost_acks_error());
+        self.connections.values_mut().for_each(|connection| connection.has_lost_acks = true);
     }
 
     /// Applies an embedded application's ack. If it is refused, the next [`Self::flush_acks_locally`] fails.
     pub fn ack_locally(&mut self, peer: &mut Peer, now: Time, group: &GroupName, sequence: Sequence, event_id: u64) {
         self.subscribers.observe_ack(peer, group, sequence, event_id);
-        peer.record_ack(now, self.subscribers.find_local_id().unwrap_or(LOCAL_ID), group, sequence, event_id);
+        peer.record_ack(now, LOCAL_ID, group, sequence, event_id);
     }
 
     /// Calls `callback` once every earlier ack is replicated, or with an error.
@@ -84,7 +154,7 @@ impl<S: Stream> Dispatcher<S> {
     pub fn complete_command(&mut self, now: Time, token: u64, result: CommandResult) {
         match self.requests.callers.remove(&token) {
             Some(Caller::Local(callback)) => callback(result),
-            Some(Caller::Connection(call)) => self.finish_call(now, call, Some(result)),
+            Some(Caller::Connection(call)) => self.finish_call(now, token, call, Some(result)),
             Some(Caller::Close(id)) => match (self.modify_connection(id), result) {
                 (Some(connection), Ok(_)) => connection.begin_close(now, CloseCode::Normal, ""),
                 (Some(connection), Err(error)) => {
@@ -98,15 +168,30 @@ impl<S: Stream> Dispatcher<S> {
 
     /// Returns the token of `call`.
     pub(crate) fn start_call(&mut self, call: ConnectionCall) -> u64 {
-        if let Some(connection) = self.connections.get_mut(&call.connection_id) {
-            self.requests.busy_connection_count += usize::from(connection.window.is_empty());
-            connection.window.add_request(call.start_time, call.target, call.byte_count);
+        let ConnectionCall { connection_id, start_time, target, byte_count, shown_hash, .. } = call;
+        let token = self.requests.add_caller(Caller::Connection(call));
+        if let Some(hash) = shown_hash {
+            *self.requests.show_counts.entry(hash).or_default() += 1;
         }
-        self.requests.add_caller(Caller::Connection(call))
+        match self.connections.get_mut(&connection_id) {
+            Some(connection) if byte_count == 0 => _ = connection.wait_tokens.insert(token),
+            Some(connection) => {
+                self.requests.busy_connection_count += usize::from(connection.window.is_empty());
+                connection.window.add_request(start_time, target, byte_count);
+            }
+            None => {}
+        }
+        token
     }
 
     /// Without a `result`, the client has to retry on another connection.
-    fn finish_call(&mut self, now: Time, call: ConnectionCall, result: Option<CommandResult>) {
+    fn finish_call(&mut self, now: Time, token: u64, call: ConnectionCall, result: Option<CommandResult>) {
+        if let Some(Entry::Occupied(mut count)) = call.shown_hash.map(|hash| self.requests.show_counts.entry(hash)) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
         if let Some(Ok(_)) = result {
             self.requests.success_times.insert(call.target, now);
         }
@@ -114,6 +199,10 @@ impl<S: Stream> Dispatcher<S> {
         match result {
             Some(result) => connection.writer.push_answer(call.command_id, result),
             None => connection.is_interrupted = true,
+        }
+        if call.byte_count == 0 {
+            connection.wait_tokens.remove(&token);
+            return;
         }
         connection.window.remove_request(now, call.target, call.byte_count);
         self.requests.busy_connection_count -= usize::from(connection.window.is_empty());
@@ -131,6 +220,10 @@ impl<S: Stream> Dispatcher<S> {
             }
             self.complete_command(now, token, result.map(Reply::Response));
         }
+        self.collect_notices(peer, now);
+    }
+
+    pub(crate) fn collect_notices(&mut self, peer: &mut Peer, now: Time) {
         while let Some(notice) = peer.poll_notice() {
             self.handle_notice(now, notice);
         }
@@ -144,7 +237,7 @@ impl<S: Stream> Dispatcher<S> {
                 self.complete_command(now, token, result.map(|()| Reply::Done));
             }
             Notice::AckRefused { subscriber, group, sequence, error } => {
-                if subscriber == LOCAL_ID || Some(subscriber) == self.subscribers.find_local_id() {
+                if subscriber == LOCAL_ID {
                     tracing::warn!(%error, "an ack was refused");
                     self.requests.local_ack_error = Some(error);
                 } else if let Some(connection) = self.modify_connection(subscriber) {
@@ -161,15 +254,32 @@ impl<S: Stream> Dispatcher<S> {
 
     pub(crate) fn interrupt_requests(&mut self, now: Time) {
         let can_retry = |_: &u64, caller: &mut Caller| matches!(caller, Caller::Connection(call) if call.has_session);
-        for (_, caller) in self.requests.callers.extract_if(can_retry).collect::<Vec<_>>() {
+        for (token, caller) in self.requests.callers.extract_if(can_retry).collect::<Vec<_>>() {
             if let Caller::Connection(call) = caller {
-                self.finish_call(now, call, None);
+                self.finish_call(now, token, call, None);
             }
         }
         for token in self.requests.callers.keys().copied().collect::<Vec<_>>() {
             self.complete_command(now, token, Err(create_interrupted_error()));
         }
     }
+}
+
+/// Returns whether `request` is neither a read nor an ack.
+pub(crate) fn is_change(request: &Request) -> bool {
+    matches!(OperationKind::from(&request.operation), OperationKind::Send | OperationKind::Membership)
+}
+
+pub(crate) fn is_wait(request: &Request) -> bool {
+    matches!(request.operation, Operation::GetReceipts { wait, .. } if !wait.is_zero())
+}
+
+pub(crate) fn create_lost_acks_error() -> OperationError {
+    OperationError::unknown(ErrorCode::Unavailable, "the node stopped or restarted before earlier acks were replicated")
+}
+
+fn create_client_gone_error() -> OperationError {
+    OperationError::refused(ErrorCode::Unavailable, "the client has closed its connection")
 }
 
 /// Returns the error of a command that the peer had accepted when it stopped.

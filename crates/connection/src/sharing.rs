@@ -2,18 +2,21 @@
 //!
 //! A group gets its holder with its first event. It moves once its holder has released it or has gone, and then starts
 //! again after its last ack. So a group keeps its order, and an orderly move repeats nothing.
+//!
+//! A worker drops the events of a group that it releases, so it gets none between the request and its answer.
 
+use crate::subscription::Subscribers;
 use crate::{ConnectionId, Dispatcher, Stream};
 use listcast_frames::ServerItem;
-use listcast_group::{ErrorCode, EventRef, GroupName, OperationError, SubscriberId};
+use listcast_group::{EventRef, GroupName, SubscriberId};
 use listcast_peer::Peer;
 use listcast_wire::Time;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::{collections::VecDeque, time::Duration};
 
 /// The subscriber that the member knows.
 pub(crate) const SHARED_ID: ConnectionId = SubscriberId(0);
-/// A group moves without its holder's answer after this time.
+/// A group may move to another worker without its holder's answer after this time.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Each group that resumes may fetch messages, so a holder's groups resume at a limited rate.
 const RESUMED_GROUP_COUNT: usize = 64;
@@ -33,6 +36,8 @@ struct Worker {
     group_count: usize,
     /// The groups that had an event for which it had no room.
     paused_groups: VecDeque<GroupName>,
+    /// The groups whose release it has yet to answer.
+    releasing_groups: FxHashSet<GroupName>,
 }
 
 #[derive(Clone, Copy)]
@@ -46,26 +51,29 @@ impl Sharing {
         self.release_deadlines.front().map(|(deadline, _)| *deadline)
     }
 
-    /// Refuses an ack of `id` if another connection holds `group`.
-    pub fn check_holder(&self, id: ConnectionId, group: &GroupName) -> Result<(), OperationError> {
-        if self.assignments.get(group).is_some_and(|assignment| assignment.holder != id) {
-            return Err(OperationError::refused(
-                ErrorCode::TakenOver,
-                format!("another subscriber holds group {group:?}"),
-            ));
-        }
-        Ok(())
+    pub fn awaits_release(&self) -> bool {
+        self.workers.iter().any(|worker| !worker.releasing_groups.is_empty())
     }
 
+    pub fn list_groups(&self, id: ConnectionId) -> Vec<GroupName> {
+        let assignments = self.assignments.iter().filter(|(_, assignment)| assignment.holder == id);
+        assignments.map(|(group, _)| group.clone()).collect()
+    }
+
+    /// Takes the answer of `id` to a release, however late it is.
     pub fn release_group(&mut self, peer: &mut Peer, id: ConnectionId, group: &GroupName) {
-        if self
-            .assignments
-            .get(group)
-            .is_some_and(|assignment| assignment.holder == id && assignment.release_deadline.is_some())
+        let worker = self.workers.iter_mut().find(|worker| worker.id == id);
+        if worker.is_some_and(|worker| worker.releasing_groups.remove(group))
+            && self.assignments.get(group).is_none_or(|assignment| assignment.holder == id)
         {
-            self.assignments.remove(group);
-            peer.rewind_group(group);
+            self.move_group(peer, group);
         }
+    }
+
+    /// Lets `group`, which no worker counts, resume after its last ack with any holder.
+    fn move_group(&mut self, peer: &mut Peer, group: &GroupName) {
+        self.assignments.remove(group);
+        peer.rewind_group(group);
     }
 
     pub fn remove_worker(&mut self, peer: &mut Peer, id: ConnectionId) {
@@ -75,20 +83,41 @@ impl Sharing {
             .for_each(|(group, _)| peer.rewind_group(&group));
     }
 
-    /// Adds a worker, and returns the groups that the others should release.
-    fn add_worker(&mut self, now: Time, id: ConnectionId) -> Vec<(ConnectionId, GroupName)> {
-        self.workers.push(Worker { id, group_count: 0, paused_groups: VecDeque::new() });
+    /// Resumes the groups that may have found no holder, because every worker had yet to release them.
+    fn resume_unassigned_groups(&self, peer: &mut Peer) {
+        let groups = self.workers.iter().flat_map(|worker| &worker.releasing_groups);
+        groups.filter(|group| !self.assignments.contains_key(group)).for_each(|group| peer.resume_group(group));
+    }
+
+    /// Adds a worker that holds `groups`, and returns the groups that the workers should release.
+    fn add_worker(&mut self, now: Time, id: ConnectionId, groups: Vec<GroupName>) -> Vec<(ConnectionId, GroupName)> {
+        let (paused_groups, releasing_groups) = Default::default();
+        self.workers.push(Worker { id, group_count: groups.len(), paused_groups, releasing_groups });
+        let assignment = Assignment { holder: id, release_deadline: None };
+        self.assignments.extend(groups.into_iter().map(|group| (group, assignment)));
         let max_group_count = self.assignments.len().div_ceil(self.workers.len());
         // Workers at that maximum release a group too, if the new one would otherwise be two below it.
         let full_worker_count = self.assignments.len() - max_group_count.saturating_sub(1) * self.workers.len();
         self.workers.sort_by_key(|worker| std::cmp::Reverse(worker.group_count));
+        self.begin_releases(now, |index, worker| {
+            worker.group_count + usize::from(index >= full_worker_count) > max_group_count
+        })
+    }
+
+    /// Takes groups from each worker while `has_excess` holds for it and its index, and returns them with their holders.
+    fn begin_releases(
+        &mut self,
+        now: Time,
+        has_excess: impl Fn(usize, &Worker) -> bool,
+    ) -> Vec<(ConnectionId, GroupName)> {
         let mut releases = Vec::new();
         for (group, assignment) in
             self.assignments.iter_mut().filter(|(_, assignment)| assignment.release_deadline.is_none())
         {
             let index = find_worker_index(&self.workers, assignment.holder);
-            if self.workers[index].group_count + usize::from(index >= full_worker_count) > max_group_count {
+            if has_excess(index, &self.workers[index]) {
                 self.workers[index].group_count -= 1;
+                self.workers[index].releasing_groups.insert(group.clone());
                 assignment.release_deadline = Some(now + RELEASE_TIMEOUT);
                 self.release_deadlines.push_back((now + RELEASE_TIMEOUT, group.clone()));
                 releases.push((assignment.holder, group.clone()));
@@ -97,16 +126,17 @@ impl Sharing {
         releases
     }
 
-    fn assign_group(&mut self, group: &GroupName) -> Assignment {
-        *self.assignments.entry(group.clone()).or_insert_with(|| {
-            let worker = self
-                .workers
-                .iter_mut()
-                .min_by_key(|worker| worker.group_count)
-                .expect("sharing ends with its last worker");
-            worker.group_count += 1;
-            Assignment { holder: worker.id, release_deadline: None }
-        })
+    /// Returns `None` if every worker has yet to answer a release of `group`.
+    fn assign_group(&mut self, group: &GroupName) -> Option<Assignment> {
+        if let Some(&assignment) = self.assignments.get(group) {
+            return Some(assignment);
+        }
+        let candidates = self.workers.iter_mut().filter(|worker| !worker.releasing_groups.contains(group));
+        let worker = candidates.min_by_key(|worker| worker.group_count)?;
+        worker.group_count += 1;
+        let assignment = Assignment { holder: worker.id, release_deadline: None };
+        self.assignments.insert(group.clone(), assignment);
+        Some(assignment)
     }
 
     /// Forgets a group whose membership has ended, and returns its holder.
@@ -123,8 +153,25 @@ fn find_worker_index(workers: &[Worker], id: ConnectionId) -> usize {
 }
 
 impl<S: Stream> Dispatcher<S> {
-    pub(crate) fn add_worker(&mut self, now: Time, id: ConnectionId) {
-        for (holder, group) in self.subscribers.sharing.get_or_insert_default().add_worker(now, id) {
+    pub(crate) fn add_worker(&mut self, peer: &mut Peer, now: Time, id: ConnectionId, client_id: Option<u64>) {
+        let Subscribers { sharing, reservations, .. } = &mut self.subscribers;
+        let groups = client_id.map(|client_id| reservations.take_groups(peer, client_id)).unwrap_or_default();
+        let sharing = sharing.get_or_insert_default();
+        sharing.resume_unassigned_groups(peer);
+        let releases = sharing.add_worker(now, id, groups);
+        self.write_releases(releases);
+        if self.subscribers.is_draining {
+            self.request_all_releases(now);
+        }
+    }
+
+    pub(crate) fn request_all_releases(&mut self, now: Time) {
+        let releases = self.subscribers.sharing.as_mut().map(|sharing| sharing.begin_releases(now, |_, _| true));
+        self.write_releases(releases.unwrap_or_default());
+    }
+
+    fn write_releases(&mut self, releases: Vec<(ConnectionId, GroupName)>) {
+        for (holder, group) in releases {
             if let Some(connection) = self.modify_connection(holder) {
                 connection.writer.push_item(ServerItem::Release { group });
             }
@@ -141,11 +188,15 @@ impl<S: Stream> Dispatcher<S> {
         | EventRef::LeftConfirmed { group, .. }) = event;
         let (Some(sharing), Ok(group)) = (&mut self.subscribers.sharing, group.parse()) else { return false };
         if let EventRef::LeftConfirmed { .. } = event {
+            self.subscribers.reservations.remove_group(&group);
             // Without it, a client only remembers the group for longer.
             sharing.remove_group(&group).map(|holder| self.push_to_subscriber(holder, event));
             return true;
         }
-        let Assignment { holder, release_deadline: None } = sharing.assign_group(&group) else { return false };
+        if self.subscribers.is_draining || self.subscribers.reservations.is_reserved(&group) {
+            return false;
+        }
+        let Some(Assignment { holder, release_deadline: None }) = sharing.assign_group(&group) else { return false };
         if self.push_to_subscriber(holder, event) {
             return true;
         }
@@ -169,10 +220,8 @@ impl<S: Stream> Dispatcher<S> {
     pub(crate) fn advance_sharing(&mut self, peer: &mut Peer, now: Time) {
         let Some(mut sharing) = self.subscribers.sharing.take() else { return };
         while let Some((deadline, group)) = sharing.release_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
-            if let Some(assignment) =
-                sharing.assignments.get(&group).filter(|assignment| assignment.release_deadline == Some(deadline))
-            {
-                sharing.release_group(peer, assignment.holder, &group);
+            if sharing.assignments.get(&group).is_some_and(|assignment| assignment.release_deadline == Some(deadline)) {
+                sharing.move_group(peer, &group);
             }
         }
         if now >= sharing.earliest_resume_time {

@@ -1,9 +1,10 @@
 //! The subscribers, and the sink through which the member writes their events.
 
 use crate::absence::AbsenceNotice;
+use crate::reservations::Reservations;
 use crate::sharing::{SHARED_ID, Sharing};
 use crate::writer::CommandId;
-use crate::{ConnectionId, Dispatcher, Stream};
+use crate::{ConnectionId, Dispatcher, Protocol, Stream};
 use listcast_frames::{MessageItem, Reply, ServerItem, compute_event_cost, get_event_cost};
 use listcast_group::{ErrorCode, Event, EventRef, EventSink, OperationError, SubscribeOptions};
 use listcast_peer::Peer;
@@ -56,6 +57,9 @@ pub(crate) struct Subscribers {
     pub absence_notice: Option<AbsenceNotice>,
     /// `Some` while the subscribers are shared ones.
     pub sharing: Option<Box<Sharing>>,
+    pub reservations: Reservations,
+    /// Whether the node stops, so that no shared subscriber gets another group.
+    pub is_draining: bool,
 }
 
 impl Subscribers {
@@ -63,15 +67,6 @@ impl Subscribers {
         if let Some(index) = self.find_index(id) {
             self.list[index].credit = self.list[index].credit.saturating_add_unsigned(byte_count);
         }
-    }
-
-    pub fn find_local_id(&self) -> Option<ConnectionId> {
-        self.list.iter().find(|subscriber| subscriber.queue.is_some()).map(|subscriber| subscriber.id)
-    }
-
-    /// Refuses an ack of `id` if another shared subscriber holds `group`.
-    pub fn check_ack(&self, id: ConnectionId, group: &listcast_group::GroupName) -> Result<(), OperationError> {
-        self.sharing.as_ref().map_or(Ok(()), |sharing| sharing.check_holder(id, group))
     }
 
     pub fn find_index(&self, id: ConnectionId) -> Option<usize> {
@@ -134,6 +129,25 @@ impl<S: Stream> Dispatcher<S> {
         }
     }
 
+    /// Ends the subscription of a connection that has broken. A shared subscriber with an ID may return for its groups.
+    pub(crate) fn disconnect_subscriber(&mut self, peer: &mut Peer, now: Time, id: ConnectionId) {
+        let client_id = self.subscribers.find_index(id).and_then(|index| self.subscribers.list[index].client_id);
+        if let Some((client_id, sharing)) = client_id.zip(self.subscribers.sharing.as_ref()) {
+            self.subscribers.reservations.reserve_groups(now, client_id, sharing.list_groups(id));
+        }
+        self.unsubscribe(peer, id);
+    }
+
+    /// Acknowledges each `left` that a client of `listcast.binary.v1` has read before the ping `ping_number`.
+    pub(crate) fn confirm_leaves(&mut self, peer: &mut Peer, now: Time, id: ConnectionId, ping_number: u64) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        for (group, (event_id, _)) in connection.unconfirmed_leaves.extract_if(|_, (_, number)| *number <= ping_number)
+        {
+            connection.has_unflushed_acks = true;
+            peer.record_ack(now, id, &group, 0, event_id);
+        }
+    }
+
     /// Also answers the command of a connection, if it succeeds.
     pub(crate) fn subscribe(
         &mut self,
@@ -143,25 +157,37 @@ impl<S: Stream> Dispatcher<S> {
         mut options: SubscribeOptions,
         is_shared: bool,
     ) -> Result<(), OperationError> {
+        // The failure of an earlier subscription of this connection must not end the new one.
+        self.collect_notices(peer, now);
         let is_same_client = |other: &Subscriber| other.client_id.is_some() && other.client_id == subscriber.client_id;
         let (id, own_previous_id) =
             (subscriber.id, self.subscribers.list.iter().find(|other| is_same_client(other)).map(|other| other.id));
         if is_shared && self.subscribers.sharing.is_some() {
-            own_previous_id.into_iter().chain([id]).for_each(|id| self.unsubscribe(peer, id));
+            if let Some(index) = own_previous_id.and_then(|previous_id| self.subscribers.find_index(previous_id)) {
+                let Subscriber { id: previous_id, ref command_id, .. } = self.subscribers.list[index];
+                let command_id = command_id.clone();
+                self.disconnect_subscriber(peer, now, previous_id);
+                if let Some(connection) = self.modify_connection(previous_id).filter(|_| previous_id != id) {
+                    connection.writer.push_answer(command_id, Err(create_taken_over_error()));
+                }
+            }
+            self.unsubscribe(peer, id);
         }
         if !is_shared || self.subscribers.sharing.is_none() {
             options.takeover |= own_previous_id.is_some() && self.subscribers.list.len() == 1;
             peer.add_subscriber(now, if is_shared { SHARED_ID } else { id }, options)?;
             // A connection that replaces its own subscription gets no error for the previous one.
             self.subscribers.list.retain(|previous| previous.id != id);
-            self.end_subscriptions(OperationError::refused(ErrorCode::TakenOver, "another subscriber took over"));
-        }
-        if is_shared {
-            self.add_worker(now, id);
-            peer.resume_subscriber(SHARED_ID);
+            self.end_subscriptions(create_taken_over_error());
         }
         if let Some(connection) = self.modify_connection(subscriber.id) {
             connection.writer.push_answer(subscriber.command_id.clone(), Ok(Reply::Done));
+        }
+        if is_shared {
+            self.add_worker(peer, now, id, subscriber.client_id);
+            peer.resume_subscriber(SHARED_ID);
+        } else {
+            self.subscribers.reservations = Reservations::default();
         }
         self.subscribers.list.push(subscriber);
         match self.subscribers.list.len() {
@@ -217,7 +243,8 @@ impl<S: Stream> Dispatcher<S> {
 
     /// Returns the credit that the event consumes, or `None` if the connection's protocol omits it.
     fn write_event(&mut self, id: ConnectionId, event: EventRef<'_>) -> Option<u64> {
-        let writer = &mut self.modify_connection(id)?.writer;
+        let connection = self.modify_connection(id)?;
+        let writer = &mut connection.writer;
         let (cost, item) = match event {
             EventRef::Message { group, sequence, sender, key, payload } => {
                 writer.push_message(&MessageItem { group, sequence, sender, key, payload });
@@ -230,6 +257,11 @@ impl<S: Stream> Dispatcher<S> {
         };
         let previous_bytes = writer.get_pending_bytes();
         writer.push_item(item);
+        if let (Protocol::BinaryV1, EventRef::Left { group, event_id, .. }) = (writer.get_protocol(), event) {
+            connection.ping_count += 1;
+            connection.unconfirmed_leaves.insert(group.parse().ok()?, (event_id, connection.ping_count));
+            writer.push_ping(&connection.ping_count.to_le_bytes());
+        }
         (writer.get_pending_bytes() > previous_bytes).then_some(cost)
     }
 
@@ -250,6 +282,10 @@ impl<S: Stream> Dispatcher<S> {
         }
         true
     }
+}
+
+fn create_taken_over_error() -> OperationError {
+    OperationError::refused(ErrorCode::TakenOver, "another subscriber took over")
 }
 
 impl<S: Stream> EventSink for Dispatcher<S> {

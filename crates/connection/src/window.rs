@@ -1,6 +1,6 @@
 //! Decides whether a connection's next request goes to the peer, waits, or is refused.
 //!
-//! Waiting stops the whole connection, so it is only worth it behind requests that are being answered. The requests of
+//! Waiting stops all later requests of the connection, so it is only worth it behind requests that are being answered. The requests of
 //! a shard that answers nothing are therefore left out of the window.
 
 use listcast_directory::ShardId;
@@ -20,6 +20,8 @@ pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(100);
 /// At the limit, a stalled shard's requests wait for this time, which covers a failover. Then they are refused.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const MIN_REQUEST_BYTES: usize = 1 << 10;
+/// A group's summary lists all its admins. One copy is no larger than the group, but further ones are charged.
+pub(crate) const REPEATED_SHOW_BYTES: usize = 256 << 10;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Decision {

@@ -1,5 +1,6 @@
 //! A connection's output buffer. Items are encoded directly into their WebSocket frames.
 
+use crate::usage::measure_buffer;
 use crate::{CommandResult, Protocol};
 use listcast_frames::{MessageItem, ServerItem, binary, binary_v1, json};
 use tungstenite::protocol::frame::FrameHeader;
@@ -52,6 +53,18 @@ impl Writer {
         self.buffer.len() - self.written_bytes
     }
 
+    pub fn get_held_bytes(&self) -> usize {
+        measure_buffer(&self.buffer)
+    }
+
+    pub fn release_capacity(&mut self) {
+        self.buffer.shrink_to_fit();
+    }
+
+    pub fn get_protocol(&self) -> Protocol {
+        self.protocol
+    }
+
     pub fn is_closed(&self) -> bool {
         self.is_closed
     }
@@ -77,6 +90,10 @@ impl Writer {
             Protocol::BinaryV1 => binary_v1::encode_server_item(&item.map_id(|id| id.binary), buffer),
             Protocol::Binary => binary::encode_server_item(&item.map_id(|id| id.binary), buffer),
         });
+    }
+
+    pub fn push_ping(&mut self, payload: &[u8]) {
+        self.push_control_frame(Control::Ping, payload);
     }
 
     pub fn push_pong(&mut self, payload: &[u8]) {

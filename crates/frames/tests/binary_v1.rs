@@ -12,7 +12,10 @@ fn parse_lines(text: &str) -> impl Iterator<Item = (&str, &str)> {
 fn released_commands_decode_like_their_json_frames() {
     for (digits, text) in parse_lines(include_str!("binary_v1/commands.txt")) {
         let mut frame = Bytes::from(hex::decode(digits).unwrap());
-        assert_eq!(binary_v1::take_command(&mut frame).unwrap(), (300, json::decode_command(text).unwrap().1));
+        assert_eq!(
+            binary_v1::take_command(&mut frame).unwrap(),
+            (300, json::decode_command(text, listcast_wire::PeerId([0; 16])).unwrap().1)
+        );
         assert!(frame.is_empty());
     }
 }

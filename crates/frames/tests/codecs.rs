@@ -6,8 +6,10 @@ use listcast_group::{ErrorCode, Event, GapReason, Operation, OperationError, Req
 use proptest::{prelude::*, test_runner::RngSeed};
 use serde_json::{Value, json, value::to_raw_value};
 
+const LOCAL_ID: listcast_wire::PeerId = listcast_wire::PeerId([9; 16]);
+
 fn decode_json(frame: Value) -> Command {
-    json::decode_command(&frame.to_string()).unwrap().1
+    json::decode_command(&frame.to_string(), LOCAL_ID).unwrap().1
 }
 
 fn encode_json(item: ServerItem<json::JsonId>) -> Value {
@@ -34,7 +36,7 @@ fn ack_is_answered_only_with_an_id() {
 fn unknown_and_misplaced_fields_are_refused_by_name() {
     for name in ["is_open", "takeover"] {
         let frame = json!({"op": "create", "id": 7, "group": "room", name: true});
-        let malformed = json::decode_command(&frame.to_string()).unwrap_err();
+        let malformed = json::decode_command(&frame.to_string(), LOCAL_ID).unwrap_err();
         assert_eq!((malformed.id.unwrap().get(), malformed.error.code), ("7", ErrorCode::InvalidRequest));
         assert!(malformed.error.message.contains(name), "{}", malformed.error);
     }
@@ -55,7 +57,7 @@ fn borrowed_message_has_the_encoding_of_its_event() {
 
 #[test]
 fn malformed_page_of_cursors_is_recognized() {
-    assert!(json::decode_command(r#"{"cursors":{"":1},"op":"cursors"}"#).unwrap_err().is_cursor_page);
+    assert!(json::decode_command(r#"{"cursors":{"":1},"op":"cursors"}"#, LOCAL_ID).unwrap_err().is_cursor_page);
     let mut frame = Vec::new();
     binary::encode_command(0, &Command::Cursors(Vec::new()), &mut frame);
     *frame.last_mut().unwrap() = 1;
@@ -117,11 +119,54 @@ proptest! {
                 bytes[index % length] = byte;
             }
         }
-        let _ = json::decode_command(&String::from_utf8_lossy(&text));
+        let _ = json::decode_command(&String::from_utf8_lossy(&text), LOCAL_ID);
         let _ = binary::take_server_item(&mut &frame[..]);
         let mut frame = Bytes::from(frame);
         while !frame.is_empty() {
             let _ = binary::take_command(&mut frame);
         }
+    }
+}
+
+#[test]
+fn null_is_an_id() {
+    let (id, command) =
+        json::decode_command(r#"{"op":"ack","id":null,"group":"room","sequence":1}"#, LOCAL_ID).unwrap();
+    assert_eq!((id.unwrap().get(), command), ("null", create_request(Operation::Ack { sequence: 1, event_id: 0 })));
+    assert_eq!(json::decode_command(r#"{"op":"x","id":null}"#, LOCAL_ID).unwrap_err().id.unwrap().get(), "null");
+}
+
+#[test]
+fn null_restores_the_default_history() {
+    let update = listcast_group::GroupUpdate { history_ms: Some(0), ..Default::default() };
+    let command = decode_json(json!({"op": "update", "group": "room", "history_ms": null}));
+    assert_eq!(command, create_request(Operation::Update(update)));
+}
+
+#[test]
+fn self_names_the_local_peer() {
+    for (mut frame, field) in
+        [(json!({"op": "set_admin", "group": "room", "admin": true}), "peer"), (json!({"op": "groups"}), "member")]
+    {
+        frame[field] = json!(LOCAL_ID);
+        let expected = decode_json(frame.clone());
+        frame[field] = json!("self");
+        assert_eq!(decode_json(frame), expected);
+    }
+}
+
+#[test]
+fn every_refused_page_of_cursors_is_reported_as_one() {
+    let long_id = json!({"op": "cursors", "id": "x".repeat(300), "cursors": {"room": 3}}).to_string();
+    for (text, is_cursor_page) in [
+        (r#"{"op":"cursors","cursors":{"room":NaN}}"#, true),
+        (r#"{"cursors":{"room":3},"op":"cur"#, true),
+        (r#"{"op":"\u0063ursors","cursors":{"room":-1}}"#, true),
+        (r#"[{"op":"cursors","cursors":{"room":3}}]"#, true),
+        (&long_id, true),
+        (r#"{"op":"subscribe","cursors":{"room":-1}}"#, false),
+        ("{", false),
+    ] {
+        assert_eq!(json::decode_command(text, LOCAL_ID).unwrap_err().is_cursor_page, is_cursor_page, "{text}");
     }
 }

@@ -8,6 +8,7 @@
 //! - Within a subscription, a group's position only moves forward, and passes a sequence only if the message was
 //!   delivered, was reported in a gap, was acknowledged earlier, or was not owed.
 
+mod ack_calls;
 mod calls;
 mod inbox;
 mod member;

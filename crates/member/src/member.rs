@@ -1,5 +1,6 @@
 //! The member state machine's inputs and outputs.
 
+use crate::ack_calls::AckCalls;
 use crate::calls::Calls;
 use crate::inbox::{AbsenceState, Inbox, Notice};
 use crate::outbox::{MemberOutput, Outbox};
@@ -44,6 +45,7 @@ pub struct MemberStatistics {
 /// [`Member::poll_timeout`]; then drain the `poll_*` methods.
 pub struct Member {
     calls: Calls,
+    ack_calls: AckCalls,
     queries: Queries,
     inbox: Inbox,
     outbox: Outbox,
@@ -59,6 +61,7 @@ impl Member {
     pub fn new(random_seed: u64) -> Self {
         Self {
             calls: Calls::default(),
+            ack_calls: AckCalls::default(),
             queries: Queries::default(),
             inbox: Inbox::new(random_seed),
             outbox: Outbox::default(),
@@ -71,16 +74,29 @@ impl Member {
 
     /// Starts an operation. [`Member::poll_completion`] returns its result with `token`, within its timeout.
     /// `token` must differ from that of every unresolved operation.
-    pub fn submit_request(&mut self, context: &Context, token: u64, request: Request) {
+    pub fn submit_request(&mut self, context: &Context, token: u64, mut request: Request) {
         self.outbox.statistics.call_count += 1;
+        if let Operation::Ack { sequence, event_id } = &mut request.operation {
+            // A session's retry must equal its first attempt.
+            if request.session.is_none() {
+                *sequence = self.inbox.extend_ack(&request.group, *sequence, *event_id);
+            }
+            self.ack_calls.add_call(token, request.group.clone(), (*sequence, *event_id));
+        }
         if let Some(request) = self.queries.submit_request(context.now, token, request) {
             self.calls.submit_request(context, &mut self.outbox, token, request);
         }
     }
 
+    /// Ends a list of groups or a wait for receipts. A call of it that is in flight may still complete with `token`.
+    pub fn cancel_query(&mut self, token: u64) {
+        self.queries.cancel_query(token);
+    }
+
     /// Starts the subscription of `subscriber` and ends the previous one. The caller enforces `options.takeover`.
     pub fn subscribe(&mut self, subscriber: SubscriberId, options: SubscribeOptions) {
         self.inbox.subscribe(subscriber, options.cursors);
+        self.ack_calls.hold_all_groups(&mut self.inbox);
     }
 
     /// Ends the subscription of `subscriber`. Events that were not acknowledged come again in the next one.
@@ -96,6 +112,7 @@ impl Member {
     /// Lets a group deliver again that the sink has paused. If `should_rewind`, it repeats the events after its last ack.
     pub fn resume_group(&mut self, group: &GroupName, should_rewind: bool) {
         self.inbox.resume_group(group.as_str(), should_rewind);
+        self.ack_calls.hold_group(&mut self.inbox, group, should_rewind);
     }
 
     /// Returns whether a subscription exists.
@@ -119,7 +136,7 @@ impl Member {
 
     /// Has every earlier ack replicated. [`Member::poll_notice`] returns the result with `token`, within `timeout`.
     pub fn flush_acks(&mut self, context: &Context, token: u64, timeout: Duration) {
-        self.inbox.flush_acks(token, context.now + timeout);
+        self.ack_calls.flush_acks(&mut self.inbox, token, context.now + timeout);
     }
 
     /// Returns a session ID that is greater than every earlier one of this peer.
@@ -203,6 +220,7 @@ impl Member {
     pub fn flush(&mut self, context: &Context, sink: &mut dyn EventSink) {
         self.calls.run_timers(context, &mut self.outbox);
         self.queries.flush(context, &mut self.outbox, &mut self.calls);
+        self.ack_calls.take_results(context, &self.calls, &mut self.inbox);
         self.inbox.flush(context, &mut self.outbox, sink);
         while let Some((_, token, group)) = self.destination_requests.pop_front_if(|request| request.0 <= context.now) {
             let message = format!("the shard of group {group:?} did not answer within {DESTINATIONS_TIMEOUT:?}");
@@ -217,6 +235,10 @@ impl Member {
 
     /// Returns the next finished operation.
     pub fn poll_completion(&mut self) -> Option<(u64, Result<Response, OperationError>)> {
+        // The result of an ack stays until a flush has noted it.
+        if self.calls.completions.front().is_some_and(|(token, _)| self.ack_calls.has_token(*token)) {
+            return None;
+        }
         self.queries.poll_completion(&mut self.calls)
     }
 
@@ -241,6 +263,7 @@ impl Member {
         [self.calls.poll_timeout(), self.queries.poll_timeout(), self.inbox.poll_timeout(), destinations_timeout]
             .into_iter()
             .flatten()
+            .chain(self.ack_calls.poll_timeout())
             .min()
     }
 
@@ -251,7 +274,7 @@ impl Member {
 
     /// Returns whether an ack is not known to be replicated.
     pub fn has_unsaved_acks(&self) -> bool {
-        self.inbox.has_unsaved_acks()
+        self.inbox.has_unsaved_acks() || !self.ack_calls.is_empty()
     }
 
     /// Returns the state of `long_absence`, which the driver writes to the subscribers.

@@ -155,6 +155,11 @@ impl Queries {
         None
     }
 
+    pub fn cancel_query(&mut self, token: u64) {
+        self.queries.remove(&token);
+        self.round_timers.cancel(&token);
+    }
+
     /// Starts the rounds that are due, and takes the results of their calls.
     pub fn flush(&mut self, context: &Context, outbox: &mut Outbox, calls: &mut Calls) {
         if self.queries.is_empty() {

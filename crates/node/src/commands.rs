@@ -59,6 +59,9 @@ impl EventLoop<'_> {
         let token = callers.next_token;
         match command {
             Command::Submit(request, callback) => dispatcher.submit_locally(peer, now, request, callback),
+            Command::SubmitForClient(request, callback, probe) => {
+                dispatcher.submit_for_client(peer, now, *request, callback, probe)
+            }
             Command::Ack { group, sequence, event_id } => dispatcher.ack_locally(peer, now, &group, sequence, event_id),
             Command::FlushAcks(timeout, callback) => dispatcher.flush_acks_locally(peer, now, timeout, callback),
             Command::Subscribe(options, queue, reply) => {
@@ -70,6 +73,7 @@ impl EventLoop<'_> {
             Command::AddConnection(connection) => self.add_connection(now, connection),
             Command::SetHooks(hooks) => {
                 dispatcher.set_observer(hooks.observe_request);
+                dispatcher.limit_connections(hooks.max_connection_count);
                 self.supervisor.query_handler = Some(hooks.answer_query);
             }
             Command::CompleteQuery(token, result) => dispatcher.complete_command(now, token, result),

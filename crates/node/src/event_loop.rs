@@ -163,7 +163,7 @@ impl<'a> EventLoop<'a> {
                 Some(StopMode::Drain) if self.drain_deadline.is_none() => {
                     tracing::info!("handing over the roles before stopping");
                     self.drain_deadline = Some(now + DRAIN_TIMEOUT);
-                    self.instance.peer.begin_drain(now);
+                    self.supervisor.dispatcher.begin_drain(now);
                 }
                 None if self.new_address.is_some() => return self.new_address.map(Exit::AddressChanged),
                 _ => {}

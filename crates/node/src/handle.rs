@@ -4,7 +4,7 @@ use crate::inbox::{Command, Inbox, Reply, StopMode};
 use crate::rotation::{SecretFingerprints, Secrets};
 use crate::supervisor::{Supervisor, run_blocking};
 use crate::{NodeError, NodeOptions, OperationFuture};
-use listcast_connection::{Callback, CommandResult, create_interrupted_error};
+use listcast_connection::{Callback, ClientProbe, CommandResult, create_interrupted_error};
 use listcast_directory::Directory;
 use listcast_directory::control::MAX_HOST_QUERY_PEERS;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId};
@@ -143,7 +143,8 @@ impl Node {
         lifecycle.map_or(Lifecycle::Stopped(Err(NodeError::TaskFailed)), |lifecycle| lifecycle.clone())
     }
 
-    /// Hands over the node's primary and controller roles for at most 8 s, then stops it.
+    /// Hands over the node's primary and controller roles for at most 8 s, then stops it. Fails with
+    /// [`NodeError::UnsavedAcks`] if an ack may be unsaved that no [`Self::flush_acks`] has reported.
     pub async fn shutdown(&self) -> Result<(), NodeError> {
         self.0.inbox.request_stop(StopMode::Drain);
         self.wait_until_stopped().await
@@ -158,16 +159,22 @@ impl Node {
     /// Enqueues `request` at once, so the requests for one group take effect in call order. Dropping the future does
     /// not cancel the request.
     pub fn submit(&self, request: Request) -> impl OperationFuture<Response> + use<> {
-        let result = self.start_command(|callback| Command::Submit(request, callback));
-        async {
-            match result.await.unwrap_or_else(|_| Err(create_interrupted_error()))? {
-                listcast_frames::Reply::Response(response) => Ok(response),
-                reply => unreachable!("a request was answered with {reply:?}"),
-            }
-        }
+        receive_response(self.start_command(|callback| Command::Submit(request, callback)))
     }
 
-    /// Completes once every earlier ack is replicated. It fails if one was refused since the previous call.
+    /// Like [`Self::submit`], for the client of a server. Once `is_client_gone` returns true, a change no longer starts,
+    /// and a wait for receipts ends.
+    pub fn submit_for_client(
+        &self,
+        request: Request,
+        is_client_gone: ClientProbe,
+    ) -> impl OperationFuture<Response> + use<> {
+        receive_response(
+            self.start_command(|callback| Command::SubmitForClient(request.into(), callback, is_client_gone)),
+        )
+    }
+
+    /// Completes once every earlier ack is replicated. It fails if one was refused or lost since the previous call.
     pub async fn flush_acks(&self) -> Result<(), OperationError> {
         let result = self.start_command(|callback| Command::FlushAcks(listcast_group::DEFAULT_TIMEOUT, callback));
         result.await.unwrap_or_else(|_| Err(create_interrupted_error())).map(drop)
@@ -244,5 +251,12 @@ impl Node {
         let (sender, receiver) = oneshot::channel();
         self.push_command(create_command(sender));
         receiver.await.unwrap_or_else(|_| Err(create_interrupted_error()))
+    }
+}
+
+async fn receive_response(result: oneshot::Receiver<CommandResult>) -> Result<Response, OperationError> {
+    match result.await.unwrap_or_else(|_| Err(create_interrupted_error()))? {
+        listcast_frames::Reply::Response(response) => Ok(response),
+        reply => unreachable!("a request was answered with {reply:?}"),
     }
 }

@@ -3,7 +3,7 @@
 use crate::rotation::{SecretFingerprints, Secrets};
 use crate::stream::{ConnectionHooks, UpgradedConnection};
 use crate::subscription::{SubscriptionQueue, SubscriptionState};
-use listcast_connection::{Callback, CommandResult, reject_request};
+use listcast_connection::{Callback, ClientProbe, CommandResult, reject_request};
 use listcast_directory::Directory;
 use listcast_directory::control::{HostNames, OperatorCommand};
 use listcast_group::{ErrorCode, GroupName, OperationError, Request, Sequence, SessionId, SubscribeOptions};
@@ -34,6 +34,7 @@ pub(crate) type Reply<T> = oneshot::Sender<Result<T, OperationError>>;
 
 pub(crate) enum Command {
     Submit(Request, Callback),
+    SubmitForClient(Box<Request>, Callback, ClientProbe),
     Ack { group: GroupName, sequence: Sequence, event_id: u64 },
     FlushAcks(Duration, Callback),
     Subscribe(SubscribeOptions, SubscriptionQueue, Reply<()>),
@@ -57,6 +58,7 @@ impl Command {
     fn estimate_bytes(&self) -> usize {
         let heap_bytes = match self {
             Self::Submit(request, _) => request.operation.get_heap_bytes(),
+            Self::SubmitForClient(request, ..) => size_of::<Request>() + request.operation.get_heap_bytes(),
             Self::Subscribe(options, ..) => size_of_val(&options.cursors[..]),
             _ => 0,
         };
@@ -75,6 +77,7 @@ impl Command {
     pub(crate) fn reject(self, error: OperationError) {
         match self {
             Self::Submit(request, callback) => callback(Err(reject_request(&request, error))),
+            Self::SubmitForClient(request, callback, _) => callback(Err(reject_request(&request, error))),
             Self::FlushAcks(_, callback) => callback(Err(error)),
             Self::Ack { .. } | Self::Unsubscribe(_) | Self::SetAddresses { .. } => {}
             Self::SetHooks(_) | Self::AddConnection(_) | Self::CompleteQuery(..) => {}
@@ -173,6 +176,16 @@ impl Inbox {
 
     pub(crate) fn is_stop_requested(&self) -> bool {
         self.queue.lock().stop_mode.is_some()
+    }
+
+    pub(crate) fn is_abort_requested(&self) -> bool {
+        self.queue.lock().stop_mode == Some(StopMode::Abort)
+    }
+
+    /// Returns whether an ack is queued, or was dropped and no flush has reported that.
+    pub(crate) fn has_unapplied_acks(&self) -> bool {
+        let queue = self.queue.lock();
+        queue.has_dropped_ack || queue.commands.iter().any(|command| matches!(command, Command::Ack { .. }))
     }
 
     /// Rejects the queued commands and all later ones.

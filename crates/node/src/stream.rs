@@ -5,12 +5,14 @@ use crate::inbox::Command;
 use crate::poller::Registration;
 use bytes::Bytes;
 use listcast_auth::Role;
-use listcast_connection::{CommandResult, Protocol, RequestObserver, Stream};
+use listcast_connection::{CommandResult, Protocol, RequestObserver, Stream, StreamState};
+use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags};
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::pin::Pin;
+use std::time::Duration;
 
 /// A TCP connection is dead if two checks find it waiting for an acknowledgment, with none for this long.
 const ACKNOWLEDGMENT_TIMEOUT_MILLISECONDS: u32 = 15_000;
@@ -36,6 +38,8 @@ pub struct ConnectionHooks {
     pub observe_request: RequestObserver,
     /// Its future runs on the runtime that started the node.
     pub answer_query: QueryHandler,
+    /// The number of descriptors that the server leaves to these connections.
+    pub max_connection_count: usize,
 }
 
 pub(crate) type QueryHandler = Box<dyn Fn(listcast_frames::Command) -> QueryFuture + Send + Sync>;
@@ -107,6 +111,32 @@ impl Stream for SocketStream {
                 && info.tcpi_last_ack_recv >= ACKNOWLEDGMENT_TIMEOUT_MILLISECONDS
         });
         std::mem::replace(&mut self.was_unacknowledged, is_unacknowledged) && is_unacknowledged
+    }
+
+    fn is_silent(&mut self, duration: Duration) -> bool {
+        read_tcp_info(&self.registration.socket).is_some_and(|info| {
+            let silent_milliseconds = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
+            info.tcpi_unacked > 0 && Duration::from_millis(silent_milliseconds.into()) > duration
+        })
+    }
+
+    fn poll_state(&mut self) -> StreamState {
+        let state = poll_socket_state(&self.registration.socket);
+        self.has_input |= state.has_input;
+        self.has_ended |= state.has_ended;
+        state
+    }
+}
+
+/// Returns the state of a stream socket without waiting or reading.
+pub fn poll_socket_state(socket: impl AsFd) -> StreamState {
+    let mut descriptors = [PollFd::new(&socket, PollFlags::IN | PollFlags::RDHUP)];
+    rustix::io::retry_on_intr(|| rustix::event::poll(&mut descriptors, Some(&Timespec::default())))
+        .expect("the descriptor and the timeout are valid");
+    let flags = descriptors[0].revents();
+    StreamState {
+        has_input: !flags.is_empty(),
+        has_ended: flags.intersects(PollFlags::RDHUP | PollFlags::HUP | PollFlags::ERR),
     }
 }
 

@@ -141,7 +141,10 @@ impl Supervisor {
     /// The body of the node's task.
     pub(crate) async fn run(mut self, instance: PeerInstance) {
         let inbox_guard = InboxGuard(self.inbox.clone());
-        let result = self.run_instances(instance).await;
+        let result = self.run_instances(instance).await.and_then(|()| {
+            let has_lost_acks = self.dispatcher.has_unreported_ack_error() || self.inbox.has_unapplied_acks();
+            if has_lost_acks && !self.inbox.is_abort_requested() { Err(NodeError::UnsavedAcks) } else { Ok(()) }
+        });
         if let Err(error) = &result {
             tracing::error!(%error, "the node has stopped");
         }

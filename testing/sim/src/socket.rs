@@ -1,9 +1,10 @@
 //! The WebSocket between an application and its node, as two buffers.
 
 use std::io::{Cursor, ErrorKind};
+use std::time::Duration;
 
 use bytes::Bytes;
-use listcast_connection::Stream;
+use listcast_connection::{Stream, StreamState};
 use tungstenite::protocol::frame::coding::{Data, OpCode};
 use tungstenite::protocol::frame::{Frame, FrameHeader};
 
@@ -56,5 +57,13 @@ impl Stream for Socket {
 
     fn is_dead(&mut self) -> bool {
         false
+    }
+
+    fn is_silent(&mut self, _: Duration) -> bool {
+        false
+    }
+
+    fn poll_state(&mut self) -> StreamState {
+        StreamState { has_input: self.is_closed || !self.to_node.is_empty(), has_ended: self.is_closed }
     }
 }

@@ -1,9 +1,10 @@
 //! Authenticates requests, and checks the rights of their tokens. A handler finds the `Role` in the extensions.
 
 use super::{ApiError, SharedState, dashboard::is_dashboard_path};
+use crate::listener::HttpConnection;
 use axum::{
     extract::Request,
-    http::header::AUTHORIZATION,
+    http::header::{AUTHORIZATION, CONNECTION},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -20,8 +21,14 @@ pub(super) async fn authenticate_request(state: SharedState, mut request: Reques
     match state.authenticator.authenticate(now, authorization.unwrap_or_default()) {
         Ok(Grant { role, proof }) => {
             request.extensions_mut().insert(role);
-            request.extensions().get().map(crate::listener::PendingAuthentication::mark_authenticated);
-            (proof.map(|proof| [(PROOF_HEADER, proof)]), next.run(request).await).into_response()
+            // A WebSocket is counted after its handshake, which happens within the limits of a new connection.
+            let connection =
+                request.extensions().get::<HttpConnection>().filter(|_| request.uri().path() != "/v1/stream");
+            let response = match connection.map(|connection| connection.mark_authenticated(&state.limits, role)) {
+                Some(Err(error)) => ([(CONNECTION, "close")], ApiError::from(error)).into_response(),
+                _ => next.run(request).await,
+            };
+            (proof.map(|proof| [(PROOF_HEADER, proof)]), response).into_response()
         }
         Err(error) => {
             ([(CHALLENGE_HEADER, state.authenticator.issue_challenge(now))], ApiError::from(error)).into_response()

@@ -1,25 +1,20 @@
 //! Reads paths, queries and bodies, with errors in the API's shape.
 
 use super::ApiError;
+use crate::listener::HttpConnection;
 use axum::{
     body::Body,
     extract::{FromRequestParts, Path, Query},
     http::{Uri, request::Parts},
 };
 use bytes::Bytes;
-use futures_util::StreamExt;
 use listcast_auth::Role;
 use listcast_frames::{json, refuse_invalid};
-use listcast_group::{ErrorCode, GroupName, OperationError};
+use listcast_group::{GroupName, OperationError};
 use listcast_wire::PeerId;
 use serde::{Deserialize, de::DeserializeOwned};
 use std::time::Duration;
 use utoipa::IntoParams;
-
-/// Room for the largest member list, with indentation.
-const MAX_BODY_BYTES: usize = 16 << 20;
-/// An oversized body is read and discarded up to this size, because many clients read no response before they finish.
-const MAX_DISCARDED_BYTES: usize = 1 << 30;
 
 /// The parameters of every route of a group.
 pub(super) struct GroupTarget {
@@ -30,6 +25,7 @@ pub(super) struct GroupTarget {
     pub sequence: u64,
     pub timeout: Duration,
     pub is_operator: bool,
+    pub connection: HttpConnection,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -54,7 +50,7 @@ impl<S: Send + Sync> FromRequestParts<S> for GroupTarget {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
-        validate_percent_encoding(parts.uri.path())?;
+        validate_percent_encoding(parts.uri.path(), "path")?;
         let Path(path) = Path::<GroupPath>::from_request_parts(parts, state)
             .await
             .map_err(|rejection| refuse_invalid(rejection.body_text()))?;
@@ -63,33 +59,27 @@ impl<S: Send + Sync> FromRequestParts<S> for GroupTarget {
             peer: path.peer.as_deref().map_or(Ok(None), json::parse_peer)?,
             sequence: path.sequence.unwrap_or(0),
             is_operator: parts.extensions.get() == Some(&Role::Operator),
+            connection: parts.extensions.get().cloned().expect("the listener adds the connection to each request"),
             timeout: json::parse_timeout(parse_query::<TimeoutQuery>(&parts.uri)?.timeout_ms)?,
         })
     }
 }
 
 pub(super) fn parse_query<T: DeserializeOwned>(uri: &Uri) -> Result<T, OperationError> {
+    let query = uri.query().unwrap_or_default();
+    validate_percent_encoding(query, "query")?;
+    // The query's decoder replaces invalid bytes, so two keys would become one.
+    if percent_encoding::percent_decode_str(query).decode_utf8().is_err() {
+        return Err(refuse_invalid("the percent-encoded bytes of the query must be UTF-8"));
+    }
     Query::try_from_uri(uri).map(|Query(query)| query).map_err(|rejection| refuse_invalid(rejection.body_text()))
 }
 
+/// Returns a body that is already in memory. `count_bodies` has limited that of a request.
 pub(super) async fn read_body(body: Body) -> Result<Bytes, OperationError> {
-    let mut chunks = body.into_data_stream();
-    let mut content = Vec::new();
-    let mut byte_count = 0;
-    while byte_count <= MAX_DISCARDED_BYTES
-        && let Some(chunk) = chunks.next().await
-    {
-        let chunk = chunk.map_err(|error| refuse_invalid(format!("cannot read the request body: {error}")))?;
-        byte_count += chunk.len();
-        if byte_count <= MAX_BODY_BYTES {
-            content.extend_from_slice(&chunk);
-        }
-    }
-    if byte_count > MAX_BODY_BYTES {
-        let message = format!("the request body exceeds {MAX_BODY_BYTES} bytes");
-        return Err(OperationError::refused(ErrorCode::PayloadTooLarge, message));
-    }
-    Ok(content.into())
+    axum::body::to_bytes(body, usize::MAX)
+        .await
+        .map_err(|error| refuse_invalid(format!("cannot read the body: {error}")))
 }
 
 /// Reads a JSON object, whatever the content type. An empty body stands for `{}`.
@@ -105,11 +95,13 @@ pub(super) async fn read_json_body<T: DeserializeOwned>(body: Body) -> Result<T,
 }
 
 /// The router's decoder keeps an invalid escape as text, so `%zz` and `%25zz` would name the same group.
-fn validate_percent_encoding(path: &str) -> Result<(), OperationError> {
+fn validate_percent_encoding(path: &str, part_name: &str) -> Result<(), OperationError> {
     let is_escape =
         |text: &str| text.get(..2).is_some_and(|digits| digits.bytes().all(|byte| byte.is_ascii_hexdigit()));
     if path.split('%').skip(1).all(is_escape) {
         return Ok(());
     }
-    Err(refuse_invalid("invalid percent-encoding in the path: two hex digits must follow '%'; a literal '%' is %25"))
+    Err(refuse_invalid(format!(
+        "invalid percent-encoding in the {part_name}: two hex digits must follow '%'; a literal '%' is %25"
+    )))
 }

@@ -223,7 +223,7 @@ pub(super) async fn submit_operation(state: &ApiState, target: GroupTarget, oper
         timeout: target.timeout,
         is_operator: target.is_operator,
     };
-    let result = state.node.submit(request).await;
+    let result = state.node.submit_for_client(request, target.connection.create_probe()).await;
     state.metrics.record_result(&timer, &result);
     Ok(Json(result?.into()))
 }

@@ -1,6 +1,7 @@
 //! The HTTP routes.
 
 mod auth;
+mod bodies;
 mod cluster;
 mod dashboard;
 mod error;
@@ -64,7 +65,11 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         ("/v1/groups/{name}/trace", get(groups::trace_group)),
         ("/v1/stream", get(stream::open_stream)),
     ];
-    let checks = (middleware::map_request(auth::authorize_request), middleware::map_request(openapi::validate_inputs));
+    let checks = (
+        middleware::map_request(auth::authorize_request),
+        middleware::from_fn_with_state(state.clone(), bodies::count_bodies),
+        middleware::map_request(openapi::validate_inputs),
+    );
     routes
         .into_iter()
         .fold(dashboard::build_router(), |router, (path, route)| router.route(path, route.route_layer(checks.clone())))

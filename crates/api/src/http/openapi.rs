@@ -121,6 +121,10 @@ fn list_operations(item: &mut PathItem) -> impl Iterator<Item = (Method, &mut Op
         .filter_map(|(method, operation)| Some((method, operation.as_mut()?)))
 }
 
+pub(super) fn takes_body(method: &Method, route: &MatchedPath) -> bool {
+    ROUTE_INPUTS.get(&(method.clone(), route.as_str().to_owned())).is_some_and(|inputs| inputs.has_body)
+}
+
 /// Refuses a query parameter or a body that the route does not describe, because ignoring it could change the request's
 /// meaning.
 pub(super) async fn validate_inputs(route: MatchedPath, mut request: Request) -> Result<Request, ApiError> {

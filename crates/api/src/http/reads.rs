@@ -5,7 +5,8 @@ use super::{
     extract::{GroupPath, GroupTarget, TimeoutQuery, parse_query},
     groups::{OperationResult, submit_operation},
 };
-use axum::http::Uri;
+use crate::listener::HttpConnection;
+use axum::{Extension, http::Uri};
 use listcast_frames::json::{
     DEFAULT_PAGE_MEMBERS, DEFAULT_PAGE_MESSAGES, ErrorBody, GroupPageBody, MessagePageBody, ReceiptsBody,
     StatePageBody, parse_peer, parse_timeout,
@@ -96,7 +97,11 @@ pub(super) async fn get_receipts(state: SharedState, target: GroupTarget, uri: U
 /// Reads one page of the cluster's groups.
 #[utoipa::path(get, path = "/v1/groups", params(ListQuery),
     responses((status = OK, body = GroupPageBody), (status = "default", body = ErrorBody)))]
-pub(super) async fn list_groups(state: SharedState, uri: Uri) -> OperationResult {
+pub(super) async fn list_groups(
+    state: SharedState,
+    Extension(connection): Extension<HttpConnection>,
+    uri: Uri,
+) -> OperationResult {
     let ListQuery { prefix, member, sort, after, limit, timeout_ms } = parse_query(&uri)?;
     let Request { group, operation, .. } = Request::list_groups(GroupQuery {
         prefix: prefix.unwrap_or_default(),
@@ -105,7 +110,13 @@ pub(super) async fn list_groups(state: SharedState, uri: Uri) -> OperationResult
         after,
         limit: limit.unwrap_or(DEFAULT_PAGE_MEMBERS),
     });
-    let target =
-        GroupTarget { group, peer: None, sequence: 0, timeout: parse_timeout(timeout_ms)?, is_operator: false };
+    let target = GroupTarget {
+        group,
+        peer: None,
+        sequence: 0,
+        timeout: parse_timeout(timeout_ms)?,
+        is_operator: false,
+        connection,
+    };
     submit_operation(&state, target, operation).await
 }

@@ -56,10 +56,9 @@ async fn groups_move_from_their_last_ack_when_a_worker_is_added_or_lost() {
         first.write_frame(json!({"op": "release", "group": release["group"]})).await;
     }
     let moved_groups = expect_messages(&mut second, 2, &[2, 3]).await;
-    for (group, id) in moved_groups.iter().zip([None, Some(7)]) {
-        assert_refused(&first.call(json!({"op": "ack", "id": id, "group": group, "sequence": 3})).await, "taken_over");
-        second.write_frame(json!({"op": "ack", "group": group, "sequence": 2})).await;
-    }
+    // The ack of a former holder counts too.
+    first.call_ok(json!({"op": "ack", "group": moved_groups[0], "sequence": 2})).await;
+    second.write_frame(json!({"op": "ack", "group": moved_groups[1], "sequence": 2})).await;
 
     drop(second);
     assert_eq!(expect_messages(&mut first, 2, &[3]).await, moved_groups);

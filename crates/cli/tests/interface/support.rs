@@ -120,8 +120,12 @@ impl JsonSocket {
     }
 
     pub async fn read_frame(&mut self) -> Value {
-        let message = await_in_time(self.0.next()).await.unwrap().unwrap();
-        serde_json::from_str(message.to_text().unwrap()).unwrap()
+        loop {
+            let message = await_in_time(self.0.next()).await.unwrap().unwrap();
+            if !message.is_pong() {
+                return serde_json::from_str(message.to_text().unwrap()).unwrap();
+            }
+        }
     }
 
     /// Returns the next message, after any membership events.

@@ -2,7 +2,7 @@
 
 use super::{
     JsonId,
-    fields::{Fields, OperationName, SessionFields},
+    fields::{Fields, OperationName, SessionFields, deserialize_id},
     payload::decode_payload,
 };
 use crate::{Command, MalformedCommand, refuse_invalid, validate_timeout};
@@ -26,29 +26,33 @@ const MAX_ID_BYTES: usize = 256;
 /// What is read from a frame whose other fields are malformed.
 #[derive(Default, Deserialize)]
 struct HeaderFields<'a> {
-    #[serde(borrow)]
+    #[serde(borrow, default, deserialize_with = "deserialize_id")]
     id: Option<&'a RawValue>,
     #[serde(borrow)]
     op: Option<&'a RawValue>,
 }
 
-/// Decodes one text frame.
-pub fn decode_command(text: &str) -> Result<(JsonId, Command), MalformedCommand<JsonId>> {
-    let refuse_frame = |message: String| MalformedCommand::from(refuse_invalid(message));
+/// Decodes one text frame. `local_id` is the peer that `self` names.
+pub fn decode_command(text: &str, local_id: PeerId) -> Result<(JsonId, Command), MalformedCommand<JsonId>> {
+    let refuse_frame =
+        |is_cursor_page, message: String| MalformedCommand { id: None, is_cursor_page, error: refuse_invalid(message) };
+    // A frame without a readable `op` is taken for a page if it may be one.
+    let mentions_cursors = || text.contains("cursors");
     // Serde would also accept an array as a struct.
     if !text.trim_start().starts_with('{') {
-        return Err(refuse_frame("a text frame must hold one JSON object".into()));
+        return Err(refuse_frame(mentions_cursors(), "a text frame must hold one JSON object".into()));
     }
     let (id, is_cursor_page, command) = match serde_json::from_str::<Fields>(text) {
-        Ok(fields) => (fields.id, matches!(fields.op, OperationName::Cursors), fields.into_command()),
+        Ok(fields) => (fields.id, matches!(fields.op, OperationName::Cursors), fields.into_command(local_id)),
         Err(error) => {
             let HeaderFields { id, op } = serde_json::from_str(text).unwrap_or_default();
-            let is_cursor_page = op.is_some_and(|op| op.get() == r#""cursors""#);
+            let op = op.and_then(|op| serde_json::from_str(op.get()).ok());
+            let is_cursor_page = op.map_or_else(mentions_cursors, |op| matches!(op, OperationName::Cursors));
             (id, is_cursor_page, Err(refuse_invalid(format!("malformed JSON request: {error}"))))
         }
     };
     if id.is_some_and(|id| id.get().len() > MAX_ID_BYTES) {
-        return Err(refuse_frame(format!("the field \"id\" exceeds {MAX_ID_BYTES} bytes")));
+        return Err(refuse_frame(is_cursor_page, format!("the field \"id\" exceeds {MAX_ID_BYTES} bytes")));
     }
     let id = id.map(RawValue::to_owned);
     match command {
@@ -81,8 +85,8 @@ pub fn create_send(payload: bytes::Bytes, options: SendOptions) -> Operation {
 }
 
 impl Fields<'_> {
-    fn into_command(mut self) -> Result<Command, OperationError> {
-        let command = self.take_command()?;
+    fn into_command(mut self, local_id: PeerId) -> Result<Command, OperationError> {
+        let command = self.take_command(local_id)?;
         match self.find_unused_field() {
             Some(name) => Err(refuse_invalid(format!("the field {name:?} does not apply to this \"op\""))),
             None => Ok(command),
@@ -90,7 +94,7 @@ impl Fields<'_> {
     }
 
     /// Takes each field that it uses, so that the remaining ones can be refused.
-    fn take_command(&mut self) -> Result<Command, OperationError> {
+    fn take_command(&mut self, local_id: PeerId) -> Result<Command, OperationError> {
         let operation = match self.op {
             OperationName::Subscribe => return Ok(self.take_subscribe()),
             OperationName::Unsubscribe => return Ok(Command::Unsubscribe),
@@ -123,7 +127,7 @@ impl Fields<'_> {
             OperationName::Join => Operation::Join { peer: self.take_peer()? },
             OperationName::Leave => Operation::Leave { peer: self.take_peer()? },
             OperationName::SetAdmin => Operation::SetAdmin {
-                peer: self.take_peer()?.ok_or_else(|| refuse_invalid("the field \"peer\" must be a peer ID"))?,
+                peer: parse_peer(&take_field(&mut self.peer, "peer")?)?.unwrap_or(local_id),
                 is_admin: take_field(&mut self.admin, "admin")?,
             },
             OperationName::Show => Operation::Describe,
@@ -146,7 +150,7 @@ impl Fields<'_> {
                 wait: Duration::from_millis(self.wait_ms.take().unwrap_or(0)),
             },
             OperationName::Groups => {
-                let request = Request::list_groups(self.take_group_query()?);
+                let request = Request::list_groups(self.take_group_query(local_id)?);
                 return Ok(Command::Request(Request { timeout: parse_timeout(self.timeout_ms)?, ..request }));
             }
         };
@@ -200,14 +204,14 @@ impl Fields<'_> {
         GroupUpdate {
             retention_ms: self.retention_ms.take(),
             max_bytes: self.max_bytes.take(),
-            history_ms: self.history_ms.take(),
+            history_ms: self.history_ms.take().map(Option::unwrap_or_default),
         }
     }
 
-    fn take_group_query(&mut self) -> Result<GroupQuery, OperationError> {
+    fn take_group_query(&mut self, local_id: PeerId) -> Result<GroupQuery, OperationError> {
         Ok(GroupQuery {
             prefix: self.prefix.take().unwrap_or_default(),
-            member: self.member.take(),
+            member: self.member.take().as_deref().map(parse_peer).transpose()?.map(|peer| peer.unwrap_or(local_id)),
             order: self.sort.take().unwrap_or_default(),
             after: self.take_after()?,
             limit: self.take_limit(),

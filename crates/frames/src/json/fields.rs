@@ -46,7 +46,7 @@ macro_rules! declare_fields {
         #[serde(deny_unknown_fields)]
         pub(super) struct Fields<'a> {
             pub op: OperationName,
-            #[serde(borrow)]
+            #[serde(borrow, default, deserialize_with = "deserialize_id")]
             pub id: Option<&'a RawValue>,
             pub timeout_ms: Option<u64>,
             pub session: Option<SessionFields>,
@@ -83,10 +83,11 @@ declare_fields! {
     retention_ms: Option<u64>,
     #[serde(default, deserialize_with = "deserialize_nullable")]
     max_bytes: Option<u64>,
-    history_ms: u64,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    history_ms: Option<u64>,
     wait_ms: u64,
     prefix: String,
-    member: PeerId,
+    member: String,
     sort: GroupOrder,
     limit: u32,
     cursors: Cursors,
@@ -105,6 +106,11 @@ pub(super) struct SessionFields {
     pub floor: u64,
     #[serde(default)]
     pub retry: bool,
+}
+
+/// Deserializes an `id`, for which null is a value like any other.
+pub(super) fn deserialize_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<&'de RawValue>, D::Error> {
+    Deserialize::deserialize(deserializer).map(Some)
 }
 
 /// Deserializes a field for which null, `Some(None)`, differs from absent, `None`.

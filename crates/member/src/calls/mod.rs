@@ -112,7 +112,7 @@ impl Calls {
         self.deadlines.insert((context.now + request.timeout, self.last_counter));
         let window = self.windows.entry(shard).or_default();
         window.pending_bytes += size;
-        let page_bytes = estimate_page_size(context, &request);
+        let page_bytes = estimate_page_size(context, &request, self.queues.contains_key(&group));
         let has_reserve =
             window.has_reserve(context.now, is_new_load(&request)) && (window.has_room_for_page() || page_bytes == 0);
         let call = PendingCall {
@@ -469,7 +469,7 @@ fn describe_overload(Request { group, .. }: &Request) -> String {
 }
 
 /// Returns about the largest size of the page that `request` reads, or 0 if it reads none.
-fn estimate_page_size(context: &Context, request: &Request) -> usize {
+fn estimate_page_size(context: &Context, request: &Request, has_earlier_call: bool) -> usize {
     const ITEM_BYTES: usize = 32;
     match &request.operation {
         Operation::ReadMessages { limit, .. } | Operation::ReadState { limit, .. } => {
@@ -477,6 +477,8 @@ fn estimate_page_size(context: &Context, request: &Request) -> usize {
             MAX_PAGE_BYTES.min(*limit as usize * message_bytes)
         }
         Operation::ListMembers { limit, .. } | Operation::GetReceipts { limit, .. } => *limit as usize * ITEM_BYTES,
+        // It lists all admins. One copy is no larger than the group, but a pipeline would multiply that.
+        Operation::Describe if has_earlier_call => MAX_PAGE_BYTES / 2,
         Operation::ListGroups(query) => query.limit as usize * ITEM_BYTES,
         _ => 0,
     }

@@ -35,6 +35,8 @@ pub(super) struct RareFields {
     pub lost_range: Option<(Sequence, Sequence)>,
     /// A membership event that the application has acknowledged ahead of the messages before it.
     early_event_id: EventId,
+    /// The subscription's cursor, if it was beyond the last ack.
+    cursor: Sequence,
     /// Whether the shard has accepted an ack beyond `head`. Nothing is delivered until a later fetch is answered.
     pub is_outdated: bool,
     /// Whether a multicast has shown a membership that the status lacks.
@@ -201,7 +203,7 @@ impl Membership {
         self.delivered = Position::from_sequence(cursor.unwrap_or(0));
         self.cursor_state = cursor.map_or(CursorState::Absent, |_| CursorState::Unverified);
         self.announced_sequence = self.head;
-        self.update_rare_fields(|fields| fields.is_paused = false);
+        self.update_rare_fields(|fields| (fields.is_paused, fields.cursor) = (false, 0));
         self.verify_cursor(false);
     }
 
@@ -215,7 +217,23 @@ impl Membership {
         if self.cursor_state == CursorState::Unverified && !self.lacks_status() && (is_covered || is_obsolete) {
             self.delivered = Position::default().advance(&self.intervals, cursor, 0);
             self.cursor_state = CursorState::Verified;
+            let unacknowledged_cursor =
+                Some(self.delivered.sequence).filter(|&cursor| cursor > self.acknowledged.sequence);
+            self.update_rare_fields(|fields| fields.cursor = unacknowledged_cursor.unwrap_or(0));
         }
+    }
+
+    /// Returns the sequence that an ack covers. The ack of a `left` includes the messages before it that the cursor has
+    /// skipped, because the application gets no chance to acknowledge those.
+    pub fn extend_ack(&self, sequence: Sequence, event_id: EventId) -> Sequence {
+        let cursor = self.get_rare_fields().cursor;
+        let leaves = self
+            .intervals
+            .iter()
+            .filter(|interval| interval.first_sequence <= cursor)
+            .filter_map(Interval::get_leave_position);
+        let skipped = leaves.filter(|leave| leave.event_id <= event_id && leave.sequence <= cursor);
+        skipped.map(|leave| leave.sequence).fold(sequence, Sequence::max)
     }
 
     /// Applies an ack of a `sequence` up to `head`, and returns whether it has advanced `acknowledged`.
@@ -226,7 +244,7 @@ impl Membership {
             self.intervals.last().map(|last| last.get_leave_position().unwrap_or(last.get_join_position()));
         let last_event = last_event.unwrap_or_default();
         let event_id = self.get_rare_fields().early_event_id.max(event_id.min(last_event.event_id));
-        let position = self.acknowledged.advance(&self.intervals, sequence, event_id);
+        let position = self.acknowledged.advance(&self.intervals, self.extend_ack(sequence, event_id), event_id);
         self.update_rare_fields(|fields| fields.early_event_id = if position < last_event { event_id } else { 0 });
         let has_advanced = position > self.acknowledged;
         if has_advanced {

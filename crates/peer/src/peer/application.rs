@@ -23,6 +23,11 @@ impl Peer {
         }
     }
 
+    /// Ends a list of groups or a wait for receipts. [`Self::poll_completion`] may still return `token`.
+    pub fn cancel_query(&mut self, token: u64) {
+        self.member.cancel_query(token);
+    }
+
     /// Returns whether [`Self::submit_request`] takes any operation.
     pub fn is_serving(&self) -> bool {
         get_serving_context(&self.cluster, self.drain_phase, Time::default()).is_ok()

@@ -18,14 +18,14 @@ const LATE_ACK_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum DrainPhase {
     Serving,
-    HandingOver { deadline: Time },
+    HandingOver { deadline: Time, are_acks_expected: bool },
     Exiting { ack_deadline: Option<Time> },
 }
 
 impl DrainPhase {
     pub fn poll_timeout(self) -> Option<Time> {
         match self {
-            Self::HandingOver { deadline } => Some(deadline),
+            Self::HandingOver { deadline, .. } => Some(deadline),
             Self::Exiting { ack_deadline } => ack_deadline,
             Self::Serving => None,
         }
@@ -36,10 +36,17 @@ impl Peer {
     /// Refuses new requests and starts handing over the roles. [`Self::is_drained`] becomes true within 7 s.
     pub fn begin_drain(&mut self, now: Time) {
         if self.drain_phase == DrainPhase::Serving {
-            self.drain_phase = DrainPhase::HandingOver { deadline: now + HANDOVER_TIMEOUT };
+            self.drain_phase = DrainPhase::HandingOver { deadline: now + HANDOVER_TIMEOUT, are_acks_expected: false };
             self.cluster.begin_drain();
             self.shards.begin_drain();
             self.member.begin_drain();
+        }
+    }
+
+    /// Makes a drain that has begun wait, within its timeout, for acks that the application has yet to give.
+    pub fn set_acks_expected(&mut self, are_expected: bool) {
+        if let DrainPhase::HandingOver { are_acks_expected, .. } = &mut self.drain_phase {
+            *are_acks_expected = are_expected;
         }
     }
 
@@ -54,13 +61,13 @@ impl Peer {
         if let DrainPhase::Exiting { ack_deadline } = &mut self.drain_phase {
             ack_deadline.take_if(|deadline| *deadline <= now);
         }
-        let DrainPhase::HandingOver { deadline } = self.drain_phase else { return };
+        let DrainPhase::HandingOver { deadline, are_acks_expected } = self.drain_phase else { return };
         if let Some(context) = self.cluster.get_context(now).filter(|_| now < deadline) {
             // A change of leader would delay the entries that the shards' callers wait for.
             if !is_listed_as_primary(&context) || deadline - now <= HANDOVER_TIMEOUT - CONTROLLER_DELAY {
                 self.controller.begin_drain(now);
             }
-            if self.member.has_pending_calls() || self.member.has_unsaved_acks() {
+            if are_acks_expected || self.member.has_pending_calls() || self.member.has_unsaved_acks() {
                 return;
             }
             if has_successor(&context) {
@@ -68,7 +75,8 @@ impl Peer {
                     return;
                 }
                 if is_listed_as_primary(&context) {
-                    self.drain_phase = DrainPhase::HandingOver { deadline: deadline.min(now + ACTIVATION_TIMEOUT) };
+                    self.drain_phase =
+                        DrainPhase::HandingOver { deadline: deadline.min(now + ACTIVATION_TIMEOUT), are_acks_expected };
                     return;
                 }
             }

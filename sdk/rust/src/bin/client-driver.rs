@@ -96,7 +96,9 @@ async fn connect_client(command: Command) -> Result<Client, OperationError> {
 /// Returns the request of a command whose fields [`Command`] does not have.
 fn decode_generic_request(line: &str) -> Option<(GroupName, Operation)> {
     use Operation::*;
-    let (_, listcast_frames::Command::Request(request)) = decode_command(line).ok()? else { return None };
+    let (_, listcast_frames::Command::Request(request)) = decode_command(line, PeerId([0; 16])).ok()? else {
+        return None;
+    };
     let has_typed_command = matches!(
         request.operation,
         Create { .. }

@@ -1,0 +1,146 @@
+//! What confirms an ack, and what an ack covers.
+
+use crate::harness::{Client, Node, SECOND, create_ack, create_ack_with_id};
+use listcast_auth::Role;
+use listcast_connection::Protocol;
+use serde_json::{Value, json};
+use std::sync::mpsc;
+use tungstenite::protocol::frame::Frame;
+use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
+
+fn start_with_stalled_disk() -> (Node, Client) {
+    let mut node = Node::start();
+    node.create_group("room", 3);
+    let client = node.subscribe(json!({}));
+    assert_eq!(client.take_fields("message", "sequence"), [1, 2, 3]);
+    node.is_disk_stalled = true;
+    (node, client)
+}
+
+#[test]
+fn flush_waits_for_an_earlier_ack_with_an_id() {
+    let (mut node, client) = start_with_stalled_disk();
+    client.write_command(create_ack_with_id("room", 3));
+    assert_eq!(node.call(&client, json!({"op": "flush_acks", "timeout_ms": 300}))["outcome"], "unknown");
+    client.write_command(json!({"op": "flush_acks", "id": "flush"}));
+    node.run_for(SECOND / 10);
+    node.is_disk_stalled = false;
+    node.run_for(SECOND);
+    assert_eq!(client.take_fields("result", "id"), ["ack", "flush"]);
+}
+
+#[test]
+fn flush_covers_an_ack_with_an_id_whose_outcome_was_unknown() {
+    let (mut node, client) = start_with_stalled_disk();
+    let ack = json!({"op": "ack", "group": "room", "sequence": 3, "timeout_ms": 300});
+    assert_eq!(node.call(&client, ack)["outcome"], "unknown");
+    assert_eq!(node.call(&client, json!({"op": "flush_acks", "timeout_ms": 300}))["outcome"], "unknown");
+}
+
+#[test]
+fn close_code_reports_an_unsaved_ack_with_an_id() {
+    let (mut node, client) = start_with_stalled_disk();
+    client.write_command(create_ack_with_id("room", 3));
+    client.write_frame(Frame::close(None));
+    node.run_for(6 * SECOND);
+    assert_eq!(client.take_fields("close", "code"), [1011]);
+}
+
+#[test]
+fn subscription_starts_after_an_earlier_ack_with_an_id() {
+    let (mut node, client) = start_with_stalled_disk();
+    client.write_command(create_ack_with_id("room", 2));
+    node.run_step();
+    let successor = node.subscribe(json!({"takeover": true}));
+    node.is_disk_stalled = false;
+    node.run_for(SECOND);
+    let items = successor.take_items();
+    assert_eq!(Vec::from_iter(items.iter().map(|item| &item["sequence"])), [&Value::Null, &json!(3)], "{items:?}");
+}
+
+#[test]
+fn close_code_at_a_stop_reports_an_unread_ack() {
+    let (mut node, acknowledging) = start_with_stalled_disk();
+    let other = node.connect();
+    node.dispatcher.handle_peer_stopped(&node.peer, node.now);
+    acknowledging.write_command(create_ack("room", 3));
+    other.write_command(json!({"op": "heartbeat"}));
+    assert!(node.dispatcher.shut_down(node.now));
+    assert_eq!(acknowledging.take_fields("close", "code"), [1011]);
+    assert_eq!(other.take_fields("close", "code"), [1001]);
+}
+
+#[test]
+fn each_next_flush_reports_the_acks_that_a_restart_of_the_peer_has_discarded() {
+    let (mut node, acknowledging) = start_with_stalled_disk();
+    let other = node.connect();
+    acknowledging.write_command(create_ack("room", 3));
+    node.run_step();
+    node.dispatcher.handle_peer_stopped(&node.peer, node.now);
+    node.peer = Node::start().peer;
+    assert!(node.dispatcher.has_unreported_ack_error());
+    for is_saved in [false, true] {
+        let (sender, receiver) = mpsc::channel();
+        let callback = Box::new(move |result| sender.send(result).unwrap());
+        node.dispatcher.flush_acks_locally(&mut node.peer, node.now, SECOND, callback);
+        assert_eq!(node.call(&other, json!({"op": "flush_acks"}))["type"] == "result", is_saved);
+        assert_eq!(receiver.try_recv().unwrap().is_ok(), is_saved);
+    }
+}
+
+#[test]
+fn ack_of_a_left_covers_the_messages_that_the_cursor_has_skipped() {
+    for (cursor, has_id) in [(3, true), (3, false), (2, true), (2, false)] {
+        let mut node = Node::start();
+        node.create_group("room", 3);
+        node.call_ok(json!({"op": "leave", "group": "room"}));
+        let client = node.subscribe(json!({"cursors": {"room": cursor}}));
+        let mut ack = json!({"op": "ack", "group": "room", "event_id": client.take_fields("left", "event_id")[0]});
+        if has_id {
+            ack["id"] = json!(1);
+        }
+        client.write_command(ack);
+        assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], "result");
+        let sequences = node.subscribe(json!({"takeover": true})).take_fields("message", "sequence");
+        assert_eq!(sequences, if cursor == 3 { vec![] } else { vec![1, 2, 3] });
+    }
+}
+
+#[test]
+fn left_is_acknowledged_once_a_client_of_the_first_subprotocol_has_read_it() {
+    let mut node = Node::start();
+    node.create_group("room", 0);
+    node.call_ok(json!({"op": "leave", "group": "room"}));
+    for answers_ping in [false, true] {
+        let client = node.connect_with(Protocol::BinaryV1, Role::Application);
+        let subscribe = vec![6, 0, 0, 0, 1, 3, 0, 1, 0, 0];
+        client.write_frame(Frame::message(subscribe, OpCode::Data(Data::Binary), true));
+        node.run_for(SECOND);
+        for (opcode, payload) in client.take_frames() {
+            if opcode == OpCode::Control(Control::Ping) && answers_ping {
+                client.write_frame(Frame::pong(payload));
+            }
+        }
+        node.run_for(SECOND);
+        assert_eq!(node.subscribe(json!({"takeover": true})).take_fields("left", "group").is_empty(), answers_ping);
+    }
+}
+
+#[test]
+fn invalid_cursor_does_not_end_the_next_subscription() {
+    // One of the delays lets the second `subscribe` be read in the iteration that finds the cursor invalid.
+    for step_count in 1..6 {
+        let mut node = Node::start();
+        node.create_group("room", 1);
+        let client = node.connect();
+        client.write_command(json!({"op": "subscribe", "id": 1, "cursors": {"room": 9}}));
+        (0..step_count).for_each(|_| node.run_step());
+        node.complete_writes_without_dispatcher();
+        client.write_command(json!({"op": "subscribe", "id": 2, "takeover": true}));
+        node.run_for(SECOND);
+        assert!(!client.take_fields("error", "id").contains(&json!(2)));
+        client.socket.borrow_mut().has_ended = true;
+        node.run_step();
+        assert!(!node.peer.has_subscriber());
+    }
+}

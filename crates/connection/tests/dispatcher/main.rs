@@ -1,0 +1,7 @@
+//! A dispatcher and a cluster of one peer, with a virtual clock and connections that are buffers.
+
+mod acks;
+mod harness;
+mod limits;
+mod order;
+mod sharing;

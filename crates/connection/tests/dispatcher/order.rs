@@ -1,0 +1,70 @@
+//! A change whose client has gone does not follow a later one.
+
+use crate::harness::{Client, Node, SECOND, Socket, create_send};
+use listcast_group::{Operation, Outcome, Request};
+use serde_json::json;
+use std::sync::{Arc, mpsc};
+
+const SEND_COUNT: u64 = 3000;
+
+/// Starts a pipeline, applies `change_socket` to its client, and sends once more from another connection.
+/// Returns that send's sequence, and the pipeline's client.
+fn send_after_pipeline(node: &mut Node, change_socket: fn(&mut Socket)) -> (u64, Client) {
+    node.create_group("room", 0);
+    let (successor, producer) = (node.connect(), node.connect());
+    (0..SEND_COUNT).for_each(|_| producer.write_command(create_send("room")));
+    node.is_disk_stalled = true;
+    node.run_step();
+    change_socket(&mut producer.socket.borrow_mut());
+    successor.write_command(create_send("room"));
+    node.run_for(SECOND / 10);
+    node.is_disk_stalled = false;
+    node.run_for(2 * SECOND);
+    (successor.take_fields("result", "sequence")[0].as_u64().unwrap(), producer)
+}
+
+fn get_last_sequence(node: &mut Node) -> u64 {
+    node.call_ok(json!({"op": "show", "group": "room"}))["last_sequence"].as_u64().unwrap()
+}
+
+#[test]
+fn sends_of_a_closed_connection_do_not_follow_a_later_send() {
+    let changes: [fn(&mut Socket); 2] = [|socket| socket.has_ended = true, |socket| socket.resets_on_write = true];
+    for change_socket in changes {
+        let mut node = Node::start();
+        let (sequence, _) = send_after_pipeline(&mut node, change_socket);
+        assert_eq!(sequence, get_last_sequence(&mut node));
+    }
+}
+
+#[test]
+fn sends_of_a_silent_machine_wait_until_it_answers() {
+    let mut node = Node::start();
+    let (sequence, producer) = send_after_pipeline(&mut node, |socket| socket.is_silent = true);
+    assert_eq!(sequence, get_last_sequence(&mut node));
+    producer.socket.borrow_mut().is_silent = false;
+    node.run_for(2 * SECOND);
+    assert_eq!(get_last_sequence(&mut node), SEND_COUNT + 1);
+}
+
+#[test]
+fn change_of_an_http_client_that_has_gone_is_refused() {
+    let mut node = Node::start();
+    node.create_group("room", 0);
+    for (is_gone, expected) in [(true, Err(Outcome::Refused)), (false, Ok(()))] {
+        let (sender, receiver) = mpsc::channel();
+        let send = Operation::Send { payload: "".into(), idempotency_key: None };
+        let (request, callback) =
+            (Request::new("room".parse().unwrap(), send), move |result| sender.send(result).unwrap());
+        node.dispatcher.submit_for_client(
+            &mut node.peer,
+            node.now,
+            request,
+            Box::new(callback),
+            Arc::new(move || is_gone),
+        );
+        node.run_for(SECOND);
+        assert_eq!(receiver.try_recv().unwrap().map(drop).map_err(|error| error.outcome), expected);
+    }
+    assert_eq!(get_last_sequence(&mut node), 1);
+}

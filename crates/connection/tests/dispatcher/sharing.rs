@@ -1,0 +1,121 @@
+//! When a group moves between shared subscribers.
+
+use crate::harness::{Client, Node, SECOND, create_ack, create_ack_with_id, create_send};
+use serde_json::{Value, json};
+
+/// Returns a worker that holds two groups with three messages each.
+fn start_holder() -> (Node, Client) {
+    let mut node = Node::start();
+    ["a", "b"].into_iter().for_each(|group| node.create_group(group, 3));
+    let holder = node.subscribe(json!({"shared": true, "subscriber_id": 1}));
+    assert_eq!(holder.take_fields("message", "group").len(), 6);
+    (node, holder)
+}
+
+/// Adds a worker, and returns it with the group that `holder` is asked to release.
+fn add_worker(node: &mut Node, holder: &Client) -> (Client, String) {
+    let worker = node.subscribe(json!({"shared": true}));
+    (worker, holder.take_fields("release", "group")[0].as_str().unwrap().into())
+}
+
+fn create_release(group: &str) -> Value {
+    json!({"op": "release", "group": group})
+}
+
+#[test]
+fn holder_gets_no_event_of_a_group_until_it_has_answered_the_release() {
+    for leaves_and_joins in [false, true] {
+        let (mut node, holder) = start_holder();
+        if leaves_and_joins {
+            ["a", "b"].into_iter().for_each(|group| _ = node.call_ok(json!({"op": "leave", "group": group})));
+            node.run_for(SECOND);
+        }
+        let (visitor, group) = add_worker(&mut node, &holder);
+        visitor.socket.borrow_mut().has_ended = true;
+        if leaves_and_joins {
+            holder.write_command(json!({"op": "ack", "group": group, "sequence": 3, "event_id": u64::MAX}));
+            node.run_for(5 * SECOND);
+            assert_eq!(holder.take_fields("left_confirmed", "group"), [group.as_str()]);
+            node.call_ok(json!({"op": "join", "group": group}));
+        }
+        node.call_ok(create_send(&group));
+        node.run_for(70 * SECOND);
+        assert_eq!(holder.take_items(), [Value::Null; 0]);
+        holder.write_command(create_ack(&group, 1));
+        holder.write_command(create_release(&group));
+        node.run_for(SECOND);
+        assert_eq!(holder.take_fields("message", "sequence"), if leaves_and_joins { vec![4] } else { vec![2, 3, 4] });
+    }
+}
+
+#[test]
+fn overdue_group_moves_to_a_later_worker_and_stays_there() {
+    let (mut node, holder) = start_holder();
+    let (visitor, group) = add_worker(&mut node, &holder);
+    visitor.socket.borrow_mut().has_ended = true;
+    node.run_for(70 * SECOND);
+    let successor = node.subscribe(json!({"shared": true}));
+    assert_eq!(successor.take_fields("message", "sequence"), [1, 2, 3]);
+    holder.write_command(create_release(&group));
+    node.run_for(SECOND);
+    assert_eq!([holder.take_items(), successor.take_items()].concat(), [Value::Null; 0]);
+}
+
+#[test]
+fn group_moves_after_an_ack_with_an_id() {
+    let (mut node, holder) = start_holder();
+    let (successor, group) = add_worker(&mut node, &holder);
+    successor.take_items();
+    node.is_disk_stalled = true;
+    holder.write_command(create_ack_with_id(&group, 2));
+    holder.write_command(create_release(&group));
+    node.run_for(SECOND / 2);
+    assert_eq!(successor.take_items(), [Value::Null; 0]);
+    node.is_disk_stalled = false;
+    node.run_for(SECOND);
+    assert_eq!(successor.take_fields("message", "sequence"), [3]);
+}
+
+#[test]
+fn groups_of_a_broken_connection_wait_briefly_for_its_subscriber() {
+    for does_return in [true, false] {
+        let mut node = Node::start();
+        let [first, other] = [1, 2].map(|id| node.subscribe(json!({"shared": true, "subscriber_id": id})));
+        ["a", "b"].into_iter().for_each(|group| node.create_group(group, 2));
+        let group = first.take_fields("message", "group")[0].as_str().unwrap().to_owned();
+        other.take_items();
+        first.socket.borrow_mut().has_ended = true;
+        node.run_for(SECOND);
+        node.connect().write_command(create_ack(&group, 1));
+        let successor =
+            if does_return { node.subscribe(json!({"shared": true, "subscriber_id": 1})) } else { other.clone() };
+        node.run_for(3 * SECOND);
+        assert_eq!(successor.take_fields("message", "sequence"), [2]);
+        assert_eq!(other.take_items(), [Value::Null; 0]);
+    }
+}
+
+#[test]
+fn replaced_worker_is_told() {
+    let (mut node, holder) = start_holder();
+    let successor = node.subscribe(json!({"shared": true, "subscriber_id": 1}));
+    assert_eq!(holder.take_fields("error", "code"), ["taken_over"]);
+    assert_eq!(successor.take_fields("message", "group").len(), 6);
+}
+
+#[test]
+fn orderly_stop_waits_for_the_releases_and_saves_their_acks() {
+    let (mut node, holder) = start_holder();
+    node.dispatcher.begin_drain(node.now);
+    node.run_for(4 * SECOND);
+    assert!(!node.peer.is_drained());
+    let groups = holder.take_fields("release", "group");
+    assert_eq!(groups.len(), 2);
+    for group in groups.iter().filter_map(Value::as_str) {
+        holder.write_command(create_ack(group, 2));
+        holder.write_command(create_release(group));
+    }
+    node.run_for(SECOND);
+    assert!(node.peer.is_drained() && !node.peer.has_unsaved_acks());
+    assert_eq!(holder.take_items(), [Value::Null; 0]);
+}
