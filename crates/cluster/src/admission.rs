@@ -4,7 +4,7 @@ use crate::leader::LeaderLocator;
 use crate::retry::{MAX_DELAY, Retry};
 use listcast_directory::Directory;
 use listcast_directory::control::{AdmissionRequest, MAX_NAME_BYTES, Refusal, ToController};
-use listcast_wire::{Endpoint, Incarnation, PeerId, Time};
+use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, PeerId, Time};
 use rand::rngs::SmallRng;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -67,6 +67,8 @@ pub(crate) struct Admission {
     is_removed: bool,
     /// The generation of a directory without a final ID, which may be that of an old image of the founder.
     provisional_generation_id: Option<u64>,
+    /// From the answer that admitted this process.
+    pub decommission_version: Option<DirectoryVersion>,
     identity_refusal_count: u32,
     needs_restart: bool,
     fatal_error: Option<FatalError>,
@@ -83,6 +85,7 @@ impl Admission {
             endpoint: None,
             is_removed: false,
             provisional_generation_id: None,
+            decommission_version: None,
             identity_refusal_count: 0,
             needs_restart: false,
             fatal_error: is_name_too_long.then_some(FatalError::NameTooLong),
@@ -171,10 +174,13 @@ impl Admission {
             }
             Refusal::NameTooLong => self.fatal_error = Some(FatalError::NameTooLong),
             Refusal::Decommissioned => self.fatal_error = Some(FatalError::Decommissioned),
+            Refusal::DecommissionedAt(version) if self.endpoint.is_some_and(|local| local.incarnation < version) => {
+                self.fatal_error = Some(FatalError::Decommissioned);
+            }
             Refusal::DirectoryFull => self.progress = Progress::Refused(refusal),
             // A restart takes the identity over, so it needs both the removal in the directory (the leader may be
             // deposed and behind) and the leader's word that no newer process followed (the directory may be behind).
-            Refusal::NotAdmitted => self.needs_restart |= self.is_removed,
+            Refusal::NotAdmitted | Refusal::DecommissionedAt(_) => self.needs_restart |= self.is_removed,
             Refusal::Diverged | Refusal::WrongCluster | Refusal::Superseded => {}
         }
     }

@@ -75,6 +75,7 @@ fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
         endpoint: endpoint.unwrap(),
         directory_version: 1,
         snapshot_sources: vec![create_sender(1).address],
+        decommission_version: None,
     };
     cluster.handle_controller_message(Time(0), create_sender(0), admitted);
     if let Some(directory) = directory {

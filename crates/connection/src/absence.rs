@@ -45,7 +45,12 @@ impl AbsenceDetector {
         let directory_version = match (self.raised_version, self.mark) {
             (Some(_), _) if peer.is_absence_notice_due() => return,
             (Some(version), _) => version,
-            (None, Some(CaughtUpMark { time: None, .. })) => return,
+            // A decommission ends the peer's memberships, and deletes the shards' record of what they owe it.
+            (None, Some(CaughtUpMark { time: None, directory_version }))
+                if peer.get_decommission_version() <= Some(directory_version) =>
+            {
+                return;
+            }
             (None, Some(CaughtUpMark { time: Some(time), directory_version }))
                 if read_wall_clock().duration_since(time).is_ok_and(|age| {
                     age < directory.get_shortest_retention_since(directory_version).saturating_mul(SAFE_PERIOD_COUNT)

@@ -4,7 +4,7 @@ use compact_str::CompactString;
 use listcast_consensus::{ConsensusError, Descent, HistoryPosition, ImportedLog, Loss, StateMachine};
 use listcast_directory::control::{HostNames, MAX_HOST_QUERY_PEERS};
 use listcast_directory::{AcceptedLoss, Assignment, Change, Delta, Directory, PeerRecord, ShardId, SiteId};
-use listcast_wire::{DirectoryVersion, PeerId, PeerIndex, decode, encode_into};
+use listcast_wire::{DirectoryVersion, PeerId, PeerIndex, decode, encode_into, take_decoded};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -37,6 +37,10 @@ pub(crate) struct Tables {
     pub site_distances: SiteDistances,
     /// By peer index. The directory has only their hashes, since every peer holds it.
     pub host_names: Vec<CompactString>,
+    /// The version of each peer's last decommission, which it is told if it ever returns. In a snapshot it follows the
+    /// other fields, and format version 2 lacks it.
+    #[serde(skip)]
+    pub decommission_versions: BTreeMap<PeerId, DirectoryVersion>,
 }
 
 /// Everything that the controllers replicate.
@@ -88,6 +92,10 @@ impl State {
         for delta in &batch.deltas {
             let skipped_count = delta.version.saturating_sub(self.directory.version() + 1);
             self.directory.apply_delta(delta).map_err(ConsensusError::from_cause)?;
+            tables.decommission_versions.extend(delta.changes.iter().filter_map(|change| match *change {
+                Change::Decommission { peer_id } => Some((peer_id, delta.version)),
+                _ => None,
+            }));
             // After a restore, replicas may hold epochs and revisions of the lost history.
             for assignment in tables.assignments.values_mut().take_while(|_| skipped_count > 0) {
                 let assignment = Arc::make_mut(assignment);
@@ -178,11 +186,14 @@ impl StateMachine for State {
     }
 
     fn encode_snapshot(&self, buffer: &mut Vec<u8>) {
-        encode_into(self, buffer);
+        encode_into(&(self, &self.tables.decommission_versions), buffer);
     }
 
-    fn decode_snapshot(bytes: &[u8]) -> Result<Self, ConsensusError> {
-        let state: Self = decode(bytes)?;
+    fn decode_snapshot(mut bytes: &[u8]) -> Result<Self, ConsensusError> {
+        let mut state: Self = take_decoded(&mut bytes)?;
+        if !bytes.is_empty() {
+            state.tables.decommission_versions = decode(bytes)?;
+        }
         state.validate_assignments().map(|()| state)
     }
 
@@ -202,6 +213,19 @@ pub(crate) fn find_peer(directory: &Directory, peer_id: &PeerId) -> Option<(Peer
 mod tests {
     use super::*;
     use listcast_wire::encode;
+
+    #[test]
+    fn decommission_stays_in_a_snapshot_after_the_directory_has_forgotten_it() {
+        let mut state = State { directory: Directory::new([0; 16], Default::default()), tables: Tables::default() };
+        let peer_id = PeerId([1; 16]);
+        for change in [Change::Decommission { peer_id }, Change::ForgetDecommissions { version: 1 }] {
+            let deltas = vec![state.directory.create_delta(vec![change])];
+            state.apply_batch(&Batch { deltas, ..Batch::default() }).unwrap();
+        }
+        let mut snapshot = Vec::new();
+        state.encode_snapshot(&mut snapshot);
+        assert_eq!(State::decode_snapshot(&snapshot).unwrap().tables.decommission_versions, [(peer_id, 1)].into());
+    }
 
     #[test]
     fn counter_that_could_overflow_is_rejected_in_a_command_and_in_a_snapshot() {

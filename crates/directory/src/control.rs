@@ -279,6 +279,8 @@ pub enum FromController {
         directory_version: DirectoryVersion,
         /// A few live peers to fetch the directory from, near ones first. Empty for the first peer.
         snapshot_sources: Vec<SocketAddr>,
+        /// The version at which the peer was last decommissioned, and so lost its groups without a notice.
+        decommission_version: Option<DirectoryVersion>,
     },
     /// Another process of this identity is in the directory. A process that was never admitted repeats its request at
     /// once with this `replaced_incarnation`. One that was admitted ignores this, and learns from the directory whether
@@ -374,6 +376,8 @@ pub enum Refusal {
     Diverged,
     /// The admitted process of this identity has just answered at this address.
     IdentityInUse(SocketAddr),
+    /// Like `NotAdmitted`, for a peer that was decommissioned at this version. A process from before it must exit.
+    DecommissionedAt(DirectoryVersion),
 }
 
 impl fmt::Display for Refusal {
@@ -386,7 +390,7 @@ impl fmt::Display for Refusal {
             Self::NotAdmitted => "this peer is not in the directory",
             Self::NameTooLong => "the site or host name is longer than 255 bytes",
             Self::DirectoryFull => "the directory has reached its limit of peers or sites",
-            Self::Decommissioned => "this peer has been decommissioned",
+            Self::Decommissioned | Self::DecommissionedAt(_) => "this peer has been decommissioned",
             Self::Diverged => {
                 "the controllers' directory does not descend from this peer's; if they were restored from a backup, run \
                  `listcast cluster recover --accept-data-loss`"

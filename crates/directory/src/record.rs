@@ -19,12 +19,12 @@ pub enum PeerState {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SiteId(pub u16);
 
-/// A hash of a host name. A collision only makes two hosts count as one failure domain.
+/// Stands for a host name. It is the hash of the name, unless another storage host already has that ID.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HostId(pub u32);
 
 impl HostId {
-    /// Returns the ID of the host called `name`.
+    /// Returns the hash of `name`.
     pub fn from_name(name: &str) -> Self {
         Self(xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32)
     }

@@ -1,10 +1,12 @@
 //! Restarting, draining, listing and revoking peers.
 
 use crate::{
+    connect_client,
     load::Load,
     parse_results, run_on_node,
-    support::{HttpClient, assert_failure, assert_refused, start_cluster, wait_until},
+    support::{HttpClient, assert_failure, assert_refused, await_in_time, start_cluster, wait_until},
 };
+use listcast_client::{Event, SubscribeOptions};
 use serde_json::json;
 
 #[tokio::test]
@@ -53,6 +55,41 @@ async fn revoked_peer_exits_and_is_not_admitted_again() {
     assert_eq!(cluster.terminate_node(3).await.unwrap().unwrap().code(), Some(78));
     cluster.wait_until_settled().await.unwrap();
     load.assert_complete().await;
+}
+
+#[tokio::test]
+async fn decommissioned_peer_exits_and_gets_long_absence_once_if_it_returns() {
+    let cluster = start_cluster(3).await;
+    let index = cluster.add_node_with_arguments(&["--no-storage"]).await.unwrap();
+    let (peer_id, room) = (cluster.get_peer_id(index).await.unwrap(), "room".parse().unwrap());
+    let admin = connect_client(&cluster, 0).await;
+    admin.create_group(&room, vec![peer_id], false).await.unwrap();
+    // The directory forgets the decommission before the peer can see it.
+    cluster.pause_node(index).unwrap();
+    let read_version = async || cluster.get_json(0, "/v1/status").await.unwrap()["directory_version"].as_u64().unwrap();
+    wait_until(async || cluster.get_json(0, "/v1/status").await.unwrap()["live_peer_count"] == 3).await;
+    cluster.wait_until_settled().await.unwrap();
+    let version = read_version().await;
+    parse_results(&run_on_node(&cluster, 0, &["peer", "decommission", &peer_id.to_string()]).await);
+    wait_until(async || read_version().await >= version + 2).await;
+    cluster.resume_node(index).unwrap();
+    wait_until(async || cluster.get_exit_status(index).is_some()).await;
+    assert_eq!(cluster.terminate_node(index).await.unwrap().unwrap().code(), Some(78));
+
+    for is_notice_expected in [true, false] {
+        cluster.spawn_node_with_arguments(index, &["--no-storage"]).unwrap();
+        cluster.wait_until_ready(index).await.unwrap();
+        admin.create_group(&format!("{is_notice_expected}").parse().unwrap(), vec![peer_id], false).await.unwrap();
+        let mark_file = cluster.get_data_directory(index).join("caught-up.time");
+        let mark = std::fs::read(&mark_file).unwrap();
+        let client = connect_client(&cluster, index).await;
+        let mut subscription = client.subscribe(SubscribeOptions::default()).await.unwrap();
+        let event = await_in_time(subscription.recv()).await.unwrap();
+        assert_eq!(event == Event::LongAbsence, is_notice_expected, "{event:?}");
+        client.ack_message(&event);
+        wait_until(async || !is_notice_expected || std::fs::read(&mark_file).unwrap() != mark).await;
+        cluster.terminate_node(index).await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -90,8 +90,11 @@ impl Cluster {
                     .handle_redirect(from.peer_id != self.peer_id || !controllers.is_empty(), leader.is_some());
                 self.leader.handle_redirect(now, leader, controllers);
             }
-            FromController::Admitted { nonce, cluster_id, endpoint, snapshot_sources, .. } => {
+            FromController::Admitted {
+                nonce, cluster_id, endpoint, snapshot_sources, decommission_version, ..
+            } => {
                 if nonce == self.admission.request().nonce && self.admission.handle_admitted(cluster_id, endpoint) {
+                    self.admission.decommission_version = decommission_version;
                     self.follower.set_cluster_id(cluster_id);
                     self.catch_up.require_version(now, endpoint.incarnation, snapshot_sources);
                     self.process_directory_change(now);
@@ -277,7 +280,9 @@ impl Cluster {
         if matches!(refusal, Refusal::WrongCluster | Refusal::Diverged) {
             self.report_obstacle(now, source.address, crate::Obstacle::Refused(refusal));
         }
-        if self.local.is_some() && matches!(refusal, Refusal::NotAdmitted | Refusal::Superseded) {
+        if self.local.is_some()
+            && matches!(refusal, Refusal::NotAdmitted | Refusal::DecommissionedAt(_) | Refusal::Superseded)
+        {
             self.catch_up.request_refresh(now, Some(source));
         }
     }

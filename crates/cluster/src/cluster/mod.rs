@@ -201,6 +201,11 @@ impl Cluster {
         self.follower.history().encode_deltas_after(self.follower.directory()?, version)
     }
 
+    /// Returns the version at which this peer was last decommissioned, once it is admitted again.
+    pub fn get_decommission_version(&self) -> Option<DirectoryVersion> {
+        self.admission.decommission_version
+    }
+
     /// Returns whether the process may depend on its seeds to reach the controllers.
     pub fn needs_seeds(&self) -> bool {
         self.is_searching || self.reachability.is_in_doubt() || !self.is_ready()

@@ -2,9 +2,10 @@
 
 use super::MAX_BATCH_ITEM_COUNT;
 use super::draft::Draft;
+use super::host_ids::HostIds;
 use super::shard_table::ShardTable;
 use super::takeover::{TakeoverVerdict, Takeovers};
-use crate::state::find_peer;
+use crate::state::{State, find_peer};
 use listcast_directory::control::{
     AdmissionRequest, FromController, MAX_NAME_BYTES, Recipient, Refusal, Sender, ToController,
 };
@@ -38,13 +39,15 @@ pub(super) struct Roster {
     changed_peers: FxHashSet<PeerId>,
     changed_indexes: Vec<PeerIndex>,
     takeovers: Takeovers,
+    host_ids: HostIds,
     new_site_names: BTreeSet<String>,
     /// Some of the peers of this cluster whose directory the leader's does not descend from.
     pub diverged_peers: BTreeMap<PeerId, DirectoryPosition>,
 }
 
 impl Roster {
-    pub fn new(now: Time, directory: &Directory, shards: &ShardTable) -> Self {
+    pub fn new(now: Time, state: &State, shards: &ShardTable) -> Self {
+        let directory = &state.directory;
         let mut roster = Self {
             free_indexes: BTreeSet::new(),
             index_limit: directory.index_limit(),
@@ -54,6 +57,7 @@ impl Roster {
             changed_peers: FxHashSet::default(),
             changed_indexes: Vec::new(),
             takeovers: Takeovers::default(),
+            host_ids: HostIds::new(state),
             new_site_names: BTreeSet::new(),
             diverged_peers: BTreeMap::new(),
         };
@@ -73,13 +77,13 @@ impl Roster {
         }
     }
 
-    /// Returns the request if it has to wait for the next batch.
+    /// Returns the request if it has to wait for the next batch. `decommission_version` is that of the sender.
     pub fn handle_request(
         &mut self,
         draft: &mut Draft,
         shards: &mut ShardTable,
         random: &mut SmallRng,
-        sender: Sender,
+        (sender, decommission_version): (Sender, Option<DirectoryVersion>),
         request: ToController,
     ) -> Option<ToController> {
         if self.changed_peers.contains(&sender.peer_id) {
@@ -87,7 +91,7 @@ impl Roster {
         }
         let answer = match (request, draft.find_endpoint(&sender)) {
             (ToController::Admit(request), _) => self
-                .admit_peer(draft, shards, random, &sender, request)
+                .admit_peer(draft, shards, random, &sender, request, decommission_version)
                 .unwrap_or_else(|refusal| FromController::Refused(sender.peer_id, refusal)),
             (ToController::Exit, endpoint) => {
                 if let Ok(endpoint) = endpoint {
@@ -95,6 +99,9 @@ impl Roster {
                     self.exited_peers.insert(endpoint.index);
                 }
                 FromController::ExitConfirmed
+            }
+            (_, Err(Refusal::NotAdmitted)) if let Some(version) = decommission_version => {
+                FromController::Refused(sender.peer_id, Refusal::DecommissionedAt(version))
             }
             (_, Err(refusal)) => FromController::Refused(sender.peer_id, refusal),
             (ToController::Alive { is_draining, is_storage_full }, Ok(endpoint @ Endpoint { index, .. })) => {
@@ -120,6 +127,7 @@ impl Roster {
         random: &mut SmallRng,
         sender: &Sender,
         request: AdmissionRequest,
+        decommission_version: Option<DirectoryVersion>,
     ) -> Result<FromController, Refusal> {
         let Sender { peer_id, exchange_key, .. } = *sender;
         validate_admission(&draft.directory, &peer_id, &request)?;
@@ -150,7 +158,7 @@ impl Roster {
                 self.reserve_site(&draft.directory, &request.site)?;
                 let index = previous.map_or_else(|| self.allocate_index(), |(index, _)| Ok(index))?;
                 let AdmissionRequest { address, site: site_name, is_storage, .. } = request;
-                let host = HostId::from_name(&request.host);
+                let host = self.host_ids.assign_id(&request.host, is_storage);
                 let fields = (address, draft.directory.find_site(&site_name), host, is_storage);
                 let change = match previous {
                     Some((_, old)) if (old.address, Some(old.site), old.host, old.is_storage) == fields => {
@@ -171,6 +179,7 @@ impl Roster {
             endpoint,
             directory_version,
             snapshot_sources,
+            decommission_version,
         })
     }
 

@@ -11,6 +11,7 @@ mod draft;
 mod drains;
 mod grace;
 mod group;
+mod host_ids;
 mod load_index;
 mod load_tree;
 mod moves;
@@ -112,7 +113,7 @@ impl Leader {
             leadership,
             peer_id: options.peer_id,
             draft: Draft::new(now, state.directory.clone()),
-            roster: Roster::new(now, &state.directory, &shards),
+            roster: Roster::new(now, state, &shards),
             detector: Detector::default(),
             shards,
             group: GroupPlanner::default(),
@@ -321,7 +322,8 @@ impl Leader {
         let Self { draft, roster, shards, random, .. } = self;
         for queue in [&mut self.peer_requests, &mut self.admissions].into_iter().filter(|_| is_roster_due) {
             for (sender, request) in take_batch(queue) {
-                if let Some(deferred_request) = roster.handle_request(draft, shards, random, sender, request) {
+                let origin = (sender, state.tables.decommission_versions.get(&sender.peer_id).copied());
+                if let Some(deferred_request) = roster.handle_request(draft, shards, random, origin, request) {
                     queue.push_back((sender, deferred_request));
                 }
             }

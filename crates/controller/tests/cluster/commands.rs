@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, get_peer_id};
 use listcast_directory::control::{OperatorCommand, ToController};
-use listcast_directory::{ClusterSettings, ShardReport};
+use listcast_directory::{ClusterSettings, HostId, ShardReport};
 use listcast_wire::get_encoded_length;
 use std::time::Duration;
 
@@ -137,4 +137,18 @@ fn no_site_can_be_lost_in_an_outage() {
     (0..2).for_each(|node| cluster.start_node(node));
     cluster.run_for(Duration::from_secs(5));
     assert_eq!(cluster.query_outage().unwrap().critical_sites, ["site0"]);
+}
+
+#[test]
+fn storage_hosts_whose_names_have_the_same_hash_count_separately() {
+    let mut numbers = std::collections::HashMap::new();
+    let find_collision = |number| Some([numbers.insert(HostId::from_name(&format!("host{number}")), number)?, number]);
+    let hosts = (10..).find_map(find_collision).unwrap();
+    let mut cluster = Cluster::start_settled(1, 2, 1);
+    hosts.into_iter().for_each(|host| cluster.add_node(host));
+    cluster.wait_until_settled();
+    cluster.kill_node(cluster.find_leader().unwrap());
+    hosts.into_iter().for_each(|host| cluster.add_node(host));
+    cluster.wait_until(|cluster| cluster.directory.peer_count() == 6);
+    assert_eq!(cluster.directory.storage_host_count(), 4);
 }

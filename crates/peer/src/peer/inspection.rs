@@ -93,6 +93,11 @@ impl Peer {
         self.cluster.get_directory()
     }
 
+    /// Returns the version at which this peer was last decommissioned, once it is admitted again.
+    pub fn get_decommission_version(&self) -> Option<listcast_wire::DirectoryVersion> {
+        self.cluster.get_decommission_version()
+    }
+
     /// Returns the ID of the cluster that has admitted this process.
     pub fn get_cluster_id(&self) -> Option<[u8; 16]> {
         self.get_directory().map(Directory::cluster_id)
