@@ -140,6 +140,8 @@ pub struct RunConfiguration {
     pub worker_count: usize,
     /// Whether two of three peers leave their multicasts to the primary.
     pub has_primary_multicast: bool,
+    /// Whether the workload reads the receipts of its messages.
+    pub reads_receipts: bool,
     /// The number of group names that the workload uses.
     pub group_count: usize,
     /// The mean time between two steps of the workload.
@@ -176,6 +178,7 @@ impl RunConfiguration {
             link_model: LinkModel::default(),
             worker_count: 1,
             has_primary_multicast: seed % 5 == 1,
+            reads_receipts: false,
             group_count: 4,
             workload_interval: Duration::from_millis(100),
             large_payload_probability: 0.02,
@@ -254,6 +257,7 @@ impl RunConfiguration {
             storage_size_shift: choose_value(random, &[0, 8, 11, 14]),
             changes_group_settings: random.random_bool(0.4),
             lowered_thresholds: ThresholdKind::ALL.into_iter().filter(|_| random.random_bool(0.3)).collect(),
+            reads_receipts: seed % 3 == 2,
             ..Self::new(seed, 0, 0)
         };
         // An old image is the one rolled-back disk, so it overlaps no other loss.

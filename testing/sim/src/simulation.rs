@@ -216,7 +216,9 @@ impl Simulation {
             Action::Update { retention_ms, max_bytes } => {
                 Operation::Update(GroupUpdate { retention_ms, max_bytes, history_ms: None })
             }
-            Action::GetReceipts { sequence, wait } => Operation::GetReceipts { sequence, after: None, limit: 1, wait },
+            Action::GetReceipts { sequence, wait } => {
+                Operation::GetReceipts { sequence, after: None, limit: 100, wait }
+            }
             Action::Purge { .. } => Operation::Purge,
             Action::Decommission => panic!("a decommission is no call: use Simulation::decommission_peer"),
         }

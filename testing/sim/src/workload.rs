@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use listcast_directory::ClusterSettings;
 use listcast_group::DEFAULT_TIMEOUT;
+use listcast_group::Response;
 use listcast_wire::Time;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -150,6 +151,7 @@ impl Simulation {
             8..13 => Action::Leave { peer: if targets_other_peer { self.choose_member(group) } else { caller } },
             13..15 => Action::Delete,
             15..16 => self.draw_creation(),
+            16..20 if self.cluster.configuration.reads_receipts => self.draw_receipts(group),
             16..22 => Action::Describe,
             22..24 => Action::ListMembers,
             88..99 if is_admin && changes_settings => self.draw_admin_action(group),
@@ -157,6 +159,16 @@ impl Simulation {
             24..60 if !is_member && !is_admin => Action::Join { peer: caller },
             _ => self.draw_send(caller),
         }
+    }
+
+    /// Asks for one of the last acknowledged messages of `group`.
+    fn draw_receipts(&mut self, group: GroupNumber) -> Action {
+        let responses =
+            self.history.calls.iter().rev().filter(|call| call.group == group).filter_map(Call::get_response);
+        let sequences =
+            responses.filter_map(|next| if let &Response::Sent { sequence } = next { Some(sequence) } else { None });
+        let sequence = sequences.take(10).choose(&mut self.cluster.random).unwrap_or(1);
+        Action::GetReceipts { sequence, wait: Duration::ZERO }
     }
 
     /// Returns whether a retry with an idempotency key may still take effect on `group`.

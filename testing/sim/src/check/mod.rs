@@ -12,6 +12,7 @@ mod linearizability;
 mod membership;
 mod membership_events;
 mod messages;
+mod receipts;
 mod retention;
 mod subscriptions;
 #[cfg(test)]
@@ -145,6 +146,7 @@ fn check_group(
     }
     if is_searched {
         linearizability::check_group(index, group, calls, log, &receivers)?;
+        receipts::check_receipts(index.history, calls, &receivers)?;
     }
     event_result
 }

@@ -154,7 +154,7 @@ pub(super) fn check_absence_notices(history: &History) -> Result<(), Violation> 
 }
 
 /// Returns the highest sequence that the peer declared processed before `end`, other than by the call at `call_start`.
-fn get_declared_sequence(history: &PeerHistory, call_start: Stamp, end: Stamp) -> Sequence {
+pub(super) fn get_declared_sequence(history: &PeerHistory, call_start: Stamp, end: Stamp) -> Sequence {
     let records = history.records.iter().take_while(|record| record.stamp < end);
     let recorded = records.filter_map(|record| match &record.observation {
         Observation::Acked { sequence, .. } => Some(*sequence),

@@ -1,0 +1,67 @@
+//! Receipts name and count exactly the peers that were owed a message, whether or not the shard has archived them.
+
+use std::collections::BTreeMap;
+
+use listcast_group::{Receipts, Response, Sequence};
+
+use super::retention::{get_declared_sequence, get_group_retention};
+use super::subscriptions::Receiver;
+use super::{Promise, Violation};
+use crate::history::{Action, Call, History, PeerNumber, Stamp};
+
+/// Returns whether the shard may have stopped counting a peer that has left and acknowledged everything by `end`.
+fn may_have_forgotten(history: &History, calls: &[&Call], end: Stamp) -> bool {
+    let group_periods = calls.iter().filter_map(|call| get_group_retention(call).flatten());
+    let mut periods = history.retention_settings.iter().map(|setting| setting.period).chain(group_periods);
+    periods.any(|period| period <= end.time - calls[0].get_start().time)
+}
+
+fn find_problem(
+    (history, calls): (&History, &[&Call]),
+    receivers: &BTreeMap<PeerNumber, Receiver>,
+    (start, end): (Stamp, Stamp),
+    sequence: Sequence,
+    receipts: &Receipts,
+) -> Option<String> {
+    let (mut min_count, mut max_count) = (0, 0);
+    for (peer, receiver) in receivers {
+        let is_pending = receipts.pending.contains(&history.peer_ids[*peer]);
+        let may_be_removed = history.decommissions.get(peer).is_some_and(|removal| *removal < end);
+        let is_owed = receiver.get_received().contains(&sequence)
+            && !may_be_removed
+            && receiver.find_last_dropped(end.time) < Some(sequence);
+        let is_stranger = !receiver.get_received().contains(&sequence) && receiver.is_missing(sequence);
+        let has_acknowledged =
+            receiver.own.iter_confirmed_acks().any(|(_, end, acked)| end < start && acked >= sequence);
+        let may_have_acknowledged = get_declared_sequence(&receiver.own, end, end) >= sequence;
+        if is_pending && (has_acknowledged || (is_stranger && !history.decommissions.contains_key(peer))) {
+            return Some(format!("peer {peer} is not pending"));
+        }
+        if !is_pending && is_owed && !may_have_acknowledged && receipts.next_after.is_none() {
+            return Some(format!("peer {peer} is pending"));
+        }
+        min_count += u32::from(is_owed && (!may_have_acknowledged || !may_have_forgotten(history, calls, end)));
+        max_count += u32::from(!is_stranger || history.decommissions.contains_key(peer));
+    }
+    let is_consistent = receipts.next_after.is_some()
+        || receipts.acknowledged_count + receipts.pending.len() as u32 == receipts.owed_count;
+    (!is_consistent || !(min_count..=max_count).contains(&receipts.owed_count))
+        .then(|| format!("{min_count} to {max_count} peers were owed the message"))
+}
+
+pub(super) fn check_receipts(
+    history: &History,
+    calls: &[&Call],
+    receivers: &BTreeMap<PeerNumber, Receiver>,
+) -> Result<(), Violation> {
+    for call in calls {
+        if let (&Action::GetReceipts { sequence, .. }, Some(Response::Receipts(receipts)), Some(end)) =
+            (&call.action, call.get_response(), call.get_end())
+            && let Some(problem) =
+                find_problem((history, calls), receivers, (call.get_start(), end), sequence, receipts)
+        {
+            return Promise::ExactReads.fail(format!("{problem}: {call}"));
+        }
+    }
+    Ok(())
+}
