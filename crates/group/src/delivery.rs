@@ -27,7 +27,9 @@ pub struct GroupStatus {
     pub acknowledged: Position,
     /// Owed messages up to this one have expired or were purged.
     pub expired_through: Sequence,
-    /// Those up to this one were purged.
+    /// Those after this one and up to `purged_through` were purged.
+    pub purged_after: Sequence,
+    /// See `purged_after`.
     pub purged_through: Sequence,
     /// The intervals that are open, or whose leave the peer has yet to acknowledge.
     pub intervals: Intervals,

@@ -223,6 +223,7 @@ mod tests {
             last_sequence: 1,
             acknowledged: Default::default(),
             expired_through: 0,
+            purged_after: 0,
             purged_through: 0,
             intervals: Default::default(),
         };

@@ -153,6 +153,7 @@ impl Harness {
             last_sequence,
             acknowledged: Position::default(),
             expired_through: 0,
+            purged_after: 0,
             purged_through: 0,
             intervals: intervals.into(),
         });

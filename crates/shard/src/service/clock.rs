@@ -10,7 +10,8 @@ use std::time::Duration;
 
 /// A caller that has left the directory is remembered for twice the longest timeout of a client's retries.
 const CALLER_LIFETIME_MILLIS: u64 = 2 * 3600 * 1000;
-/// A commit that takes longer, or a timer that is later by this or by a quarter of a step, shows an outage.
+/// An outage shows as a commit that takes this much more than twice as long as the previous one, or as a timer that is
+/// late by this or by a quarter of a step.
 const MAX_DELAY_MILLIS: u64 = 1000;
 
 #[derive(Default)]
@@ -22,8 +23,9 @@ pub(super) struct Clock {
     /// The tick whose commit shows that the shard is available, and how far the clock has advanced since that tick.
     tick_index: u64,
     uncommitted_millis: u64,
-    /// Set until that tick is committed, and whether that has taken until after this time.
-    commit_deadline: Option<Time>,
+    /// Until that tick is committed, the time by which that is requested. Then how long it has taken since.
+    request_time: Option<Time>,
+    commit_duration: Duration,
     is_commit_late: bool,
     /// The step of that tick.
     tick_millis: u64,
@@ -34,8 +36,10 @@ pub(super) struct Clock {
 
 impl Clock {
     pub fn handle_commit(&mut self, now: Time, commit_index: u64) {
-        if let Some(deadline) = self.commit_deadline.take_if(|_| self.tick_index <= commit_index) {
-            self.is_commit_late = deadline < now;
+        if let Some(request_time) = self.request_time.take_if(|_| self.tick_index <= commit_index) {
+            let previous_duration = std::mem::replace(&mut self.commit_duration, now - request_time);
+            self.is_commit_late =
+                self.commit_duration > 2 * previous_duration + Duration::from_millis(MAX_DELAY_MILLIS);
         }
     }
 
@@ -119,7 +123,7 @@ impl Server<'_> {
         if is_committed {
             let state = &mut self.service.clock;
             (state.tick_index, state.tick_millis) = (self.log.get_last_index(), step_millis);
-            state.commit_deadline = Some(now + lazy_delay + Duration::from_millis(MAX_DELAY_MILLIS));
+            state.request_time = Some(now + lazy_delay);
         }
         if has_shrunk {
             self.schedule_all_reviews();

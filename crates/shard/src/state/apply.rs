@@ -31,6 +31,11 @@ impl ShardState {
             }
             Entry::Tick { clock, retention_millis } => self.apply_tick(index, clock, retention_millis),
             Entry::Expire { group: name, stalled_peers, outdated_peers } => {
+                if self.header.is_upgraded()
+                    && self.groups.get(&name).is_some_and(|next| next.is_release_late(&self.header))
+                {
+                    self.header.late_release_clock = self.header.clock;
+                }
                 let mut unaware_peers = Vec::new();
                 self.update_group((storage, index), &name, |group, header| {
                     unaware_peers = group.apply_expiry(&stalled_peers, &outdated_peers, header);
@@ -53,6 +58,12 @@ impl ShardState {
                 notices.into_iter().for_each(|(peer, log_index)| self.notices.clear_notice(peer, log_index));
             }
             Entry::Restore(recipients) => self.restore_recipients((storage, index), recipients),
+            Entry::RestoreRecipients(recipients) => {
+                let recipients = recipients
+                    .into_iter()
+                    .map(|(locator, archived, purged_after)| (locator, ArchivedRecipient { purged_after, ..archived }));
+                self.restore_recipients((storage, index), recipients.collect());
+            }
             Entry::RemovePeers { version, groups } => {
                 self.header.decommission_version = self.header.decommission_version.max(version);
                 for (name, peers) in groups {

@@ -45,7 +45,7 @@ pub(crate) enum Entry {
         group: GroupName,
         peers: Vec<PeerId>,
     },
-    /// Moves recipients back to memory.
+    /// What format version 2 logged in place of [`Self::RestoreRecipients`].
     Restore(Vec<(Locator, ArchivedRecipient)>),
     /// Removes the peers that were decommissioned up to `version` from these groups, with all that they are owed.
     RemovePeers {
@@ -71,6 +71,8 @@ pub(crate) enum Entry {
     },
     /// Ends the `long_absence` that each peer is owed for the drops up to a log index.
     ClearNotices(Vec<(PeerId, u64)>),
+    /// Moves recipients back to memory. Each has its `purged_after`.
+    RestoreRecipients(Vec<(Locator, ArchivedRecipient, Sequence)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

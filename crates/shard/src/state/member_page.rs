@@ -84,6 +84,7 @@ pub(super) fn decode_page(mut bytes: &[u8]) -> Option<Vec<ArchivedRecipient>> {
             purged_through,
             hold_id,
             absent_clock: absent.checked_sub(1),
+            purged_after: 0,
         });
     }
     Some(members)
@@ -113,6 +114,7 @@ mod tests {
             purged_through: 3,
             hold_id,
             absent_clock: leave.checked_sub(1),
+            purged_after: 0,
         }
     }
 

@@ -46,6 +46,8 @@ pub(crate) struct Header {
     pub forgotten_incarnation: Incarnation,
     /// The index of [`Entry::Upgrade`](entry::Entry::Upgrade).
     pub upgrade_index: Option<u64>,
+    /// When a message of archived former members last expired that was older than the cluster's period explains.
+    pub late_release_clock: ClockMillis,
 }
 
 impl Header {
@@ -102,6 +104,13 @@ impl ShardState {
         group.is_none_or(|group| group.find_recipient(peer).is_none()).then_some(())?;
         let (hash, page_count) = (name.get_hash(), group.map_or(0, Group::get_page_count));
         self.archive.iter_nearby_locators(hash, peer).find(|locator| locator.matches_group(hash, page_count))
+    }
+
+    /// Returns the locators of all archived recipients of `name`, if it is in memory.
+    pub fn list_all_archived(&self, name: &GroupName) -> Vec<Locator> {
+        self.groups
+            .get(name)
+            .map_or_else(Vec::new, |group| self.archive.list_group_locators(name, group.get_page_count(), true))
     }
 
     /// Returns the locators of the archived members of `name`, and of its former members that may be owed `sequence`.

@@ -1,6 +1,6 @@
 //! When a member is dormant, when an ended membership is dropped, and the notice that stands for it.
 
-use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER, create_report};
+use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER, create_report, create_send};
 use crate::operations::{PERIOD, SECOND, create_absent_peer};
 use listcast_directory::{Change, PeerState};
 use listcast_group::delivery::Report;
@@ -182,4 +182,98 @@ fn decommission_removes_the_notice() {
     harness.announce_change(Change::Decommission { peer_id: OFFLINE_PEER });
     harness.advance_time(SECOND);
     assert_eq!(harness.host.statistics().owed_notices, 0);
+}
+
+#[test]
+fn predecessor_keeps_the_period_of_the_cluster_and_not_its_value() {
+    for (retention, expected_sequences) in [(None, vec![1]), (Some(PERIOD), vec![])] {
+        let mut harness = create_chat(0, retention);
+        harness.call_group("chat", Operation::Delete).unwrap();
+        harness.create_group("chat", &[], GroupSettings { retention_ms: Some(1000), ..GroupSettings::default() });
+        harness.announce_change(Change::SetRetention { retention: DAY });
+        harness.advance_time(3 * PERIOD);
+        harness.announce_arrival(OFFLINE);
+        assert_eq!(harness.fetch_backlog(OFFLINE, "chat").1, expected_sequences);
+    }
+}
+
+/// Returns the last sequence of the gap of `OFFLINE_PEER` after its return, and the bounds of the purged part.
+fn fetch_gap(harness: &mut Harness) -> [u64; 3] {
+    harness.announce_arrival(OFFLINE);
+    let (status, _) = harness.fetch_backlog(OFFLINE, "chat");
+    [status.expired_through, status.purged_after, status.purged_through]
+}
+
+#[test]
+fn gap_reasons_of_a_deleted_group_do_not_depend_on_the_archive() {
+    for other_count in [0, 300] {
+        let mut harness = create_chat(other_count, None);
+        harness.advance_time(2 * PERIOD);
+        harness.send_text("chat", "x");
+        harness.call_group("chat", Operation::Delete).unwrap();
+        harness.advance_time(10 * SECOND);
+        harness.call_group("chat", Operation::Purge).unwrap();
+        harness.advance_time(PERIOD);
+        assert_eq!(harness.host.statistics().archived_recipients, other_count + 1);
+        harness.restart_intact_host();
+        assert_eq!(fetch_gap(&mut harness), [2, 1, 2], "other_count: {other_count}");
+    }
+}
+
+#[test]
+fn purge_of_a_successor_affects_only_the_peers_that_it_does_not_spare() {
+    const ADMIN: u8 = 2;
+    let create_successor = |first_member, second_members: Vec<_>| {
+        let mut harness = Harness::new(PERIOD);
+        harness.admit_peer(ADMIN);
+        harness.create_group("chat", &[first_member], GroupSettings::default());
+        harness.send_text("chat", "x");
+        harness.call_group("chat", Operation::Delete).unwrap();
+        let members = [second_members.clone(), vec![first_member]].concat();
+        let leaves = second_members.into_iter().map(|peer| Operation::Leave { peer: Some(peer) });
+        for operation in [Operation::Create { members, is_open: false }, create_send()].into_iter().chain(leaves) {
+            harness.call_as_peer(ADMIN, "chat", operation).unwrap();
+        }
+        harness.call_as_peer(ADMIN, "chat", Operation::Purge).unwrap();
+        harness
+    };
+    let former_members = [OFFLINE_PEER].into_iter().chain((1..300).map(create_absent_peer)).collect();
+    assert_eq!(fetch_gap(&mut create_successor(create_absent_peer(0), former_members)), [2, 1, 2]);
+    let mut harness = create_successor(OFFLINE_PEER, Vec::new());
+    harness.advance_time(2 * PERIOD);
+    assert_eq!(fetch_gap(&mut harness), [2, 0, 0]);
+}
+
+#[test]
+fn gap_that_arose_late_in_the_archive_stays_although_its_period_is_no_longer_known() {
+    for is_deleted in [true, false] {
+        let mut harness = create_chat(300, Some(5 * PERIOD));
+        if is_deleted {
+            harness.call_group("chat", Operation::Delete).unwrap();
+        } else {
+            remove_members(&mut harness, 300);
+            harness.advance_time(4 * PERIOD);
+            set_retention(&mut harness, SECOND);
+        }
+        while harness.host.statistics().retained_messages > 0 {
+            harness.advance_time(SECOND);
+        }
+        let notice_counts = [27 * PERIOD / 4, 2 * PERIOD].map(|duration| {
+            harness.advance_time(duration);
+            harness.host.statistics().owed_notices
+        });
+        assert_eq!(notice_counts, [0, 301], "is_deleted: {is_deleted}");
+    }
+}
+
+#[test]
+fn new_gaps_do_not_keep_old_memberships_until_a_name_cannot_be_created() {
+    let mut harness = create_chat(0, None);
+    for _ in 0..1200 {
+        harness.call_group("chat", Operation::Delete).unwrap();
+        harness.advance_time(PERIOD / 10);
+        harness.create_group("chat", &[OFFLINE_PEER], GroupSettings::default());
+        harness.send_text("chat", "x");
+    }
+    assert_eq!(harness.host.statistics().owed_notices, 1);
 }

@@ -92,3 +92,17 @@ fn expiry_of_more_members_than_fit_one_entry_is_divided() {
     // 2.2 MB of peer IDs take four entries instead of one.
     assert_eq!(entry_counts[1] - entry_counts[0], 3);
 }
+
+#[test]
+fn clock_runs_while_every_commit_is_slow() {
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &[OFFLINE_PEER], create_settings(SHORT_PERIOD));
+    harness.send_text("chat", "x");
+    harness.is_disk_stalled = true;
+    for _ in 0..20 {
+        harness.advance_time(SECOND * 3 / 2);
+        harness.disk.complete_writes();
+        harness.call_host(|_, _| {});
+    }
+    assert_eq!(harness.host.statistics().retained_messages, 0);
+}

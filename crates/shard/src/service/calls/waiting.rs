@@ -129,6 +129,7 @@ impl Server<'_> {
                 std::slice::from_ref(peer.as_ref().unwrap_or(caller))
             }
             Operation::Delete | Operation::ListMembers { .. } => return state.list_archived(name, Sequence::MAX),
+            Operation::Purge => return state.list_all_archived(name),
             &Operation::GetReceipts { sequence, .. } => {
                 return Some(state.list_archived(name, sequence))
                     .filter(|all| all.len() <= MAX_GROUP_MEMBERS)

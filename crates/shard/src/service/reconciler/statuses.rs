@@ -33,6 +33,7 @@ impl Reconciler {
 
 impl Server<'_> {
     fn create_status(&self, name: &GroupName, group: Option<&Group>, recipient: Option<&Recipient>) -> GroupStatus {
+        let (purged_after, purged_through) = group.map(Group::get_purged_bounds).unwrap_or_default();
         GroupStatus {
             group: name.clone(),
             log_index: self.log.get_last_index(),
@@ -41,7 +42,8 @@ impl Server<'_> {
                 .map_or_else(|| self.state.get_sequence_bound(name), |group| group.last_sequence),
             acknowledged: recipient.map_or(Position::default(), |recipient| recipient.acknowledged),
             expired_through: recipient.map_or(0, |recipient| recipient.expired_through),
-            purged_through: group.map_or(0, Group::get_purged_through),
+            purged_after,
+            purged_through,
             intervals: recipient.map(|recipient| recipient.intervals.clone()).unwrap_or_default(),
         }
     }

@@ -7,7 +7,7 @@ use crate::state::Header;
 use crate::state::archive::ArchivedRecipient;
 use crate::state::entry::{ClockMillis, MAX_COUNTER};
 use crate::state::generations::NOTICE_PERIOD_COUNT;
-use listcast_group::{GroupName, Sequence};
+use listcast_group::{GroupName, MAX_UNCONFIRMED_MEMBERSHIPS, Sequence};
 use listcast_wire::{PeerId, Threshold, ThresholdKind, encode};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) const CLOCK_PRECISION_MILLIS: u64 = 100;
 /// A group with more former members archives them without waiting for their messages to expire.
 const MAX_FORMER_MEMBER_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 256, 1);
+
+/// A recipient with more memberships loses the oldest seven periods after their end, whatever the age of their gaps.
+const MAX_GAP_INTERVAL_COUNT: usize = MAX_UNCONFIRMED_MEMBERSHIPS / 2;
 
 /// Returns the largest step of the clock while something waits for `period_millis`.
 pub(crate) fn get_tick_millis(period_millis: u64) -> u64 {
@@ -30,6 +33,11 @@ fn add_slack(period_millis: u64) -> u64 {
 /// primary.
 fn get_return_millis(period_millis: u64) -> u64 {
     CLOCK_PRECISION_MILLIS.max(2 * get_tick_millis(period_millis))
+}
+
+/// Returns the age up to which the hold of a group with the cluster's period releases a message.
+fn get_usual_hold_millis(header: &Header) -> u64 {
+    add_slack(header.retention_millis) + header.retention_millis / 8
 }
 
 /// Stands in for the archived recipients that are still owed messages. A message leaves it by age alone, so only a
@@ -86,7 +94,7 @@ impl Recipient {
 impl Group {
     pub fn get_retention_millis(&self, header: &Header) -> u64 {
         let millis = self.get_settings().retention_ms.unwrap_or(header.retention_millis);
-        millis.max(self.get_predecessor().map_or(0, |predecessor| predecessor.retention_millis)).min(MAX_COUNTER)
+        millis.max(self.get_inherited_millis(header)).min(MAX_COUNTER)
     }
 
     /// Returns the retention period or, if that is shorter, the length of the history.
@@ -197,7 +205,11 @@ impl Group {
         let delay_millis = recipient.get_first_owed(Sequence::MAX).map_or(0, |_| self.get_expiry_delay(header));
         let is_gap_outdated = !header.is_upgraded()
             || recipient.progress_clock + delay_millis < header.generations.get_first_notice_clock();
-        recipient.count_outdated_intervals(header.generations.get_first_notice_index(), is_gap_outdated)
+        let count_intervals =
+            |flag| recipient.count_outdated_intervals(header.generations.get_first_notice_index(), flag);
+        // All gaps have the age of the newest. A peer that keeps getting new ones must not reach the limit with old ones.
+        let excess_count = recipient.intervals.len().saturating_sub(MAX_GAP_INTERVAL_COUNT);
+        count_intervals(is_gap_outdated).max(count_intervals(true).min(excess_count))
     }
 
     /// Applies [`Entry::Expire`](crate::state::entry::Entry::Expire). Returns the peers that have lost a membership event.
@@ -311,7 +323,7 @@ impl Group {
             hold.progress_clock = hold.progress_clock.max(is_member.then_some(absent_clock));
             (hold_id, hold.recipient_count) = (hold.id, hold.recipient_count.saturating_add(1));
         }
-        let purged_through = extras.purged_through;
+        let (purged_after, purged_through) = (extras.purged_after, extras.purged_through);
         if is_dormant {
             self.release_recent_messages(header);
         }
@@ -321,11 +333,22 @@ impl Group {
             last_sequence: self.last_sequence,
             purged_through,
             hold_id,
+            purged_after,
             absent_clock: Some(absent_clock),
         })
     }
 
-    /// Records when the gap of an archived former member arose, if all its messages have expired since it was archived.
+    /// Returns whether an expiry now releases a message of archived former members that is older than usual.
+    pub(in crate::state) fn is_release_late(&self, header: &Header) -> bool {
+        let hold = self.get_extras().hold.as_ref().filter(|hold| hold.after < hold.last_sequence);
+        let age_millis = hold
+            .and_then(|hold| self.backlog.get_clock_after(hold.after))
+            .map(|clock| header.clock.saturating_sub(clock));
+        age_millis > Some(self.get_expiry_delay(header).max(get_usual_hold_millis(header)))
+    }
+
+    /// Records by when the gap of an archived former member arose, if all its messages have expired since it was archived.
+    /// The group's period cannot tell, because it may have changed, or have left memory with the group.
     pub fn record_archived_gap(&self, archived: &mut ArchivedRecipient, header: &Header) {
         let recipient = &mut archived.recipient;
         if let (Some(clock), Some((_, last))) =
@@ -333,13 +356,15 @@ impl Group {
             && last < Sequence::MAX
             && self.backlog.find_last_missing((last, last)).is_some()
         {
-            recipient.progress_clock = header.clock.min(clock + self.get_expiry_delay(header));
+            recipient.progress_clock = header.clock.min(
+                (clock + get_usual_hold_millis(header) + header.retention_millis / 8).max(header.late_release_clock),
+            );
         }
     }
 
     /// Brings a recipient back, with one gap for all that is no longer retained. A trim must follow.
     pub(in crate::state) fn restore_recipient(&mut self, archived: ArchivedRecipient) {
-        let ArchivedRecipient { mut recipient, last_sequence, purged_through, hold_id, .. } = archived;
+        let ArchivedRecipient { mut recipient, last_sequence, purged_after, purged_through, hold_id, .. } = archived;
         let is_member = recipient.get_open_interval().is_some();
         if self.lifecycle == Lifecycle::Retired {
             self.last_sequence = self.last_sequence.max(last_sequence);
@@ -354,7 +379,9 @@ impl Group {
         recipient.expired_through = last_missing.unwrap_or(recipient.expired_through);
         let extras = self.extras.get_or_insert_default();
         extras.archived_member_count = extras.archived_member_count.saturating_sub(is_member.into());
-        extras.purged_through = extras.purged_through.max(purged_through);
+        if purged_through > extras.purged_through {
+            (extras.purged_after, extras.purged_through) = (purged_after, purged_through);
+        }
         let has_archived_member = extras.archived_member_count > 0;
         if !has_archived_member {
             (extras.page_count, extras.page_clock, extras.dormant_progress_clock) = (0, 0, None);

@@ -71,6 +71,10 @@ struct Extras {
     recent_after: Option<Sequence>,
     /// The ranges that the recipients of `hold` were owed when they were archived, unless it started before the upgrade.
     held_ranges: Option<range_counts::RangeCounts>,
+    /// No purge has dropped a message up to this one that is in a gap.
+    purged_after: Sequence,
+    /// Whether no predecessor had the cluster's retention period. Format version 2 did not record that.
+    has_only_own_periods: bool,
 }
 
 /// What a group adds to its shard's totals.
@@ -175,9 +179,9 @@ impl Group {
         self.extras.as_ref()?.compaction.as_deref()
     }
 
-    /// Returns the sequence up to which a gap has the reason `purged`.
-    pub fn get_purged_through(&self) -> Sequence {
-        self.get_extras().purged_through
+    /// Returns the sequences after which and up to which a gap has the reason `purged`.
+    pub fn get_purged_bounds(&self) -> (Sequence, Sequence) {
+        (self.get_extras().purged_after, self.get_extras().purged_through)
     }
 
     /// Returns the number of current members, archived ones included.

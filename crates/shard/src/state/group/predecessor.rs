@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Predecessor {
     pub last_sequence: Sequence,
     pub retained_bytes: u64,
-    /// The longest of their retention periods.
+    /// The longest of their own retention periods.
     pub retention_millis: u64,
     /// The peers that were an admin of each.
     pub admins: Admins,
@@ -21,19 +21,35 @@ impl Group {
         self.extras.as_ref()?.predecessor.as_deref()
     }
 
+    /// Returns the longest retention period that now applies to a predecessor, or 0.
+    pub(super) fn get_inherited_millis(&self, header: &Header) -> u64 {
+        let has_cluster_period = header.is_upgraded() && !self.get_extras().has_only_own_periods;
+        let cluster_millis = if has_cluster_period { header.retention_millis } else { 0 };
+        self.get_predecessor().map_or(0, |predecessor| predecessor.retention_millis.max(cluster_millis))
+    }
+
     /// Must precede [`Group::create`]. Takes the admins.
     pub(in crate::state) fn record_predecessor(&mut self, header: &Header) {
         let admins = std::mem::take(&mut self.admins);
         let retained_bytes = self.get_sizes().retained_bytes;
         if retained_bytes > 0 {
             let is_earlier_admin = |&peer: &_| self.get_predecessor().is_none_or(|next| next.admins.contains(peer));
+            let (own_millis, earlier) = (self.get_settings().retention_ms, self.get_predecessor());
+            let has_only_own_periods = header.is_upgraded()
+                && own_millis.is_some()
+                && (earlier.is_none() || self.get_extras().has_only_own_periods);
+            let retention_millis = match header.is_upgraded() {
+                true => own_millis.unwrap_or(0).max(earlier.map_or(0, |next| next.retention_millis)),
+                false => self.get_retention_millis(header),
+            };
             let predecessor = Predecessor {
                 last_sequence: self.last_sequence,
                 retained_bytes,
-                retention_millis: self.get_retention_millis(header),
+                retention_millis,
                 admins: admins.iter().filter(is_earlier_admin).collect(),
             };
-            self.extras.get_or_insert_default().predecessor = Some(predecessor.into());
+            let extras = self.extras.get_or_insert_default();
+            (extras.predecessor, extras.has_only_own_periods) = (Some(predecessor.into()), has_only_own_periods);
         }
     }
 
@@ -58,5 +74,6 @@ impl Group {
             predecessor.retained_bytes = sizes.chain(keyed.map(|(_, &size)| size.into())).sum();
             predecessor.retained_bytes == 0
         });
+        extras.has_only_own_periods &= extras.predecessor.is_some();
     }
 }

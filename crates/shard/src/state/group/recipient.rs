@@ -109,7 +109,13 @@ impl Recipient {
 
     /// Returns whether the peer has yet to acknowledge a gap.
     pub fn has_gap(&self) -> bool {
-        self.intervals.iter().any(|next| next.get_overlap(self.acknowledged.sequence, self.expired_through).is_some())
+        self.has_gap_within(0, Sequence::MAX)
+    }
+
+    /// Returns whether a gap that the peer has yet to acknowledge has a sequence after `after` and up to `through`.
+    pub(super) fn has_gap_within(&self, after: Sequence, through: Sequence) -> bool {
+        let (after, through) = (after.max(self.acknowledged.sequence), through.min(self.expired_through));
+        self.intervals.iter().any(|next| next.get_overlap(after, through).is_some())
     }
 
     /// Returns the number of the first intervals that ended before `log_index` and have no message left to deliver, and
