@@ -1,6 +1,6 @@
 //! Carrying the shard replicas' reports to the leader, and its directives back.
 
-use listcast_directory::{ShardDirective, ShardReport};
+use listcast_directory::{Directory, ShardDirective, ShardReport};
 use listcast_wire::{DirectoryVersion, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -42,14 +42,23 @@ impl ShardRelay {
 
     /// Holds `directive`, and returns the directory version that releases it.
     pub fn add_directive(&mut self, directive: ShardDirective) -> DirectoryVersion {
-        let version = directive.assignments.iter().map(|assignment| assignment.directory_version).max().unwrap_or(0);
+        let versions = directive.assignments.iter().map(|assignment| assignment.directory_version);
+        let version = versions.chain(directive.generation.map(|(first_version, _)| first_version)).max().unwrap_or(0);
         push_bounded(&mut self.directives, (version, directive));
         version
     }
 
-    /// Returns the oldest directive if the directory at `version` suffices for it.
-    pub fn poll_directive(&mut self, version: DirectoryVersion) -> Option<ShardDirective> {
-        self.directives.pop_front_if(|(needed_version, _)| *needed_version <= version).map(|(_, directive)| directive)
+    /// Returns the oldest directive for which `directory` suffices. Those of another history are dropped, and one whose
+    /// version never comes delays no other.
+    pub fn poll_directive(&mut self, directory: &Directory) -> Option<ShardDirective> {
+        loop {
+            let index =
+                self.directives.iter().position(|(needed_version, _)| *needed_version <= directory.version())?;
+            let (_, directive) = self.directives.remove(index)?;
+            if directive.generation.is_none_or(|(_, generation_id)| directory.has_generation(generation_id)) {
+                return Some(directive);
+            }
+        }
     }
 }
 
@@ -58,4 +67,21 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, entry: T) {
         queue.pop_front();
     }
     queue.push_back(entry);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_directory::Change;
+
+    #[test]
+    fn directive_of_another_history_is_dropped_and_delays_no_other() {
+        let mut directory = Directory::new([0; 16], Default::default());
+        directory.apply_changes(vec![Change::StartGeneration { generation_id: 7 }]).unwrap();
+        let directives = [(100, 8), (1, 9), (1, 7)]
+            .map(|generation| ShardDirective { assignments: Vec::new(), generation: Some(generation) });
+        let mut relay = ShardRelay::default();
+        directives.iter().for_each(|directive| _ = relay.add_directive(directive.clone()));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| relay.poll_directive(&directory))), directives[2..]);
+    }
 }

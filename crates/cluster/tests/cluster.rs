@@ -234,7 +234,7 @@ fn directive_waits_for_its_directory_version() {
         activation_count: 0,
         target: Vec::new(),
     };
-    let directive = ShardDirective { assignments: vec![assignment] };
+    let directive = ShardDirective { assignments: vec![assignment], generation: None };
     cluster.handle_controller_message(Time(0), create_sender(0), FromController::Shards(directive.clone()));
     let message = ClusterMessage::RequestDirectory { cluster_id: CLUSTER_ID, version: Some(1), is_repeated: false };
     assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::ToPeer { to: create_sender(0).into(), message }]);

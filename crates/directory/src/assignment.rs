@@ -289,4 +289,6 @@ pub struct ShardDirective {
     /// Committed records. Each change is sent to the shard's primary, and to the peers that it removes from both
     /// `active` and `target`.
     pub assignments: Vec<Assignment>,
+    /// The sender's [`Directory::last_generation`]. An old image of a sole voter leads one that the receiver lacks.
+    pub generation: Option<(DirectoryVersion, u64)>,
 }

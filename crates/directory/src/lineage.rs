@@ -68,9 +68,14 @@ impl Directory {
         self.contents.lineage.generations.front().map(|&(_, generation_id)| generation_id)
     }
 
+    /// The first version and the random ID of the controllers' current generation.
+    pub fn last_generation(&self) -> Option<(DirectoryVersion, u64)> {
+        self.contents.lineage.generations.back().copied()
+    }
+
     /// The random ID of the controllers' current generation.
     pub fn last_generation_id(&self) -> Option<u64> {
-        self.contents.lineage.generations.back().map(|&(_, generation_id)| generation_id)
+        self.last_generation().map(|(_, generation_id)| generation_id)
     }
 
     /// Returns whether `generation_id` is among the retained generations.

@@ -111,7 +111,7 @@ impl Cluster {
         self.reporter.is_unreachable = self.network.is_isolated && directory.find_index(&self.peer_id).is_some();
         requests.extend(self.reporter.poll_request(now, directory, local, &mut self.outbox.random));
         requests.extend(self.shard_relay.poll_reports(now).map(|reports| (0, ToController::Shards(reports))));
-        while let Some(directive) = self.shard_relay.poll_directive(directory.version()) {
+        while let Some(directive) = self.shard_relay.poll_directive(directory) {
             self.outbox.outputs.push_back(ClusterOutput::ToShards(directive));
         }
     }

@@ -297,7 +297,8 @@ impl ShardTable {
             let assignments: Vec<_> = leaves.into_values().collect();
             for chunk in assignments.chunks(MAX_DIRECTIVE_LENGTH) {
                 let assignments = chunk.iter().map(|&assignment| assignment.clone()).collect();
-                draft.send_message(recipient, FromController::Shards(ShardDirective { assignments }));
+                let generation = draft.directory.last_generation();
+                draft.send_message(recipient, FromController::Shards(ShardDirective { assignments, generation }));
             }
         }
     }
