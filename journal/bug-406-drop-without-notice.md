@@ -21,3 +21,8 @@ s. The event need not be the first of a subscription.
 
 **Test.** `notice_is_repeated_through_restarts_until_its_last_drop_is_acknowledged` and `decommission_removes_the_notice` in
 crates/shard/tests/host/absences.rs; the scripts in testing/sim/tests/scripted/absences.rs.
+
+**Bound.** A model that attacked the fix filled a quota of 8 MiB for good with the records of 210,000 peers that never return. Once the disk is three quarters full,
+or a shard has 262,144 records, those of peers that have left the directory are now folded into a Bloom filter of 32 KiB in the shard's header. A peer that the filter
+matches gets the notice when it arrives, and then keeps a record that says so. No notice is lost; the cost is one needless notice for 2% of the peers at 20,000 folded
+records, and for most at 300,000 (calculated). `notices_of_departed_peers_give_way_to_a_full_disk_and_still_arrive_once` shows it.

@@ -85,7 +85,7 @@ impl Server<'_> {
         let groups = groups.filter(|(_, found)| !found.is_empty()).map(|(name, found)| (name.clone(), found));
         let groups = groups.collect_vec();
         let owed_peers =
-            removal.peers.iter().filter(|&&peer| version > 0 && self.state.notices.find_notice(peer).is_some());
+            removal.peers.iter().filter(|&&peer| version > 0 && self.state.notices.find_record(peer).is_some());
         let notices = owed_peers.map(|&peer| (peer, u64::MAX)).collect_vec();
         if !notices.is_empty() {
             self.append_lazy_entry(Entry::ClearNotices(notices));

@@ -254,6 +254,7 @@ impl Server<'_> {
                 self.announce_dropped_membership(name, peer);
                 self.schedule_notice(peer);
             }
+            self.request_notice_folding(false);
         }
     }
 

@@ -19,7 +19,7 @@ use std::time::Duration;
 const BATCH_LOCATOR_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 512, 2);
 /// The delay after a read that no replica could answer, and while the log is backlogged.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-const SCAN_STEP_PEER_COUNT: Threshold<u32> = Threshold::new(ThresholdKind::Scan, 4096, 2);
+pub(super) const SCAN_STEP_PEER_COUNT: Threshold<u32> = Threshold::new(ThresholdKind::Scan, 4096, 2);
 
 #[derive(Default)]
 pub(super) struct Restores {

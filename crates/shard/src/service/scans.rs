@@ -25,6 +25,7 @@ pub(super) enum Scan {
     RunReviews,
     RestoreLivePeers,
     ScheduleNotices,
+    FoldNotices,
     ForgetCallers,
     ExpireKeys,
     /// Has the maximum of each size so far.
@@ -93,6 +94,7 @@ impl Server<'_> {
             Scan::RunReviews => next_cursor = if self.run_reviews() { 0 } else { END_PREFIX },
             Scan::RestoreLivePeers => next_cursor = self.restore_live_peers(cursor).unwrap_or(END_PREFIX),
             Scan::ScheduleNotices => next_cursor = self.schedule_notices(cursor).unwrap_or(END_PREFIX),
+            Scan::FoldNotices => next_cursor = self.fold_notices(cursor).unwrap_or(END_PREFIX),
             Scan::ForgetCallers => next_cursor = self.forget_departed_callers(cursor),
             Scan::ExpireKeys => self.expire_keys(range),
             Scan::FindLargestGroup(largest) => self.find_largest_group(range, largest),

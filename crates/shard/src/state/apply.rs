@@ -54,8 +54,10 @@ impl ShardState {
                 self.archive_recipients((storage, index), &name, peers);
             }
             Entry::ArchiveAbsent { group: name, peers } => self.archive_recipients((storage, index), &name, peers),
+            Entry::FoldNotices(peers) => peers.into_iter().for_each(|peer| self.fold_notice(peer)),
+            Entry::UnfoldNotice(peer) => self.unfold_notice(peer, index),
             Entry::ClearNotices(notices) => {
-                notices.into_iter().for_each(|(peer, log_index)| self.notices.clear_notice(peer, log_index));
+                notices.into_iter().for_each(|(peer, log_index)| self.clear_notice(peer, log_index));
             }
             Entry::Restore(recipients) => self.restore_recipients((storage, index), recipients),
             Entry::RestoreRecipients(recipients) => {

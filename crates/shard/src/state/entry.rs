@@ -73,6 +73,10 @@ pub(crate) enum Entry {
     ClearNotices(Vec<(PeerId, u64)>),
     /// Moves recipients back to memory. Each has its `purged_after`.
     RestoreRecipients(Vec<(Locator, ArchivedRecipient, Sequence)>),
+    /// Replaces the records of these peers' notices with bits of a filter, to make room.
+    FoldNotices(Vec<PeerId>),
+    /// Gives a peer that the filter matches a record again.
+    UnfoldNotice(PeerId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

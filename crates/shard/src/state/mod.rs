@@ -48,6 +48,7 @@ pub(crate) struct Header {
     pub upgrade_index: Option<u64>,
     /// When a message of archived former members last expired that was older than the cluster's period explains.
     pub late_release_clock: ClockMillis,
+    pub folded_notices: Option<notices::FoldedNotices>,
 }
 
 impl Header {

@@ -1,14 +1,18 @@
 //! The peers that are owed `long_absence`, because the shard has dropped an ended membership that they had not acknowledged.
 
+use super::ShardState;
 use super::entry::ClockMillis;
 use super::hash_ordered_map::{END_PREFIX, HashPrefix, PREFIX_BITS};
 use listcast_directory::ShardId;
 use listcast_wire::{PeerId, Threshold, ThresholdKind};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A step of a scan has about this many notices.
 const STEP_LENGTH: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 1024, 0);
+/// With 20,000 folded peers, the filter matches 2% of the others.
+const FILTER_BYTES: usize = 32 << 10;
 /// The cursor of a scan is the first bits of a peer ID.
 const CURSOR_SHIFT: u32 = u128::BITS - PREFIX_BITS;
 
@@ -16,11 +20,67 @@ const CURSOR_SHIFT: u32 = u128::BITS - PREFIX_BITS;
 /// and so does not copy it.
 pub(crate) type NoticeKey = (PeerId, u64);
 
-/// The entry of the latest drop.
+/// The entry of the latest drop. With `log_index` 0, it says that a peer which [`FoldedNotices`] matches is owed nothing.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct OwedNotice {
     pub log_index: u64,
     pub clock: ClockMillis,
+}
+
+/// A Bloom filter of the absent peers whose records were dropped to make room. It may also match others, which then get one
+/// needless notice.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FoldedNotices {
+    bits: Vec<u8>,
+    /// No folded drop is later.
+    clock: ClockMillis,
+}
+
+/// Returns the byte offset and the mask of each bit of `peer` in the filter.
+fn get_filter_bits(peer: PeerId) -> [(usize, u8); 2] {
+    let hash = xxh3_64(&peer.0);
+    [hash as u32, (hash >> 32) as u32].map(|bit| (bit as usize / 8 % FILTER_BYTES, 1 << (bit % 8)))
+}
+
+impl FoldedNotices {
+    fn matches_peer(&self, peer: PeerId) -> bool {
+        get_filter_bits(peer).iter().all(|&(offset, mask)| self.bits.get(offset).is_some_and(|byte| byte & mask != 0))
+    }
+}
+
+impl ShardState {
+    /// Returns whether `peer` may be owed a notice that only the filter knows of.
+    pub fn has_folded_notice(&self, peer: PeerId) -> bool {
+        self.header.folded_notices.as_ref().is_some_and(|folded| folded.matches_peer(peer))
+            && self.notices.find_record(peer).is_none()
+    }
+
+    /// Removes the notice of `peer`, unless it stands for a drop after `log_index`. `u64::MAX` leaves no record.
+    pub(super) fn clear_notice(&mut self, peer: PeerId, log_index: u64) {
+        let Some((key, _)) = self.notices.find_record(peer).filter(|(_, notice)| notice.log_index <= log_index) else {
+            return;
+        };
+        self.notices.set_record(key, None);
+        if log_index < u64::MAX && self.has_folded_notice(peer) {
+            self.notices.set_record(key, Some(OwedNotice { log_index: 0, clock: 0 }));
+        }
+    }
+
+    pub(super) fn fold_notice(&mut self, peer: PeerId) {
+        let Some((key, notice)) = self.notices.find_record(peer) else { return };
+        self.notices.set_record(key, None);
+        let folded = self.header.folded_notices.get_or_insert(FoldedNotices { bits: Vec::new(), clock: 0 });
+        folded.bits.resize(FILTER_BYTES, 0);
+        folded.clock = folded.clock.max(notice.clock);
+        get_filter_bits(peer).into_iter().for_each(|(offset, mask)| folded.bits[offset] |= mask);
+    }
+
+    pub(super) fn unfold_notice(&mut self, peer: PeerId, log_index: u64) {
+        if let Some(folded) = self.header.folded_notices.as_ref().filter(|_| self.has_folded_notice(peer)) {
+            let key = (peer, *self.shard.get_hash_range().start());
+            self.notices.set_record(key, Some(OwedNotice { log_index, clock: folded.clock }));
+        }
+    }
 }
 
 #[derive(Default)]
@@ -44,19 +104,20 @@ impl Notices {
     }
 
     pub fn find_notice(&self, peer: PeerId) -> Option<(NoticeKey, OwedNotice)> {
+        self.find_record(peer).filter(|(_, notice)| notice.log_index > 0)
+    }
+
+    pub fn find_record(&self, peer: PeerId) -> Option<(NoticeKey, OwedNotice)> {
         self.records.range((peer, 0)..=(peer, u64::MAX)).next().map(|(&key, &notice)| (key, notice))
     }
 
     pub(super) fn record_drop(&mut self, key: NoticeKey, notice: OwedNotice) {
-        let key = self.find_notice(key.0).map_or(key, |(earlier_key, _)| earlier_key);
-        self.records.insert(key, notice);
-        self.dirty_keys.insert(key);
+        self.set_record(self.find_record(key.0).map_or(key, |(earlier_key, _)| earlier_key), Some(notice));
     }
 
-    /// Removes the notice of `peer`, unless it stands for a drop after `log_index`.
-    pub(super) fn clear_notice(&mut self, peer: PeerId, log_index: u64) {
-        let cleared = self.records.extract_if((peer, 0)..=(peer, u64::MAX), |_, notice| notice.log_index <= log_index);
-        self.dirty_keys.extend(cleared.map(|(key, _)| key));
+    fn set_record(&mut self, key: NoticeKey, notice: Option<OwedNotice>) {
+        self.restore_record(key, notice);
+        self.dirty_keys.insert(key);
     }
 
     pub(super) fn restore_record(&mut self, key: NoticeKey, notice: Option<OwedNotice>) {

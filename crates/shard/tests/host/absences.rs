@@ -277,3 +277,27 @@ fn new_gaps_do_not_keep_old_memberships_until_a_name_cannot_be_created() {
     }
     assert_eq!(harness.host.statistics().owed_notices, 1);
 }
+
+#[test]
+fn notices_of_departed_peers_give_way_to_a_full_disk_and_still_arrive_once() {
+    let mut harness = create_chat(3000, None);
+    harness.call_group("chat", Operation::Delete).unwrap();
+    harness.advance_time(10 * PERIOD);
+    assert_eq!(harness.host.statistics().owed_notices, 3001);
+    harness.disk.set_quota(Some(1));
+    for _ in 0..10 {
+        harness.describe_group("room");
+        harness.advance_time(10 * SECOND);
+    }
+    assert_eq!(harness.host.statistics().owed_notices, 0);
+    harness.disk.set_quota(None);
+    harness.announce_arrival(2);
+    assert_eq!(take_notices(&mut harness, SECOND), []);
+    harness.admit_peer(OFFLINE);
+    harness.restart_intact_host();
+    let id = take_notices(&mut harness, SECOND)[0];
+    harness.send_as_peer(OFFLINE, ToShard::AckAbsence(id));
+    harness.restart_intact_host();
+    harness.announce_arrival(OFFLINE);
+    assert_eq!(take_notices(&mut harness, PERIOD), []);
+}

@@ -155,6 +155,7 @@ impl Server<'_> {
         if self.state.header.generations.get_name_bytes() >= MIN_FOLDED_BYTES.max(space.get_free_bytes() / 64) {
             self.append_entry(Entry::FoldNames);
         }
+        self.request_notice_folding(true);
         let live_bytes = space.used_bytes.saturating_sub(host_sizes.dead_bytes.min(space.capacity_bytes / 8));
         let excess_bytes = live_bytes.saturating_sub(space.capacity_bytes / 3 * 2);
         if excess_bytes > 0 && self.state.sizes.history_group_bytes > 0 {
