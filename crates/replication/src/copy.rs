@@ -7,7 +7,7 @@ use crate::persistence::encode_log_record;
 use bytes::Bytes;
 use listcast_directory::{Epoch, LogPosition, ShardId};
 use listcast_storage::{KeyRange, Storage};
-use listcast_wire::encode_into;
+use listcast_wire::{Time, encode_into};
 use std::collections::VecDeque;
 
 /// A batch is sealed at this size. It is also the largest buffer that a primary keeps between batches.
@@ -34,6 +34,8 @@ pub(crate) struct ShardCopy<M> {
     pub is_truncated: bool,
     /// The completed checkpoint count from which the copy durably has no hole, or `None` while it has one.
     pub complete_checkpoint_count: Option<u64>,
+    /// Since when a hole among its uncommitted rows has kept a primary from passing them on.
+    pub blocked_tail_since: Option<Time>,
     durability: Durability,
 }
 
@@ -73,6 +75,7 @@ impl<M: StateMachine> ShardCopy<M> {
             is_damaged: false,
             is_truncated: false,
             complete_checkpoint_count: Some(0),
+            blocked_tail_since: None,
             durability: Durability::default(),
         }
     }

@@ -175,7 +175,9 @@ impl<M: StateMachine> Replica<M> {
         if !environment.host.reserved_bytes.is_empty()
             && (self.is_empty() || self.copy.as_ref().is_some_and(|copy| copy.complete_checkpoint_count.is_some()))
         {
-            environment.host.reserved_bytes.retain(|shard, _| !shard.contains_shard(self.shard));
+            for shard in std::iter::successors(Some(self.shard), |shard| shard.get_parent()) {
+                environment.host.reserved_bytes.remove(&shard);
+            }
         }
         match &mut self.role {
             Role::Idle => false,

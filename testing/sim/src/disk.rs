@@ -20,6 +20,8 @@ pub enum DiskCondition {
     Stalled,
     /// Writes complete, and reads only together with a checkpoint.
     StalledReads,
+    /// The storage has this capacity in bytes, and writes complete.
+    Small(u64),
     /// Every read of a file fails, and no byte changes.
     FailingReads,
 }
@@ -63,12 +65,12 @@ pub(crate) struct Volume {
 impl Volume {
     pub fn open_storage(&mut self, condition: DiskCondition, size_shift: u32) -> Box<MemoryStorage> {
         let storage = MemoryStorage::open(std::mem::take(&mut self.image));
-        storage.get_disk().set_quota(self.quota_bytes);
         storage.get_disk().set_size_shift(size_shift);
         (self.handle, self.is_syncing, self.is_checkpointing) = (Some(storage.get_disk()), false, false);
         self.is_reading = false;
         storage.get_disk().set_reads_deferred(true);
-        self.set_condition(condition);
+        // A process that cannot read its state exits, and its supervisor starts it until it can.
+        self.set_condition(if condition == DiskCondition::FailingReads { DiskCondition::Healthy } else { condition });
         Box::new(storage)
     }
 
@@ -89,6 +91,7 @@ impl Volume {
     pub fn set_condition(&self, condition: DiskCondition) {
         if let Some(handle) = &self.handle {
             handle.set_full(matches!(condition, DiskCondition::AtQuota | DiskCondition::Full));
+            handle.set_quota(if let DiskCondition::Small(bytes) = condition { Some(bytes) } else { self.quota_bytes });
             handle.set_reads_failing(condition == DiskCondition::FailingReads);
         }
     }

@@ -166,7 +166,8 @@ impl Simulation {
     }
 
     fn set_disk_condition(&mut self, peer: PeerNumber, condition: DiskCondition) {
-        self.history.was_disk_full |= matches!(condition, DiskCondition::AtQuota | DiskCondition::Full);
+        self.history.was_disk_full |=
+            matches!(condition, DiskCondition::AtQuota | DiskCondition::Full | DiskCondition::Small(_));
         let machine = &mut self.cluster.machines[peer];
         machine.disk_condition = condition;
         machine.volumes.iter().for_each(|volume| volume.set_condition(condition));

@@ -202,6 +202,7 @@ impl HoleFiller {
         }
         for copy in table.iter_copies_mut() {
             let has_holes = shard_holes.contains_key(&get_replica_key(copy.shard));
+            copy.blocked_tail_since.take_if(|_| !has_holes);
             if has_holes == copy.complete_checkpoint_count.is_some() {
                 copy.complete_checkpoint_count = (!has_holes).then(|| environment.host.scheduler.request_checkpoint());
                 touched.push(get_replica_key(copy.shard));

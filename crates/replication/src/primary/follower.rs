@@ -143,9 +143,9 @@ impl Follower {
         matches!(self.mode, Mode::Full(_))
     }
 
-    /// Returns whether it receives the log, and has not stalled.
-    pub fn is_keeping_up(&self) -> bool {
-        matches!(self.mode, Mode::Streaming) && !self.is_stalled
+    /// Returns whether it receives the log.
+    pub fn is_streaming(&self) -> bool {
+        matches!(self.mode, Mode::Streaming)
     }
 
     /// Returns whether the entry at `index` has yet to be sent to it.
@@ -312,13 +312,18 @@ impl Follower {
     }
 
     /// Sends the parts that the window allows, and after a timeout the unacknowledged ones again.
-    pub fn send_snapshot<M: StateMachine>(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>) {
+    pub fn send_snapshot<M: StateMachine>(
+        &mut self,
+        environment: &mut Environment,
+        copy: &mut ShardCopy<M>,
+        is_withheld: bool,
+    ) {
         let is_retry = matches!(self.mode, Mode::Snapshot(_)) && self.poll_retry(environment.context.now);
         let max_repeated_count = if self.is_stalled { 1 } else { usize::MAX };
         let Some(snapshot) = self.get_snapshot_mut() else { return };
         let unacked_parts = (snapshot.acked_count..).zip(snapshot.unacked_parts.iter().cloned());
         let mut parts: Vec<_> = unacked_parts.take(if is_retry { max_repeated_count } else { 0 }).collect();
-        parts.extend(std::iter::from_fn(|| snapshot.poll_part(environment.storage, copy)));
+        parts.extend(std::iter::from_fn(|| (!is_withheld).then(|| snapshot.poll_part(environment.storage, copy))?));
         self.extra_tail_bytes = MAX_EXTRA_TAIL_BYTES.min(EXTRA_TAIL_FACTOR * snapshot.final_bytes as u64);
         for (number, part) in parts {
             self.send_message(environment, Lane::Bulk, ToBackup::Snapshot { number, part });

@@ -56,6 +56,7 @@ pub(crate) struct Primary {
     /// Since when the local disk has made no progress with released entries.
     local_waiting_since: Option<Time>,
     is_local_complete: bool,
+    are_snapshots_withheld: bool,
     /// The size of the shard, once it was needed for the newest follower without a copy.
     stored_bytes: Option<u64>,
     /// A configuration that the controllers may have activated. Commits need its quorum too.
@@ -95,6 +96,7 @@ impl Primary {
             local_durable_index: 0,
             local_waiting_since: None,
             is_local_complete: false,
+            are_snapshots_withheld: false,
             stored_bytes: None,
             proposal: None,
             resignation: None,

@@ -13,6 +13,8 @@ use std::time::Duration;
 
 /// Recovery waits at least this long for live replicas beyond its quorum, which tolerates more rollbacks.
 const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(150);
+/// A copy counts as damaged only once its uncommitted rows have been needed and unreadable for this long.
+const UNREADABLE_TAIL_TIMEOUT: Duration = Duration::from_secs(30);
 const BLOCKED_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A sole replica has its position recorded at most this often, and all shards together once per the second interval.
 const MIN_POSITION_INTERVAL: Duration = Duration::from_millis(100);
@@ -147,13 +149,15 @@ impl Primary {
         self.adopt_log(environment, copy, Vec::new());
     }
 
-    /// Resigns if the disk has lost rows of entries that no other member is known to have. A snapshot would pass those
-    /// entries on without their rows, and they would commit as a hole that no replica can fill.
+    /// Withholds snapshots while the disk cannot read rows of entries that no other member is known to have. A snapshot
+    /// would pass those entries on without their rows, and they would commit as a hole that no replica can fill. Resigns
+    /// if the rows stay unreadable and the log cannot pass them on either.
     pub(super) fn abandon_unreadable_tail<M: StateMachine>(
         &mut self,
         environment: &mut Environment,
         copy: &mut ShardCopy<M>,
     ) {
+        self.are_snapshots_withheld = false;
         if environment.storage.get_holes().is_empty() || self.start_index.is_none() {
             return;
         }
@@ -172,6 +176,18 @@ impl Primary {
             && copy.log.iter_batches(shared_index).all(|(batch, _)| batch.iter_entries().all(<[u8]>::is_empty))
         {
             return environment.storage.fill_hole(&tail);
+        }
+        self.are_snapshots_withheld = true;
+        let is_member =
+            |endpoint: Endpoint| self.assignment.get_members().iter().any(|next| next.index == endpoint.index);
+        if self.followers.iter().any(|follower| follower.is_streaming() && is_member(follower.endpoint)) {
+            return copy.blocked_tail_since = None;
+        } else if self.followers.iter_mut().all(|follower| follower.get_snapshot_mut().is_none()) {
+            return;
+        }
+        let deadline = *copy.blocked_tail_since.get_or_insert(context.now) + UNREADABLE_TAIL_TIMEOUT;
+        if context.now < deadline {
+            return self.schedule_review(deadline);
         }
         tracing::error!(shard = %copy.shard, shared_index, "uncommitted rows are lost: the copy needs a snapshot");
         (copy.is_damaged, copy.is_truncated, copy.is_header_dirty) = (true, true, true);

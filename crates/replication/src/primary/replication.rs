@@ -47,7 +47,7 @@ impl Primary {
             let fitness = follower.get_fitness();
             follower.advance_mode(environment, copy, &mut self.round_count, required_space);
             follower.send_probe(environment, None);
-            follower.send_snapshot(environment, copy);
+            follower.send_snapshot(environment, copy, self.are_snapshots_withheld);
             let released_index = self.spares.get_released_index(rank).unwrap_or(self.batcher.released_index);
             follower.send_log(environment, copy, released_index, trim_index);
             holders.iter().for_each(|holders| follower.send_holders(environment, holders));

@@ -72,7 +72,8 @@ impl Primary {
     pub(super) fn review_space<M: StateMachine>(&mut self, environment: &mut Environment, copy: &ShardCopy<M>) {
         let (now, directory) = (environment.context.now, environment.context.directory);
         // A paused follower still counts, so that the quorum does not shrink with each disk that fills.
-        let is_counted = |follower: &Follower| follower.pause.is_active() || follower.is_keeping_up();
+        let is_counted =
+            |follower: &Follower| follower.pause.is_active() || (follower.is_streaming() && !follower.is_stalled);
         let counted_followers = self.followers.iter().enumerate().filter(|(_, follower)| is_counted(follower));
         let mut spaces: SmallVec<[(Space, usize); 8]> =
             counted_followers.filter_map(|(rank, follower)| Some((follower.disk?.space, rank))).collect();

@@ -225,11 +225,19 @@ impl<'a> Injector<'a> {
     }
 
     fn degrade_disks(&mut self, peer: PeerNumber) -> Result<(), Violation> {
-        let conditions = [DiskCondition::Slow, DiskCondition::AtQuota, DiskCondition::Full, DiskCondition::Stalled];
-        let condition = conditions[self.simulation.cluster.random.random_range(0..conditions.len())];
-        for peer in if self.draw_bool(0.2) { self.list_peers() } else { BTreeSet::from([peer]) } {
+        use DiskCondition::{AtQuota, FailingReads, Full, Slow, Small, Stalled, StalledReads};
+        let conditions = [Slow, AtQuota, Full, Stalled, StalledReads, FailingReads, Small(0)];
+        let mut condition = conditions[self.simulation.cluster.random.random_range(0..conditions.len())];
+        let probability = if matches!(condition, FailingReads | Small(_)) { 0.5 } else { 0.2 };
+        for peer in if self.draw_bool(probability) { self.list_peers() } else { BTreeSet::from([peer]) } {
+            if let Small(capacity_bytes) = &mut condition {
+                *capacity_bytes = 1 << self.simulation.cluster.random.random_range(12..22);
+            }
             let repair = Fault::SetDiskCondition(peer, DiskCondition::Healthy);
             self.apply_temporarily(Fault::SetDiskCondition(peer, condition), repair)?;
+            if condition == FailingReads {
+                self.simulation.apply_fault(Fault::Scrub(peer))?;
+            }
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use listcast_group::{CreateOptions, ErrorCode, GroupSettings, Operation};
 use listcast_sim::check::Violation;
 use listcast_sim::history::{Action, CallResult, PeerNumber};
-use listcast_sim::{DiskCondition, Fault, RunConfiguration, Simulation};
+use listcast_sim::{DiskCondition, DiskDamage, Fault, RunConfiguration, Simulation};
 
 use crate::support::*;
 
@@ -189,4 +189,37 @@ fn shard_that_cannot_commit_counts_as_unavailable() -> TestResult {
     let status = simulation.query_cluster_status(SENDER)?.unwrap();
     assert!(status.unavailable_shards[0].reason.contains("no progress"), "{status:?}");
     simulation.check_convergence()
+}
+
+#[test]
+fn failed_reads_of_uncommitted_rows_do_not_cost_the_primary_its_copy() -> TestResult {
+    let mut simulation = start_without_receiver(|configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (2, 2);
+        configuration.storage_size_shift = 14;
+    })?;
+    let primary = list_replicas(&simulation)[0];
+    let initial_count = simulation.get_counter(primary, "shard_installed_copy_count");
+    simulation.apply_fault(Fault::AddPartition(block_links(primary, STORAGE_PEERS)))?;
+    start_sends(&mut simulation, 3);
+    simulation.advance_time(MILLISECOND * 50)?;
+    apply_faults(
+        &mut simulation,
+        [Fault::SetDiskCondition(primary, DiskCondition::FailingReads), Fault::Scrub(primary)],
+    )?;
+    simulation.advance_time(MILLISECOND * 10)?;
+    simulation.check_convergence()?;
+    assert_eq!(simulation.get_counter(primary, "shard_installed_copy_count"), initial_count);
+    Ok(())
+}
+
+#[test]
+fn empty_disk_with_a_thousand_shards_is_rebuilt() -> TestResult {
+    let mut simulation = start_without_receiver(|configuration| configuration.settings.initial_shard_count = 1024)?;
+    fill_backlog(&mut simulation, 10)?;
+    let peer = list_replicas(&simulation)[1];
+    apply_faults(&mut simulation, [Fault::DamageDisk(peer, DiskDamage::Erase), Fault::Start(peer)])?;
+    simulation.advance_time(SECOND * 10)?;
+    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().under_replicated_shard_count, 0);
+    assert_eq!(simulation.get_counter(peer, "shard_replicas"), 1024);
+    Ok(())
 }
