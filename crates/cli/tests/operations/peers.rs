@@ -80,7 +80,7 @@ async fn decommissioned_peer_exits_and_gets_long_absence_once_if_it_returns() {
         cluster.spawn_node_with_arguments(index, &["--no-storage"]).unwrap();
         cluster.wait_until_ready(index).await.unwrap();
         admin.create_group(&format!("{is_notice_expected}").parse().unwrap(), vec![peer_id], false).await.unwrap();
-        let mark_file = cluster.get_data_directory(index).join("caught-up.time");
+        let mark_file = cluster.get_data_directory(index).join("absence.version");
         let mark = std::fs::read(&mark_file).unwrap();
         let client = connect_client(&cluster, index).await;
         let mut subscription = client.subscribe(SubscribeOptions::default()).await.unwrap();
