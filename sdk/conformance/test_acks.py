@@ -1,8 +1,11 @@
 """Every kind of ack counts toward a group's progress, and a shared group moves only after its holder's acks."""
 
+import signal
+
 import pytest
 
 from cluster import wait_until
+from driver import get_result
 from test_consumers import start_consumer
 from test_scenarios import receive_sequences, send_messages
 
@@ -77,5 +80,28 @@ def test_closed_shared_subscription_keeps_its_groups_until_its_handlers_finish(e
     send_messages(first, environment.group, 1)
     ack_messages(first, 3, 1, 2)
     assert receive_sequences(second, 1) == [4]
+    first.call("close")
+    assert environment.get_cursor() == 3
+
+
+def test_orderly_stop_of_the_node_saves_the_acks_of_shared_workers(environment):
+    first, _second = start_workers(environment)
+    ack_messages(first, 1, 2, 3)
+    environment.node.stop(signal.SIGTERM)
+    members = environment.cluster.nodes[0].get_json(f"/v1/groups/{environment.group}/members")["members"]
+    assert members[0]["cursor"] == 3
+
+
+def test_acks_of_a_worker_are_saved_after_its_group_has_moved(environment):
+    first, second = start_workers(environment)
+    second.call("close")
+    environment.proxy.is_accepting = False
+    environment.proxy.disconnect()
+    ack_messages(first, 1, 2, 3)
+    third = environment.start_driver()
+    get_result(third.start_connect(data_directory=str(environment.node.data_directory)))
+    third.call("subscribe", shared=True)
+    assert receive_sequences(third, 1) == [1]
+    environment.proxy.is_accepting = True
     first.call("close")
     assert environment.get_cursor() == 3

@@ -65,6 +65,17 @@ def test_wait_for_receipts_ends_in_time_after_a_reconnect(environments):
     assert [get_result(wait)["acknowledged_count"] for wait in waits] == [0] * len(waits)
 
 
+def test_read_continues_through_an_orderly_restart(environment):
+    client, group = environment.connect_member(), environment.group
+    send_messages(client, group, 1)
+    wait = client.start_call("receipts", group=group, sequence=1, wait_ms=60_000)
+    client.call("show", group=group)
+    environment.node.stop(signal.SIGTERM)
+    environment.node.start()
+    client.call("ack_durably", group=group, sequence=1)
+    assert get_result(wait)["acknowledged_count"] == 1
+
+
 def test_ack_durably_continues_through_an_orderly_restart(tmp_path):
     """All clients run at once. The shard is paused, so that each ack is unanswered when its node stops."""
     with Cluster(tmp_path, node_count=1) as cluster, ExitStack() as exit_stack:

@@ -142,10 +142,7 @@ impl AckTable {
         if self.acks.get(group).is_some_and(|ack| ack.sequence == sequence) {
             self.remove_group(group);
         }
-        // The group has moved to another shared subscriber, which receives the messages again.
-        if error.code != ErrorCode::TakenOver {
-            self.record_error(error);
-        }
+        self.record_error(error);
     }
 
     fn record_error(&mut self, error: &OperationError) {

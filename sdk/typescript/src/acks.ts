@@ -122,8 +122,7 @@ export class AckTable {
   /** Handles the refusal of an ack of `group` that had no ID. */
   handleRefusal(group: string, frame: ErrorFrame): void {
     if (this.#acks.get(group)?.sequence === frame.sequence) this.removeGroup(group);
-    // The group has moved to another shared subscriber, which receives the messages again.
-    if (frame.code !== "taken_over") this.#recordError(frame);
+    this.#recordError(frame);
   }
 
   #handleFlushAnswer(frame: AnswerFrame): boolean {

@@ -123,9 +123,7 @@ class AckTable:
         """Handles the refusal of an ack that had no ID."""
         if (ack := self._acks.get(error.group)) is not None and ack.sequence == error.sequence:
             self.remove_group(error.group)
-        # The group has moved to another shared subscriber, which receives the messages again.
-        if error.code != "taken_over":
-            self._record_error(error)
+        self._record_error(error)
 
     def _record_error(self, frame: ErrorFrame) -> None:
         LOGGER.error("an ack was refused: %s", frame.message)
