@@ -105,7 +105,7 @@ async fn second_subscriber_needs_takeover_and_resumes_after_the_cursor_or_the_ac
     assert_refused(&first.read_frame().await, "taken_over");
     assert_eq!(second.read_message().await["sequence"], 3);
 
-    let mut cursors: Map<_, _> = (0..100_000).map(|index| (format!("group-{index}"), json!(7))).collect();
+    let mut cursors: Map<_, _> = (0..100_000).map(|index| (format!("group-{index}"), json!(0))).collect();
     cursors.insert("room".into(), json!(4));
     assert_eq!(subscribe(&cluster, 0, cursors.into()).await.read_message().await["sequence"], 5);
 

@@ -117,9 +117,9 @@ impl Inbox {
     fn handle_unknown_ack(&mut self, subscriber: SubscriberId, group: &str, (sequence, event_id): (Sequence, EventId)) {
         let Ok(group) = group.parse::<GroupName>() else { return };
         let error = match self.table.find_key(group.as_str()).map(|key| &self.table.entries[key]) {
-            Some(membership) if membership.has_ended() => return,
+            Some(membership) if membership.has_ended() && sequence <= membership.get_sequence_bound() => return,
             Some(membership) if membership.has_status() && !membership.get_rare_fields().is_outdated => {
-                refuse_sequence("ack", &group, sequence, membership.head)
+                refuse_sequence("ack", &group, sequence, membership.get_sequence_bound())
             }
             None if self.acks.unverified.len() >= MAX_UNVERIFIED_GROUP_COUNT => {
                 let message = format!("the acks of {MAX_UNVERIFIED_GROUP_COUNT} groups wait for their shards");
@@ -170,9 +170,9 @@ impl Inbox {
                 let membership = &self.table.entries[key];
                 if sequence <= membership.head {
                     self.apply_ack(context, key, (sequence, event_id));
-                } else if membership.has_intervals() {
+                } else if sequence > membership.get_sequence_bound() {
                     let group = membership.name.clone();
-                    let error = refuse_sequence("ack", &group, sequence, membership.head);
+                    let error = refuse_sequence("ack", &group, sequence, membership.get_sequence_bound());
                     self.notices.push_back(Notice::AckRefused { subscriber, group, sequence, error });
                 }
             }

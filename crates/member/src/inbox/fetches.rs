@@ -22,6 +22,8 @@ const MAX_SHARE_BYTES: usize = 256 << 10;
 /// The part of the window that an answer takes besides its messages.
 const STATUS_BYTES: usize = 512;
 const MAX_FETCHES_PER_FRAME: usize = 128;
+/// The queued fetches that one flush handles. Those that cannot be sent do not fill the window, and may be millions.
+const MAX_FLUSH_FETCH_COUNT: usize = 8192;
 /// A timeout allows for a link of 32 Mbit/s.
 const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
@@ -50,6 +52,8 @@ enum Phase {
     /// The messages up to this sequence may still arrive by multicast.
     Delayed(Sequence),
     Queued,
+    /// It is in [`FetchQueue::parked`], among the holes if this is true.
+    Parked(bool),
     InFlight,
     BackingOff,
 }
@@ -71,14 +75,11 @@ struct PendingFetch {
 struct Pause {
     backoff: Backoff,
     end_time: Time,
-    /// The groups whose fetches wait for `end_time`, or for an earlier answer.
-    waiting_keys: Vec<Key>,
 }
 
 impl Pause {
     fn restart(&mut self, context: &Context) {
         let peer_count = MAX_PAUSE_PEER_COUNT.min(context.directory.live_peer_count() as u32);
-        self.waiting_keys.clear();
         self.end_time =
             context.now + self.backoff.next_delay(MIN_PAUSE_PER_PEER * peer_count, MAX_PAUSE_PER_PEER * peer_count);
     }
@@ -93,6 +94,13 @@ pub(super) struct FetchQueue {
     timers: Timers<Key>,
     /// The primaries that have not answered since a timeout.
     pauses: FxHashMap<Endpoint, Pause>,
+    /// The other fetches and the holes that were due during a primary's pause. They leave only as the window has room, so
+    /// a pause costs the same however many wait. They may hold groups that have left [`Phase::Parked`].
+    parked: BTreeMap<Endpoint, [VecDeque<Key>; 2]>,
+    /// Lets each of those queues and the common one go first in turn.
+    turn_count: usize,
+    /// When a queued or parked fetch needs a flush that no answer would cause.
+    resume_time: Option<Time>,
     in_flight_bytes: usize,
     fetch_count: u64,
     round_trip: RoundTripEstimator,
@@ -104,7 +112,7 @@ impl FetchQueue {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.timers.get_earliest()
+        self.timers.get_earliest().into_iter().chain(self.resume_time).min()
     }
 
     pub fn cancel_all(&mut self) {
@@ -117,14 +125,6 @@ impl FetchQueue {
         self.timers.cancel(&key);
         if self.pending.is_empty() {
             self.cancel_all();
-        }
-    }
-
-    fn end_pause(&mut self, now: Time, primary: Endpoint) {
-        for key in self.pauses.remove(&primary).into_iter().flat_map(|pause| pause.waiting_keys) {
-            if self.pending.get(&key).is_some_and(|fetch| fetch.phase == Phase::BackingOff) {
-                self.timers.set(key, now);
-            }
         }
     }
 
@@ -149,16 +149,30 @@ impl FetchQueue {
         if is_hole { &mut self.holes } else { &mut self.backlogs }.push_back(key);
     }
 
-    fn pop_queued_group(&mut self, can_fetch_backlog: bool) -> Option<Key> {
+    /// Returns the next fetch that the window has room for, and whether it was queued as a hole.
+    fn pop_queued_group(&mut self, now: Time, can_fetch_backlog: bool) -> Option<(Key, bool)> {
         loop {
-            let key = self
-                .holes
-                .pop_front_if(|_| self.in_flight_bytes < 2 * WINDOW_BYTES)
-                .or_else(|| self.backlogs.pop_front_if(|_| can_fetch_backlog && self.in_flight_bytes < WINDOW_BYTES))?;
-            if self.pending.get(&key).is_some_and(|fetch| fetch.phase == Phase::Queued) {
-                return Some(key);
+            let hole = (self.in_flight_bytes < 2 * WINDOW_BYTES).then(|| self.pop_key(now, true)).flatten();
+            let can_fetch_backlog = can_fetch_backlog && self.in_flight_bytes < WINDOW_BYTES;
+            let key = hole.or_else(|| can_fetch_backlog.then(|| self.pop_key(now, false))?)?;
+            if self.pending.get(&key).is_some_and(|fetch| matches!(fetch.phase, Phase::Queued | Phase::Parked(_))) {
+                return Some((key, hole.is_some()));
             }
         }
+    }
+
+    fn pop_key(&mut self, now: Time, is_hole: bool) -> Option<Key> {
+        let common = if is_hole { &mut self.holes } else { &mut self.backlogs };
+        if self.parked.is_empty() {
+            return common.pop_front();
+        }
+        let is_open = |primary: &Endpoint| self.pauses.get(primary).is_none_or(|pause| pause.end_time <= now);
+        let parked = self.parked.iter_mut().filter(|(primary, _)| is_open(primary));
+        let queues = parked.map(|(_, queues)| &mut queues[usize::from(is_hole)]).chain([common]);
+        let mut queues: Vec<_> = queues.filter(|queue| !queue.is_empty()).collect();
+        let index = self.turn_count.checked_rem(queues.len())?;
+        self.turn_count = self.turn_count.wrapping_add(1);
+        queues[index].pop_front()
     }
 }
 
@@ -224,6 +238,7 @@ impl Inbox {
         match self.fetches.pending.get(&key).map(|fetch| fetch.phase) {
             None if need.is_hole => self.delay_fetch(context, key),
             None | Some(Phase::Delayed(_)) if !need.is_hole => self.fetches.queue_fetch(key, is_urgent),
+            Some(Phase::Parked(false)) if is_urgent => self.fetches.queue_fetch(key, true),
             Some(Phase::Queued) if is_urgent && self.fetches.holes.len() < 2 * self.fetches.pending.len() => {
                 self.fetches.holes.push_back(key);
             }
@@ -300,17 +315,20 @@ impl Inbox {
             outbox.statistics.fetch_count += fetches.len() as u64;
             outbox.send_to_shard(primary, Lane::select_for_attempt(is_repeat.into()), ToShard::Fetches(fetches));
         };
-        while let Some(key) = self.fetches.pop_queued_group(self.has_room_for_messages()) {
+        let mut remaining_count = MAX_FLUSH_FETCH_COUNT;
+        while remaining_count > 0
+            && let Some((key, is_hole)) = self.fetches.pop_queued_group(context.now, self.has_room_for_messages())
+        {
+            remaining_count -= 1;
             let (Some(need), Some(primary)) =
                 (self.find_need(key), outbox.find_primary(context, &self.table.entries[key].name))
             else {
                 self.back_off(context, key);
                 continue;
             };
-            if let Some(pause) = self.fetches.pauses.get_mut(&primary).filter(|pause| pause.end_time > context.now) {
-                let end_time = pause.end_time;
-                pause.waiting_keys.push(key);
-                self.fetches.set_phase(key, Phase::BackingOff, Some(end_time));
+            if self.fetches.pauses.get(&primary).is_some_and(|pause| pause.end_time > context.now) {
+                self.fetches.set_phase(key, Phase::Parked(is_hole), None);
+                self.fetches.parked.entry(primary).or_default()[usize::from(is_hole)].push_back(key);
                 continue;
             }
             let stride = get_reliable_stride(context).max(self.table.entries[key].size_class.get_report_stride());
@@ -330,6 +348,11 @@ impl Inbox {
                 send_frame(outbox, route, fetches);
             }
         }
+        let FetchQueue { parked, pauses, resume_time, .. } = &mut self.fetches;
+        parked.retain(|_, queues| queues.iter().any(|queue| !queue.is_empty()));
+        let end_times = parked.keys().filter_map(|primary| Some(pauses.get(primary)?.end_time));
+        let end_time = end_times.filter(|&time| time > context.now).min();
+        *resume_time = if remaining_count == 0 { Some(context.now) } else { end_time };
     }
 
     fn start_fetch(&mut self, context: &Context, key: Key, need: Need, primary: Endpoint) -> Fetch {
@@ -363,7 +386,7 @@ impl Inbox {
         // One sample can only double the timeout, so that an outage does not leave a long one behind.
         let sample = (context.now - fetch.start_time).min(2 * self.fetches.round_trip.get_timeout());
         self.fetches.round_trip.add_sample(sample.min(MAX_RETRY_DELAY));
-        self.fetches.end_pause(context.now, primary);
+        self.fetches.pauses.remove(&primary);
         let membership = &mut self.table.entries[key];
         let previous_state = (membership.has_status(), membership.saved, membership.get_rare_fields().lost_range);
         membership.update_rare_fields(|fields| (fields.is_outdated, fields.lost_range) = (false, lost_range));
@@ -385,7 +408,7 @@ impl Inbox {
     }
 
     /// Takes `batch` as the answer to the fetch of its group, and confirms it with the next fetch.
-    pub(super) fn handle_shared_answer(&mut self, context: &Context, key: Key, batch: MessageBatch) {
+    pub(super) fn handle_shared_answer(&mut self, key: Key, batch: MessageBatch) {
         let request = self.fetches.pending.get(&key).and_then(|fetch| fetch.request);
         let Some((Need { range: Some((_, last)), .. }, primary)) = request
             .filter(|(need, _)| need.range.is_some_and(|(first, _)| batch.after < first && first <= batch.through))
@@ -394,7 +417,7 @@ impl Inbox {
         };
         let membership = &mut self.table.entries[key];
         membership.announced_sequence = membership.announced_sequence.max(last);
-        self.fetches.end_pause(context.now, primary);
+        self.fetches.pauses.remove(&primary);
         self.fetches.cancel_fetch(key);
         self.buffer_batch(key, batch);
         // Live messages that are far ahead would take the room of the next batch, and later batches bring them anyway.
@@ -411,7 +434,7 @@ impl Inbox {
             |key: &Key| self.fetches.pending.get(key).is_some_and(|fetch| fetch.phase == Phase::InFlight);
         if let Some(key) = self.table.find_key(group.as_str()).filter(is_in_flight) {
             if let Some((_, primary)) = self.fetches.pending[&key].request {
-                self.fetches.end_pause(context.now, primary);
+                self.fetches.pauses.remove(&primary);
             }
             self.back_off(context, key);
         }
@@ -423,6 +446,10 @@ impl Inbox {
             return;
         }
         self.repeat_recent_reports(context, update);
+        for [mut backlogs, mut holes] in std::mem::take(&mut self.fetches.parked).into_values() {
+            self.fetches.backlogs.append(&mut backlogs);
+            self.fetches.holes.append(&mut holes);
+        }
         let mut keys = Vec::new();
         for (&key, fetch) in &mut self.fetches.pending {
             if matches!(fetch.phase, Phase::InFlight | Phase::BackingOff)

@@ -37,6 +37,8 @@ pub(super) struct RareFields {
     early_event_id: EventId,
     /// The subscription's cursor, if it was beyond the last ack.
     cursor: Sequence,
+    /// Without an interval, an upper bound of the group's last sequence.
+    sequence_bound: Sequence,
     /// Whether the shard has accepted an ack beyond `head`. Nothing is delivered until a later fetch is answered.
     pub is_outdated: bool,
     /// Whether a multicast has shown a membership that the status lacks.
@@ -146,6 +148,11 @@ impl Membership {
         self.intervals.is_empty() && self.can_deliver() && !self.lacks_status()
     }
 
+    /// Returns the highest sequence that a cursor or an ack may have, as far as this process knows.
+    pub fn get_sequence_bound(&self) -> Sequence {
+        self.head.max(self.get_rare_fields().sequence_bound)
+    }
+
     /// Returns the position of the last event that this process knows of.
     pub fn get_received(&self) -> Position {
         get_head_position(&self.intervals, self.head).max(self.acknowledged)
@@ -183,10 +190,12 @@ impl Membership {
             return;
         }
         (self.status_index, self.intervals) = (status.log_index, std::mem::take(&mut status.intervals));
+        let sequence_bound = if self.has_intervals() { 0 } else { status.last_sequence };
         let needs_status = self.head > status.last_sequence && !self.is_member();
         self.update_rare_fields(|fields| {
             (fields.expired_through, fields.purged_through) = (status.expired_through, status.purged_through);
             fields.needs_status = needs_status;
+            fields.sequence_bound = sequence_bound;
         });
         // Without an interval, `last_sequence` may be only an upper bound.
         if self.has_intervals() {
@@ -213,7 +222,7 @@ impl Membership {
         let cursor = self.delivered.sequence;
         // An inferred status says nothing about the messages before it.
         let is_covered = cursor <= self.head && (self.status_index > 0 || cursor >= self.acknowledged.sequence);
-        let is_obsolete = is_status_current && self.intervals.is_empty();
+        let is_obsolete = is_status_current && self.intervals.is_empty() && cursor <= self.get_sequence_bound();
         if self.cursor_state == CursorState::Unverified && !self.lacks_status() && (is_covered || is_obsolete) {
             self.delivered = Position::default().advance(&self.intervals, cursor, 0);
             self.cursor_state = CursorState::Verified;

@@ -217,7 +217,7 @@ impl Inbox {
             }
             Broadcast::SharedAnswer(group, batch) => {
                 let key = self.record_sequence(context, &group, batch.through);
-                self.handle_shared_answer(context, key, batch);
+                self.handle_shared_answer(key, batch);
             }
             Broadcast::Head { group, size_class, sequence, report_mode } => {
                 let key = self.record_sequence(context, &group, sequence);
@@ -301,7 +301,7 @@ impl Inbox {
         self.table.entries[key].verify_cursor(is_status_current);
         self.verify_acks(context, key);
         let membership = &self.table.entries[key];
-        let (cursor, head) = (membership.delivered.sequence, membership.head);
+        let (cursor, head) = (membership.delivered.sequence, membership.get_sequence_bound());
         let is_invalid = is_status_current && membership.cursor_state == CursorState::Unverified && cursor > head;
         if let Some(subscriber) = self.subscriber.filter(|_| is_invalid) {
             let error = acks::refuse_sequence("cursor", &membership.name, cursor, head);

@@ -183,3 +183,15 @@ fn late_ack_is_confirmed_if_no_report_follows_and_a_prompt_one_is_not() {
         assert!(harness.fetches.is_empty());
     }
 }
+
+#[test]
+fn cursor_and_ack_beyond_the_last_sequence_are_refused_without_a_membership_too() {
+    let mut harness = Harness::new();
+    harness.set_status(0, 3, &[]);
+    harness.ack(0, 4, 0);
+    harness.read_events();
+    assert_eq!(harness.take_error_message(), r#"the ack 4 of group "group-0" is beyond its last sequence 3"#);
+    harness.subscribe(Some(4));
+    assert_eq!(harness.read_events(), [""; 0]);
+    assert_eq!(harness.take_error_message(), r#"the cursor 4 of group "group-0" is beyond its last sequence 3"#);
+}

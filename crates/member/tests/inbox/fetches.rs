@@ -162,3 +162,26 @@ fn rewind_of_a_partly_delivered_batch_repeats_every_unacknowledged_message() {
     harness.answer_fetches();
     assert!(harness.read_events().into_iter().eq((2..=10).map(|sequence| sequence.to_string())));
 }
+
+#[test]
+fn timeout_with_many_queued_fetches_is_handled_in_bounded_steps() {
+    const GROUP_COUNT: usize = 50_000;
+    // The primary answers nothing. The flushes that park its fetches follow each other at the same time, and only once.
+    create_backlogs(GROUP_COUNT, 1, usize::MAX).call_member(|member, context, sink| {
+        let mut immediate_flush_count = 0;
+        for _ in 0..50 {
+            let now = member.poll_timeout().unwrap();
+            member.flush(&listcast_directory::Context { now, ..*context }, sink);
+            immediate_flush_count += usize::from(member.poll_timeout() == Some(now));
+        }
+        assert!((5..=7).contains(&immediate_flush_count), "{immediate_flush_count}");
+    });
+    let mut harness = create_backlogs(GROUP_COUNT, 1, usize::MAX);
+    harness.advance_time(SECOND * 10);
+    let mut event_count = 0;
+    for _ in 0..10 {
+        event_count += harness.read_events().len();
+        harness.advance_time(SECOND * 2);
+    }
+    assert_eq!(event_count, GROUP_COUNT);
+}

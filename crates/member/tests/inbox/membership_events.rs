@@ -72,7 +72,7 @@ fn ended_membership_that_nobody_acknowledges_is_forgotten_once_the_shard_has_dro
 #[test]
 fn cursor_and_ack_of_a_group_without_a_membership_are_confirmed_and_forgotten() {
     let mut harness = Harness::new();
-    harness.set_status(0, 0, &[]);
+    harness.set_status(0, 7, &[]);
     harness.subscribe(Some(7));
     harness.ack(0, 7, 3);
     assert_eq!(harness.read_events(), ["confirmed"]);
