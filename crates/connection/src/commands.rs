@@ -8,7 +8,7 @@ use crate::writer::CommandId;
 use crate::{ConnectionId, Dispatcher, Stream, reject_request};
 use listcast_auth::Role;
 use listcast_frames::{Command, MAX_CURSOR_COUNT, OperationKind, Reply, refuse_invalid, validate_timeout};
-use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence};
+use listcast_group::{ABSENCE_ACK_GROUP, ErrorCode, GroupName, Operation, OperationError, Request, Sequence};
 use listcast_peer::Peer;
 use listcast_wire::Time;
 use std::{mem, time::Duration};
@@ -74,6 +74,17 @@ impl<S: Stream> Dispatcher<S> {
                 self.subscribers.observe_ack(peer, &group, sequence, event_id);
                 peer.record_ack(now, id, &group, sequence, event_id);
                 return Ok(Progress::Applied);
+            }
+            // No shard has this group, so the answer is that of a flush.
+            Command::Request(Request {
+                group,
+                operation: Operation::Ack { sequence: 0, event_id: 0 },
+                timeout,
+                ..
+            }) if group.as_str() == ABSENCE_ACK_GROUP => {
+                validate_timeout(timeout)?;
+                self.apply_command(peer, now, id, command_id, Command::Ack { group, sequence: 0, event_id: 0 })?;
+                return self.apply_command(peer, now, id, command_id, Command::FlushAcks { timeout });
             }
             Command::Release(group) => {
                 self.subscribers.sharing.iter_mut().for_each(|sharing| sharing.release_group(peer, id, &group));

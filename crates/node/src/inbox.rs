@@ -266,6 +266,17 @@ mod tests {
     }
 
     #[test]
+    fn dropped_ack_counts_as_unapplied_until_a_flush_has_failed() {
+        let inbox = Inbox::default();
+        inbox.queue.lock().queued_bytes = MAX_QUEUED_BYTES_FOR_ACKS;
+        inbox.push_command(Command::Ack { group: "room".parse().unwrap(), sequence: 1, event_id: 0 });
+        inbox.queue.lock().queued_bytes = 0;
+        assert!(inbox.has_unapplied_acks());
+        inbox.push_command(Command::FlushAcks(Duration::ZERO, Box::new(|result| assert!(result.is_err()))));
+        assert!(!inbox.has_unapplied_acks());
+    }
+
+    #[test]
     fn closing_refuses_queued_and_later_requests() {
         let inbox = Inbox::default();
         let queued = push_send(&inbox, false);

@@ -245,3 +245,17 @@ async fn small_cluster_stores_every_version_of_its_directory() {
     .await;
     cluster.abort_nodes().await;
 }
+
+#[tokio::test]
+async fn shutdown_reports_an_ack_error_unless_a_flush_has() {
+    for is_flushed in [false, true] {
+        let cluster = TestCluster::start(3).await;
+        let (node, group) = (&cluster.nodes[0], cluster.create_group("room").await);
+        send_messages(node, &group, 1..=1).await;
+        node.ack(&group, 100);
+        if is_flushed {
+            run_with_timeout(node.flush_acks()).await.unwrap_err();
+        }
+        assert_eq!(run_with_timeout(node.shutdown()).await.is_ok(), is_flushed);
+    }
+}

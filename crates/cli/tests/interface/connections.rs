@@ -34,7 +34,7 @@ async fn read_close_code(socket: &mut JsonSocket) -> CloseCode {
 }
 
 /// Kills node 0, and adds the arguments that start it again to `command`.
-async fn prepare_restart(cluster: &LocalCluster, command: &mut Command) {
+pub async fn prepare_restart(cluster: &LocalCluster, command: &mut Command) {
     let node = cluster.get_node(0).unwrap();
     cluster.kill_node(0).await.unwrap();
     command.args(["node", "--listen", &node.listen_address.to_string(), "--api", &node.api_address.to_string()]);

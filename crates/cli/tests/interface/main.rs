@@ -5,6 +5,7 @@ mod commands;
 mod connections;
 mod group_features;
 mod http;
+mod http_limits;
 mod pipelines;
 mod positions;
 mod shared_subscriptions;

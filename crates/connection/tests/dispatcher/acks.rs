@@ -144,3 +144,23 @@ fn invalid_cursor_does_not_end_the_next_subscription() {
         assert!(!node.peer.has_subscriber());
     }
 }
+
+#[test]
+fn ack_of_long_absence_may_have_an_id() {
+    let mut node = Node::start();
+    node.peer.get_absence_state().raise_notice(node.now);
+    let client = node.subscribe(json!({}));
+    assert!(node.peer.is_absence_notice_due());
+    assert_eq!(node.call(&client, create_ack("long_absence", 0))["type"], "result");
+    assert!(!node.peer.is_absence_notice_due());
+}
+
+#[test]
+fn cursor_of_a_deleted_group_is_confirmed() {
+    let mut node = Node::start();
+    node.create_group("room", 3);
+    node.call_ok(json!({"op": "delete", "group": "room"}));
+    node.call_ok(json!({"op": "ack", "group": "room", "sequence": 3, "event_id": u64::MAX}));
+    node.run_for(120 * SECOND);
+    assert_eq!(node.subscribe(json!({"cursors": {"room": 3}})).take_fields("left_confirmed", "group"), ["room"]);
+}
