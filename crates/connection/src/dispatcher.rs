@@ -167,10 +167,14 @@ impl<S: Stream> Dispatcher<S> {
                     connection.input_time = now;
                 }
             }
-            if connection.is_finished() {
-                self.remove_connection(now, id);
-            } else {
+            if !connection.is_finished() {
                 self.update_usage(now, id);
+            } else if self.subscribers.find_index(id).is_some() {
+                // Its close frame has not had its turn, and ending the subscription needs the peer.
+                connection.drop_client(now);
+                self.check_time = Some(now);
+            } else {
+                self.remove_connection(now, id);
             }
         }
         if self.can_resume_subscriber() {

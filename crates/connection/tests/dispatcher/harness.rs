@@ -24,6 +24,8 @@ pub struct Socket {
     /// Whether the client has closed its end, which the node learns from its next write.
     pub resets_on_write: bool,
     pub is_full: bool,
+    /// Whether writes fail.
+    pub is_broken: bool,
     pub is_silent: bool,
 }
 
@@ -45,6 +47,9 @@ impl Stream for Client {
 
     fn write_from(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let socket = &mut *self.socket.borrow_mut();
+        if socket.is_broken {
+            return Err(ErrorKind::BrokenPipe.into());
+        }
         if socket.is_full {
             return Err(ErrorKind::WouldBlock.into());
         }

@@ -179,3 +179,16 @@ fn monitor_token_leaves_connections_to_the_application_and_reads_no_receipts() {
     node.create_group("room", 1);
     assert_eq!(node.call(&monitors[0], create_wait())["code"], "forbidden");
 }
+
+#[test]
+fn close_frame_behind_waiting_requests_frees_the_subscription_if_the_output_fails() {
+    let mut node = Node::start();
+    create_large_group(&mut node);
+    let client = node.subscribe(json!({}));
+    request_unread_results(&client, 30);
+    client.write_frame(Frame::close(None));
+    node.run_for(SECOND);
+    client.socket.borrow_mut().is_broken = true;
+    node.run_for(SECOND);
+    assert!(!node.peer.has_subscriber());
+}
