@@ -119,3 +119,27 @@ impl Subscribers {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_group::GapReason;
+
+    #[test]
+    fn ack_of_any_later_event_confirms_the_notice_and_that_of_an_earlier_one_does_not() {
+        let (mut notice, groups) =
+            (AbsenceNotice::default(), Vec::from_iter((0..100).map(|number| number.to_string())));
+        groups
+            .iter()
+            .for_each(|group| notice.observe_event(EventRef::Joined { group, first_sequence: 5, event_id: 9 }, false));
+        for group in &groups {
+            notice.observe_event(
+                EventRef::Gap { group, first_sequence: 5, last_sequence: 6, reason: GapReason::Expired },
+                false,
+            );
+            let confirmations =
+                [(6, 0), (0, 9), (5, 8)].map(|(sequence, event_id)| notice.is_confirmed_by(group, sequence, event_id));
+            assert_eq!(confirmations, [true, true, false]);
+        }
+    }
+}

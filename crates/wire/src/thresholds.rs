@@ -33,7 +33,8 @@ impl ThresholdKind {
 /// A constant with a second value for the simulator.
 pub struct Threshold<T> {
     kind: ThresholdKind,
-    value: T,
+    /// The value in a node.
+    pub value: T,
     lowered_value: T,
 }
 

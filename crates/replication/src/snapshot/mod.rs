@@ -17,6 +17,7 @@ pub(crate) use sender::SnapshotSender;
 use crate::log::LogHistory;
 use bytes::Bytes;
 use listcast_storage::{KeyRange, Row};
+use listcast_wire::{Threshold, ThresholdKind};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -48,6 +49,6 @@ fn compute_digest(seed: u64, key: &[u8], value: &[u8]) -> [u8; 8] {
 }
 
 /// One step encodes about this much, which takes about a millisecond.
-const STEP_BYTES: usize = 256 << 10;
+const STEP_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Snapshot, 256 << 10, 128);
 /// The part of a step that staging one record takes.
 const STAGING_COST_BYTES: usize = 512;

@@ -14,7 +14,7 @@ use listcast_wire::take_decoded;
 /// The limit on one record, and on the uncommitted rows.
 const MAX_BUFFERED_BYTES: usize = 128 << 20;
 /// Each page of digests costs a round trip, so it takes several steps.
-const DIGEST_PAGE_BYTES: usize = 8 * STEP_BYTES;
+const DIGEST_PAGE_BYTES: usize = 8 * STEP_BYTES.value;
 
 pub(crate) struct SnapshotReceiver<M> {
     shard: ShardId,

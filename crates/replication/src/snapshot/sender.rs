@@ -200,7 +200,7 @@ impl SnapshotSender {
     fn encode_records<M: StateMachine>(&mut self, storage: &mut dyn Storage, copy: &mut ShardCopy<M>) {
         let mut step_bytes = 0;
         while self.index.is_none()
-            && (!self.is_paced || (step_bytes < STEP_BYTES && self.encoded_items.len() < RUN_BYTES))
+            && (!self.is_paced || (step_bytes < STEP_BYTES.get() && self.encoded_items.len() < RUN_BYTES))
         {
             if self.staging_count > 0 {
                 self.staging_count -= 1;

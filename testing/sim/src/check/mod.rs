@@ -50,7 +50,7 @@ pub enum Promise {
     GapOnlyIfExpired,
     /// A message is purged only by the operator, or by an admin of the group that saved it.
     GapOnlyIfPurged,
-    /// `long_absence` comes only to a peer that can have been absent for that long, or has lost its disk.
+    /// `long_absence` comes only to a peer whose membership can have been dropped, or that has lost its disk.
     NoticeOnlyIfAbsent,
     /// A member receives every saved message, a gap notice for it, or `long_absence` after a dropped membership.
     SavedIsDelivered,

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use listcast_group::{GapReason, Sequence};
+use listcast_group::{GapReason, Operation, Sequence};
 use listcast_wire::Time;
 
 use super::index::PeerHistory;
-use super::membership::{get_first_sequence, get_last_sequence, is_before};
+use super::membership::{get_added_peers, get_first_sequence, get_last_sequence, is_before};
 use super::messages::GroupLog;
 use super::subscriptions::Receiver;
 use super::{Promise, Violation};
+use crate::features::FeatureCall;
 use crate::history::{Action, Call, History, Observation, PeerNumber, RetentionSetting, Stamp, SubscriberRecord};
 
 /// After this many retention periods, an absent member is dormant, and an ended membership or deleted name is dropped.
@@ -120,13 +121,15 @@ pub(super) fn check_gaps(receiver: &Receiver, log: &GroupLog) -> Result<(), Viol
             return Promise::GapOnlyIfExpired
                 .fail(format!("no retention period has passed without progress: {record:?}"));
         }
-        // A purge that spares a peer also renames the reason of its later expiry.
+        // An expiry between two purges has their reason.
+        let is_purge = |call: &&&Call| matches!(call.action, Action::Purge { .. }) && !call.is_refused();
+        let may_be_renamed = || receiver.group_calls.iter().filter(is_purge).count() > 1 && may_have_expired();
         let is_cause = |call: &Call| {
             let Action::Purge { is_operator } = call.action else { return false };
             !call.is_refused()
                 && call.get_start() < record.stamp
                 && get_last_sequence(call).is_none_or(|purged| purged >= last_sequence)
-                && (is_operator || may_be_creator(receiver.group_calls, call.peer, last_sequence) || may_have_expired())
+                && (is_operator || may_be_creator(receiver.group_calls, call.peer, last_sequence) || may_be_renamed())
         };
         if reason == GapReason::Purged && !receiver.group_calls.iter().copied().any(is_cause) {
             return Promise::GapOnlyIfPurged.fail(format!("no admin of its messages has purged them: {record:?}"));
@@ -135,19 +138,36 @@ pub(super) fn check_gaps(receiver: &Receiver, log: &GroupLog) -> Result<(), Viol
     Ok(())
 }
 
-/// Fails on a `long_absence` for a peer that has kept its disk, and is too new to have been absent for that long.
+/// Returns whether a call that started by `time` can have ended a membership of `peer`.
+fn may_have_left(history: &History, peer: PeerNumber, time: Time) -> bool {
+    let iter_calls = || history.calls.iter().filter(|call| !call.is_refused());
+    let was_added = |group| iter_calls().any(|call| call.group == group && get_added_peers(call).contains(&peer));
+    let is_removal = |call: &Call| match call.action {
+        Action::Leave { peer: removed_peer } => removed_peer == peer && was_added(call.group),
+        Action::Delete => was_added(call.group),
+        _ => false,
+    };
+    let is_feature_removal = |call: &FeatureCall| match call.request.operation {
+        Operation::Leave { peer: removed_id } => {
+            removed_id.map_or(call.peer == peer, |id| id == history.peer_ids[peer])
+        }
+        ref operation => *operation == Operation::Delete,
+    };
+    iter_calls().any(|call| call.get_start().time <= time && is_removal(call))
+        || history.features.calls.iter().any(|call| call.start.time <= time && is_feature_removal(call))
+}
+
+/// Fails on a `long_absence` for a peer that has kept its disk and its identity, and of which no membership can have been dropped.
 pub(super) fn check_absence_notices(history: &History) -> Result<(), Violation> {
     for record in history.records.iter().filter(|record| record.observation == Observation::LongAbsence) {
-        let settings = history.retention_settings.iter().filter(|setting| setting.start <= record.stamp.time);
-        // A node cannot tell exactly when its absence began, so it may give the notice one period early.
-        let min_absence = settings.map(|setting| setting.period).min().unwrap_or_default() * (ABSENCE_PERIOD_COUNT - 1);
-        let is_cause = |earlier: &SubscriberRecord| {
-            earlier.peer == record.peer
-                && (earlier.observation == Observation::DiskErased
-                    || record.stamp.time - earlier.stamp.time >= min_absence)
-        };
-        if !history.records.iter().take_while(|earlier| earlier.stamp < record.stamp).any(is_cause) {
-            return Promise::NoticeOnlyIfAbsent.fail(format!("the peer is less than {min_absence:?} old: {record:?}"));
+        let is_erasure =
+            |earlier: &SubscriberRecord| earlier.peer == record.peer && earlier.observation == Observation::DiskErased;
+        let is_explained = history.records.iter().take_while(|earlier| earlier.stamp < record.stamp).any(is_erasure)
+            || history.decommissions.get(&record.peer).is_some_and(|&stamp| stamp < record.stamp)
+            || find_drop_limit(history, record.stamp.time)
+                .is_some_and(|time| may_have_left(history, record.peer, time));
+        if !is_explained {
+            return Promise::NoticeOnlyIfAbsent.fail(format!("no membership ended seven periods before {record:?}"));
         }
     }
     Ok(())

@@ -370,7 +370,10 @@ fn keyed_retry_returns_the_original_sequence() {
 #[test]
 fn ended_membership_may_be_dropped_only_after_seven_periods_and_with_a_later_notice() {
     let mut builder = Builder::new();
-    builder.advance_time(RETENTION * 7).record_observation(1, Observation::LongAbsence).advance_time(RETENTION);
+    builder
+        .record_observation(1, Observation::DiskErased)
+        .record_observation(1, Observation::LongAbsence)
+        .advance_time(RETENTION);
     builder.save_message(7, 1).deliver_message(&[0], 7, 1);
     builder.acknowledge_call(0, Action::Leave { peer: 1 }, Response::Left { last_sequence: 1 });
     builder.advance_time(RETENTION * 6);
@@ -380,10 +383,15 @@ fn ended_membership_may_be_dropped_only_after_seven_periods_and_with_a_later_not
 }
 
 #[test]
-fn absence_notice_needs_six_periods_or_an_erased_disk() {
+fn absence_notice_needs_a_leave_seven_periods_earlier_or_an_erased_disk() {
     let mut builder = Builder::new();
-    builder.advance_time(RETENTION * 5);
+    builder.advance_time(RETENTION * 10);
     builder.clone().record_observation(1, Observation::LongAbsence).assert_broken(Promise::NoticeOnlyIfAbsent);
+    let mut removed = builder.clone();
+    removed.acknowledge_call(0, Action::Leave { peer: 1 }, Response::Left { last_sequence: 0 });
+    removed.advance_time(RETENTION * 13 / 2);
+    removed.clone().record_observation(1, Observation::LongAbsence).assert_broken(Promise::NoticeOnlyIfAbsent);
+    removed.advance_time(RETENTION).record_observation(1, Observation::LongAbsence).assert_valid();
     builder
         .record_observation(1, Observation::DiskErased)
         .record_observation(1, Observation::LongAbsence)
