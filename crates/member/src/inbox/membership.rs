@@ -30,6 +30,7 @@ pub(super) enum CursorState {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct RareFields {
     expired_through: Sequence,
+    purged_after: Sequence,
     purged_through: Sequence,
     /// The messages that no replica has, according to the last answer.
     pub lost_range: Option<(Sequence, Sequence)>,
@@ -194,7 +195,7 @@ impl Membership {
         let needs_status = self.head > status.last_sequence && !self.is_member();
         self.update_rare_fields(|fields| {
             (fields.expired_through, fields.purged_through) = (status.expired_through, status.purged_through);
-            fields.needs_status = needs_status;
+            (fields.purged_after, fields.needs_status) = (status.purged_after, needs_status);
             fields.sequence_bound = sequence_bound;
         });
         // Without an interval, `last_sequence` may be only an upper bound.
@@ -328,9 +329,11 @@ impl Membership {
 
     /// Returns the gap at the start of the owed messages `first_sequence..=last`, and the position after it.
     pub fn find_gap(&self, first_sequence: Sequence, last: Sequence) -> Option<(EventRef<'_>, Position)> {
-        let RareFields { expired_through, purged_through, lost_range, .. } = self.get_rare_fields();
+        let RareFields { expired_through, purged_after, purged_through, lost_range, .. } = self.get_rare_fields();
         let (last_sequence, reason) = if first_sequence > expired_through {
             (last.min(lost_range.filter(|&(first_lost, _)| first_lost <= first_sequence)?.1), GapReason::Lost)
+        } else if first_sequence <= purged_after {
+            (last.min(expired_through).min(purged_after), GapReason::Expired)
         } else if first_sequence <= purged_through {
             (last.min(expired_through).min(purged_through), GapReason::Purged)
         } else {

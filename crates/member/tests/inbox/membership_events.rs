@@ -142,3 +142,12 @@ fn events_from_before_the_subscription_are_paced_without_traffic_and_alternate_b
     harness.advance_time(std::time::Duration::from_secs(10));
     assert_eq!(events.len() + harness.take_events().len(), 40_000);
 }
+
+#[test]
+fn gap_is_purged_only_within_the_purged_bounds() {
+    let mut harness = Harness::new();
+    let status = harness.set_status(0, 6, &[Interval::open(1, 1)]);
+    (status.purged_after, status.purged_through, status.expired_through) = (2, 4, 5);
+    harness.push_statuses();
+    assert_eq!(harness.read_events(), ["joined 1", "Expired 1..=2", "Purged 3..=4", "Expired 5..=5", "6"]);
+}
