@@ -43,7 +43,7 @@ fn list_retention_settings(
     let changes: Vec<_> = calls.iter().filter_map(|&call| Some((call, get_group_retention(call)?))).collect();
     let creations = changes.iter().map(|(call, _)| *call).filter(|call| matches!(call.action, Action::Create { .. }));
     let is_successor = |call: &Call| get_first_sequence(call).is_some_and(|first| first > sequence);
-    // A later group of the name keeps the period of that time as a minimum, and cannot shorten it.
+    // A later group of the name cannot shorten the period, which stays the group's own or follows the cluster's.
     let possible_successors = creations.clone().filter(|call| is_successor(call) || call.get_end().is_none());
     let successor_time = possible_successors.map(|call| call.get_start().time).min().unwrap_or(Time(u64::MAX));
     let mut settings = Vec::new();
@@ -53,12 +53,12 @@ fn list_retention_settings(
         }
         let replacements = changes.iter().filter(|(later, _)| is_before(call, later));
         let replacement_time = replacements.filter_map(|(later, _)| later.get_end()).min().map(|end| end.time);
+        let replacement_time = replacement_time.filter(|&time| time < successor_time.max(send_time));
         let own_setting = period.map(|period| [RetentionSetting::new(period, Time(0))]);
         for setting in own_setting.as_ref().map_or(&history.retention_settings[..], |own| own) {
             let start = setting.start.max(call.get_start().time);
             let end = replacement_time.map_or(setting.end, |time| time.min(setting.end));
             if start <= end {
-                let end = if end < successor_time.max(send_time) { end } else { Time(u64::MAX) };
                 settings.push(RetentionSetting { period: setting.period, start, end });
             }
         }
