@@ -6,8 +6,11 @@
 
 **Cause.** The ack of an event has no effect while an earlier message is unacknowledged, and the cursor had hidden that message.
 
-**Fix.** The ack of a `left` includes the messages before it if the subscription's cursor has skipped them (`Membership::extend_ack`).
+**Fix.** An ack with an `id` of a `left` includes the messages before it if the subscription's cursor has skipped them (`Membership::extend_ack`).
 
-**Cost.** A membership whose cursor is ahead of its ack has one more allocation. An ack with a session tag is not extended in its call, because a retry must equal it; a report saves the rest.
+**Cost.** A membership whose cursor is ahead of its ack has one more allocation. An ack without an `id` is unchanged, and so is one with a session tag, whose retry must equal it. Those still need the `sequence`.
 
-**Test.** `ack_of_a_left_covers_the_messages_that_the_cursor_has_skipped` in crates/connection/tests/dispatcher/acks.rs.
+**Failed attempt.** Extending every ack lost messages in 1% of the simulator's seeds, such as 214, 1002 and 1008. After a reconnect, a library's cursors include messages that the application
+is still processing, and it acknowledges `left` when it is read. An application that then crashed never got those messages again.
+
+**Test.** `only_an_ack_with_an_id_of_a_left_covers_the_messages_that_the_cursor_has_skipped` in crates/connection/tests/dispatcher/acks.rs.

@@ -89,7 +89,7 @@ fn each_next_flush_reports_the_acks_that_a_restart_of_the_peer_has_discarded() {
 }
 
 #[test]
-fn ack_of_a_left_covers_the_messages_that_the_cursor_has_skipped() {
+fn only_an_ack_with_an_id_of_a_left_covers_the_messages_that_the_cursor_has_skipped() {
     for (cursor, has_id) in [(3, true), (3, false), (2, true), (2, false)] {
         let mut node = Node::start();
         node.create_group("room", 3);
@@ -102,7 +102,7 @@ fn ack_of_a_left_covers_the_messages_that_the_cursor_has_skipped() {
         client.write_command(ack);
         assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], "result");
         let sequences = node.subscribe(json!({"takeover": true})).take_fields("message", "sequence");
-        assert_eq!(sequences, if cursor == 3 { vec![] } else { vec![1, 2, 3] });
+        assert_eq!(sequences, if cursor == 3 && has_id { vec![] } else { vec![1, 2, 3] });
     }
 }
 

@@ -233,8 +233,9 @@ impl Membership {
         }
     }
 
-    /// Returns the sequence that an ack covers. The ack of a `left` includes the messages before it that the cursor has
-    /// skipped, because the application gets no chance to acknowledge those.
+    /// Returns the sequence that an ack with an ID covers. That of a `left` includes the messages before it that the cursor
+    /// has skipped, or it could not be replicated. Any other ack must not: a client library acknowledges `left` when it is
+    /// read, and its cursors after a reconnect include messages that are still being processed.
     pub fn extend_ack(&self, sequence: Sequence, event_id: EventId) -> Sequence {
         let cursor = self.get_rare_fields().cursor;
         let leaves = self
@@ -254,7 +255,7 @@ impl Membership {
             self.intervals.last().map(|last| last.get_leave_position().unwrap_or(last.get_join_position()));
         let last_event = last_event.unwrap_or_default();
         let event_id = self.get_rare_fields().early_event_id.max(event_id.min(last_event.event_id));
-        let position = self.acknowledged.advance(&self.intervals, self.extend_ack(sequence, event_id), event_id);
+        let position = self.acknowledged.advance(&self.intervals, sequence, event_id);
         self.update_rare_fields(|fields| fields.early_event_id = if position < last_event { event_id } else { 0 });
         let has_advanced = position > self.acknowledged;
         if has_advanced {
