@@ -6,8 +6,8 @@
 
 **Cause.** Closing the subscription wrote `unsubscribe` at once, which moves the groups.
 
-**Fix.** A closed shared subscription returns no event, answers releases, and writes `unsubscribe` once all that it has returned is acknowledged.
+**Fix.** A closed shared subscription returns no event, answers releases, and writes `unsubscribe` once all that it has returned is acknowledged. The client's `close` waits for that too, within its timeout.
 
-**Cost.** A worker that closes its subscription with an unacknowledged message, and keeps its client, holds its groups for 60 s. Closing the client gives them up at once, so a worker awaits its handlers first. The benchmark of sharing now acknowledges before it unsubscribes.
+**Cost.** A worker that closes its subscription with an unacknowledged message, and keeps its client, holds its groups for 60 s. `close` then takes the whole timeout. `listen`, and a Python block that ends with an exception, do not wait. The benchmark of sharing now acknowledges before it unsubscribes.
 
 **Test.** `test_closed_shared_subscription_keeps_its_groups_until_its_handlers_finish` in sdk/conformance.

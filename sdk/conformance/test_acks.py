@@ -74,10 +74,12 @@ def test_ack_durably_lets_a_shared_group_move(environment):
     assert second.start_call("receive", count=1).result(45)["result"][0]["sequence"] == 2
 
 
-def test_closed_shared_subscription_keeps_its_groups_until_its_handlers_finish(environment):
+@pytest.mark.parametrize("op", ["unsubscribe", "close"])
+def test_closed_shared_subscription_keeps_its_groups_until_its_handlers_finish(environment, op):
     first, second = start_workers(environment)
-    first.call("unsubscribe")
-    send_messages(first, environment.group, 1)
+    first.start_call(op)
+    first.call("connection_state")
+    send_messages(second, environment.group, 1)
     ack_messages(first, 3, 1, 2)
     assert receive_sequences(second, 1) == [4]
     first.call("close")

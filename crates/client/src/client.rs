@@ -132,7 +132,8 @@ impl Client {
 
     /// Ends the subscription, refuses new operations of all clones, waits for the unresolved ones, saves the acks and
     /// disconnects. It fails if the acks are not replicated within the timeout, or if one was refused. Dropping the last
-    /// clone does the same in the background.
+    /// clone does the same in the background. Within that timeout it also waits for the acks of a shared subscription's
+    /// running handlers.
     pub async fn close(&self) -> Result<(), OperationError> {
         let mut connection_state = self.watch_connection_state();
         self.shared().lock_state().begin_close();

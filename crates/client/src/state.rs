@@ -263,7 +263,8 @@ impl State {
         }
         if self.refusal.is_some() && self.calls.is_empty() {
             let deadline = *self.close_deadline.get_or_insert(now + self.options.timeout);
-            if self.acks.is_empty() || deadline <= now {
+            let is_drained = self.inbox.as_ref().is_none_or(|inbox| inbox.draining_groups.is_empty());
+            if (self.acks.is_empty() && is_drained) || deadline <= now {
                 self.finish_close();
             }
         }

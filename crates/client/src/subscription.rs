@@ -15,7 +15,7 @@ use std::{
 const YIELD_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The events of all of the peer's groups. It resumes after reconnects. Dropping it unsubscribes. A shared one keeps
-/// its groups until what it has returned is acknowledged, for at most 60 s, or until the client is closed.
+/// its groups until what it has returned is acknowledged, for at most 60 s.
 pub struct Subscription {
     client: Client,
     id: u64,
@@ -66,6 +66,15 @@ impl Subscription {
             Some(events.len() - initial_count).filter(|event_count| *event_count > 0)
         })
         .await
+    }
+
+    /// Unsubscribes without waiting for the acks of what a shared subscription has returned.
+    pub fn abandon(self) {
+        let mut state = self.client.shared().lock_state();
+        state.end_subscription(self.id, create_closed_error());
+        if let Some(inbox) = state.get_inbox(self.id) {
+            inbox.abandon_handlers();
+        }
     }
 
     /// Waits until `take_value` returns a value, or the subscription ends.

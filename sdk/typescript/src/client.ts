@@ -221,7 +221,8 @@ export class Client {
 
   /**
    * Ends the subscription, refuses new operations, waits for the unresolved ones, saves the acks and disconnects. It
-   * rejects if the acks are not replicated within the timeout, or if one was refused.
+   * rejects if the acks are not replicated within the timeout, or if one was refused. Within that timeout it also waits
+   * for the acks of a shared subscription's running handlers.
    */
   close(): Promise<void> {
     return this.#driver.close();

@@ -210,7 +210,7 @@ export class Driver {
     }
     const connection = this.#connection;
     if (connection?.isWritable) connection.writeBatch(() => this.#writeCommands(connection));
-    if (awaitsOnlyAcks && this.#acks.isEmpty) this.#finishClose();
+    if (awaitsOnlyAcks && this.#acks.isEmpty && !this.#inbox?.drainingGroups.size) this.#finishClose();
   }
 
   #writeCommands(connection: Connection): void {

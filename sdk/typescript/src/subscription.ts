@@ -41,7 +41,7 @@ export class Subscription implements AsyncIterableIterator<GroupEvent> {
 
   /**
    * Unsubscribes. The next subscription resumes after the acks. A shared subscription keeps its groups until what it has
-   * returned is acknowledged, for at most 60 s, or until the client is closed.
+   * returned is acknowledged, for at most 60 s.
    */
   close(): void {
     this.#driver.endSubscription(this.#inbox);

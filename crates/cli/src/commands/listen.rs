@@ -54,6 +54,7 @@ pub async fn run_listen(mut arguments: ListenArguments, output: Output) -> anyho
     let mut printer = LinePrinter::new(client.clone())?;
     let result = print_events(&mut printer, &mut subscription, &mut stop_signal, &arguments, output).await;
     let result = result.and(printer.finish().await);
+    subscription.abandon();
     client.close().await?;
     ignore_broken_pipe(result)
 }

@@ -281,15 +281,15 @@ class Client:
         """Ends the subscription, refuses new operations, waits for unresolved ones, saves the acks and disconnects.
 
         Raises `UnknownOutcomeError` if the acks are not replicated within the timeout, and `RefusedError` if one was
-        refused.
+        refused. Within that timeout it also waits for the acks of a shared subscription's running handlers.
         """
-        await self._driver.close()
+        await self._driver.close(awaits_handlers=True)
 
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_exception_info: object) -> None:
-        await self.close()
+    async def __aexit__(self, exception_type: object, *_exception_info: object) -> None:
+        await self._driver.close(awaits_handlers=exception_type is None)
 
 
 async def connect(

@@ -146,8 +146,8 @@ class Driver:
             if inbox.draining_groups:
                 self._start_handover_timer(inbox)
 
-    async def close(self) -> None:
-        self._begin_close()
+    async def close(self, *, awaits_handlers: bool) -> None:
+        self._begin_close(awaits_handlers=awaits_handlers)
         await asyncio.wait([self._task])
         if not self._task.cancelled():
             self._task.result()
@@ -245,11 +245,13 @@ class Driver:
         if self._refusal is not None:
             raise RefusedError(self._refusal.code, self._refusal.message)
 
-    def _begin_close(self) -> None:
+    def _begin_close(self, *, awaits_handlers: bool) -> None:
         self._run_deferred_actions()
         self._refusal = self._refusal or RefusedError("unavailable", "the client is closed")
         if self._inbox is not None:
             self.end_subscription(self._inbox)
+            if not awaits_handlers:
+                self._inbox.abandon_handlers()
         self.schedule_flush()
 
     def _finish_close(self) -> None:
@@ -302,7 +304,7 @@ class Driver:
         if self._connection is not None and self._connection.is_writable:
             self._write_commands(self._connection)
             self._connection.flush()
-        if awaits_only_acks and self._acks.is_empty:
+        if awaits_only_acks and self._acks.is_empty and not (self._inbox and self._inbox.draining_groups):
             self._finish_close()
 
     def _write_commands(self, connection: Connection) -> None:
@@ -334,7 +336,7 @@ class Driver:
                 # `asyncio.run` cancels this task and awaits it if the application has not closed the client.
                 self._task.uncancel()
                 self._task.add_done_callback(self._log_close_error)
-                self._begin_close()
+                self._begin_close(awaits_handlers=False)
                 await self._run_connections()
             raise
 

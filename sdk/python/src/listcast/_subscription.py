@@ -52,8 +52,7 @@ class Subscription:
     def close(self) -> None:
         """Unsubscribes. The next subscription resumes after the acks.
 
-        A shared subscription keeps its groups until what it has returned is acknowledged, for at most 60 s, or until
-        the client is closed.
+        A shared subscription keeps its groups until what it has returned is acknowledged, for at most 60 s.
         """
         self._driver.run_in_order(self._driver.end_subscription, self._inbox)
 
