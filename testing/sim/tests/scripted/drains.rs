@@ -81,3 +81,18 @@ fn only_a_completed_drain_lowers_the_host_count_and_only_until_the_peer_returns(
     assert_eq!(count_hosts(&simulation), (5, 5));
     Ok(())
 }
+
+#[test]
+fn drain_ends_only_when_every_other_host_has_a_complete_copy() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| configuration.uplink_bytes_per_second = 250_000)?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    for _ in 0..1000 {
+        let send = simulation.create_send(SENDER, 4096, false);
+        acknowledge_call(&mut simulation, SENDER, send)?;
+    }
+    simulation.add_peer(true)?;
+    simulation.advance_time(SECOND)?;
+    assert_eq!(simulation.evacuate_peers(&[1], SECOND * 100)?, [1]);
+    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().under_replicated_shard_count, 0);
+    Ok(())
+}
