@@ -7,8 +7,9 @@
 **Cause.** All keys of a shard expired with their generation, by the cluster's period alone.
 
 **Fix.** Each name keeps up to 16 spans of log indexes with a time and a count, and a key's row is live while a span has its index. A span lasts for
-the longer of its own group's period and the cluster's. A scan drops the old ones. At the upgrade, each group with a longer period gets one span for
-all earlier keys.
+the longer of its own group's period and the cluster's. A scan drops the old ones. At the upgrade, or when it later gets a period of its own,
+a group gets one span for all earlier keys. The first version missed the later case, which a model that tested this fix found. The keys of a group that
+had left memory before the upgrade still expire with the cluster's period, because its own is not stored.
 
 **Other options.** Expiry in the group's reviews would make a group with a period of 100 ms tick its shard's clock every 10 ms for a day. Merging the
 two oldest spans at the limit would keep the oldest for ever if a name is created again and again, so the two that are closest in time are merged.

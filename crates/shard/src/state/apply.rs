@@ -79,8 +79,8 @@ impl ShardState {
                 }
             }
             Entry::ForgetCallers(peers) => {
-                let incarnations = peers.iter().filter_map(|&peer| self.history.forget_caller(peer));
-                self.header.forgotten_incarnation = incarnations.fold(self.header.forgotten_incarnation, u64::max);
+                let forgotten = peers.iter().filter_map(|&peer| Some((peer, self.history.forget_caller(peer)?)));
+                forgotten.for_each(|(peer, incarnation)| self.header.record_forgotten_caller(peer, incarnation));
                 self.dirty_keys.extend(peers.into_iter().map(RecordKey::Caller));
             }
             Entry::FoldNames => self.header.generations.fold_names(index),
@@ -95,13 +95,9 @@ impl ShardState {
 
     fn apply_upgrade(&mut self, (storage, index): Target) {
         self.header.upgrade_index.get_or_insert(index);
-        // No group knows its earlier keys, which expire with their generation. One with a longer period may have any.
-        if let Some(key_indexes) = self.header.generations.get_key_indexes() {
-            let is_long = |group: &Group| group.get_settings().retention_ms > Some(self.header.retention_millis);
-            let groups = self.groups.iter_range(0..END_PREFIX).filter(|(_, group)| is_long(group));
-            for name in groups.map(|(name, _)| name.clone()).collect_vec() {
-                self.update_group((storage, index), &name, |group, header| group.record_key(key_indexes, header));
-            }
+        let groups = self.groups.iter_range(0..END_PREFIX).filter(|(_, group)| group.lacks_earlier_keys(&self.header));
+        for name in groups.map(|(name, _)| name.clone()).collect_vec() {
+            self.update_group((storage, index), &name, Group::record_earlier_keys);
         }
     }
 
@@ -176,8 +172,12 @@ impl ShardState {
             }
             _ => {}
         }
+        let changes_settings = matches!(effect, Effect::Configure(_));
         self.update_group((storage, index), &name, |group, header| {
-            apply_effect(group, (caller, sequence, effect), index, header)
+            apply_effect(group, (caller, sequence, effect), index, header);
+            if changes_settings {
+                group.record_earlier_keys(header);
+            }
         });
     }
 
@@ -262,7 +262,7 @@ fn apply_effect(
     match effect {
         Effect::Send { payload, key, idempotency_key } if is_live && sequence == group.last_sequence + 1 => {
             if idempotency_key.is_some() && header.is_upgraded() {
-                group.record_key((index, index), header);
+                group.record_key(index, header);
             }
             let message = Message { sequence, sender: caller, key, payload };
             group.add_message(StoredMessage { log_index: index, message }, header);

@@ -33,6 +33,9 @@ use notices::{NoticeKey, Notices};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
+/// Past it, the oldest stands for every peer that the shard has no record of.
+const MAX_FORGOTTEN_CALLER_COUNT: usize = 4096;
+
 /// The replicated state that belongs to no record.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -42,13 +45,15 @@ pub(crate) struct Header {
     /// The peers that were decommissioned up to this version are in no group.
     pub decommission_version: DirectoryVersion,
     pub generations: Generations,
-    /// No session of a later incarnation has been forgotten together with its caller.
-    pub forgotten_incarnation: Incarnation,
+    /// No session of a later incarnation has been forgotten together with a caller that is not in `forgotten_callers`.
+    forgotten_incarnation: Incarnation,
     /// The index of [`Entry::Upgrade`](entry::Entry::Upgrade).
     pub upgrade_index: Option<u64>,
     /// When a message of archived former members last expired that was older than the cluster's period explains.
     pub late_release_clock: ClockMillis,
     pub folded_notices: Option<notices::FoldedNotices>,
+    /// The last callers with a session that were forgotten: the first bytes of each ID, and its last incarnation.
+    forgotten_callers: VecDeque<([u8; 4], Incarnation)>,
 }
 
 impl Header {
@@ -56,6 +61,23 @@ impl Header {
     /// by the rules of that version, so the result must be the same.
     pub fn is_upgraded(&self) -> bool {
         self.upgrade_index.is_some()
+    }
+
+    /// Returns an upper bound of the incarnations whose sessions were forgotten together with the record of `peer`.
+    pub fn get_forgotten_incarnation(&self, peer: PeerId) -> Incarnation {
+        let callers = self.forgotten_callers.iter().filter(|(prefix, _)| peer.0.starts_with(prefix));
+        callers.map(|(_, incarnation)| *incarnation).fold(self.forgotten_incarnation, Incarnation::max)
+    }
+
+    fn record_forgotten_caller(
+        &mut self,
+        PeerId([first, second, third, fourth, ..]): PeerId,
+        incarnation: Incarnation,
+    ) {
+        self.forgotten_callers.push_back(([first, second, third, fourth], incarnation));
+        let excess =
+            self.forgotten_callers.drain(..self.forgotten_callers.len().saturating_sub(MAX_FORGOTTEN_CALLER_COUNT));
+        self.forgotten_incarnation = excess.map(|(_, next)| next).fold(self.forgotten_incarnation, Incarnation::max);
     }
 }
 

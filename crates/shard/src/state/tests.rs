@@ -125,27 +125,20 @@ fn row_of_a_deleted_name_does_not_depend_on_the_sequence_floor_of_the_replica() 
 fn key_from_before_the_upgrade_lasts_for_the_longer_period_of_its_group() {
     let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
     state.apply_entry(storage, 1, Entry::Tick { clock: 0, retention_millis: 1000 });
-    let sends = [("short", None, 3), ("long", Some(9000), 5)];
+    let sends = [("short", None, 3), ("long", Some(9000), 5), ("raised", None, 7)];
+    let create_settings = |retention_ms| GroupSettings { retention_ms, ..Default::default() };
     for (name, retention_ms, index) in sends {
-        let options =
-            CreateOptions { settings: GroupSettings { retention_ms, ..Default::default() }, ..Default::default() };
-        apply_effect(
-            &mut state,
-            storage,
-            index - 1,
-            name,
-            1,
-            Effect::Create { members: Vec::new(), options: options.into() },
-        );
+        let options = CreateOptions { settings: create_settings(retention_ms), ..Default::default() }.into();
+        apply_effect(&mut state, storage, index - 1, name, 1, Effect::Create { members: Vec::new(), options });
         let send = Effect::Send { payload: Bytes::new(), key: None, idempotency_key: Some("a".into()) };
         apply_effect(&mut state, storage, index, name, 1, send);
     }
-    state.apply_entry(storage, 6, Entry::Upgrade);
-    for (index, (clock, expected)) in
-        (10..).step_by(2).zip([(900, [true, true]), (9000, [false, true]), (9200, [false, false])])
-    {
+    state.apply_entry(storage, 8, Entry::Upgrade);
+    apply_effect(&mut state, storage, 9, "raised", 0, Effect::Configure(create_settings(Some(9000))));
+    let stages = [(900, [true; 3]), (9000, [false, true, true]), (9200, [false; 3])];
+    for (index, (clock, expected)) in (10..).step_by(2).zip(stages) {
         state.apply_entry(storage, index, Entry::Tick { clock, retention_millis: 1000 });
-        state.apply_entry(storage, index + 1, Entry::ExpireKeys(vec!["long".parse().unwrap()]));
+        state.apply_entry(storage, index + 1, Entry::ExpireKeys(sends.map(|(name, ..)| name.parse().unwrap()).into()));
         let get_key = |name: &str| rows::get_idempotency_key(&name.parse().unwrap(), PeerId([1; 16]), "a");
         assert_eq!(sends.map(|(name, _, index)| state.is_row_live(&get_key(name), index)), expected);
     }

@@ -2,6 +2,7 @@
 
 use crate::harness::{CALLER, DAY, Harness};
 use crate::operations::{CALLER_ID, PERIOD, create_absent_peer, create_ack, create_text_send};
+use listcast_directory::{Change, PeerState};
 use listcast_group::protocol::{Call, ToShard};
 use listcast_group::{CreateOptions, ErrorCode, Operation, Response, SendOptions, SessionId, SessionTag};
 use listcast_wire::PeerId;
@@ -33,6 +34,30 @@ fn repeated_session_counter_gets_the_earlier_answer_only_for_the_same_request() 
         harness.restart_intact_host();
     }
     assert_eq!(["room", "other"].map(|name| harness.describe_group(name).last_sequence), [1, 0]);
+}
+
+#[test]
+fn retry_expires_only_if_its_own_caller_was_forgotten() {
+    let mut harness = Harness::new(DAY);
+    [2, 3].into_iter().for_each(|number| harness.admit_peer(number));
+    let [first_id, second_id] =
+        [2, 3].map(|next| SessionId { incarnation: harness.get_endpoint(next).incarnation, number: 1 });
+    let join = |harness: &mut Harness, number, id, is_retry| {
+        let session = Some(SessionTag { id, counter: 1, floor: 1, is_retry });
+        let call = Call { session, ..harness.create_call("room", Operation::Join { peer: None }) };
+        harness.complete_call(number, call).map(drop)
+    };
+    join(&mut harness, 3, second_id, false).unwrap();
+    harness.send_text("room", "keeps the clock running");
+    let index = harness.get_endpoint(3).index;
+    [Change::SetState { index, state: PeerState::Down }, Change::Remove { index }]
+        .into_iter()
+        .for_each(|next| harness.announce_change(next));
+    harness.advance_time(DAY / 4);
+    harness.restart_intact_host();
+    [2, 3].into_iter().for_each(|number| harness.admit_peer(number));
+    assert_eq!(join(&mut harness, 2, first_id, true), Ok(()));
+    assert_eq!(join(&mut harness, 3, second_id, true), Err(ErrorCode::SessionExpired));
 }
 
 #[test]

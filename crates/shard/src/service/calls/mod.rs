@@ -71,13 +71,9 @@ impl Server<'_> {
 
     fn classify_call(&self, received: &ReceivedCall) -> CallStatus {
         let &ReceivedCall { from, caller, ref call, digest, .. } = received;
-        self.state.history.classify_call(
-            caller,
-            from.incarnation,
-            call,
-            digest,
-            self.state.header.forgotten_incarnation,
-        )
+        let is_retry = call.session.is_some_and(|tag| tag.is_retry);
+        let forgotten_incarnation = if is_retry { self.state.header.get_forgotten_incarnation(caller) } else { 0 };
+        self.state.history.classify_call(caller, from.incarnation, call, digest, forgotten_incarnation)
     }
 
     /// Returns false if the call must wait for the disk.

@@ -22,7 +22,7 @@ struct KeySpan {
     predecessor_millis: Option<u64>,
 }
 
-/// Oldest first.
+/// In the order of their indexes.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct KeySpans(Box<[KeySpan]>);
 
@@ -44,7 +44,7 @@ impl KeySpans {
                 && let Some(index) = (1..spans.len()).filter(can_merge).min_by_key(get_duration)
             {
                 let (later, earlier) = (spans.remove(index), &mut spans[index - 1]);
-                (earlier.last_index, earlier.last_clock) = (later.last_index, later.last_clock);
+                (earlier.last_index, earlier.last_clock) = (later.last_index, later.last_clock.max(earlier.last_clock));
                 earlier.key_count = earlier.key_count.saturating_add(later.key_count);
                 earlier.predecessor_millis = earlier.predecessor_millis.max(later.predecessor_millis);
             }
@@ -57,6 +57,10 @@ impl KeySpans {
 }
 
 impl KeySpan {
+    fn new((first_index, last_index): (u64, u64), clock: ClockMillis) -> Self {
+        Self { first_index, last_index, first_clock: clock, last_clock: clock, key_count: 1, predecessor_millis: None }
+    }
+
     /// Returns the longer of the cluster's period and that of the keys' group. `group_millis` is that of the last group.
     fn get_period_millis(&self, group_millis: u64, header: &Header) -> u64 {
         self.predecessor_millis.unwrap_or(group_millis).max(header.retention_millis)
@@ -78,25 +82,33 @@ impl Group {
         self.keys.0.iter().any(|span| (span.first_index..=span.last_index).contains(&index))
     }
 
-    /// Records a key whose row has an index from `first_index` to `last_index`.
-    pub(in crate::state) fn record_key(&mut self, (first_index, last_index): (u64, u64), header: &Header) {
+    /// Returns whether the group has its own period, and may have keys from before the upgrade that it has no span for.
+    /// Those would expire with their generation.
+    pub(in crate::state) fn lacks_earlier_keys(&self, header: &Header) -> bool {
+        header.is_upgraded()
+            && self.get_settings().retention_ms.is_some()
+            && header.generations.get_key_indexes().is_some_and(|(_, last_index)| !self.has_key_row(last_index))
+    }
+
+    /// Must follow the upgrade, and each change of the settings.
+    pub(in crate::state) fn record_earlier_keys(&mut self, header: &Header) {
+        if let Some(indexes) = header.generations.get_key_indexes().filter(|_| self.lacks_earlier_keys(header)) {
+            self.keys.update_spans(|spans| spans.insert(0, KeySpan::new(indexes, header.clock)));
+        }
+    }
+
+    /// Records the key that the entry at `index` has saved.
+    pub(in crate::state) fn record_key(&mut self, index: u64, header: &Header) {
         let (clock, group_millis) = (header.clock, self.get_own_retention_millis());
         match self.keys.0.last_mut() {
             Some(span)
                 if span.predecessor_millis.is_none()
                     && clock.saturating_sub(span.first_clock) <= span.get_period_millis(group_millis, header) / 4 =>
             {
-                (span.last_index, span.last_clock) = (last_index, clock);
+                (span.last_index, span.last_clock) = (index, clock);
                 span.key_count = span.key_count.saturating_add(1);
             }
-            _ => self.keys.push_span(KeySpan {
-                first_index,
-                last_index,
-                first_clock: clock,
-                last_clock: clock,
-                key_count: 1,
-                predecessor_millis: None,
-            }),
+            _ => self.keys.push_span(KeySpan::new((index, index), clock)),
         }
     }
 
