@@ -161,14 +161,11 @@ fn peer_whose_disk_has_recovered_substitutes_for_a_crashed_one_below_the_replica
     let (mut holders, others): (Vec<_>, Vec<_>) =
         list_replicas(&simulation).into_iter().partition(|peer| simulation.get_counter(*peer, "shard_groups") > 0);
     let stalled_peer = holders.remove(1);
-    apply_faults(
-        &mut simulation,
-        [Fault::Kill(others[0]), Fault::SetDiskCondition(stalled_peer, DiskCondition::Stalled)],
-    )?;
-    for _ in 0..8 {
-        save_message(&mut simulation)?;
-        simulation.advance_time(SECOND)?;
-    }
+    simulation.apply_fault(Fault::Kill(others[0]))?;
+    simulation.advance_time(SECOND * 15)?;
+    simulation.apply_fault(Fault::SetDiskCondition(stalled_peer, DiskCondition::Stalled))?;
+    save_message(&mut simulation)?;
+    simulation.advance_time(SECOND * 10)?;
     simulation.apply_fault(Fault::SetDiskCondition(stalled_peer, DiskCondition::Healthy))?;
     simulation.advance_time(SECOND * 3)?;
     assert_eq!(simulation.get_counter(stalled_peer, "shard_groups"), 0);

@@ -325,7 +325,7 @@ fn get_segment_bytes(storage: &FileStorage) -> u64 {
 #[test]
 fn dead_rows_are_freed_although_the_rewrite_of_the_state_does_not_fit() {
     let fixture = Fixture::create();
-    let mut storage = fixture.open_storage();
+    let mut storage = fixture.open_with_quota(Some(2 << 20));
     (0..200).for_each(|index| storage.put_row(&[0, index], 1, &[index; 5000]));
     for value in [1, 2] {
         put_records(&mut storage, 100, value);
