@@ -6,4 +6,4 @@
 
 **Fix and cost.** Those of `bug-309-crash-at-quota.md`.
 
-**Test.** `peer_whose_disk_has_recovered_substitutes_for_a_crashed_one_below_the_replica_floor` in `testing/sim/tests/scripted/disks.rs`.
+**Test.** `peer_with_a_running_penalty_is_added_below_the_replica_floor` in `crates/controller/tests/cluster/placement.rs`. A script for the simulator passed without the fix too, and was dropped.

@@ -287,6 +287,22 @@ fn a_stalled_or_full_replica_is_replaced_only_if_there_is_a_substitute() {
     }
 }
 
+#[test]
+fn peer_with_a_running_penalty_is_added_below_the_replica_floor() {
+    let settings = listcast_directory::ClusterSettings { replica_count: 3, write_quorum: 2, ..Default::default() };
+    let mut cluster = Cluster::new(6, 1, settings);
+    cluster.add_nodes(4);
+    cluster.wait_until_settled();
+    let (Assignment { shard, epoch, target, .. }, primary) = get_first_shard(&cluster);
+    cluster
+        .send_request(primary, ToController::Shards(vec![ShardReport::Stalled { shard, epoch, replica: target[2] }]));
+    cluster.run_for(Duration::from_secs(5));
+    assert!(!cluster.assignments[&shard].is_holder(target[2].index));
+    cluster.kill_node(cluster.find_nodes(|process| process.endpoint == Some(target[1]))[0]);
+    cluster.run_for(Duration::from_secs(15));
+    assert!(cluster.assignments[&shard].target.contains(&target[2]), "{:?}", cluster.assignments[&shard]);
+}
+
 /// Returns the number of primaries and of backups on each host.
 fn count_host_roles(cluster: &Cluster) -> BTreeMap<usize, (usize, usize)> {
     let hosts: BTreeMap<_, _> = (0..cluster.nodes.len())

@@ -154,28 +154,6 @@ fn history_survives_failing_writes_on_every_replica_and_one_disk_that_stays_full
 }
 
 #[test]
-fn peer_whose_disk_has_recovered_substitutes_for_a_crashed_one_below_the_replica_floor() -> TestResult {
-    let mut simulation = start_without_receiver(|configuration| {
-        (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2)
-    })?;
-    let (mut holders, others): (Vec<_>, Vec<_>) =
-        list_replicas(&simulation).into_iter().partition(|peer| simulation.get_counter(*peer, "shard_groups") > 0);
-    let stalled_peer = holders.remove(1);
-    simulation.apply_fault(Fault::Kill(others[0]))?;
-    simulation.advance_time(SECOND * 15)?;
-    simulation.apply_fault(Fault::SetDiskCondition(stalled_peer, DiskCondition::Stalled))?;
-    save_message(&mut simulation)?;
-    simulation.advance_time(SECOND * 10)?;
-    simulation.apply_fault(Fault::SetDiskCondition(stalled_peer, DiskCondition::Healthy))?;
-    simulation.advance_time(SECOND * 3)?;
-    assert_eq!(simulation.get_counter(stalled_peer, "shard_groups"), 0);
-    simulation.apply_fault(Fault::Kill(holders[0]))?;
-    simulation.advance_time(SECOND * 3)?;
-    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shard_count, 0);
-    simulation.check_convergence()
-}
-
-#[test]
 fn shard_that_cannot_commit_counts_as_unavailable() -> TestResult {
     let mut simulation = start_without_receiver(|configuration| {
         (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1)
