@@ -17,8 +17,8 @@ const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(150);
 const UNREADABLE_TAIL_TIMEOUT: Duration = Duration::from_secs(30);
 const BLOCKED_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A sole replica has its position recorded at most this often, and all shards together once per the second interval.
-const MIN_POSITION_INTERVAL: Duration = Duration::from_millis(100);
-const POSITION_INTERVAL_PER_SHARD: Duration = Duration::from_millis(5);
+const MIN_POSITION_INTERVAL: Duration = Duration::from_millis(10);
+const POSITION_INTERVAL_PER_SHARD: Duration = Duration::from_millis(1);
 
 /// A log that is neither absent nor damaged.
 #[derive(Clone, Copy)]
