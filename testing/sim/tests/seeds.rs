@@ -24,10 +24,11 @@ fn fixed_seeds_keep_every_promise() {
 
 /// Seeds that once failed: a rejection of an earlier epoch that was taken for an empty log, two controllers whose
 /// logs were cut back to when they were the only voters, an election by a stale, an old and an empty disk, a
-/// `Left` that did not follow a repeated `Joined`, and one that a new subscription skipped.
+/// `Left` that did not follow a repeated `Joined`, one that a new subscription skipped, and two in which the ack of a
+/// `Left` discarded messages that a reconnect's cursor had passed.
 #[test]
 fn regression_seeds_keep_every_promise() {
-    for seed in [1_038_454, 1_028_663, 7_002_218, 7_076_443, 7_216_066] {
+    for seed in [1_038_454, 1_028_663, 7_002_218, 7_076_443, 7_216_066, 1002, 1008] {
         assert_eq!(run_seed(seed).violation, None, "seed {seed}");
     }
 }
