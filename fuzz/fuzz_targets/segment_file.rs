@@ -51,6 +51,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (directory, region) = (SealingDirectory(file), Region::from(KeyRange::all()));
     let summary = Summary { id: 0, index_offsets: index_offset.into()..file.len() as u64, region: region.clone() };
     let mut cursor = Cursor::new(region);
-    cursor.add_segment(&Segment::open(&directory, summary).unwrap().0.into(), vec![KeyRange::from_prefix(b"a").into()]);
+    cursor.add_segment(
+        &Segment::open(&directory, summary).unwrap().0.into(),
+        vec![KeyRange::from_prefix(b"a").into()],
+        vec![1],
+    );
     while cursor.read_row(&directory).unwrap().is_some() {}
 });

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use super::model::{Call, Group, Model, NEVER, PrefixMaximum};
 use super::{Promise, Report};
-use crate::history::{Event, Microseconds, Operation};
+use crate::history::{Event, Microseconds, Operation, Outcome};
 
 /// A sender and its message number.
 type MessageId<'a> = (&'a str, u64);
@@ -51,6 +51,7 @@ impl<'a> Order<'a> {
         order.check_real_time(model, group, report);
         check_send_order(model, &messages, report);
         check_retries(model, &messages, report);
+        check_key_conflicts(model, group, &messages, report);
         order
     }
 
@@ -267,6 +268,33 @@ fn check_retries(model: &Model, messages: &BTreeMap<MessageId, Message>, report:
                     format!("{} retries the saved sequence {:?}", model.format_call(retry), message.sequence);
                 report.add_violation(Promise::Idempotency, description);
             }
+        }
+    }
+}
+
+/// An equal send is refused as `idempotency_conflict` only if it was saved, and its group was deleted and created again since.
+fn check_key_conflicts(model: &Model, group: &Group, messages: &BTreeMap<MessageId, Message>, report: &mut Report) {
+    let list_calls = |is_kind: fn(&Operation) -> bool| {
+        Vec::from_iter(group.calls.iter().filter(|call| is_kind(call.operation) && !call.is_refused()))
+    };
+    let deletes = list_calls(|operation| matches!(operation, Operation::Delete));
+    let creates = list_calls(|operation| matches!(operation, Operation::Create { .. }));
+    let may_precede = |first: &Call, second: &Call| !model.is_before(second, first);
+    let is_conflict = |call: &&Call| matches!(call.outcome, Outcome::Refused(code) if code == "idempotency_conflict");
+    for call in group.calls.iter().filter(is_conflict) {
+        let attempts = match call.operation {
+            Operation::Send { message, has_key: true, .. } => &messages[&(call.peer, *message)].attempts[..],
+            _ => &[],
+        };
+        let is_justified = attempts.iter().filter(|attempt| !attempt.is_refused()).any(|attempt| {
+            deletes
+                .iter()
+                .filter(|delete| may_precede(attempt, delete))
+                .any(|delete| creates.iter().any(|create| may_precede(delete, create) && may_precede(create, call)))
+        });
+        if !is_justified {
+            let description = format!("{} retries no send of a deleted group", model.format_call(call));
+            report.add_violation(Promise::Idempotency, description);
         }
     }
 }

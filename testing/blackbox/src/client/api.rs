@@ -23,7 +23,7 @@ const HTTP_TIMEOUT: Duration = Duration::from_secs(30);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const HISTORY_MILLISECONDS: u64 = 86_400_000;
 /// The documented codes that a valid request can receive.
-const EXPECTED_CODES: [&str; 11] = [
+const EXPECTED_CODES: [&str; 12] = [
     "group_not_found",
     "group_exists",
     "not_member",
@@ -35,6 +35,7 @@ const EXPECTED_CODES: [&str; 11] = [
     "session_expired",
     "sequence_conflict",
     "taken_over",
+    "idempotency_conflict",
 ];
 
 pub type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;

@@ -194,6 +194,22 @@ fn catches_a_denied_retry_of_a_saved_message() {
 }
 
 #[test]
+fn catches_a_key_conflict_unless_the_group_was_created_again() {
+    for is_recreated in [false, true] {
+        let mut history = History::new();
+        let send = Operation::Send { message: 2, length: 8, digest: 7, has_key: true, expected_sequence: None };
+        history.call("a", send.clone(), Outcome::Acknowledged(2));
+        history.deliver(2, 2);
+        history.call("a", Operation::Delete, Outcome::Acknowledged(2));
+        if is_recreated {
+            history.call("a", Operation::Create { members: Vec::new(), open: true }, Outcome::Acknowledged(3));
+        }
+        history.call("a", send, Outcome::Refused("idempotency_conflict".into()));
+        history.recover_and_assert(if is_recreated { &[] } else { &[Promise::Idempotency] });
+    }
+}
+
+#[test]
 fn catches_the_delivery_of_a_refused_send() {
     let mut history = History::new();
     history.send(99, create_unknown());
