@@ -30,7 +30,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         match action % 8 {
             0 => _ = decode(bytes).map(|directive| host.handle_directive(&context, directive)),
             1 => _ = decode(bytes).map(|message| host.handle_member_message(&context, from, PeerId([1; 16]), message)),
-            2 => host.handle_directive(&context, ShardDirective { assignments: vec![create_assignment()] }),
+            2 => host.handle_directive(
+                &context,
+                ShardDirective { assignments: vec![create_assignment()], generation: None },
+            ),
             3 => {
                 storage = MemoryStorage::open_automatic(disk.capture_image(CrashOutcome::KEEP_ALL));
                 disk = storage.get_disk();
@@ -45,7 +48,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             if let ShardOutput::ToController(ShardReport::Activate { configuration, .. }) = output {
                 let active = Some(configuration);
                 let assignment = Assignment { revision: 2, active, activation_count: 1, ..create_assignment() };
-                host.handle_directive(&context, ShardDirective { assignments: vec![assignment] });
+                host.handle_directive(&context, ShardDirective { assignments: vec![assignment], generation: None });
             }
         }
         host.statistics();
