@@ -292,7 +292,7 @@ fn count_seed_pings(cluster: &mut Cluster, seed_index: u32) -> usize {
         outputs.extend(take_outputs(cluster, now));
     }
     let is_seed_ping = |output: &&ClusterOutput| match output {
-        ClusterOutput::ToPeer { to, message: ClusterMessage::Ping { .. } } => (to.address, to.endpoint) == (seed, None),
+        ClusterOutput::ToPeer { to, message: ClusterMessage::Ping { .. } } => to.address == seed,
         _ => false,
     };
     outputs.iter().filter(is_seed_ping).count()
