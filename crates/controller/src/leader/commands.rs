@@ -1,7 +1,7 @@
 //! The operators' commands.
 
+use super::Leader;
 use super::drains::RemainingHosts;
-use super::{Leader, take_batch};
 use crate::state::{State, find_peer};
 use listcast_directory::control::{CommandError, FromController, OperatorCommand};
 use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, PeerRecord, PeerState, ShardId};
@@ -46,7 +46,7 @@ fn check_pending_count(directory: &Directory) -> Result<(), CommandError> {
 impl Leader {
     /// Plans the queued commands. It runs while the draft has no pending change.
     pub(super) fn plan_commands(&mut self, voters: &[PeerId]) -> Result<(), DeltaError> {
-        for (sender, token, command) in take_batch(&mut self.commands) {
+        for (sender, token, command) in self.take_ready_commands() {
             // The check of a removal must see the removals before it.
             self.draft.apply_changes()?;
             let result = match command {
@@ -134,8 +134,8 @@ impl Leader {
 
     /// Fails if a shard may need the log or the backlog of the peer at `index`, as a member or a former one.
     ///
-    /// Only the live processes of a configuration count in its place. A peer that is down or has restarted may have lost
-    /// its disk, and the next configuration shows whether it has.
+    /// Only the live processes of a configuration that have answered the ping count in its place. A peer that is down or
+    /// has restarted may have lost its disk, and the next configuration shows whether it has.
     pub(super) fn check_other_copies(&self, index: PeerIndex) -> Result<(), CommandError> {
         let (directory, settings) = (&self.draft.directory, self.draft.directory.settings());
         for shard in self.shards.loads.iter_shards(index) {
@@ -146,6 +146,7 @@ impl Leader {
             let is_intact = |member: &Endpoint| {
                 member.index != index
                     && directory.is_live(*member)
+                    && !self.deferred.silent_replicas.contains(member)
                     && blockage.is_none_or(|blockage| !blockage.missing_replicas.contains(member))
             };
             // A read quorum can recover, and a write quorum can keep serving.

@@ -83,7 +83,7 @@ impl Leader {
         self.draft.find_endpoint(sender).ok().filter(|&found| directory.is_live(found)).ok_or(CommandError::Conflict)
     }
 
-    fn is_shard_member(&self, index: PeerIndex) -> bool {
+    pub(super) fn is_shard_member(&self, index: PeerIndex) -> bool {
         let mut assignments =
             self.shards.loads.iter_shards(index).filter_map(|shard| self.shards.assignments.get(&shard));
         assignments.any(|assignment| assignment.get_members().iter().any(|member| member.index == index))

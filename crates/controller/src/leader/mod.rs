@@ -18,6 +18,7 @@ mod moves;
 mod penalties;
 mod placement;
 mod rebalance;
+mod removals;
 mod repair;
 mod reports;
 mod shard_table;
@@ -46,6 +47,7 @@ use listcast_wire::{DirectoryVersion, Endpoint, PeerId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
+use removals::DeferredCommands;
 use shard_table::ShardTable;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -83,6 +85,7 @@ pub(crate) struct Leader {
     shard_reports: VecDeque<(Sender, Endpoint, ShardReport)>,
     status_queries: VecDeque<(Sender, u64)>,
     commands: VecDeque<(Sender, u64, OperatorCommand)>,
+    deferred: DeferredCommands,
     pending_restore: Option<AcceptedLoss>,
     /// The directory's restored version when `shards` was built. A restore changes every assignment.
     restored_version: DirectoryVersion,
@@ -124,6 +127,7 @@ impl Leader {
             shard_reports: VecDeque::new(),
             status_queries: VecDeque::new(),
             commands: VecDeque::new(),
+            deferred: DeferredCommands::default(),
             pending_restore: None,
             restored_version: state.directory.restored_version(),
             decommissions: DecommissionProgress::default(),
@@ -147,6 +151,7 @@ impl Leader {
         let endpoint = self.draft.find_endpoint(&sender).ok();
         if let Some(endpoint) = endpoint.filter(|_| matches!(request, ToController::Alive { .. })) {
             self.detector.clear_suspicion(endpoint);
+            self.deferred.silent_replicas.remove(&endpoint);
         }
         match (request, endpoint) {
             (request @ ToController::Admit(_), _) => return push_bounded(&mut self.admissions, (sender, request)),
@@ -254,6 +259,7 @@ impl Leader {
             self.answer_status_queries(state, &members, outputs);
         }
         let batch = self.plan_batch(state, &members, consensus.get_committed_final_id(), is_confirmed)?;
+        self.ping_silent_replicas(now, outputs);
         let (directory, loads) = (&self.draft.directory, &self.shards.loads);
         self.survey.send_probes(now, directory, loads, outputs);
         let desired_members = self.group.choose_members(now, directory, loads, &members, self.peer_id);
@@ -368,12 +374,13 @@ impl Leader {
     }
 
     pub fn poll_timeout(&self, can_propose: bool) -> Option<Time> {
-        let has_requests =
-            !(self.shard_reports.is_empty() && self.commands.is_empty() && self.status_queries.is_empty());
+        let has_commands = !self.commands.is_empty() && self.deferred.is_empty();
+        let has_requests = has_commands || !(self.shard_reports.is_empty() && self.status_queries.is_empty());
         let planning_deadlines = [
             has_requests.then_some(self.last_flush_time),
             self.shards.poll_timeout(self.last_flush_time),
             self.survey.poll_timeout(),
+            self.deferred.poll_timeout(),
             self.get_roster_deadline(),
         ];
         let planning_deadline = planning_deadlines.into_iter().flatten().min().filter(|_| can_propose);

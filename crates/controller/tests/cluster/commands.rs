@@ -57,6 +57,23 @@ fn down_holders_are_not_decommissioned_while_their_shard_has_no_live_quorum() {
 }
 
 #[test]
+fn holder_is_not_removed_for_copies_whose_failure_is_not_detected_yet() {
+    for is_revocation in [false, true] {
+        let mut cluster = Cluster::start_settled(1, 130, 1);
+        let members = cluster.iter_assignments().next().unwrap().get_members().to_vec();
+        let holders =
+            cluster.find_nodes(|process| process.endpoint.is_some_and(|endpoint| members.contains(&endpoint)));
+        holders[1..].iter().for_each(|&node| cluster.kill_node(node));
+        let peer_id = get_peer_id(holders[0]);
+        let command =
+            if is_revocation { OperatorCommand::Revoke { peer_id } } else { OperatorCommand::Decommission { peer_id } };
+        send_command(&mut cluster, command);
+        cluster.run_for(Duration::from_secs(5));
+        assert!(cluster.directory.find_index(&peer_id).is_some(), "{command:?}");
+    }
+}
+
+#[test]
 fn delayed_change_of_the_retention_does_not_undo_a_later_one() {
     let mut cluster = Cluster::start_settled(1, 3, 1);
     for (expected_hours, hours) in [(24, 1), (1, 2), (24, 1)] {

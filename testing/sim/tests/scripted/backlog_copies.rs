@@ -188,8 +188,6 @@ fn assert_backlog_is_delivered(simulation: &mut Simulation, message_count: usize
 #[test]
 fn former_member_with_the_last_copy_is_not_decommissioned() -> TestResult {
     let (mut simulation, holder) = stop_all_holders()?;
-    // Until the last complete member is marked down, the controllers count its copy.
-    simulation.advance_time(SECOND * 5)?;
     assert!(!try_decommission(&mut simulation, holder)?);
     simulation.apply_fault(Fault::Start(holder))?;
     assert_backlog_is_delivered(&mut simulation, 3001)
@@ -393,7 +391,6 @@ fn paused_holder_is_not_decommissioned_while_the_recovery_of_its_shard_needs_it(
         let primary = list_replicas(&simulation)[0];
         simulation.apply_fault(Fault::Pause(primary))?;
         simulation.schedule_fault(SECOND * 20, Fault::Resume(primary));
-        // The controllers allow this, because they have not marked the primary down yet.
         simulation.decommission_peer(holders.into_iter().find(|peer| *peer != primary).unwrap())?;
         simulation.decommission_peer(primary)?;
         simulation.check_convergence()?;
