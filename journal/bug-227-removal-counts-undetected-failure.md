@@ -3,7 +3,7 @@
 **Found by.** The simulator, and a model that reviewed why one of its tests had been given a wait of 5 s. It was not reproduced with real processes.
 
 **How it showed.** The last complete member of a shard died. A decommission of the former member that had the only other copy was accepted in the seconds
-before the controllers marked the first one down. The backlog was lost.
+before the controllers marked the first one down. If the dead member's disk was gone, so was the backlog.
 
 **Cause.** `check_other_copies` took the directory's state `Up` as proof of a copy.
 
@@ -15,5 +15,5 @@ controllers shrank, and `simultaneous_revocations_leave_every_quorum` failed. Th
 
 **Cost.** One round trip per removal of a holder. While a member is silent, all operators' commands wait up to 2 s per batch. No format or protocol changes.
 
-**Test.** `former_member_with_the_last_copy_is_not_decommissioned` in testing/sim, without the wait, and
-`holder_is_not_removed_for_copies_whose_failure_is_not_detected_yet` in crates/controller.
+**Test.** `holder_is_not_removed_for_copies_whose_failure_is_not_detected_yet` in crates/controller fails without the fix.
+`former_member_with_the_last_copy_is_not_decommissioned` in testing/sim has lost its wait. Later changes had moved its timing, so it also passes without the fix.

@@ -1,0 +1,51 @@
+# Tests that changed since 11f5469
+
+A model that had made none of these changes reviewed the removed and altered lines of the tests, checkers and mutants. Changes of signatures and imports are
+left out. testing/model and sdk/conformance only gained lines. Mutants and browser tests were read, not run.
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| sim: `former_member_with_the_last_copy_is_not_decommissioned` | A wait of 5 s | A race with failure detection | Hid [bug 227](bug-227-removal-counts-undetected-failure.md). Restored |
+| sim: `send_to_half_dead_members_causes_no_storm` | 200 kB limits the mean of three seeds, not seed 1 | See below | **Weaker.** Each seed now also has a limit of 270 kB |
+| cluster: `count_seed_pings` | Ignored pings to admitted peers | Anchor pings | Not needed. Restored |
+| shard: `dormant_member_retains…` | Counts a third of a period after the send, not at once | A returning member must get the next send | Weaker by that behavior |
+| sim: soak | Allows one notice and 64 more bytes per departed peer | Shards record owed notices | Weaker by that behavior; the count is exact |
+| sim: absences | Four shards; one test waits a period longer | The shard, not the member, decides on the notice | As strict |
+| sim: workload | No operator's purge while a keyed retry is open | A purge frees keys | Narrower: that race is not simulated |
+| sim: injector, fixed seeds | More faults, so all draws differ | New fault kinds | Stricter, but an old regression seed need not replay its bug |
+| sim checker: `long_absence`, purge gaps | Each needs its cause | Exact notices and reasons | Stricter |
+| sim checker: retention | A predecessor follows a later change of the cluster's period | The period that now applies counts | As strict |
+| sim checker: sequences, keys | Sequences start at a floor. A predecessor's key must be refused. An operator may purge keys | Skips after a loss; scope of keys | As strict |
+| blackbox: `idempotency_conflict` | An expected code, if a delete and a create can lie between the attempts | Scope of keys | As strict, with a test of the rule |
+| shard: key of a recreated group | Replaced by `key_of_a_deleted_group_…` | Scope of keys | Stricter |
+| shard: rejoins and bounded memberships | Empty memberships count, until seven periods have passed | Their events are owed | As strict, with an exact limit |
+| controller: down holders | None is decommissioned, instead of three | The last copy stays | Stricter |
+| controller: epochs | Compared by their high half or by order, not as `epoch + 1` | Epochs cannot recur | As strict |
+| member: `timeouts_do_not_release_more_calls…` | No call leaves, probes are bounded, all 1,500 outcomes are refusals | Calls to a silent shard are held | Stricter |
+| member, cli: cursors of unknown groups | Within the group's last sequence | Such cursors are now checked | As strict |
+| cli: forced recovery and restore | Expect contiguous `lost` gaps before the next message | No sequence recurs | As strict |
+| cli: `send --lines` | Exit code 4 and the saved lines, instead of 3 | 3 means no effect | Stricter |
+| cli: shared subscriptions | A former holder's ack counts, instead of being refused | No ack is discarded | As strict |
+| cli: `caught-up.time`, drain's message, `init` without seeds, pongs | Follow the product | The file is gone; `init` asks its seeds | As strict |
+| storage: damage and scrub | A lost index is rebuilt; a segment stays until its hole is filled | A failed read proves no loss | Stricter |
+| dashboard | Three waits accept "Storage is healthy" too | Down peers now show a warning | As strict: the old state ignored down peers |
+| transport, shard state, deployment, fixtures | More inputs | New packet kinds, entries and releases | Stricter |
+| mutants | Five of the member's guess of `long_absence` removed, four added, others follow the code | The guess is gone | Equivalent |
+| regressions: two `long_absence` scripts | A real drop causes the notice. One adds a kill, and loses its control and its check of the close code | The needless notice is gone | As strict on the notice |
+| regressions: `dropped_generation_reuses_sequence` | Retention of 2 s, not 4 s; its read delay can end early | A stalled primary hands over after 5 s | As strict |
+| regressions: `decommission_counts_empty_disk_as_copy` | Reads until all messages have arrived | Gaps of a forced recovery | As strict |
+| regressions: three `returning_disk` scripts, and the new one of two restores | Accept a `lost` gap that covers no saved message | No sequence recurs | As strict |
+
+All eight scripts in tests/regressions report their bug on 11f5469 and pass on 6a0ecfd, in one run each.
+
+## The sender's bytes with half of the members dead
+
+The original test fails: seed 1 sends 251 kB, and sent 178 kB on 11f5469. The bytes are frames that the sender reroutes around dead first hops (24 against 15),
+and the transport's retransmissions to dead peers (91 against 64). The forwarder's rules have not changed.
+
+| Seeds 1 to 40 | Range, kB | Mean, kB | Standard deviation, kB | Seeds above 200 kB |
+|---|---|---|---|---|
+| 11f5469 | 81 to 242 | 136 | 36 | 2 |
+| 6a0ecfd | 82 to 259 | 153 | 43 | 5 |
+
+So 200 kB was no bound before either. The means differ by 1.9 standard errors, which neither shows nor excludes a small increase. No fix was tried.
