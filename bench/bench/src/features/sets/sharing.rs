@@ -1,6 +1,6 @@
 //! Shared subscriptions.
 
-use super::{SMALL_PAYLOAD_BYTES, build_calls, create_backlogs, create_names, delivery::DeliveryChecker};
+use super::{SMALL_PAYLOAD_BYTES, ack_groups, build_calls, create_backlogs, create_names, delivery::DeliveryChecker};
 use crate::features::fixture::Fixture;
 use crate::features::interface::Interface;
 use anyhow::Result;
@@ -33,9 +33,12 @@ async fn measure_failover(fixture: &mut Fixture<'_>, prefix: &str, group_count: 
     checker.receive_messages(&mut fixture.interface, message_count).await?;
     let feature = format!("take over from a killed worker, {group_count} × {MESSAGES_PER_GROUP} messages");
     fixture.record_time(&feature, fixture.get_elapsed(start));
-    // A client keeps its shared groups until it has acknowledged their messages itself.
+    // A client keeps its shared groups until it has acknowledged their messages itself. `listen` is killed instead.
     let ack = Operation::Ack { sequence: MESSAGES_PER_GROUP as Sequence, event_id: 0 };
-    fixture.interface.run_calls(build_calls(&groups, &ack)).await?;
+    match fixture.interface {
+        Interface::Cli(_) => ack_groups(fixture, &groups, MESSAGES_PER_GROUP).await?,
+        _ => drop(fixture.interface.run_calls(build_calls(&groups, &ack)).await?),
+    }
     fixture.interface.unsubscribe().await?;
     fixture.wait_for_subscribers(0).await
 }
