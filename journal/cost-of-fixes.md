@@ -1,0 +1,19 @@
+# What the bug fixes cost the main job
+
+Measured on 32 idle cores, alternately, three runs each, with release builds without LTO:
+
+```sh
+listcast bench --nodes 64 --groups 10000 --rate 10000 --duration 15s
+```
+
+| | 11f5469 | 1872604 |
+|---|---|---|
+| Node CPU per send, us | 1,108; 1,077; 1,073 | 1,104; 1,124; 1,107 |
+| Delivery p99, ms | 5.25; 5.12; 5.12 | 5.38; 5.25; 5.25 |
+| Delivery p99.9, ms | 6.9; 6.9; 6.9 | 10.0; 7.0; 8.5 |
+| Datagrams per send | 14.0; 13.8; 14.0 | 13.8; 13.7; 13.9 |
+| Largest node, MiB | 24.5; 25.0; 25.1 | 26.9; 25.9; 25.8 |
+
+Every send was acknowledged, and every delivery was right. The median CPU is 2.8% higher, which is inside the old build's range. This load is far from saturation, which was not measured.
+
+A killed shared worker's groups now move after 2 s instead of milliseconds, because the node waits for its acks in case it reconnects. Each `bug-*.md` file has the other costs.
