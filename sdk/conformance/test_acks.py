@@ -45,6 +45,25 @@ def test_ack_message_continues_after_an_ack_beyond_the_received_messages(environ
     assert environment.get_cursor() == 3
 
 
+@pytest.mark.parametrize("op", ["ack", "ack_durably"])
+@pytest.mark.parametrize("read_count", [0, 2])
+def test_ack_message_continues_after_skipped_messages_that_an_ack_covers(environment, op, read_count):
+    client, group = environment.connect_member(), environment.group
+    send_messages(client, group, 5)
+    client.call("subscribe")
+    wait_until(lambda: environment.node.get_metric("stream_events_total") == 6, "the node to send all events")
+    if read_count:
+        client.call("receive", count=read_count)
+    client.call(op, group=group, sequence=3)
+    wait_until(lambda: environment.get_cursor() == 3, "the ack")
+    # This result follows that of the ack.
+    client.call("show", group=group)
+    assert client.call("receive", count=6 - read_count)[-1]["sequence"] == 5
+    ack_messages(client, 4)
+    client.call("close")
+    assert environment.get_cursor() == 4
+
+
 def test_ack_message_continues_after_an_ignored_acknowledged_gap(environment):
     client, group = environment.connect_member(), environment.group
     send_messages(client, group, 3)

@@ -87,6 +87,11 @@ impl Inbox {
         if self.has_started { self.groups.get_mut(group) } else { self.previous_groups.get_mut(group) }
     }
 
+    /// Like [`Self::get_progress`], but a subscription that has started may have only unread events of `group`.
+    pub fn get_or_create_progress(&mut self, group: &GroupName) -> Option<&mut GroupProgress> {
+        if self.has_started { Some(self.groups.entry(group.clone()).or_default()) } else { self.get_progress(group) }
+    }
+
     /// Ends the subscription at the application's request.
     pub fn close(&mut self, error: OperationError) {
         if self.is_shared && matches!(self.phase, Phase::Active) {

@@ -131,7 +131,10 @@ impl State {
         else {
             return false;
         };
-        let sequence = progress.mark_processed(first_sequence, last_sequence);
+        // The node refuses an ack without an ID beyond the messages that it has received.
+        let sequence = progress
+            .mark_processed(first_sequence, last_sequence)
+            .map(|sequence| sequence.min(progress.verified_sequence));
         let is_drained = progress.is_processed() && inbox.draining_groups.remove(group);
         if inbox.try_release(group) || is_drained {
             self.driver_waker.wake_by_ref();
@@ -142,11 +145,12 @@ impl State {
         true
     }
 
-    /// Marks what has been delivered up to an ack that the shard has accepted.
+    /// Marks everything up to an ack that the shard has accepted, including the events that are still unread.
     fn confirm_ack(&mut self, group: &GroupName, sequence: Sequence) {
-        if let Some(progress) = self.inbox.as_mut().and_then(|inbox| inbox.get_progress(group))
+        if let Some(progress) = self.inbox.as_mut().and_then(|inbox| inbox.get_or_create_progress(group))
             && sequence > progress.processed_sequence
         {
+            progress.mark_processed(0, sequence);
             let last_sequence = sequence.min(progress.verified_sequence);
             self.mark_delivered(group, 0, last_sequence);
         }

@@ -161,7 +161,8 @@ export class Driver {
     const progress = inbox?.ackedGroups.get(group);
     if (!inbox || !progress || lastSequence <= 0 || lastSequence > progress.verifiedSequence) return false;
     if (progress.markProcessed(firstSequence, lastSequence)) {
-      this.#acks.recordAck(group, progress.processedSequence);
+      // The node refuses an ack without an ID beyond the messages that it has received.
+      this.#acks.recordAck(group, Math.min(progress.processedSequence, progress.verifiedSequence));
       this.startAckTimer();
     }
     if (progress.isProcessed && (inbox.drainingGroups.delete(group) || inbox.releasingGroups.has(group))) {
@@ -170,10 +171,12 @@ export class Driver {
     return true;
   }
 
-  /** Marks what has been delivered up to an ack that the shard has accepted. */
+  /** Marks everything up to an ack that the shard has accepted, including the events that are still unread. */
   #confirmAck(group: string, sequence: number): void {
-    const progress = this.#inbox?.ackedGroups.get(group);
+    const inbox = this.#inbox;
+    const progress = inbox?.hasStarted ? inbox.getOrCreateProgress(group) : inbox?.ackedGroups.get(group);
     if (progress !== undefined && sequence > progress.processedSequence) {
+      progress.markProcessed(0, sequence);
       this.#markDelivered(group, 0, Math.min(sequence, progress.verifiedSequence));
     }
   }

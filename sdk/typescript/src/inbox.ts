@@ -58,6 +58,15 @@ export class Inbox {
     return this.#consumedBytes >= this.#windowBytes / 2;
   }
 
+  getOrCreateProgress(group: string): GroupProgress {
+    let progress = this.groups.get(group);
+    if (progress === undefined) {
+      progress = new GroupProgress();
+      this.groups.set(group, progress);
+    }
+    return progress;
+  }
+
   /** Writes the subscribe command or the due credit grant and releases. */
   writeCommands(connection: Connection): void {
     this.#dropDiscardedEvents();
@@ -205,11 +214,7 @@ export class Inbox {
       if (this.#acksMembershipEvents) this.#acks.recordAck("long_absence", 0, 0);
       return true;
     }
-    let progress = this.groups.get(event.group);
-    if (progress === undefined) {
-      progress = new GroupProgress();
-      this.groups.set(event.group, progress);
-    }
+    const progress = this.getOrCreateProgress(event.group);
     if (event.type === "message" || event.type === "gap") {
       const lastSequence = event.type === "gap" ? event.lastSequence : event.sequence;
       // After a reconnect, a shared subscription resumes behind the acks.

@@ -210,7 +210,8 @@ class Driver:
         if not 0 < last_sequence <= progress.verified_sequence:
             return False
         if progress.mark_processed(first_sequence, last_sequence):
-            self._acks.record_ack(group, progress.processed_sequence)
+            # The node refuses an ack without an ID beyond the messages that it has received.
+            self._acks.record_ack(group, min(progress.processed_sequence, progress.verified_sequence))
             self.start_ack_timer()
         if (group in inbox.releasing_groups or group in inbox.draining_groups) and progress.is_processed:
             inbox.draining_groups.discard(group)
@@ -218,9 +219,12 @@ class Driver:
         return True
 
     def _confirm_ack(self, group: str, sequence: int) -> None:
-        """Marks what has been delivered up to an ack that the shard has accepted."""
-        progress = self._inbox.acked_groups.get(group) if self._inbox else None
+        """Marks everything up to an ack that the shard has accepted, including the events that are still unread."""
+        if (inbox := self._inbox) is None:
+            return
+        progress = inbox.groups[group] if inbox.has_started else inbox.acked_groups.get(group)
         if progress is not None and sequence > progress.processed_sequence:
+            progress.mark_processed(0, sequence)
             self._mark_delivered(group, 0, min(sequence, progress.verified_sequence))
 
     def _reset_ack_wait(self) -> None:
