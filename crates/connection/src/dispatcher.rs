@@ -16,7 +16,7 @@ use std::{mem, time::Duration};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 const MAX_CONNECTION_COUNT: usize = 4096;
-/// At a stop, the peer takes requests for at most this time while shared subscribers finish their messages.
+/// At a stop, the peer keeps its roles for at most this time while shared subscribers finish their messages.
 const DRAIN_DELAY: Duration = Duration::from_secs(1);
 /// The steps of one connection in one turn. A read counts as `READ_STEP_COUNT`.
 const TURN_STEP_COUNT: usize = 1024;

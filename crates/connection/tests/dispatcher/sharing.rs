@@ -119,3 +119,28 @@ fn orderly_stop_waits_for_the_releases_and_saves_their_acks() {
     assert!(node.peer.is_drained() && !node.peer.has_unsaved_acks());
     assert_eq!(holder.take_items(), [Value::Null; 0]);
 }
+
+#[test]
+fn stopping_node_serves_requests_until_the_last_release() {
+    let (mut node, holder) = start_holder();
+    node.dispatcher.begin_drain(node.now);
+    node.run_for(6 * SECOND);
+    assert_eq!(node.call(&holder, create_send("a"))["sequence"], 4);
+    for group in ["a", "b"] {
+        holder.write_command(create_ack(group, 3));
+        holder.write_command(create_release(group));
+    }
+    node.run_step();
+    assert_eq!(node.call(&holder, create_send("a"))["code"], "unavailable");
+    node.run_for(SECOND / 2);
+    assert!(node.peer.is_drained() && !node.peer.has_unsaved_acks());
+}
+
+#[test]
+fn stopping_node_refuses_requests_after_the_release_timeout() {
+    let (mut node, holder) = start_holder();
+    node.dispatcher.begin_drain(node.now);
+    node.run_for(7 * SECOND + SECOND / 2);
+    assert_eq!(node.call(&holder, create_send("a"))["code"], "unavailable");
+    assert!(node.peer.is_drained());
+}

@@ -9,10 +9,12 @@ use listcast_wire::Time;
 
 impl Peer {
     /// Starts an operation. [`Self::poll_completion`] returns its result with `token`, within its timeout. Before
-    /// admission and during a drain it fails at once as `unavailable`, except that a drain takes acks.
+    /// admission and during a drain it fails at once as `unavailable`, except that a drain takes acks, and any
+    /// operation while [`Self::set_acks_expected`] makes it wait.
     pub fn submit_request(&mut self, now: Time, token: u64, request: Request) {
         let is_ack = matches!(request.operation, listcast_group::Operation::Ack { .. });
-        match get_serving_context(&self.cluster, if is_ack { DrainPhase::Serving } else { self.drain_phase }, now) {
+        let drain_phase = if is_ack { DrainPhase::Serving } else { self.drain_phase.get_phase_for_requests() };
+        match get_serving_context(&self.cluster, drain_phase, now) {
             Ok(context) => self.member.submit_request(&context, token, request),
             Err(mut error) => {
                 if request.session.is_some_and(|session| session.is_retry) {
@@ -30,7 +32,7 @@ impl Peer {
 
     /// Returns whether [`Self::submit_request`] takes any operation.
     pub fn is_serving(&self) -> bool {
-        get_serving_context(&self.cluster, self.drain_phase, Time::default()).is_ok()
+        get_serving_context(&self.cluster, self.drain_phase.get_phase_for_requests(), Time::default()).is_ok()
     }
 
     /// Returns the next finished operation.

@@ -23,6 +23,11 @@ pub(super) enum DrainPhase {
 }
 
 impl DrainPhase {
+    /// Returns `Serving` while acks are expected, because a handler may need operations before it acknowledges.
+    pub fn get_phase_for_requests(self) -> Self {
+        if matches!(self, Self::HandingOver { are_acks_expected: true, .. }) { Self::Serving } else { self }
+    }
+
     pub fn poll_timeout(self) -> Option<Time> {
         match self {
             Self::HandingOver { deadline, .. } => Some(deadline),
@@ -43,7 +48,8 @@ impl Peer {
         }
     }
 
-    /// Makes a drain that has begun wait, within its timeout, for acks that the application has yet to give.
+    /// Makes a drain that has begun wait, within its timeout, for acks that the application has yet to give. It
+    /// takes requests until then.
     pub fn set_acks_expected(&mut self, are_expected: bool) {
         if let DrainPhase::HandingOver { are_acks_expected, .. } = &mut self.drain_phase {
             *are_acks_expected = are_expected;
