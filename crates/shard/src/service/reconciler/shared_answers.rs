@@ -26,7 +26,7 @@ const READER_LIFETIME: Duration = Duration::from_secs(30);
 /// Further members are answered directly.
 const MAX_READER_COUNT: usize = 1 << 16;
 /// The rearmost members get this many times the time of all others.
-const REAR_WEIGHT: u32 = 3;
+const REAR_WEIGHT: f32 = 3.0;
 /// Once half of a batch's recipients have it, the others have as long again, and this much more.
 const STRAGGLER_DELAY: Duration = Duration::from_millis(25);
 /// The bounds on the wait for that half.
@@ -67,8 +67,8 @@ struct SiteReaders {
     sharing_count: usize,
     turn: Option<Turn>,
     turn_timeout: Duration,
-    /// Until the rearmost members have used this time, the others wait.
-    rear_credit: Duration,
+    /// While this is positive the others wait for the rearmost members, and otherwise these wait for the others.
+    rear_credit_seconds: f32,
 }
 
 #[derive(Default)]
@@ -129,8 +129,12 @@ impl SiteReaders {
         if turn.unconfirmed.len() < turn.recipients.len() || turn.is_awaited {
             self.turn_timeout = 4 * duration;
         }
-        self.rear_credit =
-            if turn.is_rear { self.rear_credit.saturating_sub(duration) } else { REAR_WEIGHT * duration };
+        // One batch of a slow member may exceed its side's share by far, which the other side then gets in full.
+        let seconds = duration.as_secs_f32();
+        self.rear_credit_seconds = match turn.is_rear {
+            true => self.rear_credit_seconds.max(0.0) - seconds,
+            false => self.rear_credit_seconds.min(0.0) + REAR_WEIGHT * seconds,
+        };
         for peer in &turn.recipients {
             self.readers.entry(*peer).and_modify(|next| next.service_time += duration / turn.recipients.len() as u32);
         }
@@ -140,7 +144,7 @@ impl SiteReaders {
     fn start_turn(&mut self, now: Time) -> Option<((Sequence, Sequence), u32)> {
         let requests = || self.readers.iter().filter_map(|(&peer, reader)| Some((peer, reader.request?, reader)));
         let rear_after = requests().map(|(_, (after, ..), _)| after).min()?;
-        let others = requests().filter(|&(_, (after, ..), _)| after != rear_after && self.rear_credit.is_zero());
+        let others = requests().filter(|&(_, (after, ..), _)| after != rear_after && self.rear_credit_seconds <= 0.0);
         let after = others.min_by_key(|(.., reader)| reader.service_time).map_or(rear_after, |(_, next, _)| next.0);
         let (mut recipients, mut last, mut max_bytes) = (Vec::new(), Sequence::MAX, 0);
         for (peer, (other_after, through, other_max_bytes), _) in requests().filter(|(_, next, _)| next.0 >= after) {
@@ -275,6 +279,35 @@ impl Server<'_> {
         if let Some(destinations) = self.confirm_recipients(&key, batch.after, batch.through) {
             self.environment.statistics.repair_multicast_count += 1;
             self.multicast_to_group(&key.0, destinations, &Broadcast::SharedAnswer(key.0.clone(), batch));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the seconds of 400 that go to a rear member and to one far ahead, whose batches take `durations`.
+    fn divide_time(durations: [Duration; 2]) -> [u64; 2] {
+        let (mut site, mut now, mut times) = (SiteReaders::default(), Time(0), [Duration::ZERO; 2]);
+        while now < Time(400_000_000) {
+            for (number, after) in [(0, 0), (1, 1000)] {
+                let request = Some((after, 2000, 1));
+                let reader = Reader { sample: None, fetch_time: now, request, service_time: Duration::ZERO };
+                site.readers.insert(PeerId([number; 16]), reader);
+            }
+            let index = usize::from(site.start_turn(now).unwrap().0.0 > 1);
+            (now, times[index]) = (now + durations[index], times[index] + durations[index]);
+            site.finish_turn(now);
+        }
+        times.map(|time| time.as_secs())
+    }
+
+    #[test]
+    fn time_is_divided_three_to_one_whichever_member_is_slow() {
+        for milliseconds in [[2000, 5], [5, 2000], [50, 50]] {
+            let [_, other_seconds] = divide_time(milliseconds.map(Duration::from_millis));
+            assert!((95..=105).contains(&other_seconds), "{other_seconds} s with batches of {milliseconds:?} ms");
         }
     }
 }
