@@ -21,13 +21,17 @@ const MAX_SLACK_BYTES: u64 = 32 << 20;
 const SHRINKAGE_DIVISOR: u64 = 8;
 const MIN_SNAPSHOT_DELAY: Duration = Duration::from_secs(15);
 const MAX_SNAPSHOT_DELAY: Duration = Duration::from_secs(300);
+/// An absent replica may return with an empty disk, so its absence justifies refusing data but not dropping any.
+const ABSENT_SPACE: Space = Space { used_bytes: 0, capacity_bytes: u64::MAX, unavailable_bytes: 0 };
 
 #[derive(Default)]
 pub(super) struct QuorumSpace {
     /// The space of the fullest follower that a write quorum needs.
     pub limit: Option<Space>,
-    /// The lasting space of the fullest follower that a quorum with the primary needs, and of the next one.
-    lasting_limits: [Option<Space>; 2],
+    /// The lasting space of each follower that the shard has when no host is absent.
+    lasting_spaces: SmallVec<[Space; 8]>,
+    /// The write quorum when no host is absent.
+    lasting_quorum: usize,
     /// The index of the last entry that adds data.
     pub data_index: u64,
     /// Whether a group has been refused for its share of the space since the last flush.
@@ -36,10 +40,16 @@ pub(super) struct QuorumSpace {
 
 impl QuorumSpace {
     /// Returns the lasting space of the fullest replica among the emptiest that make up a quorum.
+    ///
+    /// `used_bytes` counts only up to its median. What a minority stores beyond that may be stale or duplicate rows.
     pub fn get_lasting(&self, local: Space) -> Space {
-        let [needed, next] = self.lasting_limits;
-        let with_primary = needed.into_iter().chain([local.get_lasting()]).max_by_key(get_excess_bytes);
-        with_primary.into_iter().chain(next).min_by_key(get_excess_bytes).unwrap_or(local)
+        let mut spaces = self.lasting_spaces.clone();
+        spaces.push(local.get_lasting());
+        spaces.sort_by_key(|space| space.used_bytes);
+        let median_bytes = spaces[(spaces.len() - 1) / 2].used_bytes;
+        spaces.iter_mut().for_each(|space| space.used_bytes = space.used_bytes.min(median_bytes));
+        spaces.sort_by_key(get_excess_bytes);
+        spaces[self.lasting_quorum.clamp(1, spaces.len()) - 1]
     }
 }
 
@@ -82,9 +92,11 @@ impl Primary {
         let quorum = directory.settings().get_write_quorum(replica_count).max(directory.get_replica_floor());
         let (needed, unneeded) = spaces.split_at(spaces.len().min(quorum.saturating_sub(1)));
         self.space.limit = needed.last().map(|(space, _)| *space);
-        let mut lasting: SmallVec<[Space; 8]> = spaces.iter().map(|(space, _)| space.get_lasting()).collect();
-        lasting.sort_by_key(get_excess_bytes);
-        self.space.lasting_limits = [lasting[..needed.len()].last().copied(), lasting.get(needed.len()).copied()];
+        let host_count = directory.storage_host_count().max(1 + spaces.len());
+        let target_count = self.assignment.get_replica_count(directory.settings()).min(host_count);
+        self.space.lasting_quorum = directory.settings().get_write_quorum(target_count).max(quorum);
+        self.space.lasting_spaces = spaces.iter().map(|(space, _)| space.get_lasting()).collect();
+        self.space.lasting_spaces.resize(spaces.len().max(target_count.saturating_sub(1)), ABSENT_SPACE);
 
         if std::mem::take(&mut self.space.has_refused_share) {
             environment.host.has_refused_share = true;
@@ -131,5 +143,21 @@ impl Primary {
                 self.is_settled = false;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_that_only_a_minority_stores_cause_no_lasting_shortage() {
+        let is_scarce = |used_bytes: [u64; 3]| {
+            let [local, followers @ ..] =
+                used_bytes.map(|used_bytes| Space { used_bytes, capacity_bytes: 100, unavailable_bytes: 0 });
+            let lasting_spaces = followers.into_iter().collect();
+            QuorumSpace { lasting_spaces, lasting_quorum: 3, ..QuorumSpace::default() }.get_lasting(local).is_scarce()
+        };
+        assert_eq!([[10, 10, 99], [99, 10, 10], [10, 80, 99]].map(is_scarce), [false, false, true]);
     }
 }

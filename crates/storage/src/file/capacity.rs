@@ -125,12 +125,15 @@ impl Capacity {
     }
 
     fn read_space(&self, shared: &Shared, now: Instant, segment_bytes: u64) -> Reading {
+        let space = shared.disk.get_space(get_parent(&shared.directory));
+        // The period before the start is unknown, so a shortage may have just begun.
+        let initial_bytes = [0, space.as_ref().map_or(0, |space| space.total_bytes)];
         let (mut peak_bytes, mut period_start) =
-            self.last_reading.get().map_or(([0; 2], now), |last| (last.peak_bytes, last.period_start));
+            self.last_reading.get().map_or((initial_bytes, now), |last| (last.peak_bytes, last.period_start));
         if now >= period_start + SHORTAGE_PERIOD {
             (peak_bytes, period_start) = ([0, peak_bytes[0]], now);
         }
-        let Ok(space) = shared.disk.get_space(get_parent(&shared.directory)) else {
+        let Ok(space) = space else {
             return Reading { time: now, capacity_bytes: u64::MAX, lasting_bytes: u64::MAX, peak_bytes, period_start };
         };
         let log_bytes: u64 = LOG_NAMES.iter().map(|name| get_file_bytes(&shared.directory, name)).sum();

@@ -127,29 +127,51 @@ fn primary_whose_reads_stall_hands_over_its_role() -> TestResult {
     simulation.check_convergence()
 }
 
+fn call_history_group(simulation: &mut Simulation, operation: Operation) -> TestResult {
+    simulation.start_feature_call(SENDER, "feature/history", operation);
+    simulation.advance_time(SECOND * 2)
+}
+
+fn create_history_send() -> Operation {
+    Operation::SendWithOptions { payload: vec![1; PAYLOAD_BYTES].into(), options: Default::default() }
+}
+
+/// Creates a group with a history of five messages, and returns the retained bytes of a backup.
+fn create_history(simulation: &mut Simulation) -> Result<u64, Violation> {
+    let settings = GroupSettings { history_ms: 86_400_000, ..GroupSettings::default() };
+    let options = CreateOptions { settings, ..CreateOptions::default() }.into();
+    call_history_group(simulation, Operation::CreateWithOptions { members: Vec::new(), options })?;
+    (0..5).try_for_each(|_| call_history_group(simulation, create_history_send()))?;
+    let history_bytes = get_stored_bytes(simulation, list_replicas(simulation)[1]);
+    assert!(history_bytes >= 5 * PAYLOAD_BYTES as u64);
+    Ok(history_bytes)
+}
+
 #[test]
 fn history_survives_failing_writes_on_every_replica_and_one_disk_that_stays_full() -> TestResult {
     let mut simulation = start_cluster(1, 2, |_| {})?;
-    let call_group = |simulation: &mut Simulation, operation| {
-        simulation.start_feature_call(SENDER, "feature/history", operation);
-        simulation.advance_time(SECOND * 2)
-    };
-    let settings = GroupSettings { history_ms: 86_400_000, ..GroupSettings::default() };
-    let options = CreateOptions { settings, ..CreateOptions::default() }.into();
-    call_group(&mut simulation, Operation::CreateWithOptions { members: Vec::new(), options })?;
-    let create_send =
-        || Operation::SendWithOptions { payload: vec![1; PAYLOAD_BYTES].into(), options: Default::default() };
-    (0..5).try_for_each(|_| call_group(&mut simulation, create_send()))?;
+    let history_bytes = create_history(&mut simulation)?;
     let (primary, backup) = (list_replicas(&simulation)[0], list_replicas(&simulation)[1]);
-    let history_bytes = get_stored_bytes(&simulation, backup);
-    assert!(history_bytes >= 5 * PAYLOAD_BYTES as u64);
 
     apply_faults(&mut simulation, STORAGE_PEERS.map(|peer| Fault::SetDiskCondition(peer, DiskCondition::AtQuota)))?;
-    call_group(&mut simulation, create_send())?;
+    call_history_group(&mut simulation, create_history_send())?;
     simulation.apply_fault(Fault::SetQuota(primary, 1))?;
-    call_group(&mut simulation, create_send())?;
+    call_history_group(&mut simulation, create_history_send())?;
     assert_eq!(list_replicas(&simulation)[0], primary);
     assert_eq!(get_stored_bytes(&simulation, backup), history_bytes);
+    Ok(())
+}
+
+#[test]
+fn history_survives_one_full_disk_while_another_replica_is_absent() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    let history_bytes = create_history(&mut simulation)?;
+    let replicas = list_replicas(&simulation);
+    simulation.apply_fault(Fault::SetQuota(replicas[4], 1))?;
+    call_history_group(&mut simulation, create_history_send())?;
+    simulation.apply_fault(Fault::Kill(replicas[3]))?;
+    simulation.advance_time(SECOND * 10)?;
+    assert!(get_stored_bytes(&simulation, replicas[1]) >= history_bytes);
     Ok(())
 }
 

@@ -415,3 +415,14 @@ fn failed_sync_and_a_disk_that_another_program_has_just_filled_are_passing_short
         |seconds| backend.capacity.get_bytes(&backend.shared, start_time + Duration::from_secs(seconds)).1;
     assert_eq!([1, 61, 122].map(get_lasting_bytes).map(|byte_count| byte_count > 0), [true, true, false]);
 }
+
+#[test]
+fn shortage_that_a_start_finds_is_passing_at_first() {
+    let fixture = Fixture::create();
+    let storage = fixture.open_storage();
+    fixture.set_faults(Faults { is_full: true, ..Faults::default() });
+    let (capacity, start_time) = (crate::file::capacity::Capacity::new(None), Instant::now());
+    let get_lasting_bytes =
+        |seconds| capacity.get_bytes(&storage.backend.shared, start_time + Duration::from_secs(seconds)).1;
+    assert_eq!([0, 59, 61].map(get_lasting_bytes).map(|byte_count| byte_count > 0), [true, true, false]);
+}
