@@ -81,6 +81,8 @@ async fn send_whose_client_has_gone_does_not_follow_a_later_one() {
         cluster.pause_node(0).unwrap();
         let mut stream = start_request(&cluster, "POST /v1/groups/room/messages", &token, 1).await;
         stream.write_all(b"x").await.unwrap();
+        // A process that another test is starting holds a copy of the descriptor, so closing it may not end the connection.
+        stream.shutdown().await.unwrap();
         drop(stream);
         socket.write_frame(json!({"op": "send", "group": "room", "payload": ""})).await;
         cluster.resume_node(0).unwrap();
