@@ -236,6 +236,9 @@ pub trait Storage: Send {
     /// and in a replay. A full storage may lag twice as far, because its checkpoint waits for the entries that free space.
     fn is_congested(&self) -> bool;
 
+    /// Returns whether the device fails all reads of segments. The rows of a filled hole would then be a hole again.
+    fn are_reads_failing(&self) -> bool;
+
     /// Starts looking for sparse, small or damaged segments and rewriting them, unless that is going on.
     fn start_compaction(&mut self);
 

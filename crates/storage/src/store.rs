@@ -70,6 +70,7 @@ pub struct Store<B> {
     requests: VecDeque<MaintenanceRequest>,
     /// Whether the checkpoint that replaces lost blocks has been requested.
     has_requested_checkpoint: bool,
+    are_reads_failing: bool,
     /// Whether rows were discarded after a classification on which the running compaction may rest.
     is_liveness_stale: Option<bool>,
 }
@@ -89,6 +90,7 @@ impl<B: Backend> Store<B> {
             finished_reads: VecDeque::new(),
             requests: VecDeque::new(),
             has_requested_checkpoint: false,
+            are_reads_failing: false,
             is_liveness_stale: None,
         };
         store.receive_events();
@@ -134,6 +136,7 @@ impl<B: Backend> Store<B> {
                     self.holes.replace_loss(id)
                 }
                 Event::LossPersists(_) => {}
+                Event::ReadsFailing(are_reads_failing) => self.are_reads_failing = are_reads_failing,
                 Event::Maintenance(request) if self.requests.contains(&request) => {}
                 Event::Maintenance(request) => self.requests.push_back(request),
             }
@@ -292,6 +295,10 @@ impl<B: Backend> Storage for Store<B> {
 
     fn is_checkpoint_running(&self) -> bool {
         self.backend.get_progress().checkpoint_count < self.started_checkpoint_count
+    }
+
+    fn are_reads_failing(&self) -> bool {
+        self.are_reads_failing
     }
 
     fn is_congested(&self) -> bool {

@@ -27,6 +27,8 @@ const MAX_PARALLEL_LATENCY: Duration = Duration::from_secs(1);
 /// Each round in which no holder supplies a row doubles a shard's delay, within these limits.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// While local reads fail, a shard discards the rows that it receives, and requests them again after this delay.
+const FAILING_READS_DELAY: Duration = Duration::from_secs(2);
 /// A primary reports its holes as missing once every live holder has declined all of them for this long.
 const MISSING_TIMEOUT: Duration = Duration::from_secs(10);
 /// An accepted loss takes effect after this time, within which every running peer with a copy has made itself known.
@@ -112,6 +114,9 @@ impl HoleFiller {
         let Some(RegionRows { covered, rows, is_complete }) = rows.filter(|rows| is_valid(&rows.covered)) else {
             return task.ask_next_holder(environment, replica, &mut self.requests, request.region, previous_holders);
         };
+        if is_complete && !rows.is_empty() && environment.storage.are_reads_failing() {
+            return task.retry_time = environment.context.now + FAILING_READS_DELAY;
+        }
         let row_bytes = get_row_bytes(&rows);
         environment.host.statistics.received_copy_bytes += row_bytes as u64;
         environment.storage.supply_rows(&covered, rows, is_complete);

@@ -34,6 +34,8 @@ pub(super) struct LossCounters {
     round_count: u64,
     /// The loss that was retried last.
     retried_id: LossId,
+    /// The result of the last [`Engine::probe_reads`].
+    are_reads_failing: bool,
 }
 
 impl LossCounters {
@@ -57,6 +59,9 @@ impl TableSegment {
 impl<D: Directory> Engine<D> {
     /// Reports each lost block once, and has the damaged segments rewritten.
     pub(super) fn report_findings(&mut self, findings: &[Finding]) {
+        if !self.loss_counters.are_reads_failing && findings.iter().any(|next| next.condition.get_error().is_some()) {
+            self.probe_reads();
+        }
         for &Finding { segment_id, block, condition } in findings {
             for (table, segments) in [Table::State, Table::Rows].into_iter().zip(&mut self.manifest.tables) {
                 let Some(found) = segments.iter_mut().find(|next| next.get_id() == segment_id) else { continue };
@@ -81,9 +86,31 @@ impl<D: Directory> Engine<D> {
         }
     }
 
+    /// Tells a failing device from bad sectors, by reading the newest and the oldest segment of each table.
+    fn probe_reads(&mut self) {
+        let ends = self.manifest.tables.iter().flat_map(|table| [table.last(), table.first()]).flatten();
+        let mut segments: Vec<_> = ends.map(|next| &next.segment).collect();
+        segments.dedup_by_key(|segment| segment.summary.id);
+        let is_unreadable = |segment: &&Arc<Segment>| {
+            let condition = if segment.is_block_indexed(0) {
+                segment.read_block_from_device(&self.directory, 0)
+            } else {
+                Segment::read_index(&self.directory, segment.summary.clone()).map(|(_, condition)| condition)
+            };
+            matches!(condition, Ok(Condition::Unreadable(_)))
+        };
+        let are_reads_failing = segments.len() > 1 && segments.iter().all(is_unreadable);
+        if std::mem::replace(&mut self.loss_counters.are_reads_failing, are_reads_failing) != are_reads_failing {
+            self.events.push_back(Event::ReadsFailing(are_reads_failing));
+        }
+    }
+
     /// Runs one round of reads of the lost blocks of rows. The next round continues where it ends.
     pub fn retry_lost_blocks(&mut self) -> io::Result<()> {
         self.loss_counters.round_count += 1;
+        if self.loss_counters.are_reads_failing {
+            self.probe_reads();
+        }
         let segments = self.manifest.tables[Table::Rows as usize].iter().enumerate();
         let mut losses: Vec<_> = segments
             .flat_map(|(index, next)| next.iter_unreplaced_blocks().map(move |lost| (index, lost.clone())))

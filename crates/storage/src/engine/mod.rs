@@ -95,6 +95,8 @@ pub enum Event {
     LossEnded(LossId),
     /// The device has returned invalid bytes for the block for a long time.
     LossPersists(LossId),
+    /// The device has begun or ceased to fail all reads of segments.
+    ReadsFailing(bool),
     Maintenance(MaintenanceRequest),
 }
 

@@ -113,6 +113,22 @@ fn reads_that_fail_on_every_replica_lose_nothing() -> TestResult {
 }
 
 #[test]
+fn replica_whose_reads_fail_does_not_store_its_rows_again() -> TestResult {
+    let mut simulation = start_without_receiver(shrink_thresholds)?;
+    fill_backlog(&mut simulation, 200)?;
+    simulation.advance_time(SECOND * 20)?;
+    let backup = list_replicas(&simulation)[1];
+    simulation.apply_fault(Fault::SetDiskCondition(backup, DiskCondition::FailingReads))?;
+    for _ in 0..3 {
+        simulation.apply_fault(Fault::Scrub(backup))?;
+        simulation.advance_time(SECOND * 5)?;
+    }
+    let stored_bytes = simulation.get_counter(backup, "shard_received_copy_bytes");
+    assert!(stored_bytes < PAYLOAD_BYTES as u64, "{stored_bytes} bytes were stored again");
+    simulation.check_convergence()
+}
+
+#[test]
 fn primary_whose_reads_stall_hands_over_its_role() -> TestResult {
     let mut simulation = start_without_receiver(shrink_thresholds)?;
     fill_backlog(&mut simulation, 200)?;
