@@ -26,6 +26,8 @@ pub(crate) struct Reachability {
     next_check_time: Time,
     /// The latest peers that the running check has pinged, the newest first.
     targets: Vec<Endpoint>,
+    /// The target that has ended the last check. In an outage, it may be one of few with a quorum.
+    last_witness: Option<Endpoint>,
     is_isolated: bool,
     /// The attempts since the start of the check, or since a target has answered without a quorum.
     unanswered_attempt_count: u32,
@@ -76,7 +78,10 @@ impl Reachability {
     pub fn handle_pong(&mut self, now: Time, from: Endpoint, has_quorum: bool) {
         (self.silent_attempt_count, self.is_address_unconfirmed) = (0, false);
         match self.targets.contains(&from) {
-            true if has_quorum => self.finish_check(now),
+            true if has_quorum => {
+                self.last_witness = Some(from);
+                self.finish_check(now);
+            }
             true => self.unanswered_attempt_count = 0,
             false => {}
         }
@@ -93,7 +98,7 @@ impl Reachability {
         if self.is_isolated {
             tracing::info!("this node is no longer cut off");
         }
-        *self = Self { next_check_time: now + CHECK_INTERVAL, ..Self::default() };
+        *self = Self { next_check_time: now + CHECK_INTERVAL, last_witness: self.last_witness, ..Self::default() };
     }
 
     pub fn flush(&mut self, now: Time, directory: &Directory, local: Endpoint, outbox: &mut Outbox) {
@@ -117,7 +122,9 @@ impl Reachability {
         {
             outbox.send_ping(now, recipient, directory, false);
         }
-        for target in targets.into_iter().flatten() {
+        let witness =
+            self.last_witness.filter(|&peer| attempt >= 2 && directory.is_live(peer) && !targets.contains(&Some(peer)));
+        for target in targets.into_iter().flatten().chain(witness) {
             self.targets.truncate(MAX_TARGET_COUNT - 1);
             self.targets.insert(0, target);
             if let Some(recipient) = find_recipient(directory, target) {

@@ -136,3 +136,19 @@ fn members_whose_copies_together_exceed_the_uplink_of_the_primary_catch_up() -> 
     assert!(saved_count > 3000 && lags.iter().all(|&lag| lag < 30), "{saved_count} saved, {lags:?}");
     simulation.check_convergence()
 }
+
+#[test]
+fn idle_peers_keep_finding_the_few_shards_that_have_a_quorum() -> TestResult {
+    let mut simulation = start_cluster(1, 40, |configuration| {
+        let settings = &mut configuration.settings;
+        (settings.replica_count, settings.write_quorum, settings.initial_shard_count) = (1, 1, 16);
+    })?;
+    simulation.advance_time(SECOND * 20)?;
+    let survivor = simulation.find_primary(GROUP).unwrap();
+    apply_faults(&mut simulation, STORAGE_PEERS.filter(|&peer| peer != survivor).map(Fault::Kill))?;
+    // A peer that has never heard from the survivor may need longer than one check to find it.
+    simulation.advance_time(SECOND * 40)?;
+    let has_unready_peer = |simulation: &Simulation| (SENDER..SENDER + 40).any(|peer| !simulation.is_ready(peer));
+    assert!(!simulation.wait_until(SECOND * 60, has_unready_peer)?);
+    save_message(&mut simulation)
+}

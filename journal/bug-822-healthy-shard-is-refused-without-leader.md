@@ -1,0 +1,13 @@
+# 822: Without a controller leader, idle members refused sends to a healthy shard
+
+**Who found it.** A model, testing the fix of [804](bug-804-minority-sends-stay-unknown.md) on real processes. That fix and the anchor of 801 had caused it.
+
+**How it showed.** With most controllers dead and few healthy shards, 2 of 450 sends to one of them were refused as cut off.
+
+**Cause.** A dead anchor starts a reachability check in every round. Each check pinged random primaries, and now and then met none with a quorum.
+
+**Fix.** From its third attempt on, a check also pings the peer that ended the last one. A peer's first check of such an outage can still miss.
+
+**Cost.** One more ping per attempt of a check that has failed twice.
+
+**Test.** `idle_peers_keep_finding_the_few_shards_that_have_a_quorum` in `testing/sim/tests/scripted/partitions.rs`.
