@@ -6,7 +6,7 @@
 
 **Cause.** A dead anchor starts a reachability check in every round. Each check pinged random primaries, and now and then met none with a quorum.
 
-**Fix.** From its third attempt on, a check also pings the peer that ended the last one. A peer's first check of such an outage can still miss.
+**Fix.** From its third attempt on, a check also pings the peer that ended the last one. That is a partial fix: a peer's first check of such an outage can still miss, and the script still showed 1 refusal in 90 sends.
 
 **Cost.** One more ping per attempt of a check that has failed twice.
 
