@@ -14,3 +14,20 @@ The end of a stream can be queued behind its backlog, so the node then writes a 
 **Rejected.** Submitting in the order of arrival: one connection's backlog would hold back all others. Waiting for an acknowledged probe before each contended change: delayed acknowledgments take 40 ms, and a connection without a backlog would starve the others.
 
 **Test.** The two `sends_of_*` tests in crates/connection/tests/dispatcher/order.rs.
+
+## Timeouts on an open connection
+
+**How it showed.** While a node was paused, 3,000 sends timed out in a client library. Another client's later send then preceded most of them.
+
+**Cause.** `timeout_ms` counts from the moment at which the node starts the request, so the node could not tell that the client had given up.
+
+**Fix.** A library reads the node's clock on each connection (`clock`), and keeps a lower and an upper bound of it, which diverge by 0.1% of the elapsed time each.
+Each change has the lower bound at the end of its timeout as `deadline_us`. The node reads the clock again immediately before it starts the change, because the time of its iteration may precede a stall.
+A change waits for a new sample if the bounds are further apart than its timeout, so a delayed answer or an idle hour causes no refusal.
+
+**Cost.** One clock read and about 28 bytes of JSON per change, and one `clock` command per 5 s while a client writes. Not measured. A library gives an older node no deadlines.
+The bound fails until the next sample if only the node's clock stops, as when a hypervisor hides a pause from the node's machine and the client is on another.
+
+**Rejected.** Closing the connection at a timeout: a proxy still delivers the bytes, and overload would become a series of reconnects and retries.
+
+**Test.** `test_timed_out_send_does_not_follow_a_later_send_of_another_client` in sdk/conformance, and `request_that_waits_beyond_its_deadline_is_refused`.

@@ -14,6 +14,8 @@ class Proxy:
         self.request_bytes = bytearray()
         # While false, the node executes requests, and the client receives nothing.
         self.is_forwarding_responses = True
+        # While a test holds one of these locks, the bytes of that direction are delayed.
+        self.request_lock, self.response_lock = threading.Lock(), threading.Lock()
         self.is_accepting = True
         self.rejected_connection_count = 0
         self._sockets = []
@@ -70,6 +72,8 @@ class Proxy:
                     self.response_byte_count += len(data)
                 else:
                     self.request_bytes += data
+                with self.response_lock if is_response else self.request_lock:
+                    pass
                 if source not in self._dropping_sockets and (not is_response or self.is_forwarding_responses):
                     destination.sendall(data)
         if source not in self._dropping_sockets:

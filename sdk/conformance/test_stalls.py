@@ -24,6 +24,14 @@ def test_unanswered_sends_to_one_group_do_not_hold_back_another(environment):
     wait_until(lambda: environment.get_last_sequence() == 1, "the send to the other group")
 
 
+def test_timed_out_send_does_not_follow_a_later_send_of_another_client(environment):
+    client, group = environment.connect_member(), environment.group
+    with environment.proxy.request_lock:
+        assert get_error(client.start_send(group, "old", timeout_ms=500))[1] == "unavailable"
+        environment.node.call_route("POST", f"/v1/groups/{group}/messages", b"new")
+    assert get_result(client.start_send(group, "last")) == 2
+
+
 def test_unanswered_ack_does_not_hold_back_the_subscription(environment):
     client = environment.connect_member(timeout_ms=600_000)
     send_messages(client, environment.group, 2)

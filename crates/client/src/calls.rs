@@ -1,5 +1,6 @@
 //! The unresolved calls of a client: their order, retries, deadlines and outcomes.
 
+use crate::clock::NodeClock;
 use listcast_frames::{Command, MAX_FRAME_BYTES, MAX_TIMEOUT, Reply, binary};
 use listcast_group::{
     ErrorCode, GroupName, Operation, OperationError, Outcome, Request, Sequence, SessionId, SessionTag,
@@ -22,6 +23,7 @@ pub(crate) type CallResult = Result<Reply, OperationError>;
 
 /// The calls by ID. IDs grow in call order, and are also the session's counters.
 pub(crate) struct CallTable {
+    pub clock: NodeClock,
     calls: BTreeMap<u64, Call>,
     deadlines: BTreeSet<(Instant, u64)>,
     /// The calls below this ID have been written to the current connection.
@@ -46,6 +48,7 @@ impl CallTable {
     pub fn new(max_call_count: usize, max_byte_count: usize) -> Self {
         let (calls, deadlines) = Default::default();
         Self {
+            clock: NodeClock::default(),
             calls,
             deadlines,
             next_unsent_id: 0,
@@ -105,6 +108,7 @@ impl CallTable {
     }
 
     pub fn mark_all_unsent(&mut self) {
+        self.clock = NodeClock::default();
         self.next_unsent_id = 0;
         self.written_byte_count = 0;
     }
@@ -132,6 +136,13 @@ impl CallTable {
             {
                 return;
             }
+            let is_change = call.command.get_request().is_some_and(|request| !request.operation.is_repeatable());
+            if is_change
+                && call.deadline > now
+                && !self.clock.prepare_deadline(now, subtract_margin(call.deadline - now), frame)
+            {
+                return;
+            }
             self.next_unsent_id = id + 1;
             if id >= self.run_first_id {
                 self.written_byte_count += COMMAND_OVERHEAD_BYTES + estimate_size(&call.command);
@@ -146,12 +157,22 @@ impl CallTable {
                     *wait = remaining.saturating_sub(request.timeout).min(*wait);
                     remaining -= *wait;
                 }
-                request.timeout = remaining - MAX_TIMEOUT_MARGIN.min(remaining / 10);
+                request.timeout = subtract_margin(remaining);
                 let tag = SessionTag { id: session, counter: id, floor, is_retry: call.attempt_count > 0 };
-                request.session = (!request.operation.is_repeatable()).then_some(tag);
+                request.session = is_change.then_some(tag);
             }
             call.attempt_count = call.attempt_count.saturating_add(1);
-            binary::encode_command(id, &call.command, frame);
+            if let Some(request) = call.command.get_request().filter(|_| is_change)
+                && let Some(deadline_us) = self.clock.compute_deadline(now, request.timeout)
+            {
+                binary::encode_command(
+                    id,
+                    &Command::RequestWithDeadline { request: request.clone(), deadline_us },
+                    frame,
+                );
+            } else {
+                binary::encode_command(id, &call.command, frame);
+            }
         }
     }
 
@@ -204,6 +225,10 @@ pub(crate) fn get_ack_position(command: &Command) -> Option<(GroupName, Sequence
         }
         _ => None,
     }
+}
+
+fn subtract_margin(remaining: Duration) -> Duration {
+    remaining - MAX_TIMEOUT_MARGIN.min(remaining / 10)
 }
 
 fn has_effect(command: &Command) -> bool {

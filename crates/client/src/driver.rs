@@ -128,7 +128,7 @@ impl Connection {
 
     fn poll_io(&mut self, context: &mut Context<'_>, now: Instant, shared: &Shared) -> Poll<io::Result<Infallible>> {
         while let Poll::Ready(message) = self.socket.poll_message(context)? {
-            shared.lock_state().handle_frame(now, &*message).map_err(io::Error::other)?;
+            shared.lock_state().handle_frame(Instant::now(), &*message).map_err(io::Error::other)?;
         }
         if self.heartbeat_deadline.is_some_and(|deadline| deadline <= now) {
             self.check_liveness(now)?;

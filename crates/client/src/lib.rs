@@ -30,6 +30,7 @@
 mod acks;
 mod calls;
 mod client;
+mod clock;
 mod connect;
 mod driver;
 mod inbox;

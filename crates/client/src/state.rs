@@ -4,6 +4,7 @@ use crate::{
     ClientOptions,
     acks::AckTable,
     calls::{CallResult, CallTable, get_ack_position},
+    clock::CLOCK_ID,
     inbox::{Inbox, InboxItem},
 };
 use bytes::Buf;
@@ -90,7 +91,7 @@ impl State {
             is_unsubscribe_due: false,
             handover_deadline: None,
             ack_wait_deadline: None,
-            last_id: PROBE_ID,
+            last_id: PROBE_ID.max(CLOCK_ID),
             session: None,
             admission: Admission::ProbeAt(now),
             ack_deadline: None,
@@ -317,6 +318,8 @@ impl State {
             Admission::Admitted => self.write_commands(now, &mut frame),
             Admission::ProbeAt(time) if time <= now => {
                 self.admission = Admission::Probing;
+                // Its answer precedes that of the probe, and so any change.
+                self.calls.clock.request_sample(now, &mut frame);
                 binary::encode_command(PROBE_ID, &Command::Session, &mut frame);
             }
             Admission::ProbeAt(_) | Admission::Probing => {
@@ -326,7 +329,7 @@ impl State {
         (!frame.is_empty()).then_some(frame).or_else(|| self.queued_frames.pop_front())
     }
 
-    /// Handles a frame of the node. An error ends the connection.
+    /// Handles a frame of the node that has arrived before `now`. An error ends the connection.
     pub fn handle_frame(&mut self, now: Instant, mut frame: impl Buf) -> Result<(), OperationError> {
         while frame.has_remaining() {
             match binary::take_server_item(&mut frame)? {
@@ -416,6 +419,10 @@ impl State {
     fn handle_result(&mut self, now: Instant, id: u64, result: CallResult) -> Result<(), OperationError> {
         if id == PROBE_ID {
             self.handle_probe_result(now, result);
+        } else if id == CLOCK_ID {
+            self.calls
+                .clock
+                .handle_answer(now, if let Ok(Reply::Clock(clock_us)) = result { Some(clock_us) } else { None });
         } else if let Some(inbox) = self.get_inbox(id) {
             match result {
                 Ok(_) => inbox.handle_started(),

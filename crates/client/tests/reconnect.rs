@@ -56,7 +56,10 @@ impl MockConnection {
         if self.input.is_empty() {
             self.input = self.socket.next().await.unwrap().unwrap().into_data();
         }
-        binary::take_command(&mut self.input).unwrap()
+        match binary::take_command(&mut self.input).unwrap() {
+            (_, Command::Clock) => Box::pin(self.read_command()).await,
+            command => command,
+        }
     }
 
     async fn read_session_tag(&mut self) -> (u64, SessionTag) {

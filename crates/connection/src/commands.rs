@@ -76,12 +76,11 @@ impl<S: Stream> Dispatcher<S> {
                 return Ok(Progress::Applied);
             }
             // No shard has this group, so the answer is that of a flush.
-            Command::Request(Request {
-                group,
-                operation: Operation::Ack { sequence: 0, event_id: 0 },
-                timeout,
-                ..
-            }) if group.as_str() == ABSENCE_ACK_GROUP => {
+            Command::Request(request) | Command::RequestWithDeadline { request, .. }
+                if matches!(request.operation, Operation::Ack { sequence: 0, event_id: 0 })
+                    && request.group.as_str() == ABSENCE_ACK_GROUP =>
+            {
+                let Request { group, timeout, .. } = request;
                 validate_timeout(timeout)?;
                 self.apply_command(peer, now, id, command_id, Command::Ack { group, sequence: 0, event_id: 0 })?;
                 return self.apply_command(peer, now, id, command_id, Command::FlushAcks { timeout });
@@ -129,6 +128,7 @@ impl<S: Stream> Dispatcher<S> {
                 connection.has_session = true;
                 return Ok(Progress::Answer(Reply::Session { id, cluster_id }));
             }
+            Command::Clock => return Ok(Progress::Answer(Reply::Clock(connection.stream.read_clock(now)))),
             command => return self.start_command(peer, now, id, command_id.clone(), command),
         }
         Ok(Progress::Answer(Reply::Done))
@@ -145,7 +145,14 @@ impl<S: Stream> Dispatcher<S> {
     ) -> Result<Progress, OperationError> {
         let connection = self.connections.get_mut(&connection_id).expect("the command was read from this connection");
         let (request, byte_count) = match &command {
-            Command::Request(request) => {
+            // Its client has given up, and may since have made a later change on another connection.
+            Command::RequestWithDeadline { request, deadline_us }
+                if *deadline_us <= connection.stream.read_clock(now) =>
+            {
+                let message = "the request's deadline passed before the node could start it";
+                return Err(reject_request(request, OperationError::refused(ErrorCode::Unavailable, message)));
+            }
+            Command::Request(request) | Command::RequestWithDeadline { request, .. } => {
                 validate_timeout(request.timeout).and(Ok((Some(request), estimate_bytes(&request.operation))))?
             }
             Command::FlushAcks { timeout } => validate_timeout(*timeout).and(Ok((None, MIN_REQUEST_BYTES)))?,
@@ -223,7 +230,7 @@ impl<S: Stream> Dispatcher<S> {
         let is_operator = connection.role == Role::Operator;
         let token = self.start_call(call);
         match command {
-            Command::Request(request) => {
+            Command::Request(request) | Command::RequestWithDeadline { request, .. } => {
                 self.subscribers.observe_request(peer, &request);
                 peer.submit_request(now, token, Request { is_operator, ..request });
             }
@@ -236,10 +243,13 @@ impl<S: Stream> Dispatcher<S> {
 
 fn get_required_role(command: &Command) -> Role {
     match command {
-        Command::Session | Command::Heartbeat { .. } | Command::Status | Command::Cluster | Command::Trace(_) => {
-            Role::Monitor
-        }
-        Command::Request(request)
+        Command::Session
+        | Command::Clock
+        | Command::Heartbeat { .. }
+        | Command::Status
+        | Command::Cluster
+        | Command::Trace(_) => Role::Monitor,
+        Command::Request(request) | Command::RequestWithDeadline { request, .. }
             if matches!(
                 request.operation,
                 Operation::Describe | Operation::ListMembers { .. } | Operation::ListGroups(_)

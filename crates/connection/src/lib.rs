@@ -7,6 +7,7 @@
 //! - A connection's requests reach the peer in the order sent, and each gets at most one answer. Only acks without an ID,
 //!   credit and heartbeats overtake a request that waits.
 //! - A change whose client has gone does not follow another client's change of that group.
+//! - No request starts after its deadline.
 //! - Each connection has one output buffer, which the member writes events into, so nothing overtakes.
 //! - Writing an event confirms nothing. Only the application's ack does.
 //! - What the connections hold is counted against totals. A client that stops reading loses no event.
@@ -35,6 +36,7 @@ pub use subscription::EventQueue;
 use documented::DocumentedFields;
 use listcast_frames::{OperationKind, Reply, binary, binary_v1};
 use listcast_group::{OperationError, Response};
+use listcast_wire::Time;
 use std::{io, sync::Arc, time::Duration};
 
 /// Names a connection, or an embedded application's subscription.
@@ -70,6 +72,11 @@ pub trait Stream {
     fn is_silent(&mut self, duration: Duration) -> bool;
     /// Returns the present state, even if the owner has not yet called [`Dispatcher::handle_ready`] for it.
     fn poll_state(&mut self) -> StreamState;
+    /// Returns the clock of the client's deadlines, in microseconds. Unlike `now`, it includes a stall within the current
+    /// iteration. The default suits a driver whose iterations take no time.
+    fn read_clock(&self, now: Time) -> u64 {
+        now.0
+    }
 }
 
 /// The encoding of a connection's messages.

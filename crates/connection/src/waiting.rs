@@ -36,7 +36,11 @@ impl WaitingCommands {
 
     /// Returns whether `command`, which was sent after the waiting ones, may be applied now.
     pub fn can_overtake(&self, command: &Command) -> bool {
-        self.is_empty() || matches!(command, Command::Ack { .. } | Command::Credit { .. } | Command::Heartbeat { .. })
+        self.is_empty()
+            || matches!(
+                command,
+                Command::Ack { .. } | Command::Credit { .. } | Command::Heartbeat { .. } | Command::Clock
+            )
     }
 
     pub fn push_back(&mut self, id: CommandId, command: Command) {
@@ -61,9 +65,9 @@ impl WaitingCommands {
 
 /// Returns whether `command` is an ack, with or without an ID.
 pub(crate) fn is_ack(command: &Command) -> bool {
-    match command {
-        Command::Request(request) => matches!(request.operation, listcast_group::Operation::Ack { .. }),
-        command => matches!(command, Command::Ack { .. }),
+    match command.get_request() {
+        Some(request) => matches!(request.operation, listcast_group::Operation::Ack { .. }),
+        None => matches!(command, Command::Ack { .. }),
     }
 }
 
@@ -72,12 +76,11 @@ fn estimate_command_bytes(command: &Command) -> usize {
         size_of_val(cursors) + cursors.iter().map(|(group, _)| group.as_str().len()).sum::<usize>()
     };
     let heap_bytes = match command {
-        Command::Request(request) => request.operation.get_heap_bytes(),
         Command::Cursors(cursors) => estimate_cursors(cursors),
         Command::Subscribe { options, cluster_id, .. } => {
             estimate_cursors(&options.cursors) + cluster_id.as_ref().map_or(0, String::len)
         }
-        _ => 0,
+        _ => command.get_request().map_or(0, |request| request.operation.get_heap_bytes()),
     };
     COMMAND_OVERHEAD_BYTES + heap_bytes
 }

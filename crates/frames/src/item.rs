@@ -65,6 +65,25 @@ pub enum Command {
     },
     /// Answers [`ServerItem::Release`], after the acks of all processed events. It is not answered.
     Release(GroupName),
+    /// Reads the node's clock, and is answered at once.
+    Clock,
+    /// A [`Command::Request`] that is refused unless it starts in time.
+    RequestWithDeadline {
+        /// The request.
+        request: Request,
+        /// The value of [`Reply::Clock`] from which the request is refused.
+        deadline_us: u64,
+    },
+}
+
+impl Command {
+    /// Returns the command's operation on a group, if it has one.
+    pub fn get_request(&self) -> Option<&Request> {
+        match self {
+            Self::Request(request) | Self::RequestWithDeadline { request, .. } => Some(request),
+            _ => None,
+        }
+    }
 }
 
 /// The answer to a successful [`Command`].
@@ -83,6 +102,8 @@ pub enum Reply {
     },
     /// Answers [`Command::Status`], [`Command::Cluster`] and [`Command::Trace`] with an extensible JSON object.
     Document(String),
+    /// Answers [`Command::Clock`] with monotonic microseconds, which have a meaning only on this connection.
+    Clock(u64),
 }
 
 /// What a node sends to a client. `Id` is the codec's type of command ID.

@@ -6,6 +6,7 @@ use crate::poller::Registration;
 use bytes::Bytes;
 use listcast_auth::Role;
 use listcast_connection::{CommandResult, Protocol, RequestObserver, Stream, StreamState};
+use listcast_wire::Time;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags};
@@ -125,6 +126,12 @@ impl Stream for SocketStream {
         self.has_input |= state.has_input;
         self.has_ended |= state.has_ended;
         state
+    }
+
+    /// This clock also counts a suspension of the machine.
+    fn read_clock(&self, _: Time) -> u64 {
+        let Timespec { tv_sec, tv_nsec } = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+        tv_sec as u64 * 1_000_000 + tv_nsec as u64 / 1000
     }
 }
 

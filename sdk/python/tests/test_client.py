@@ -36,7 +36,8 @@ class ScriptedNode:
         self.connection = connection
         try:
             async for text in connection:
-                self.commands.put_nowait(json.loads(text))
+                if (command := json.loads(text))["op"] != "clock":
+                    self.commands.put_nowait(command)
         except ConnectionClosedError:
             pass
         self.closed_connection_peer_ids.put_nowait(connection.peer_id)

@@ -1,3 +1,4 @@
+import { NodeClock } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { RefusedError, UnknownOutcomeError } from "./errors.js";
 import type { AnswerFrame, ResultFrame } from "./frames.js";
@@ -50,6 +51,7 @@ interface Call {
 export class CallTable {
   /** Why calls are not answered, for the message of a timeout. */
   outageCause: string | undefined;
+  clock = new NodeClock();
   readonly #limits: Limits;
   readonly #handleExpiry: () => void;
   readonly #calls = new Map<number, Call>();
@@ -104,6 +106,7 @@ export class CallTable {
   }
 
   markAllUnsent(): void {
+    this.clock = new NodeClock();
     this.#unsentCalls = new Set(this.#calls.values());
     this.#writtenByteCount = 0;
   }
@@ -116,18 +119,21 @@ export class CallTable {
     for (const call of this.#unsentCalls) {
       if (!connection.isWritable || (session === undefined && call.kind !== "local")) return;
       if (this.#writtenByteCount >= MAX_WRITTEN_BYTES) return;
+      const needsDeadline = call.kind === "write" && call.deadline > now;
+      if (needsDeadline && !this.clock.prepareDeadline(now, subtractMargin(call.deadline - now), connection)) return;
       this.#unsentCalls.delete(call);
       if (call.id >= this.#runFirstId) this.#writtenByteCount += MIN_CALL_BYTES + call.fields.length;
       if (call.deadline <= now) continue;
       // The time of earlier attempts counts against the wait first.
       const waitMs = Math.min(call.waitMs ?? 0, Math.max(0, call.deadline - now - call.timeoutMs));
       const waitField = waitMs > 0 ? `,"wait_ms":${Math.ceil(waitMs)}` : "";
-      const remainingMs = call.deadline - now - waitMs;
-      const timeoutMs = Math.ceil(remainingMs - Math.min(MAX_TIMEOUT_MARGIN_MS, remainingMs / 10));
+      const remainingMs = subtractMargin(call.deadline - now - waitMs);
+      const timeoutMs = Math.ceil(remainingMs);
       const isRetry = call.attemptCount++ > 0;
       const tag =
         call.kind === "write"
-          ? `,"session":{"id":${session},"counter":${call.id},"floor":${floor},"retry":${isRetry}}`
+          ? `,"session":{"id":${session},"counter":${call.id},"floor":${floor},"retry":${isRetry}}` +
+            this.clock.encodeDeadline(now, remainingMs)
           : "";
       connection.writeFrame(`{"id":${call.id},"timeout_ms":${timeoutMs}${waitField}${tag},${call.fields}}`);
     }
@@ -195,6 +201,10 @@ export class CallTable {
     }
     this.#byteCount -= call.fields.length;
   }
+}
+
+function subtractMargin(remainingMs: number): number {
+  return remainingMs - Math.min(MAX_TIMEOUT_MARGIN_MS, remainingMs / 10);
 }
 
 function hasEffect(call: Call): boolean {

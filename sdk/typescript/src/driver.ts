@@ -1,5 +1,6 @@
 import { AckTable } from "./acks.js";
 import { type CallRequest, CallTable } from "./calls.js";
+import { CLOCK_ID } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { describeError, type OperationError, RefusedError, UnknownOutcomeError } from "./errors.js";
 import { type AnswerFrame, decodeEvent, type EventFrame, type ReleaseFrame, type ResultFrame } from "./frames.js";
@@ -38,7 +39,7 @@ export class Driver {
   #inbox: Inbox | undefined;
   /** The first session that the node issued, as JSON. It outlives connections and restarts of the node. */
   #session: string | undefined;
-  #lastId = PROBE_ID;
+  #lastId = Math.max(PROBE_ID, CLOCK_ID);
   #probeTimer: NodeJS.Timeout | undefined;
   #ackTimer: NodeJS.Timeout | undefined;
   #closeTimer: NodeJS.Timeout | undefined;
@@ -296,7 +297,10 @@ export class Driver {
   }
 
   #writeProbe(): void {
-    this.#connection?.writeFrame(`{"op":"session","id":${PROBE_ID}}`);
+    if (this.#connection === undefined) return;
+    // Its answer precedes that of the probe, and so any change.
+    this.#calls.clock.requestSample(performance.now(), this.#connection);
+    this.#connection.writeFrame(`{"op":"session","id":${PROBE_ID}}`);
   }
 
   #handleFrame(frame: EventFrame | ReleaseFrame | AnswerFrame): void {
@@ -310,6 +314,10 @@ export class Driver {
       if (event !== undefined) this.#inbox?.handleEvent(event);
     } else if (frame.type === "error" && frame.op === "ack" && frame.group !== undefined) {
       this.#acks.handleRefusal(frame.group, frame);
+    } else if (frame.id === CLOCK_ID) {
+      const clockUs = frame.type === "result" ? (frame.clock_us as number) : undefined;
+      this.#calls.clock.handleAnswer(performance.now(), clockUs);
+      if (this.#calls.hasUnsentCalls) this.scheduleFlush();
     } else if (frame.id !== undefined && this.#acks.hasCommand(frame.id)) {
       const request = this.#acks.getRequest(frame.id);
       if (request !== undefined && frame.type === "result") {

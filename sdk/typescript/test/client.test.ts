@@ -27,7 +27,9 @@ class ScriptedNode {
     });
     this.server.on("connection", (socket) => {
       this.socket = socket;
-      socket.on("message", (data) => this.server.emit("command", data.toString()));
+      socket.on("message", (data) => {
+        if (JSON.parse(data.toString()).op !== "clock") this.server.emit("command", data.toString());
+      });
     });
   }
 

@@ -48,6 +48,21 @@ fn sends_of_a_silent_machine_wait_until_it_answers() {
 }
 
 #[test]
+fn request_that_waits_beyond_its_deadline_is_refused() {
+    let mut node = Node::start();
+    node.create_group("room", 0);
+    let client = node.connect();
+    for (delay, expected) in [(SECOND / 2, json!(null)), (SECOND, json!("refused"))] {
+        let mut send = create_send("room");
+        let clock_us = node.call(&client, json!({"op": "clock"}))["clock_us"].as_u64().unwrap();
+        send["deadline_us"] = json!(clock_us + 1_000_000);
+        node.run_for(delay);
+        assert_eq!(node.call(&client, send)["outcome"], expected);
+    }
+    assert_eq!(get_last_sequence(&mut node), 1);
+}
+
+#[test]
 fn change_of_an_http_client_that_has_gone_is_refused() {
     let mut node = Node::start();
     node.create_group("room", 0);

@@ -86,7 +86,13 @@ pub fn create_send(payload: bytes::Bytes, options: SendOptions) -> Operation {
 
 impl Fields<'_> {
     fn into_command(mut self, local_id: PeerId) -> Result<Command, OperationError> {
-        let command = self.take_command(local_id)?;
+        let command = match (self.take_command(local_id)?, self.deadline_us) {
+            (Command::Request(request), Some(deadline_us)) => {
+                self.deadline_us = None;
+                Command::RequestWithDeadline { request, deadline_us }
+            }
+            (command, _) => command,
+        };
         match self.find_unused_field() {
             Some(name) => Err(refuse_invalid(format!("the field {name:?} does not apply to this \"op\""))),
             None => Ok(command),
@@ -103,6 +109,7 @@ impl Fields<'_> {
             }
             OperationName::Release => return Ok(Command::Release(take_field(&mut self.group, "group")?)),
             OperationName::Session => return Ok(Command::Session),
+            OperationName::Clock => return Ok(Command::Clock),
             OperationName::Status => return Ok(Command::Status),
             OperationName::Cluster => return Ok(Command::Cluster),
             OperationName::Trace => return Ok(Command::Trace(take_field(&mut self.group, "group")?)),

@@ -74,6 +74,7 @@ pub fn encode_server_item(item: ServerItem<JsonId>) -> String {
                 let session = format!("{}-{}", session.incarnation, session.number);
                 encode_answer("result", id, json!({ "session": session, "cluster_id": cluster_id }))
             }
+            Reply::Clock(clock_us) => encode_answer("result", id, json!({ "clock_us": clock_us })),
             Reply::Document(text) => {
                 encode_answer("result", id, serde_json::from_str::<Map<String, Value>>(&text).unwrap_or_default())
             }

@@ -33,6 +33,7 @@ pub(super) enum OperationName {
     Release,
     Heartbeat,
     Session,
+    Clock,
     Status,
     Cluster,
     Trace,
@@ -96,6 +97,7 @@ declare_fields! {
     subscriber_id: u64,
     cluster_id: String,
     credit: u64,
+    deadline_us: u64,
 }
 
 #[derive(Deserialize)]

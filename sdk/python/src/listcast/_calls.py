@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Literal
 
+from ._clock import NodeClock
 from ._connection import Connection
 from ._errors import OperationError, RefusedError, UnknownOutcomeError
 from ._frames import ErrorFrame, encode_command
@@ -55,6 +56,7 @@ class CallTable:
     def __init__(self, limits: Limits, handle_expiry: Callable[[], None]) -> None:
         # Why calls are not answered, for the message of a timeout.
         self.outage_cause: str | None = None
+        self.clock = NodeClock()
         self._limits = limits
         self._handle_expiry = handle_expiry
         self._loop = asyncio.get_running_loop()
@@ -97,6 +99,7 @@ class CallTable:
         return call
 
     def mark_all_unsent(self) -> None:
+        self.clock = NodeClock()
         self._unsent_calls = self._calls.copy()
         self._written_byte_count = 0
 
@@ -105,12 +108,16 @@ class CallTable:
         now = self._loop.time()
         floor = next(iter(self._calls), 0)
         while self._unsent_calls and connection.is_writable and self._written_byte_count < MAX_WRITTEN_BYTES:
-            if session is None and next(iter(self._unsent_calls.values())).kind != "local":
+            call_id, call = next(iter(self._unsent_calls.items()))
+            if session is None and call.kind != "local":
                 return
-            call_id, call = self._unsent_calls.popitem(last=False)
+            remaining = call.deadline - now
+            needs_deadline = call.kind == "write" and remaining > 0
+            if needs_deadline and not self.clock.prepare_deadline(now, subtract_margin(remaining), connection):
+                return
+            del self._unsent_calls[call_id]
             if call_id >= self._run_first_id:
                 self._written_byte_count += MIN_CALL_BYTES + len(call.fields)
-            remaining = call.deadline - now
             if remaining <= 0:
                 continue
             tag = b""
@@ -119,10 +126,11 @@ class CallTable:
                 wait = min(call.wait, max(0, remaining - call.timeout))
                 remaining -= wait
                 tag = b',"wait_ms":%d' % math.ceil(1000 * wait)
-            timeout_ms = math.ceil(1000 * (remaining - min(MAX_TIMEOUT_MARGIN, remaining / 10)))
+            timeout = subtract_margin(remaining)
+            timeout_ms = math.ceil(1000 * timeout)
             is_retry = b"true" if call.attempt_count else b"false"
             if call.kind == "write":
-                tag = SESSION_FORMAT % (session, call_id, floor, is_retry)
+                tag = SESSION_FORMAT % (session, call_id, floor, is_retry) + self.clock.encode_deadline(now, timeout)
             call.attempt_count += 1
             connection.write_frame(b'{"id":%d,"timeout_ms":%d%b,%b' % (call_id, timeout_ms, tag, call.fields))
 
@@ -187,3 +195,7 @@ class CallTable:
             self._written_byte_count -= MIN_CALL_BYTES + len(call.fields)
         self._byte_count -= len(call.fields)
         return call
+
+
+def subtract_margin(remaining: float) -> float:
+    return remaining - min(MAX_TIMEOUT_MARGIN, remaining / 10)

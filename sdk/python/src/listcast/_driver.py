@@ -11,6 +11,7 @@ from msgspec import json
 
 from ._acks import LOGGER, AckTable
 from ._calls import Call, CallKind, CallTable
+from ._clock import CLOCK_ID
 from ._connection import Connection
 from ._errors import OperationError, RefusedError, UnknownOutcomeError
 from ._frames import ErrorFrame, Release, ResultFrame, decode_frame, decode_scalar_result, encode_command
@@ -41,7 +42,7 @@ class Driver:
         self._target = target
         self.limits = limits
         self._listener = listener
-        self._ids = itertools.count(PROBE_ID + 1)
+        self._ids = itertools.count(max(PROBE_ID, CLOCK_ID) + 1)
         self._calls = CallTable(limits, self.schedule_flush)
         self._acks = AckTable(self._ids)
         self._connection: Connection | None = connection
@@ -314,6 +315,8 @@ class Driver:
     def _write_commands(self, connection: Connection) -> None:
         if self._is_probe_due:
             self._is_probe_due = False
+            # Its answer precedes that of the probe, and so any change.
+            self._calls.clock.request_sample(self.loop.time(), connection)
             connection.write_frame(encode_command({"op": "session", "id": PROBE_ID}))
         # Each connection first waits for admission. Otherwise the node could refuse one call and accept the next.
         if self.state != "connected":
@@ -395,6 +398,8 @@ class Driver:
                 self._acks.handle_refusal(error)
         elif frame.id == PROBE_ID:
             self._handle_probe_answer(text, error)
+        elif frame.id == CLOCK_ID:
+            self._calls.clock.handle_answer(self.loop.time(), None if error else decode_scalar_result(text).clock_us)
         elif self._inbox is not None and frame.id == self._inbox.command_id:
             self._handle_subscribe_answer(self._inbox, error)
         elif self._acks.has_command(frame.id):

@@ -51,6 +51,7 @@ class ScalarResult(Struct, gc=False):
     last_sequence: int = 0
     session: str = ""
     cluster_id: str = ""
+    clock_us: int | None = None
 
 
 FRAME_TYPES = frozenset(["result", "error", "message", "gap", "joined", "left", "left_confirmed", "release"])

@@ -1,0 +1,54 @@
+"""Bounds the node's clock, so that the node can refuse a change that has timed out at the client."""
+
+from ._connection import Connection
+
+CLOCK_ID = 2
+# The two clocks' rates differ by at most this fraction.
+MAX_DRIFT = 0.001
+SAMPLE_INTERVAL = 5.0
+
+
+class NodeClock:
+    """What one connection knows of its node's clock."""
+
+    def __init__(self) -> None:
+        # A time, and the lowest and the highest value that the clock can have had then. An older node gives none.
+        self._sample: tuple[float, float, float] | None = None
+        self._request_time = 0.0
+        self._is_requested = False
+
+    def request_sample(self, now: float, connection: Connection) -> None:
+        if not self._is_requested:
+            self._is_requested, self._request_time = True, now
+            connection.write_frame(b'{"op":"clock","id":%d}' % CLOCK_ID)
+
+    def prepare_deadline(self, now: float, timeout: float, connection: Connection) -> bool:
+        """Requests a sample if one is due. Returns False if a change with `timeout` has to wait for it."""
+        if (bounds := self._get_bounds(now)) is None:
+            return True
+        is_precise = bounds[1] - bounds[0] <= timeout
+        if not is_precise or now - self._request_time > SAMPLE_INTERVAL:
+            self.request_sample(now, connection)
+        return is_precise
+
+    def encode_deadline(self, now: float, timeout: float) -> bytes:
+        """Returns the field with a value that the node's clock has reached when `timeout` ends."""
+        bounds = self._get_bounds(now + timeout)
+        return b',"deadline_us":%d' % int(1e6 * bounds[0]) if bounds else b""
+
+    def handle_answer(self, now: float, clock_us: int | None) -> None:
+        self._is_requested = False
+        if clock_us is None:
+            return
+        lower = clock_us / 1e6
+        upper = lower + now - self._request_time
+        # The previous bounds narrow those of a delayed answer, unless a clock has jumped.
+        if (previous := self._get_bounds(now)) and previous[0] <= upper and lower <= previous[1]:
+            lower, upper = max(lower, previous[0]), min(upper, previous[1])
+        self._sample = now, lower, upper
+
+    def _get_bounds(self, now: float) -> tuple[float, float] | None:
+        if self._sample is None:
+            return None
+        time, lower, upper = self._sample
+        return lower + (now - time) * (1 - MAX_DRIFT), upper + (now - time) * (1 + MAX_DRIFT)
