@@ -195,6 +195,11 @@ impl<S: Stream> Dispatcher<S> {
         if let Some(Ok(_)) = result {
             self.requests.success_times.insert(call.target, now);
         }
+        // The peer gives these errors by itself, at a timeout or a limit, while the shard is silent.
+        let is_shard_answer = !matches!(
+            result,
+            None | Some(Err(OperationError { code: ErrorCode::Unavailable | ErrorCode::Overloaded, .. }))
+        );
         let Some(connection) = self.modify_connection(call.connection_id) else { return };
         match result {
             Some(result) => connection.writer.push_answer(call.command_id, result),
@@ -204,7 +209,10 @@ impl<S: Stream> Dispatcher<S> {
             connection.wait_tokens.remove(&token);
             return;
         }
-        connection.window.remove_request(now, call.target, call.byte_count);
+        if is_shard_answer {
+            connection.window.record_progress(call.target, now);
+        }
+        connection.window.remove_request(call.target, call.byte_count);
         self.requests.busy_connection_count -= usize::from(connection.window.is_empty());
     }
 

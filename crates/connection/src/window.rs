@@ -82,13 +82,13 @@ impl RequestWindow {
         self.targets.entry(target).or_insert(TargetLoad { byte_count: 0, progress_time: now }).byte_count += byte_count;
     }
 
-    pub fn remove_request(&mut self, now: Time, target: Target, byte_count: usize) {
+    pub fn remove_request(&mut self, target: Target, byte_count: usize) {
         self.total_bytes -= byte_count;
         let Entry::Occupied(mut load) = self.targets.entry(target) else { unreachable!("the request was added") };
-        match load.get().byte_count - byte_count {
-            0 => load.remove(),
-            byte_count => load.insert(TargetLoad { byte_count, progress_time: now }),
-        };
+        load.get_mut().byte_count -= byte_count;
+        if load.get().byte_count == 0 {
+            load.remove();
+        }
     }
 }
 
@@ -134,7 +134,8 @@ mod tests {
         assert_eq!(fill_window(&mut window, now, HEALTHY, 8), (128, Decision::Wait));
         for _ in 0..100 {
             now = now + STALL_TIMEOUT / 2;
-            window.remove_request(now, HEALTHY, 4096);
+            window.record_progress(HEALTHY, now);
+            window.remove_request(HEALTHY, 4096);
             assert_eq!(fill_window(&mut window, now, HEALTHY, 8), (1, Decision::Wait));
         }
     }

@@ -40,6 +40,23 @@ fn waits_for_receipts_block_no_other_command() {
 }
 
 #[test]
+fn timeouts_of_a_silent_shard_delay_no_other_command() {
+    let mut node = Node::start();
+    node.create_group("room", 0);
+    let client = node.connect();
+    node.is_disk_stalled = true;
+    // About 6 MiB are unresolved, and some time out in each step after the first 100.
+    let send = json!({"op": "send", "group": "room", "payload": "AAAA".repeat(1365), "timeout_ms": 500}).to_string();
+    for step in 0..130 {
+        (0..15).for_each(|_| client.write_frame(Frame::message(send.clone(), OpCode::Data(Data::Text), true)));
+        client.write_command(json!({"op": "flush_acks", "id": step}));
+        node.run_step();
+        (0..3).for_each(|_| node.flush());
+        assert_eq!(client.take_fields("result", "id"), [step]);
+    }
+}
+
+#[test]
 fn waits_end_with_their_connection() {
     for is_http in [false, true] {
         let mut node = Node::start();
