@@ -105,6 +105,42 @@ def test_closed_shared_subscription_keeps_its_groups_until_its_handlers_finish(e
     assert environment.get_cursor() == 3
 
 
+@pytest.mark.parametrize("round_count", [1, 2])
+def test_next_shared_subscription_of_a_client_waits_for_its_running_handlers(environment, round_count):
+    first, second = start_workers(environment)
+    for _ in range(round_count):
+        first.call("unsubscribe")
+        first.call("subscribe", shared=True)
+    send_messages(second, environment.group, 1)
+    ack_messages(first, 3, 1, 2)
+    first.call("close")
+    assert receive_sequences(second, 1) == [4]
+
+
+def test_next_shared_subscription_of_a_client_resumes_after_its_running_handlers(environment):
+    first, second = start_workers(environment)
+    second.call("close")
+    first.call("unsubscribe")
+    first.call("subscribe", shared=True)
+    send_messages(first, environment.group, 1)
+    ack_messages(first, 3, 1, 2)
+    # Without a release, the group would resume after 60 s.
+    assert first.start_call("receive", count=1).result(45)["result"][0]["sequence"] == 4
+
+
+@pytest.mark.parametrize("message_count", [0, 1])
+def test_shared_group_moves_after_the_ack_of_its_joined_or_of_a_later_message(environment, message_count):
+    first, second = environment.connect_member(acks_membership_events=False), environment.connect_client()
+    send_messages(first, environment.group, message_count)
+    first.call("subscribe", shared=True)
+    first.call("receive", count=1 + message_count)
+    second.call("subscribe", shared=True)
+    first.call("unsubscribe")
+    send_messages(first, environment.group, 1)
+    ack_messages(first, message_count)
+    assert second.start_call("receive", count=1).result(45)["result"][0].get("sequence") == message_count + 1
+
+
 def test_orderly_stop_of_the_node_saves_the_acks_of_shared_workers(environment):
     first, _second = start_workers(environment)
     ack_messages(first, 1, 2, 3)

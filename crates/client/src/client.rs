@@ -103,7 +103,7 @@ impl Client {
                 state.record_processed(group, *first_sequence, *last_sequence)
             }
             Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. } => {
-                state.record_ack(group, 0, *event_id)
+                state.ack_event(group, *event_id)
             }
             Event::LongAbsence => state.record_ack(&listcast_group::get_absence_ack_group(), 0, 0),
         }

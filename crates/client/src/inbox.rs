@@ -55,6 +55,25 @@ enum Phase {
 impl Inbox {
     pub fn new(id: u64, options: SubscribeOptions, is_shared: bool, window_bytes: u64, previous: Option<Self>) -> Self {
         let create_progress = |(group, cursor)| (group, GroupProgress::with_cursor(cursor));
+        let mut groups: FxHashMap<_, _> = options.cursors.into_iter().map(create_progress).collect();
+        let (draining_groups, mut previous_groups) = previous
+            .map(|inbox| {
+                (
+                    inbox.draining_groups,
+                    if inbox.has_started {
+                        inbox.groups
+                    } else {
+                        let inherited = inbox.groups.into_iter().filter(|(_, progress)| progress.is_inherited);
+                        inbox.previous_groups.into_iter().chain(inherited).collect()
+                    },
+                )
+            })
+            .unwrap_or_default();
+        for (group, mut progress) in previous_groups.extract_if(|group, _| is_shared && draining_groups.contains(group))
+        {
+            progress.is_inherited = true;
+            groups.insert(group, progress);
+        }
         Self {
             id,
             phase: Phase::Unsent,
@@ -66,12 +85,10 @@ impl Inbox {
             unsent_releases: Vec::new(),
             draining_groups: FxHashSet::default(),
             discarded_groups: FxHashSet::default(),
-            previous_groups: previous
-                .map(|inbox| if inbox.has_started { inbox.groups } else { inbox.previous_groups })
-                .unwrap_or_default(),
+            previous_groups,
             subscriber_id: rand::random(),
             events: VecDeque::new(),
-            groups: options.cursors.into_iter().map(create_progress).collect(),
+            groups,
             window_bytes: window_bytes.max(2),
             consumed_bytes: 0,
             waker: None,
@@ -84,7 +101,8 @@ impl Inbox {
 
     /// Returns the progress that an ack of `group` applies to.
     pub fn get_progress(&mut self, group: &GroupName) -> Option<&mut GroupProgress> {
-        if self.has_started { self.groups.get_mut(group) } else { self.previous_groups.get_mut(group) }
+        let progress = self.groups.get_mut(group).filter(|progress| self.has_started || progress.is_inherited);
+        progress.or_else(|| self.previous_groups.get_mut(group))
     }
 
     /// Like [`Self::get_progress`], but a subscription that has started may have only unread events of `group`.
@@ -94,8 +112,10 @@ impl Inbox {
 
     /// Ends the subscription at the application's request.
     pub fn close(&mut self, error: OperationError) {
-        if self.is_shared && matches!(self.phase, Phase::Active) {
-            let unprocessed = self.groups.iter().filter(|(_, progress)| !progress.is_processed());
+        if self.is_shared {
+            let held =
+                self.groups.iter().filter(|(_, progress)| matches!(self.phase, Phase::Active) || progress.is_inherited);
+            let unprocessed = held.filter(|(_, progress)| !progress.is_processed());
             self.draining_groups = unprocessed.map(|(group, _)| group.clone()).collect();
         }
         self.handle_error(error);
@@ -130,8 +150,16 @@ impl Inbox {
         }
     }
 
+    /// Must follow an ack of `group`. Returns whether a release or the `unsubscribe` may have become due.
+    pub fn advance_handover(&mut self, group: &GroupName) -> bool {
+        let is_drained = self.draining_groups.contains(group)
+            && self.groups.get(group).is_none_or(GroupProgress::is_processed)
+            && self.draining_groups.remove(group);
+        self.try_release(group) || is_drained
+    }
+
     /// Returns whether a release of `group` has become due.
-    pub fn try_release(&mut self, group: &GroupName) -> bool {
+    fn try_release(&mut self, group: &GroupName) -> bool {
         let is_due =
             self.releasing_groups.contains(group) && self.groups.get(group).is_none_or(GroupProgress::is_processed);
         if is_due {
@@ -291,6 +319,10 @@ impl Inbox {
             Some(progress) => progress,
             None => self.groups.entry(group.clone()).or_default(),
         };
+        // After a disconnect, the group resumes without a release, and the earlier handlers may have failed.
+        if progress.is_inherited {
+            *progress = GroupProgress::default();
+        }
         match *event {
             // After a reconnect, a shared subscription resumes behind the acks.
             Event::Message { sequence, .. } | Event::Gap { last_sequence: sequence, .. }
@@ -306,7 +338,7 @@ impl Inbox {
                 }
             }
             Event::Joined { event_id, .. } | Event::Left { event_id, .. } if event_id > progress.event_id => {
-                progress.event_id = event_id;
+                (progress.event_id, progress.has_unprocessed_event) = (event_id, true);
             }
             _ => return false,
         }

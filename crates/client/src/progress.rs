@@ -13,6 +13,10 @@ pub(crate) struct GroupProgress {
     pub verified_sequence: Sequence,
     /// No delivered message up to this sequence is unprocessed.
     pub processed_sequence: Sequence,
+    /// Whether the last event that it has read is a membership event, and is unacknowledged.
+    pub has_unprocessed_event: bool,
+    /// Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release.
+    pub is_inherited: bool,
     /// The processed ranges behind an unprocessed message.
     ranges: BinaryHeap<Reverse<(Sequence, Sequence)>>,
 }
@@ -23,7 +27,7 @@ impl GroupProgress {
     }
 
     pub fn is_processed(&self) -> bool {
-        self.processed_sequence >= self.verified_sequence
+        self.processed_sequence >= self.verified_sequence && !self.has_unprocessed_event
     }
 
     pub fn record_delivery(&mut self, first_sequence: Sequence, last_sequence: Sequence) {
@@ -31,6 +35,8 @@ impl GroupProgress {
             // The subscription does not deliver these sequences, so no handler marks them.
             self.mark_processed(self.verified_sequence + 1, first_sequence - 1);
         }
+        // The ack of a message covers the earlier membership events.
+        self.has_unprocessed_event = false;
         self.cursor = Some(last_sequence);
         self.verified_sequence = last_sequence;
     }

@@ -136,8 +136,7 @@ impl State {
         let sequence = progress
             .mark_processed(first_sequence, last_sequence)
             .map(|sequence| sequence.min(progress.verified_sequence));
-        let is_drained = progress.is_processed() && inbox.draining_groups.remove(group);
-        if inbox.try_release(group) || is_drained {
+        if inbox.advance_handover(group) {
             self.driver_waker.wake_by_ref();
         }
         if let Some(sequence) = sequence {
@@ -155,6 +154,19 @@ impl State {
             let last_sequence = sequence.min(progress.verified_sequence);
             self.mark_delivered(group, 0, last_sequence);
         }
+    }
+
+    /// Acknowledges the membership events of `group` up to `event_id`.
+    pub fn ack_event(&mut self, group: &GroupName, event_id: u64) {
+        if let Some(inbox) = &mut self.inbox {
+            if let Some(progress) = inbox.get_progress(group) {
+                progress.has_unprocessed_event &= event_id < progress.event_id;
+            }
+            if inbox.advance_handover(group) {
+                self.driver_waker.wake_by_ref();
+            }
+        }
+        self.record_ack(group, 0, event_id);
     }
 
     pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64) {
@@ -178,6 +190,9 @@ impl State {
             // The node would keep the previous subscriber if it refuses the new one.
             self.is_unsubscribe_due = true;
         }
+        // Without an `unsubscribe`, the node asks the new subscription to release the groups of the running handlers.
+        self.is_unsubscribe_due &=
+            !is_shared || self.inbox.as_ref().is_none_or(|inbox| inbox.draining_groups.is_empty());
         self.inbox =
             Some(Inbox::new(id, options, is_shared, self.options.subscription_window_bytes, self.inbox.take()));
         (self.handover_deadline, self.ack_wait_deadline) = (None, None);
@@ -207,7 +222,7 @@ impl State {
         if let Some(Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. }) = &event
             && self.options.acks_membership_events
         {
-            self.record_ack(group, 0, *event_id);
+            self.ack_event(group, *event_id);
         } else if event == Some(Event::LongAbsence) && self.options.acks_membership_events {
             self.record_ack(&listcast_group::get_absence_ack_group(), 0, 0);
         }

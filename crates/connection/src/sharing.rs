@@ -91,10 +91,17 @@ impl Sharing {
 
     /// Adds a worker that holds `groups`, and returns the groups that the workers should release.
     fn add_worker(&mut self, now: Time, id: ConnectionId, groups: Vec<GroupName>) -> Vec<(ConnectionId, GroupName)> {
-        let (paused_groups, releasing_groups) = Default::default();
-        self.workers.push(Worker { id, group_count: groups.len(), paused_groups, releasing_groups });
-        let assignment = Assignment { holder: id, release_deadline: None };
+        let (group_count, assignment) = (groups.len(), Assignment { holder: id, release_deadline: None });
         self.assignments.extend(groups.into_iter().map(|group| (group, assignment)));
+        if let Some(worker) = self.workers.iter_mut().find(|worker| worker.id == id) {
+            // The handlers of the connection's previous subscription may still run, and its unread events are dropped.
+            worker.group_count += group_count;
+            let mut releases: Vec<_> = worker.releasing_groups.iter().map(|group| (id, group.clone())).collect();
+            releases.extend(self.begin_releases(now, |_, worker| worker.id == id));
+            return releases;
+        }
+        let (paused_groups, releasing_groups) = Default::default();
+        self.workers.push(Worker { id, group_count, paused_groups, releasing_groups });
         let max_group_count = self.assignments.len().div_ceil(self.workers.len());
         // Workers at that maximum release a group too, if the new one would otherwise be two below it.
         let full_worker_count = self.assignments.len() - max_group_count.saturating_sub(1) * self.workers.len();

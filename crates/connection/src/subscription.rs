@@ -171,7 +171,12 @@ impl<S: Stream> Dispatcher<S> {
                     connection.writer.push_answer(command_id, Err(create_taken_over_error()));
                 }
             }
-            self.unsubscribe(peer, id);
+            if subscriber.client_id.is_some() {
+                // The connection's worker keeps its groups until it has released them.
+                self.subscribers.list.retain(|previous| previous.id != id);
+            } else {
+                self.unsubscribe(peer, id);
+            }
         }
         if !is_shared || self.subscribers.sharing.is_none() {
             options.takeover |= own_previous_id.is_some() && self.subscribers.list.len() == 1;

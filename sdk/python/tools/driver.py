@@ -14,11 +14,14 @@ from msgspec import json
 class Operations:
     """One method for each `op`, with the command's fields as parameters."""
 
-    async def connect(self, timeout_ms=None, max_pending_operations=None, window_bytes=None, **target):
+    async def connect(
+        self, timeout_ms=None, max_pending_operations=None, window_bytes=None, acks_membership_events=True, **target
+    ):
         limits = timeout_ms and listcast.Limits(
             timeout=timeout_ms / 1000,
             max_pending_operations=max_pending_operations,
             subscription_window_bytes=window_bytes,
+            acks_membership_events=acks_membership_events,
         )
         self.client = await listcast.connect(**target, limits=limits)
         self.events = []

@@ -7,6 +7,7 @@ import { type AnswerFrame, decodeEvent, type EventFrame, type ReleaseFrame, type
 import { openNextConnection } from "./handshake.js";
 import { Inbox } from "./inbox.js";
 import type { ClientOptions, Limits } from "./options.js";
+import type { GroupProgress } from "./progress.js";
 import type { ConnectionState } from "./types.js";
 
 const PROBE_ID = 1;
@@ -94,6 +95,10 @@ export class Driver {
     if (this.#finished.signal.aborted) throw this.#refusal;
     this.#acks.recordAck(group, 0, eventId);
     this.startAckTimer();
+    const progress = this.#inbox?.ackedGroups.get(group);
+    if (!this.#inbox || !progress) return;
+    progress.hasUnprocessedEvent &&= eventId < progress.eventId;
+    this.#advanceHandover(this.#inbox, group, progress);
   }
 
   startAckTimer(): void {
@@ -103,7 +108,10 @@ export class Driver {
     }, this.limits.ackDelayMs).unref();
   }
 
-  async startSubscription(cursors: Iterable<[string, number]>, fields: { takeover?: boolean }): Promise<Inbox> {
+  async startSubscription(
+    cursors: Iterable<[string, number]>,
+    fields: { takeover?: boolean; shared?: boolean },
+  ): Promise<Inbox> {
     if (this.#refusal) throw this.#refusal;
     if (this.#inbox !== undefined && this.#inbox.error === undefined) {
       if (!fields.takeover) throw new RefusedError("subscriber_exists", "this client has a subscription");
@@ -111,6 +119,9 @@ export class Driver {
       // The node would keep the previous subscriber if it refuses the new one.
       this.#isUnsubscribeDue = true;
     }
+    // Without an `unsubscribe`, the node asks the new subscription to release the groups of the running handlers.
+    const hasHandlers = Boolean(fields.shared && this.#inbox?.drainingGroups.size);
+    this.#isUnsubscribeDue &&= !hasHandlers;
     const inbox = new Inbox(++this.#lastId, cursors, fields, this.limits, this.#acks, this.#inbox);
     this.#inbox = inbox;
     this.#resetAckWait();
@@ -119,6 +130,9 @@ export class Driver {
     if (inbox.hasStarted) return inbox;
     const error = inbox.error;
     this.endSubscription(inbox);
+    // The node keeps the previous subscriber if it refuses the new one.
+    this.#isUnsubscribeDue ||= hasHandlers && this.#inbox === inbox;
+    this.scheduleFlush();
     if (error !== undefined && error.code !== "unavailable") throw error;
     const message = error?.message ?? `the subscription timed out: ${this.#calls.describeOutage()}`;
     throw new (inbox.hasRequestedTakeover ? UnknownOutcomeError : RefusedError)("unavailable", message);
@@ -166,10 +180,14 @@ export class Driver {
       this.#acks.recordAck(group, Math.min(progress.processedSequence, progress.verifiedSequence));
       this.startAckTimer();
     }
+    this.#advanceHandover(inbox, group, progress);
+    return true;
+  }
+
+  #advanceHandover(inbox: Inbox, group: string, progress: GroupProgress): void {
     if (progress.isProcessed && (inbox.drainingGroups.delete(group) || inbox.releasingGroups.has(group))) {
       this.scheduleFlush();
     }
-    return true;
   }
 
   /** Marks everything up to an ack that the shard has accepted, including the events that are still unread. */

@@ -52,6 +52,11 @@ export class Inbox {
     // `subscriber_id` lets the node tell this subscription's own dead connection from another subscriber.
     this.#fields = { ...fields, subscriber_id: randomInt(2 ** 48 - 1), credit: this.#windowBytes };
     this.#acks = acks;
+    for (const group of previous && this.#fields.shared ? previous.drainingGroups : []) {
+      const progress = this.ackedGroups.get(group) ?? new GroupProgress();
+      progress.isInherited = true;
+      this.groups.set(group, progress);
+    }
   }
 
   get isCreditDue(): boolean {
@@ -125,8 +130,10 @@ export class Inbox {
   }
 
   close(): void {
-    if (this.error === undefined && this.#fields.shared && this.#phase === "active") {
-      for (const [group, progress] of this.groups) if (!progress.isProcessed) this.drainingGroups.add(group);
+    if (this.error === undefined && this.#fields.shared) {
+      for (const [group, progress] of this.groups) {
+        if ((this.#phase === "active" || progress.isInherited) && !progress.isProcessed) this.drainingGroups.add(group);
+      }
     }
     this.isClosed ||= this.error === undefined;
     this.handleError(new RefusedError("unavailable", "the subscription is closed"));
@@ -214,6 +221,8 @@ export class Inbox {
       if (this.#acksMembershipEvents) this.#acks.recordAck("long_absence", 0, 0);
       return true;
     }
+    // After a disconnect, the group resumes without a release, and the earlier handlers may have failed.
+    if (this.groups.get(event.group)?.isInherited) this.groups.delete(event.group);
     const progress = this.getOrCreateProgress(event.group);
     if (event.type === "message" || event.type === "gap") {
       const lastSequence = event.type === "gap" ? event.lastSequence : event.sequence;
@@ -227,6 +236,7 @@ export class Inbox {
     }
     if (event.eventId <= progress.eventId) return false;
     progress.eventId = event.eventId;
+    progress.hasUnprocessedEvent = !this.#acksMembershipEvents;
     if (this.#acksMembershipEvents) this.#acks.recordAck(event.group, 0, event.eventId);
     return true;
   }

@@ -6,6 +6,10 @@ export class GroupProgress {
   verifiedSequence = 0;
   /** No delivered message up to this sequence is unprocessed. */
   processedSequence = 0;
+  /** Whether the last event that the application has read is a membership event, and is unacknowledged. */
+  hasUnprocessedEvent = false;
+  /** Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release. */
+  isInherited = false;
   /** The processed ranges behind an unprocessed message: the last sequence by the first. */
   #ranges: Map<number, number> | undefined;
 
@@ -13,12 +17,14 @@ export class GroupProgress {
   constructor(public cursor?: number) {}
 
   get isProcessed(): boolean {
-    return this.processedSequence >= this.verifiedSequence;
+    return this.processedSequence >= this.verifiedSequence && !this.hasUnprocessedEvent;
   }
 
   recordDelivery(firstSequence: number, lastSequence: number): void {
     // The subscription does not deliver the sequences in between, so no handler marks them.
     if (firstSequence > this.verifiedSequence + 1) this.markProcessed(this.verifiedSequence + 1, firstSequence - 1);
+    // The ack of a message covers the earlier membership events.
+    this.hasUnprocessedEvent = false;
     this.cursor = this.verifiedSequence = lastSequence;
   }
 

@@ -11,12 +11,13 @@ let subscription: Subscription;
 const receivedEvents: GroupEvent[] = [];
 
 const operations: Record<string, (command: Command) => unknown> = {
-  async connect({ data_directory, address, token, timeout_ms, max_pending_operations, window_bytes }) {
+  async connect({ data_directory, address, token, timeout_ms, max_pending_operations, window_bytes, ...fields }) {
     client = await Client.connect({
       ...(data_directory ? { dataDirectory: data_directory } : { address, token }),
       timeoutMs: timeout_ms,
       maxPendingOperations: max_pending_operations,
       subscriptionWindowBytes: window_bytes,
+      acksMembershipEvents: fields.acks_membership_events,
     });
     return client.peerId;
   },

@@ -96,6 +96,20 @@ fn groups_of_a_broken_connection_wait_briefly_for_its_subscriber() {
 }
 
 #[test]
+fn next_subscription_of_a_connection_is_asked_to_release_all_its_groups() {
+    let (mut node, holder) = start_holder();
+    let (successor, group) = add_worker(&mut node, &holder);
+    holder.write_command(json!({"op": "subscribe", "shared": true, "subscriber_id": 2}));
+    node.run_for(SECOND);
+    assert_eq!(holder.take_fields("release", "group").len(), 2);
+    assert!(successor.take_fields("message", "sequence").is_empty());
+    holder.write_command(create_ack(&group, 2));
+    holder.write_command(create_release(&group));
+    node.run_for(SECOND);
+    assert_eq!([holder, successor].map(|worker| worker.take_fields("message", "sequence")).concat(), [3]);
+}
+
+#[test]
 fn replaced_worker_is_told() {
     let (mut node, holder) = start_holder();
     let successor = node.subscribe(json!({"shared": true, "subscriber_id": 1}));

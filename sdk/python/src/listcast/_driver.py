@@ -19,6 +19,7 @@ from ._future import OperationFuture, Result
 from ._handshake import open_next_connection
 from ._inbox import Inbox
 from ._options import Limits, Target
+from ._progress import GroupProgress
 from ._types import ConnectionState, StateListener
 
 PROBE_ID = 1
@@ -93,8 +94,7 @@ class Driver:
     def ack_event(self, group: str, event_id: int) -> None:
         if self._is_finished:
             self._check_open()
-        self.run_in_order(self._acks.record_ack, group, 0, event_id)
-        self.run_in_order(self.start_ack_timer)
+        self.run_in_order(self._apply_event_ack, group, event_id)
 
     def record_processed(self, group: str, first_sequence: int, last_sequence: int) -> None:
         """Marks a range of sequences as processed. A cumulative ack has `first_sequence` 0."""
@@ -118,6 +118,9 @@ class Driver:
             self._inbox.handle_error(RefusedError("taken_over", "another subscription of this client took over"))
             # The node would keep the previous subscriber if it refuses the new one.
             self._is_unsubscribe_due = True
+        # Without an `unsubscribe`, the node asks the new subscription to release the groups of the running handlers.
+        has_handlers = bool(options.get("shared") and self._inbox and self._inbox.draining_groups)
+        self._is_unsubscribe_due &= not has_handlers
         self._inbox = inbox = Inbox(next(self._ids), cursors, options, self.limits, self._acks, self._inbox)
         self._reset_ack_wait()
         self.schedule_flush()
@@ -128,6 +131,9 @@ class Driver:
                 raise inbox.error
         except BaseException as error:
             self.end_subscription(inbox)
+            # The node keeps the previous subscriber if it refuses the new one.
+            self._is_unsubscribe_due |= has_handlers and self._inbox is inbox
+            self.schedule_flush()
             if isinstance(error, TimeoutError):
                 message = f"the subscription timed out: {self._calls.describe_outage()}"
             elif isinstance(error, RefusedError) and error.code == "unavailable":
@@ -214,10 +220,20 @@ class Driver:
             # The node refuses an ack without an ID beyond the messages that it has received.
             self._acks.record_ack(group, min(progress.processed_sequence, progress.verified_sequence))
             self.start_ack_timer()
+        self._advance_handover(inbox, group, progress)
+        return True
+
+    def _apply_event_ack(self, group: str, event_id: int) -> None:
+        self._acks.record_ack(group, 0, event_id)
+        self.start_ack_timer()
+        if (inbox := self._inbox) is not None and (progress := inbox.acked_groups.get(group)) is not None:
+            progress.has_unprocessed_event &= event_id < progress.event_id
+            self._advance_handover(inbox, group, progress)
+
+    def _advance_handover(self, inbox: Inbox, group: str, progress: GroupProgress) -> None:
         if (group in inbox.releasing_groups or group in inbox.draining_groups) and progress.is_processed:
             inbox.draining_groups.discard(group)
             self.schedule_flush()
-        return True
 
     def _confirm_ack(self, group: str, sequence: int) -> None:
         """Marks everything up to an ack that the shard has accepted, including the events that are still unread."""

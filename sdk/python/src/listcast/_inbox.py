@@ -62,6 +62,9 @@ class Inbox:
         self._events: deque[Event | LeftConfirmed] = deque()
         self._consumed_bytes = 0
         self._changed = asyncio.Event()
+        for group in previous.draining_groups if previous and self._is_shared else ():
+            self.groups[group] = self.acked_groups.get(group, GroupProgress())
+            self.groups[group].is_inherited = True
 
     def write_commands(self, connection: Connection) -> None:
         """Writes the subscribe command or the due credit grant and releases."""
@@ -123,8 +126,12 @@ class Inbox:
             self._events.append(event)
 
     def close(self) -> None:
-        if self.error is None and self._is_shared and self._phase == "active":
-            self.draining_groups = {group for group, progress in self.groups.items() if not progress.is_processed}
+        if self.error is None and self._is_shared:
+            self.draining_groups = {
+                group
+                for group, progress in self.groups.items()
+                if (self._phase == "active" or progress.is_inherited) and not progress.is_processed
+            }
         self.is_closed |= self.error is None
         self.handle_error(RefusedError("unavailable", "the subscription is closed"))
 
@@ -153,6 +160,9 @@ class Inbox:
                 self._acks.record_ack("long_absence", 0)
             return event
         progress = self.groups[event.group]
+        # After a disconnect, the group resumes without a release, and the earlier handlers may have failed.
+        if progress.is_inherited:
+            progress = self.groups[event.group] = GroupProgress()
         if isinstance(event, (Message, Gap)):
             first_sequence, last_sequence = (
                 (event.first_sequence, event.last_sequence)
@@ -173,7 +183,7 @@ class Inbox:
             return None
         if event.event_id <= progress.event_id:
             return None
-        progress.event_id = event.event_id
+        progress.event_id, progress.has_unprocessed_event = event.event_id, not self._acks_membership_events
         if self._acks_membership_events:
             self._acks.record_ack(event.group, 0, event.event_id)
         return event

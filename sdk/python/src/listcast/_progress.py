@@ -14,17 +14,23 @@ class GroupProgress:
     verified_sequence: int = 0
     # No delivered message up to this sequence is unprocessed.
     processed_sequence: int = 0
+    # Whether the last event that it has read is a membership event, and is unacknowledged.
+    has_unprocessed_event: bool = False
+    # Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release.
+    is_inherited: bool = False
     # A heap of the processed ranges behind an unprocessed message.
     _ranges: list[tuple[int, int]] | None = None
 
     @property
     def is_processed(self) -> bool:
-        return self.processed_sequence >= self.verified_sequence
+        return self.processed_sequence >= self.verified_sequence and not self.has_unprocessed_event
 
     def record_delivery(self, first_sequence: int, last_sequence: int) -> None:
         if first_sequence > self.verified_sequence + 1:
             # The subscription does not deliver these sequences, so no handler marks them.
             self.mark_processed(self.verified_sequence + 1, first_sequence - 1)
+        # The ack of a message covers the earlier membership events.
+        self.has_unprocessed_event = False
         self.cursor = self.verified_sequence = last_sequence
 
     def mark_processed(self, first_sequence: int, last_sequence: int) -> bool:

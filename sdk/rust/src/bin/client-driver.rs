@@ -36,6 +36,7 @@ struct Command {
     timeout_ms: Option<u64>,
     max_pending_operations: usize,
     window_bytes: u64,
+    acks_membership_events: Option<bool>,
     group: Option<GroupName>,
     members: Vec<PeerId>,
     open: bool,
@@ -90,6 +91,7 @@ async fn connect_client(command: Command) -> Result<Client, OperationError> {
     options.timeout = command.timeout_ms.map_or(options.timeout, Duration::from_millis);
     options.max_pending_operations = command.max_pending_operations;
     options.subscription_window_bytes = command.window_bytes;
+    options.acks_membership_events = command.acks_membership_events.unwrap_or(true);
     Ok(Client::connect(options).await?)
 }
 
