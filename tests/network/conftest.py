@@ -10,7 +10,7 @@ from namespace_cluster import Cluster, enter_namespace
 
 
 @pytest.fixture
-def cluster(tmp_path: Path) -> Iterator[Cluster]:
+def cluster(tmp_path: Path, require_namespaces: None) -> Iterator[Cluster]:
     with enter_namespace(None):
         cluster = Cluster(tmp_path)
         try:

@@ -1,0 +1,13 @@
+"""Runs the scripts of fixed bugs that only real processes can show."""
+
+from pathlib import Path
+
+import pytest
+
+SCRIPTS = sorted(path for path in Path(__file__).parent.glob("*/*.py") if path.name != "support.py")
+
+
+@pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
+def test_promise_holds(script_runs, script):
+    exit_code, output = script_runs[script].result()
+    assert exit_code == 0, output
