@@ -1,18 +1,22 @@
 //! The handshake datagram of introduced neighbors.
 //!
 //! Each hello carries a challenge and echoes the challenge of the hello that it answers. A challenge is a cookie that
-//! its issuer can verify without state, so a replayed hello creates nothing. All hellos of one protocol version
+//! its issuer can verify without state, so a replayed hello creates nothing. An answer also carries a proof under the
+//! pair key, so only the owner of an exchange key can claim it. All hellos of one protocol version
 //! have one size. Those of every version start with the kind and the step, and end with the MAC.
 
-use crate::crypto::{ClusterSecret, Credentials, MacKey, Purpose};
+use crate::crypto::{ClusterSecret, Credentials, MacKey, PairKey, Purpose};
 use crate::packet::{ADDRESS_SIZE, COUNTER_SIZE, KeyId, encode_address, kind, read_address, read_array, read_counter};
 use bytes::{Buf, BufMut};
-use listcast_wire::Time;
+use listcast_wire::{PairMac, Time};
 use std::net::SocketAddr;
 
 const MAC_SIZE: usize = 16;
+const COOKIE_SIZE: usize = 12;
+const PROOF_SIZE: usize = size_of::<PairMac>();
 /// The size in version 1, which has no cluster IDs.
-const MIN_HELLO_SIZE: usize = 2 + 128 + COUNTER_SIZE + 2 * (ADDRESS_SIZE + MAC_SIZE) + MAC_SIZE;
+const MIN_HELLO_SIZE: usize = 2 + 128 + COUNTER_SIZE + 2 * (ADDRESS_SIZE + COOKIE_SIZE) + PROOF_SIZE + MAC_SIZE;
+/// Equal to the size in version 2, so that each version answers the other.
 pub(crate) const HELLO_SIZE: usize = MIN_HELLO_SIZE + 32;
 /// The step of the hello that completes a handshake.
 pub(crate) const FINAL_STEP: u8 = 2;
@@ -35,7 +39,7 @@ impl ClusterIds {
 #[derive(Clone, Copy)]
 pub(crate) struct Challenge {
     pub address: SocketAddr,
-    cookie: [u8; MAC_SIZE],
+    cookie: [u8; COOKIE_SIZE],
 }
 
 impl Challenge {
@@ -82,6 +86,24 @@ pub(crate) fn verify_hello(secret: &ClusterSecret, datagram: &[u8]) -> bool {
     datagram.split_last_chunk::<MAC_SIZE>().is_some_and(|(body, mac)| secret.verify_mac(Purpose::Hello, &[body], mac))
 }
 
+/// Returns whether the other holder of `key` wrote the hello `datagram` for the exchange key `receiver`.
+pub(crate) fn verify_hello_proof(key: &PairKey, receiver: &[u8; 32], datagram: &[u8]) -> bool {
+    let parts = datagram.split_last_chunk::<MAC_SIZE>().and_then(|(body, _)| body.split_last_chunk());
+    parts.is_some_and(|(fields, proof)| key.verify_mac(receiver, fields, proof))
+}
+
+/// Returns a hello of version 1 whose fields are zero. That version answers it, and creates no link.
+pub(crate) fn encode_version_query(secret: &ClusterSecret) -> Vec<u8> {
+    let mut body = vec![1 << 4 | kind::HELLO & 0x0f, VERSION_QUERY_STEP];
+    body.resize(MIN_HELLO_SIZE - MAC_SIZE, 0);
+    append_mac(secret, body)
+}
+
+fn append_mac(secret: &ClusterSecret, mut body: Vec<u8>) -> Vec<u8> {
+    body.extend(secret.compute_mac::<MAC_SIZE>(Purpose::Hello, &[&body]));
+    body
+}
+
 pub(crate) struct Hello {
     /// 0 for the hello that opens a handshake, then 1 and [`FINAL_STEP`].
     pub step: u8,
@@ -95,24 +117,22 @@ pub(crate) struct Hello {
 }
 
 impl Hello {
-    pub fn encode(&self, secret: &ClusterSecret, version: u8) -> Vec<u8> {
+    /// `receiver` is an exchange key and its pair key. Without it, the hello has no proof and completes no handshake.
+    pub fn encode(&self, secret: &ClusterSecret, receiver: Option<(&[u8; 32], &PairKey)>) -> Vec<u8> {
         let mut buffer = Vec::with_capacity(HELLO_SIZE);
-        buffer.extend_from_slice(&[version << 4 | kind::HELLO & 0x0f, self.step]);
+        buffer.extend_from_slice(&[kind::HELLO, self.step]);
         buffer.extend_from_slice(&self.credentials.identity_key);
         buffer.extend_from_slice(&self.credentials.exchange_key);
         buffer.extend_from_slice(&self.credentials.signature);
         buffer.put_uint(self.next_packet_number, COUNTER_SIZE);
         self.challenge.encode(&mut buffer);
         self.echo.encode(&mut buffer);
-        if version > 1 {
-            buffer.extend_from_slice(self.cluster_ids.0.as_flattened());
-        }
-        let mac: [u8; MAC_SIZE] = secret.compute_mac(Purpose::Hello, &[&buffer]);
-        buffer.extend_from_slice(&mac);
-        buffer
+        buffer.extend_from_slice(self.cluster_ids.0.as_flattened());
+        buffer.extend(receiver.map_or([0; PROOF_SIZE], |(receiver, key)| key.compute_mac(receiver, &buffer)));
+        append_mac(secret, buffer)
     }
 
-    /// Verifies neither the MAC nor the signature.
+    /// Verifies neither the MAC, the proof nor the signature.
     pub fn decode(datagram: &[u8]) -> Option<Self> {
         let input = &mut datagram.get(1..).filter(|_| datagram.len() == HELLO_SIZE)?;
         Some(Self {

@@ -21,7 +21,7 @@ const QUEUEING_UNIT_SHIFT: u32 = 6;
 const QUEUEING_DECAY_SHIFT: u32 = 18;
 
 pub(crate) enum Name {
-    Admitted { index: PeerIndex, site: SiteId, incarnation: Incarnation, token: Token },
+    Admitted { index: PeerIndex, site: SiteId, incarnation: Incarnation, token: Token, incoming_token: Token },
     Introduced(Box<Introduction>),
 }
 
@@ -256,4 +256,4 @@ impl Session {
     }
 }
 
-const _: () = assert!(size_of::<Neighbor>() <= 152, "a primary has a record for each of 80,000 neighbors");
+const _: () = assert!(size_of::<Neighbor>() <= 160, "a primary has a record for each of 80,000 neighbors");

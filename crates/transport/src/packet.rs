@@ -48,8 +48,8 @@ impl KeyId {
     }
 }
 
-/// Shows that a holder of the cluster secret addressed this pair of endpoints. Checking it needs no directory. It is the
-/// same in both directions, so it is usually checked by comparing two integers, which takes constant time.
+/// Shows that a holder of the cluster secret addressed a packet from one endpoint to another. Checking it needs no
+/// directory. The directions differ, so a receiver that lacks the secret cannot answer with a copy.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Token(u64);
 
@@ -64,8 +64,7 @@ impl Token {
 }
 
 fn encode_pair(first: Endpoint, second: Endpoint) -> [[u8; ENDPOINT_SIZE]; 2] {
-    let (first, second) = (encode_endpoint(first), encode_endpoint(second));
-    [first.min(second), first.max(second)]
+    [first, second].map(encode_endpoint)
 }
 
 /// The part of a packet's header that is constant on a link.

@@ -6,7 +6,7 @@
 use super::Transport;
 use crate::neighbor::{Introduction, Name};
 use crate::neighbor_table::NeighborId;
-use crate::packet::{PROTOCOL_VERSION, create_address_envelope, kind, verify_address_envelope};
+use crate::packet::{create_address_envelope, kind, verify_address_envelope};
 use listcast_directory::Directory;
 use listcast_wire::Time;
 use std::net::SocketAddr;
@@ -32,7 +32,7 @@ impl Transport {
             let indexes = self.relays.select_hello_relays(now, directory, local.index, self.late_acks.get_delay(now));
             relays.extend(indexes.into_iter().filter_map(|index| Some(directory.get_peer(index)?.address)));
         }
-        let hello = self.create_hello(now, address, None).encode(&self.protector.secret, PROTOCOL_VERSION);
+        let hello = self.create_hello(now, address, None).encode(&self.protector.secret, None);
         for relay in relays.into_iter().filter(|&relay| relay != address) {
             self.statistics.detour_probes_sent += 1;
             self.queue_through_relay(Some(relay), address, hello.clone());

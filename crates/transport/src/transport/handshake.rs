@@ -5,7 +5,11 @@
 
 use super::Transport;
 use super::receive::Rejection;
-use crate::hello::{Challenge, FINAL_STEP, HELLO_SIZE, Hello, VERSION_QUERY_STEP, read_hello_prefix, verify_hello};
+use crate::crypto::PairKey;
+use crate::hello::{
+    Challenge, FINAL_STEP, HELLO_SIZE, Hello, VERSION_QUERY_STEP, encode_version_query, read_hello_prefix,
+    verify_hello, verify_hello_proof,
+};
 use crate::neighbor::{Introduction, Name, Session};
 use crate::neighbor_table::NeighborId;
 use crate::packet::{KeyId, PROTOCOL_VERSION};
@@ -69,7 +73,7 @@ impl Transport {
     /// Opens a handshake with `address`.
     pub(super) fn send_hello(&mut self, now: Time, address: SocketAddr) {
         let hello = self.create_hello(now, address, None);
-        self.queue_datagram(address, hello.encode(&self.protector.secret, PROTOCOL_VERSION));
+        self.queue_datagram(address, hello.encode(&self.protector.secret, None));
     }
 
     /// Repeats the hello to `address`, which has not answered `attempt_count` earlier ones.
@@ -83,8 +87,7 @@ impl Transport {
         self.send_hello(now, address);
         self.search_address_detour(now, directory, address, attempt_count);
         if attempt_count == VERSION_QUERY_ATTEMPT {
-            let query = Hello { step: VERSION_QUERY_STEP, ..self.create_hello(now, address, None) };
-            self.queue_datagram(address, query.encode(&self.protector.secret, 1));
+            self.queue_datagram(address, encode_version_query(&self.protector.secret));
         }
     }
 
@@ -143,14 +146,39 @@ impl Transport {
             }
             return Ok(());
         }
+        // An answer to an expired challenge would let a replayed step 0 complete a handshake. A repetition from the
+        // occupant is answered, because the last step may have been lost.
+        let remote_key = hello.credentials.exchange_key;
+        let is_occupant = self.neighbors.find_occupant(from) == Some(KeyId::from_exchange_key(&remote_key));
+        if hello.step > 0 && !is_fresh && !is_occupant {
+            return Ok(());
+        }
+        let key = self.find_or_derive_pair_key(remote_key).ok_or(Rejection::Invalid)?;
         if is_fresh {
+            if !verify_hello_proof(&key, &self.exchange_key(), datagram) {
+                return Err(Rejection::Invalid);
+            }
             self.complete_handshake(now, address, relay, &hello).ok_or(Rejection::Invalid)?;
         }
         if hello.step < FINAL_STEP {
-            let answer = self.create_hello(now, from, Some(&hello)).encode(&self.protector.secret, PROTOCOL_VERSION);
-            self.queue_through_relay(relay, from, answer);
+            let answer = self.create_hello(now, from, Some(&hello));
+            self.queue_through_relay(relay, from, answer.encode(&self.protector.secret, Some((&remote_key, &key))));
         }
         Ok(())
+    }
+
+    /// Returns `None` if `remote_key` has low order.
+    fn find_or_derive_pair_key(&mut self, remote_key: [u8; 32]) -> Option<PairKey> {
+        if let Some(id) = self.neighbors.find_introduced(KeyId::from_exchange_key(&remote_key)) {
+            return Some(self.neighbors[id].session.key);
+        }
+        if let Some((_, key)) = self.keys.last_agreement.filter(|(last_key, _)| *last_key == remote_key) {
+            return Some(key);
+        }
+        self.statistics.key_agreements += 1;
+        let key = self.keys.exchange_secret.derive_pair_key(&remote_key, &self.exchange_key(), &remote_key)?;
+        self.keys.last_agreement = Some((remote_key, key));
+        Some(key)
     }
 
     /// Drops the next hellos of new neighbors, because the process is too slow for its input. A controller's Raft
@@ -175,7 +203,7 @@ impl Transport {
     ) -> Result<(), Rejection> {
         if needs_answer {
             let answer = Hello { step: FINAL_STEP, ..self.create_hello(now, address, None) };
-            self.queue_datagram(address, answer.encode(&self.protector.secret, PROTOCOL_VERSION));
+            self.queue_datagram(address, answer.encode(&self.protector.secret, None));
         }
         self.events.push_back(event);
         Err(Rejection::Invalid)
@@ -244,9 +272,9 @@ impl Transport {
         }
         self.introduction_budget_full_at = self.introduction_budget_full_at.max(now) + INTRODUCTION_INTERVAL;
         let peer_id = hello.credentials.verify_signature()?;
-        let (local_key, exchange_key) = (self.exchange_key(), hello.credentials.exchange_key);
-        self.statistics.key_agreements += 1;
-        let key = self.keys.exchange_secret.derive_pair_key(&exchange_key, &local_key, &exchange_key)?;
+        let exchange_key = hello.credentials.exchange_key;
+        let key = self.find_or_derive_pair_key(exchange_key)?;
+        self.keys.last_agreement = None;
         let (known_addresses, next_hello_at) = (Vec::new(), now + FIRST_REVALIDATION_DELAY);
         let introduction = Introduction {
             peer_id,

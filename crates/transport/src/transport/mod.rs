@@ -1,6 +1,8 @@
 //! The transport of one process: construction, admitted neighbors and directory changes.
 
 mod address_detours;
+#[cfg(test)]
+mod forgery_tests;
 mod handshake;
 mod paths;
 mod receive;
@@ -10,7 +12,7 @@ mod transmit;
 
 pub use transmit::MAX_BATCH_DATAGRAMS;
 
-use crate::crypto::{Credentials, ExchangeSecret, MacKey, Purpose};
+use crate::crypto::{Credentials, ExchangeSecret, MacKey, PairKey, Purpose};
 use crate::detour::RelaySelector;
 use crate::dialer::Dialer;
 use crate::fragments::Fragments;
@@ -75,6 +77,8 @@ struct LocalKeys {
     credentials: Credentials,
     exchange_secret: ExchangeSecret,
     cookie_key: MacKey,
+    /// The remote exchange key of the latest handshake without a link, and its result. The last step needs it again.
+    last_agreement: Option<([u8; 32], PairKey)>,
 }
 
 impl Transport {
@@ -117,6 +121,7 @@ impl Transport {
                 credentials,
                 exchange_secret,
                 cookie_key,
+                last_agreement: None,
             }),
         }
     }
@@ -167,8 +172,10 @@ impl Transport {
         let local = self.protector.local.unwrap_or_default();
         for session in self.neighbors.iter_sessions_mut() {
             match &mut session.name {
-                Name::Admitted { index, incarnation, token, .. } => {
-                    *token = Token::new(&secret, local, Endpoint { index: *index, incarnation: *incarnation });
+                Name::Admitted { index, incarnation, token, incoming_token, .. } => {
+                    let remote = Endpoint { index: *index, incarnation: *incarnation };
+                    *token = Token::new(&secret, local, remote);
+                    *incoming_token = Token::new(&secret, remote, local);
                 }
                 Name::Introduced(introduction) => introduction.is_confirmed &= !needs_handshake,
             }
@@ -281,7 +288,9 @@ impl Transport {
             self.remove_neighbor(predecessor);
         }
         let token = Token::new(&self.protector.secret, local, remote);
-        let name = Name::Admitted { index: remote.index, site: record.site, incarnation: remote.incarnation, token };
+        let incoming_token = Token::new(&self.protector.secret, remote, local);
+        let Endpoint { index, incarnation } = remote;
+        let name = Name::Admitted { index, site: record.site, incarnation, token, incoming_token };
         Some(self.insert_neighbor(Session::new(name, key, self.protector.packet_counter, 0)))
     }
 

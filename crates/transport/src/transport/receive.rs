@@ -154,7 +154,7 @@ impl Transport {
     fn find_known_sender(&self, sender: Endpoint, receiver: Endpoint, token: Token) -> Option<NeighborId> {
         let id = self.neighbors.find_admitted(sender)?;
         let has_token =
-            matches!(self.neighbors[id].session.name, Name::Admitted { token: expected, .. } if expected == token);
+            matches!(self.neighbors[id].session.name, Name::Admitted { incoming_token, .. } if incoming_token == token);
         (has_token && self.protector.local == Some(receiver)).then_some(id)
     }
 
