@@ -29,7 +29,7 @@ use crate::staging::Staging;
 use crate::{ClusterSecret, Identity, Source, TransportEvent, TransportStatistics};
 use bytes::Bytes;
 use listcast_directory::{Directory, DirectoryUpdate, NetworkConditions, PeerRecord};
-use listcast_wire::{Endpoint, Lane, PairMac, PeerId, Time};
+use listcast_wire::{DirectoryVersion, Endpoint, Lane, PairMac, PeerId, Time};
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 
@@ -53,6 +53,7 @@ pub struct Transport {
     fragments: Fragments<NeighborId>,
     conditions: NetworkConditions,
     has_new_conditions: bool,
+    restored_version: DirectoryVersion,
     /// Follows the times that needlessly retransmitted segments took to be acknowledged. No timeout is shorter.
     late_acks: DelayEstimator,
     /// Follows the excess of round-trip samples over the usual time.
@@ -104,6 +105,7 @@ impl Transport {
             fragments: Fragments::new(),
             conditions: NetworkConditions::UNMEASURED,
             has_new_conditions: false,
+            restored_version: 0,
             late_acks: DelayEstimator::default(),
             queueing: DelayEstimator::default(),
             local_ip: None,
@@ -187,6 +189,9 @@ impl Transport {
     /// packets that waited for it. It must be called for every change of the directory.
     pub fn handle_directory_update(&mut self, now: Time, directory: &Directory, update: &DirectoryUpdate) {
         self.set_cluster_ids(directory.cluster_id(), directory.final_id());
+        if std::mem::replace(&mut self.restored_version, directory.restored_version()) != self.restored_version {
+            self.neighbors.list_admitted().into_iter().for_each(|id| self.check_pair_key(directory, id));
+        }
         if update.is_reset {
             self.neighbors.list_admitted().into_iter().for_each(|id| self.check_neighbor(now, directory, id));
         }
@@ -281,9 +286,7 @@ impl Transport {
     #[cold]
     fn insert_admitted(&mut self, directory: Option<&Directory>, remote: Endpoint) -> Option<NeighborId> {
         let (local, record) = (self.protector.local?, find_record(directory, remote)?);
-        self.statistics.key_agreements += 1;
-        let (local_name, remote_name) = (encode_endpoint(local), encode_endpoint(remote));
-        let key = self.keys.exchange_secret.derive_pair_key(&record.exchange_key, &local_name, &remote_name)?;
+        let key = self.derive_pair_key(remote, &record.exchange_key)?;
         if let Some(predecessor) = self.neighbors.find_by_index(remote.index) {
             self.remove_neighbor(predecessor);
         }
@@ -292,6 +295,23 @@ impl Transport {
         let Endpoint { index, incarnation } = remote;
         let name = Name::Admitted { index, site: record.site, incarnation, token, incoming_token };
         Some(self.insert_neighbor(Session::new(name, key, self.protector.packet_counter, 0)))
+    }
+
+    fn derive_pair_key(&mut self, remote: Endpoint, exchange_key: &[u8; 32]) -> Option<PairKey> {
+        self.statistics.key_agreements += 1;
+        let (local_name, remote_name) = (encode_endpoint(self.protector.local?), encode_endpoint(remote));
+        self.keys.exchange_secret.derive_pair_key(exchange_key, &local_name, &remote_name)
+    }
+
+    /// Removes a neighbor of an undone history whose endpoint the restored `directory` has given to another process.
+    fn check_pair_key(&mut self, directory: &Directory, id: NeighborId) {
+        let Some(remote) = self.neighbors[id].session.endpoint() else { return };
+        let Some(record) = find_record(Some(directory), remote) else { return };
+        let name = encode_endpoint(remote);
+        let mac = self.derive_pair_key(remote, &record.exchange_key).map(|key| key.compute_mac(&name, &[]));
+        if mac.is_none_or(|mac| !self.neighbors[id].session.key.verify_mac(&name, &[], &mac)) {
+            self.remove_neighbor(id);
+        }
     }
 
     fn insert_neighbor(&mut self, session: Session) -> NeighborId {
