@@ -212,6 +212,7 @@ impl Member {
     /// Redirects the calls and fetches whose primary has changed.
     pub fn handle_directory_update(&mut self, context: &Context, update: &DirectoryUpdate) {
         self.outbox.remove_stale_hints(context, update);
+        self.inbox.follow_history(context);
         self.inbox.reroute_fetches(context, &self.outbox, update);
         self.calls.reroute_calls(context, &mut self.outbox);
     }

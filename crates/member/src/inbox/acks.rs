@@ -61,6 +61,11 @@ impl UnsavedAcks {
         self.targets.contains_key(&key) || self.ended_groups.contains(&key) || self.late_targets.contains_key(&key)
     }
 
+    /// Stops waiting for the confirmation of the acks of an undone history.
+    pub fn discard_targets(&mut self) {
+        (self.targets, self.ended_groups, self.late_targets) = Default::default();
+    }
+
     pub fn confirm_end(&mut self, key: Key) {
         self.ended_groups.insert(key);
     }

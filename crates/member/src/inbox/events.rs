@@ -7,7 +7,7 @@ use super::table::Key;
 use crate::outbox::Outbox;
 use listcast_directory::Context;
 use listcast_group::protocol::Message;
-use listcast_group::{EventId, EventRef, EventSink, GroupName, Position, Sequence};
+use listcast_group::{EventId, EventRef, EventSink, GapReason, GroupName, Position, Sequence};
 use listcast_wire::{RateBudget, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -172,7 +172,7 @@ impl Inbox {
         let Some(key) = self.table.find_key(group) else { return };
         self.table.entries[key].update_rare_fields(|fields| (fields.is_paused, fields.is_resumed) = (false, true));
         if should_rewind {
-            self.table.entries[key].rewind(None);
+            self.table.entries[key].rewind(None, self.index_floor);
         }
         self.mark_changed(key);
     }
@@ -201,11 +201,17 @@ impl Inbox {
             self.blocked.event_count = self.blocked.event_count.wrapping_add(usize::from(!subscriber.is_full));
             !subscriber.is_full
         };
+        let ambiguous_cursor = membership.get_rare_fields().ambiguous_cursor;
         loop {
             let group = membership.name.as_str();
             let (event, position) = match membership.find_next_step() {
                 Step::Event(event, position) => (event, position),
                 Step::Messages(first, last) => match self.buffers.find_message(key, first) {
+                    Lookup::Found(&Message { sequence, .. }) if sequence <= last.min(ambiguous_cursor) => {
+                        let (last_sequence, reason) = (last.min(ambiguous_cursor), GapReason::Lost);
+                        let gap = EventRef::Gap { group, first_sequence: sequence, last_sequence, reason };
+                        (gap, Position::from_sequence(last_sequence))
+                    }
                     Lookup::Found(&Message { sequence, sender, ref key, ref payload }) if sequence <= last => {
                         let event = EventRef::Message { group, sequence, sender, key: key.as_deref(), payload };
                         (event, Position::from_sequence(sequence))
@@ -215,6 +221,13 @@ impl Inbox {
                         continue;
                     }
                     Lookup::Missing => match membership.find_gap(first, last) {
+                        // The present history has no messages with these sequences, so the cursor skips none.
+                        Some((EventRef::Gap { last_sequence, reason: GapReason::Lost, .. }, _))
+                            if first <= ambiguous_cursor =>
+                        {
+                            membership.delivered = Position::from_sequence(last_sequence.min(ambiguous_cursor));
+                            continue;
+                        }
                         Some(gap) => gap,
                         None => return false,
                     },

@@ -383,6 +383,9 @@ impl Inbox {
         let Some(key) = self.table.find_key(status.group.as_str()) else { return };
         let Some(fetch) = self.fetches.pending.get(&key).filter(|fetch| fetch.id == id) else { return };
         let Some((requested, primary)) = fetch.request else { return };
+        if status.log_index < self.index_floor {
+            return self.back_off(context, key);
+        }
         // One sample can only double the timeout, so that an outage does not leave a long one behind.
         let sample = (context.now - fetch.start_time).min(2 * self.fetches.round_trip.get_timeout());
         self.fetches.round_trip.add_sample(sample.min(MAX_RETRY_DELAY));

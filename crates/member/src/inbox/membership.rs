@@ -38,6 +38,9 @@ pub(super) struct RareFields {
     early_event_id: EventId,
     /// The subscription's cursor, if it was beyond the last ack.
     cursor: Sequence,
+    /// That cursor, if it may count the messages of a history that a restore has undone. The restored nodes may have given
+    /// their sequences to other messages, so the unacknowledged messages up to it are a gap.
+    pub ambiguous_cursor: Sequence,
     /// Without an interval, an upper bound of the group's last sequence.
     sequence_bound: Sequence,
     /// Whether the shard has accepted an ack beyond `head`. Nothing is delivered until a later fetch is answered.
@@ -209,17 +212,31 @@ impl Membership {
     }
 
     /// Starts a subscription after `cursor`, or else after the last ack.
-    pub fn rewind(&mut self, cursor: Option<Sequence>) {
+    pub fn rewind(&mut self, cursor: Option<Sequence>, index_floor: u64) {
         self.delivered = Position::from_sequence(cursor.unwrap_or(0));
         self.cursor_state = cursor.map_or(CursorState::Absent, |_| CursorState::Unverified);
         self.announced_sequence = self.head;
-        self.update_rare_fields(|fields| (fields.is_paused, fields.cursor) = (false, 0));
-        self.verify_cursor(false);
+        self.update_rare_fields(|fields| (fields.is_paused, fields.cursor, fields.ambiguous_cursor) = (false, 0, 0));
+        self.verify_cursor(false, index_floor);
+    }
+
+    /// Forgets the status and the acks of an undone history. The position of a subscription becomes its cursor.
+    pub fn discard_history(&mut self, has_subscriber: bool, index_floor: u64) {
+        let RareFields { is_paused, ambiguous_cursor, .. } = self.get_rare_fields();
+        let position = match self.cursor_state {
+            CursorState::Absent => Some(self.delivered.max(self.acknowledged).sequence).filter(|&cursor| cursor > 0),
+            _ => Some(self.delivered.sequence.max(ambiguous_cursor)),
+        };
+        let Self { progress_time, size_class, is_unsaved, report_mode, is_changed, blocked_queue, .. } = *self;
+        let empty = Self::new(self.name.clone());
+        *self = Self { progress_time, size_class, is_unsaved, report_mode, is_changed, blocked_queue, ..empty };
+        self.rewind(position.filter(|_| has_subscriber), index_floor);
+        self.update_rare_fields(|fields| fields.is_paused = is_paused);
     }
 
     /// Accepts the subscriber's cursor if its message is known to exist. `is_status_current` says that the status was
-    /// taken after the subscription started.
-    pub fn verify_cursor(&mut self, is_status_current: bool) {
+    /// taken after the subscription started. A cursor below `index_floor` is from before the last restore.
+    pub fn verify_cursor(&mut self, is_status_current: bool, index_floor: u64) {
         let cursor = self.delivered.sequence;
         // An inferred status says nothing about the messages before it.
         let is_covered = cursor <= self.head && (self.status_index > 0 || cursor >= self.acknowledged.sequence);
@@ -230,6 +247,10 @@ impl Membership {
             let unacknowledged_cursor =
                 Some(self.delivered.sequence).filter(|&cursor| cursor > self.acknowledged.sequence);
             self.update_rare_fields(|fields| fields.cursor = unacknowledged_cursor.unwrap_or(0));
+            if unacknowledged_cursor.is_some() && cursor < index_floor {
+                self.update_rare_fields(|fields| fields.ambiguous_cursor = cursor);
+                self.delivered = self.acknowledged;
+            }
         }
     }
 
@@ -310,7 +331,11 @@ impl Membership {
             if let Some((first_sequence, last_sequence)) =
                 skipped.filter(|_| self.cursor_state == CursorState::Verified)
             {
-                let gap = EventRef::Gap { group, first_sequence, last_sequence, reason: GapReason::Acknowledged };
+                let (last_sequence, reason) = match self.get_rare_fields().ambiguous_cursor {
+                    cursor if first_sequence <= cursor => (last_sequence.min(cursor), GapReason::Lost),
+                    _ => (last_sequence, GapReason::Acknowledged),
+                };
+                let gap = EventRef::Gap { group, first_sequence, last_sequence, reason };
                 return Step::Event(gap, Position::from_sequence(last_sequence));
             }
             let (join, first_sequence) = (interval.get_join_position(), interval.first_sequence);

@@ -15,7 +15,7 @@ pub use absence::AbsenceState;
 
 use crate::outbox::Outbox;
 use bytes::Bytes;
-use listcast_directory::Context;
+use listcast_directory::{Context, DirectoryPosition};
 use listcast_group::delivery::{Broadcast, GroupStatus, MessageBatch, MulticastMessage, ReportMode};
 use listcast_group::protocol::Message;
 use listcast_group::{EventRef, EventSink, GroupName, OperationError, Position, Sequence, SubscriberId};
@@ -83,6 +83,9 @@ pub(crate) struct Inbox {
     fetches: fetches::FetchQueue,
     acks: acks::UnsavedAcks,
     pub notices: VecDeque<Notice>,
+    directory_position: Option<DirectoryPosition>,
+    /// The index floor of the last restore. A status below it is from a primary that has yet to skip there.
+    index_floor: u64,
     rng: SmallRng,
 }
 
@@ -108,7 +111,26 @@ impl Inbox {
             fetches: Default::default(),
             acks: Default::default(),
             notices: VecDeque::new(),
+            directory_position: None,
+            index_floor: 0,
             rng,
+        }
+    }
+
+    /// Must follow each change of the directory. Discards what was learned from a history that a restore has undone.
+    pub fn follow_history(&mut self, context: &Context) {
+        let directory = context.directory;
+        let previous = std::mem::replace(&mut self.directory_position, directory.get_position());
+        let is_restored = std::mem::replace(&mut self.index_floor, directory.get_index_floor()) < self.index_floor;
+        if !is_restored || previous.is_none_or(|old| directory.has_ancestor(old.generation_id, old.version)) {
+            return;
+        }
+        self.buffers = Default::default();
+        self.fetches.cancel_all();
+        self.acks.discard_targets();
+        for key in Vec::from_iter(self.table.entries.iter().map(|(key, _)| key)) {
+            self.table.entries[key].discard_history(self.subscriber.is_some(), self.index_floor);
+            self.mark_changed(key);
         }
     }
 
@@ -116,7 +138,7 @@ impl Inbox {
         self.replace_subscriber(Some(Subscriber { id, is_full: self.acks.is_draining }));
         for (group, cursor) in cursors {
             let key = self.table.find_or_insert_key(&group);
-            self.table.entries[key].rewind(Some(cursor));
+            self.table.entries[key].rewind(Some(cursor), self.index_floor);
             self.mark_changed(key);
         }
     }
@@ -132,7 +154,7 @@ impl Inbox {
         self.fetches.cancel_all();
         self.changed.clear();
         for (key, membership) in &mut self.table.entries {
-            membership.rewind(None);
+            membership.rewind(None, self.index_floor);
             (membership.is_streaming, membership.blocked_queue, membership.is_changed) = (false, None, true);
             self.changed.push_back(key);
         }
@@ -280,6 +302,9 @@ impl Inbox {
 
     /// Handles a status that the primary has sent because it lacks a report.
     pub fn handle_status(&mut self, context: &Context, status: GroupStatus) {
+        if status.log_index < self.index_floor {
+            return;
+        }
         let key = self.table.find_or_insert_key(&status.group);
         let (received, last_sequence) = (self.table.entries[key].get_received(), status.last_sequence);
         if self.table.entries[key].has_status() || status.log_index > self.table.get_watermark(key).log_index {
@@ -298,7 +323,7 @@ impl Inbox {
     /// after the subscription started.
     fn verify_inputs(&mut self, context: &Context, key: Key, is_status_current: bool) {
         self.mark_changed(key);
-        self.table.entries[key].verify_cursor(is_status_current);
+        self.table.entries[key].verify_cursor(is_status_current, self.index_floor);
         self.verify_acks(context, key);
         let membership = &self.table.entries[key];
         let (cursor, head) = (membership.delivered.sequence, membership.get_sequence_bound());

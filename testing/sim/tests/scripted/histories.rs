@@ -328,3 +328,39 @@ fn only_replica_refuses_after_a_rollback_within_its_epoch_until_an_operator_acce
     assert_delivery(&mut simulation, GROUP, &saved);
     Ok(())
 }
+
+#[test]
+fn sends_before_the_recovery_of_restored_nodes_are_delivered_or_within_a_gap() -> TestResult {
+    for (is_receiver_stopped, send_count) in [(false, 3), (false, 8), (true, 3), (true, 8)] {
+        let mut simulation = start_cluster(1, 2, |_| {})?;
+        simulation.apply_fault(Fault::Kill(SENDER))?;
+        let images = back_up_cluster(&mut simulation)?;
+        let sender_image = simulation.capture_image(SENDER);
+        simulation.apply_fault(Fault::Start(SENDER))?;
+        simulation.advance_time(SECOND * 2)?;
+        let undone = save_messages(&mut simulation, GROUP, 5)?;
+        assert_delivery(&mut simulation, GROUP, &undone);
+        // No peer that the restored nodes can reach knows of the undone history.
+        let isolation = Partition { is_symmetric: true, ..block_links(RECEIVER, 0..16) };
+        apply_faults(&mut simulation, is_receiver_stopped.then_some(Fault::Kill(RECEIVER)))?;
+        simulation.apply_fault(Fault::AddPartition(isolation.clone()))?;
+        let mut images = images.iter().chain([&sender_image]).enumerate();
+        images.try_for_each(|(peer, image)| simulation.restore_image(peer, image))?;
+        apply_faults(&mut simulation, (0..=SENDER).map(Fault::Start))?;
+        simulation.advance_time(SECOND * 10)?;
+        let saved = save_messages(&mut simulation, GROUP, send_count)?;
+        simulation.apply_fault(Fault::RemovePartition(isolation))?;
+        simulation.advance_time(SECOND * 10)?;
+        simulation.recover_cluster(0)?;
+        let later = save_messages(&mut simulation, GROUP, 1)?;
+        assert_delivery(&mut simulation, GROUP, &later);
+        let gaps = list_lost_gaps(&simulation, RECEIVER);
+        for (sequence, message) in saved {
+            let expected = Observation::Message { group: GROUP, sequence, message: Some(message) };
+            let is_delivered = iter_observations(&simulation, RECEIVER).any(|observation| *observation == expected);
+            let is_in_gap = gaps.iter().any(|&(first, last)| (first..=last).contains(&sequence));
+            assert!(is_delivered || (is_in_gap && undone.contains_key(&sequence)), "{sequence} is not in {gaps:?}");
+        }
+    }
+    Ok(())
+}
