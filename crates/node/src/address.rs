@@ -6,7 +6,9 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 use tokio::task::JoinSet;
 
-const RESOLVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a start waits for further seeds once it has an address. A lookup itself has only the resolver's timeouts, which
+/// depend on the number of name servers and search domains.
+const START_RESOLVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Also keeps a node that waits for the network below the start limit of `deploy/listcast.service`.
 const INTERFACE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -28,15 +30,34 @@ impl Seeds {
 
     /// Returns the given addresses, then the remembered ones. A name that does not resolve is logged and skipped.
     pub(crate) async fn resolve(self) -> Vec<SocketAddr> {
-        let lookups = self.names.into_iter().map(|name| async move {
-            resolve_name(&name, self.local_address)
+        self.resolve_names(Duration::MAX, resolve_name).await
+    }
+
+    /// Like [`Self::resolve`], but skips slow names if there is another address. The node resolves them while it is not ready.
+    pub(crate) async fn resolve_for_start(self) -> Vec<SocketAddr> {
+        self.resolve_names(START_RESOLVE_TIMEOUT, resolve_name).await
+    }
+
+    async fn resolve_names<F>(self, timeout: Duration, resolve_name: fn(String, SocketAddr) -> F) -> Vec<SocketAddr>
+    where
+        F: Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static,
+    {
+        let mut lookups = JoinSet::from_iter(self.names.into_iter().map(|name| async move {
+            resolve_name(name.clone(), self.local_address)
                 .await
                 .inspect_err(|error| tracing::warn!(seed = ?name, %error, "cannot resolve a seed"))
                 .unwrap_or_default()
-        });
-        let given = lookups.collect::<JoinSet<_>>().join_all().await;
+        }));
+        let (mut given, mut timer) = (Vec::new(), std::pin::pin!(tokio::time::sleep(timeout)));
+        while !lookups.is_empty() {
+            tokio::select! {
+                biased;
+                result = lookups.join_next() => given.extend(result.and_then(Result::ok).unwrap_or_default()),
+                () = &mut timer, if !given.is_empty() || !self.remembered.is_empty() => break,
+            }
+        }
         let mut addresses = Vec::new();
-        for address in given.into_iter().flatten().chain(self.remembered) {
+        for address in given.into_iter().chain(self.remembered) {
             if !addresses.contains(&address) {
                 addresses.push(address);
             }
@@ -55,8 +76,8 @@ pub(crate) fn validate_seeds(seeds: &[String]) -> Result<Vec<String>, NodeError>
 }
 
 /// Returns the addresses of `name` that a socket bound to `local_address` can send to. The list is not empty.
-async fn resolve_name(name: &str, local_address: SocketAddr) -> io::Result<Vec<SocketAddr>> {
-    let addresses = tokio::time::timeout(RESOLVE_TIMEOUT, tokio::net::lookup_host(name)).await??;
+async fn resolve_name(name: String, local_address: SocketAddr) -> io::Result<Vec<SocketAddr>> {
+    let addresses = tokio::net::lookup_host(name).await?;
     let addresses: Vec<_> = addresses.filter(|address| is_reachable_family(local_address, address.ip())).collect();
     if addresses.is_empty() {
         return Err(io::Error::other(format!("no address has the IP version of --listen {local_address}")));
@@ -78,7 +99,7 @@ pub(crate) async fn choose_advertised_address(
     let local_address = seeds.local_address;
     let create_error = |reason| NodeError::InvalidOption { name: "--advertise", reason };
     if let Some(name) = advertise {
-        let addresses = resolve_name(name.trim(), local_address).await;
+        let addresses = resolve_name(name.trim().into(), local_address).await;
         let address = addresses.map_err(|error| create_error(format!("cannot resolve {name:?}: {error}")))?[0];
         if address.ip().is_unspecified() || address.port() == 0 {
             return Err(create_error(format!("other peers cannot send to {address}")));
@@ -117,7 +138,7 @@ pub(crate) async fn find_replacement_address(
     current: SocketAddr,
 ) -> Option<SocketAddr> {
     let is_valid = match advertise {
-        Some(name) => resolve_name(name.trim(), seeds.local_address).await.ok()?.contains(&current),
+        Some(name) => resolve_name(name.trim().into(), seeds.local_address).await.ok()?.contains(&current),
         None => {
             let local_ips = list_local_ips();
             let find_route = |remote| find_source_ip(seeds.local_address, remote);
@@ -188,7 +209,7 @@ async fn choose_interface_ip(local_address: SocketAddr) -> Result<Option<IpAddr>
         [ip] => Ok(Some(ip)),
         _ => {
             let own_name = format!("{}:0", gethostname::gethostname().to_string_lossy());
-            let own_addresses = resolve_name(&own_name, local_address).await.unwrap_or_default();
+            let own_addresses = resolve_name(own_name, local_address).await.unwrap_or_default();
             own_addresses.iter().map(SocketAddr::ip).find(|ip| candidates.contains(ip)).map(Some).ok_or_else(|| {
                 format!("it is required, because --listen {local_address} covers several addresses: {candidates:?}")
             })
@@ -220,6 +241,24 @@ mod tests {
     fn create_seeds(names: &[&str]) -> Seeds {
         let names = names.iter().map(|&name| name.into()).collect();
         Seeds { names, remembered: Vec::new(), local_address: "0.0.0.0:7".parse().unwrap() }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_seed_is_skipped_only_by_a_start_that_has_another_address() {
+        let resolve_name = |name: String, _| async move {
+            let delay_seconds: u16 = name.parse().unwrap();
+            tokio::time::sleep(Duration::from_secs(delay_seconds.into())).await;
+            Ok(vec![SocketAddr::from((Ipv4Addr::LOCALHOST, delay_seconds))])
+        };
+        for (names, timeout, expected_ports) in [
+            (["1", "40"], Duration::MAX, vec![1, 40]),
+            (["1", "40"], START_RESOLVE_TIMEOUT, vec![1]),
+            (["1", "2"], START_RESOLVE_TIMEOUT, vec![1, 2]),
+            (["20", "40"], START_RESOLVE_TIMEOUT, vec![20]),
+        ] {
+            let addresses = create_seeds(&names).resolve_names(timeout, resolve_name).await;
+            assert_eq!(Vec::from_iter(addresses.iter().map(SocketAddr::port)), expected_ports);
+        }
     }
 
     #[test]

@@ -82,6 +82,7 @@ impl EventLoop<'_> {
                 let current_address = self.supervisor.peer_options.advertised_address;
                 self.new_address = new_address.filter(|&address| address != current_address && !peer.is_ready());
                 peer.set_seeds(seed_addresses);
+                self.supervisor.update_source_ip();
             }
             Command::CreateSession(reply) => drop(reply.send(peer.create_session(now))),
             Command::Evacuate(reply) => {

@@ -82,7 +82,7 @@ impl Supervisor {
         .await?;
         let mut socket = Socket::bind(options.listen)?;
         let seeds = Seeds { names: seed_names, remembered, local_address: socket.local_address };
-        let seed_addresses = seeds.clone().resolve().await;
+        let seed_addresses = seeds.clone().resolve_for_start().await;
         let advertised_address =
             choose_advertised_address(options.advertise.as_deref(), &seeds, &seed_addresses).await?;
         socket.source_ip = choose_source_ip(options.advertise.as_deref(), socket.local_address, advertised_address);
@@ -116,6 +116,13 @@ impl Supervisor {
             multicast_source: options.multicast_source,
             directory_cache: options.directory_cache,
         })
+    }
+
+    /// Chooses the source address again, because the machine's addresses or the advertised one may have changed.
+    pub(crate) fn update_source_ip(&mut self) {
+        let advertised_address = self.peer_options.advertised_address;
+        self.socket.source_ip =
+            choose_source_ip(self.advertise.as_deref(), self.socket.local_address, advertised_address);
     }
 
     /// Opens the stores and recovers a peer from them.
@@ -201,8 +208,7 @@ impl Supervisor {
                 Exit::AddressChanged(address) => {
                     tracing::warn!(%address, "this machine's address has changed; joining again");
                     self.peer_options.advertised_address = address;
-                    self.socket.source_ip =
-                        choose_source_ip(self.advertise.as_deref(), self.socket.local_address, address);
+                    self.update_source_ip();
                     self.advertised_address.send_replace(address);
                 }
                 Exit::StorageFailed(cause) => {
@@ -212,7 +218,7 @@ impl Supervisor {
             }
             self.restart_count += 1;
             self.seeds.remembered = self.data_directory.read_peer_addresses();
-            self.peer_options.seeds = self.seeds.clone().resolve().await;
+            self.peer_options.seeds = self.seeds.clone().resolve_for_start().await;
             self.peer_options.expected_cluster_id = self.peer_options.expected_cluster_id.or(cluster_id);
             self.peer_options.random_seed = generate_random_bytes()?;
             instance = self.open_peer().await?;
@@ -264,4 +270,24 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> Result<T, NodeError> + Send + 'static,
 ) -> Result<T, NodeError> {
     tokio::task::spawn_blocking(function).await.unwrap_or(Err(NodeError::TaskFailed))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::inbox::Command;
+
+    #[tokio::test]
+    async fn source_address_is_chosen_again_with_the_seeds() {
+        let directory = tempfile::tempdir().unwrap();
+        let [data_directory, secret_file] = ["data", "secret"].map(|name| directory.path().join(name));
+        let options = NodeOptions::new(&data_directory, &secret_file, "127.0.0.1:0".parse().unwrap());
+        crate::init_cluster(crate::InitOptions { data_directory, secret_file, settings: Default::default() }).unwrap();
+        let mut supervisor = Supervisor::prepare(options).await.unwrap();
+        supervisor.socket.source_ip = Some("127.0.0.7".parse().unwrap());
+        let mut instance = supervisor.open_peer().await.unwrap();
+        let command = Command::SetAddresses { seed_addresses: Vec::new(), new_address: None };
+        EventLoop::new(&mut supervisor, &mut instance).apply_command(Time(0), command);
+        assert_eq!(supervisor.socket.source_ip, None);
+    }
 }
