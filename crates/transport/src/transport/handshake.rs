@@ -61,8 +61,18 @@ impl Transport {
         let introduction = self.neighbors[id].session.introduction_mut();
         if let Some(introduction) = introduction.filter(|introduction| now >= introduction.next_hello_at) {
             introduction.next_hello_at = now + REVALIDATION_INTERVAL;
-            let address = introduction.address;
-            self.send_hello(now, address);
+            self.send_neighbor_hellos(now, id);
+        }
+    }
+
+    /// Opens a handshake at each address of `id`. The latest one may be a port that a NAT has forgotten.
+    pub(super) fn send_neighbor_hellos(&mut self, now: Time, id: NeighborId) {
+        let Some(introduction) = self.neighbors[id].session.introduction_mut() else { return };
+        let current_address = introduction.address;
+        for address in introduction.known_addresses.clone() {
+            if address == current_address || self.find_neighbor_at(address) == Some(id) {
+                self.send_hello(now, address);
+            }
         }
     }
 

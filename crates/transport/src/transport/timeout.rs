@@ -88,7 +88,7 @@ impl Transport {
             // The neighbor may have restarted, or evicted its link.
             (None, _) if outcome.is_retransmitting => {
                 if let Some(address) = session.introduction_mut().map(|introduction| introduction.address) {
-                    self.send_hello(now, address);
+                    self.send_neighbor_hellos(now, id);
                     self.search_address_detour(now, directory, address, timeout_count);
                 }
             }

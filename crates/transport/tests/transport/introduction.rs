@@ -135,3 +135,20 @@ fn deferred_handshake_completes_with_a_later_hello() {
     network.run_for_millis(500);
     assert_eq!(network.list_frames(1).len(), 1);
 }
+
+#[test]
+fn link_whose_latest_address_fails_returns_to_an_earlier_one() {
+    for lane in [Lane::Unreliable, Lane::Control] {
+        let mut network = Network::new_unadmitted(2, 0);
+        for address in [get_address(1), get_alias(1)] {
+            network.send_to(0, Destination::Address(address), lane, "before".into());
+            network.run_for_millis(100);
+        }
+        network.unreachable_address = Some(get_alias(1));
+        for _ in 0..3 {
+            network.send_to(0, Destination::Address(get_address(1)), lane, "after".into());
+            network.run_for_millis(1000);
+        }
+        assert_eq!(network.list_frames(1).last().unwrap(), "after", "{lane:?}");
+    }
+}

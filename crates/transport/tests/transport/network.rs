@@ -64,6 +64,8 @@ pub struct Network {
     pub duplication_rate: f64,
     /// Directions, as (from, to), in which every datagram is lost.
     pub blocked: BTreeSet<(usize, usize)>,
+    /// Datagrams to this address are lost.
+    pub unreachable_address: Option<SocketAddr>,
     /// Every datagram that was transmitted.
     pub capture: Vec<Datagram>,
     pub random: SmallRng,
@@ -84,6 +86,7 @@ impl Network {
             max_sent_size: MAX_DATAGRAM_SIZE,
             duplication_rate: 0.0,
             blocked: BTreeSet::new(),
+            unreachable_address: None,
             capture: Vec::new(),
             random: SmallRng::seed_from_u64(seed),
             in_transit: BTreeMap::new(),
@@ -198,7 +201,9 @@ impl Network {
             for bytes in buffer.chunks(transmit.segment_size.unwrap_or(buffer.len())) {
                 assert!(bytes.len() <= self.max_sent_size, "a datagram has {} bytes", bytes.len());
                 let to = usize::from(transmit.destination.port() - 1000);
-                self.transmit_datagram(Datagram { from, to, bytes: bytes.to_vec() });
+                if self.unreachable_address != Some(transmit.destination) {
+                    self.transmit_datagram(Datagram { from, to, bytes: bytes.to_vec() });
+                }
             }
         }
     }
