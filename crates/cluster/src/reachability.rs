@@ -8,6 +8,7 @@ use crate::retry::Retry;
 use listcast_directory::Directory;
 use listcast_wire::{Endpoint, Time};
 use rand::RngExt;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A check that has this many unanswered attempts, after about 1.5 s, shows isolation.
@@ -18,14 +19,16 @@ const NO_QUORUM_ATTEMPT_COUNT: u32 = 14;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of random shards that are examined for a live primary.
 const SHARD_SAMPLE_COUNT: usize = 4;
-const MAX_TARGET_COUNT: usize = 16;
+/// From this attempt on, a check pings further primaries in turn, twice as many each time. Only a few of them may have a
+/// quorum, so all must have been asked before the verdict.
+const FIRST_SWEEP_ATTEMPT: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Reachability {
     retry: Retry,
     next_check_time: Time,
-    /// The latest peers that the running check has pinged, the newest first.
-    targets: Vec<Endpoint>,
+    /// The primaries and controllers that the running check has pinged.
+    targets: BTreeSet<Endpoint>,
     /// The target that has ended the last check. In an outage, it may be one of few with a quorum.
     last_witness: Option<Endpoint>,
     is_isolated: bool,
@@ -124,9 +127,9 @@ impl Reachability {
         }
         let witness =
             self.last_witness.filter(|&peer| attempt >= 2 && directory.is_live(peer) && !targets.contains(&Some(peer)));
-        for target in targets.into_iter().flatten().chain(witness) {
-            self.targets.truncate(MAX_TARGET_COUNT - 1);
-            self.targets.insert(0, target);
+        let swept = if self.is_isolated { Vec::new() } else { list_swept_primaries(directory, local, attempt) };
+        for target in BTreeSet::from_iter(targets.into_iter().flatten().chain(witness).chain(swept)) {
+            self.targets.insert(target);
             if let Some(recipient) = find_recipient(directory, target) {
                 outbox.send_ping(now, recipient, directory, attempt == 2 && !self.is_isolated);
             }
@@ -141,6 +144,15 @@ impl Reachability {
     pub fn poll_timeout(&self) -> Option<Time> {
         self.retry.deadline()
     }
+}
+
+/// Returns the primaries that `attempt` pings besides its random one.
+fn list_swept_primaries(directory: &Directory, local: Endpoint, attempt: u32) -> Vec<Endpoint> {
+    let Some(round) = attempt.min(NO_QUORUM_ATTEMPT_COUNT).checked_sub(FIRST_SWEEP_ATTEMPT) else { return Vec::new() };
+    let primaries = directory.iter_shards().filter_map(|(shard, _)| directory.get_primary(shard));
+    let primaries = BTreeSet::from_iter(primaries.filter(|&primary| primary != local));
+    let start_index = (local.index.0 as usize + (1 << round)) % primaries.len().max(1);
+    primaries.iter().copied().cycle().skip(start_index).take(primaries.len().min(1 << round)).collect()
 }
 
 pub(crate) const ISOLATION_REASON: &str = "no primary or controller with a quorum answers this node: they are stopped, the \

@@ -299,7 +299,11 @@ impl Detector {
         }
     }
 
-    fn is_busy(&self) -> bool {
+    pub fn is_investigating(&self, suspect: Endpoint) -> bool {
+        self.investigations.contains_key(&suspect)
+    }
+
+    pub fn is_busy(&self) -> bool {
         self.investigations.len() >= BUSY_INVESTIGATION_COUNT
     }
 

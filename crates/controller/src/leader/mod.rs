@@ -6,6 +6,7 @@
 mod admission;
 mod blockage;
 mod commands;
+mod connectivity;
 mod detector;
 mod draft;
 mod drains;
@@ -37,6 +38,7 @@ use crate::state::{Batch, State, find_peer};
 use crate::{ControllerOptions, ControllerOutput};
 use admission::Roster;
 use commands::DecommissionProgress;
+use connectivity::ConnectivityChecks;
 use detector::Detector;
 use draft::Draft;
 use group::GroupPlanner;
@@ -75,6 +77,7 @@ pub(crate) struct Leader {
     draft: Draft,
     roster: Roster,
     detector: Detector,
+    connectivity: ConnectivityChecks,
     shards: ShardTable,
     group: GroupPlanner,
     survey: SiteSurvey,
@@ -118,6 +121,7 @@ impl Leader {
             draft: Draft::new(now, state.directory.clone()),
             roster: Roster::new(now, state, &shards),
             detector: Detector::default(),
+            connectivity: ConnectivityChecks::default(),
             shards,
             group: GroupPlanner::default(),
             survey: SiteSurvey::default(),
@@ -149,6 +153,14 @@ impl Leader {
     ) -> bool {
         self.detect_pause(now);
         let endpoint = self.draft.find_endpoint(&sender).ok();
+        let answering_peer = endpoint.and_then(|endpoint| match request {
+            ToController::Alive { .. } => Some(endpoint),
+            ToController::ProbeResult { target, round_trip_time: Some(_), .. } => Some(target),
+            _ => None,
+        });
+        if let Some(suspect) = answering_peer.filter(|&peer| self.detector.is_investigating(peer)) {
+            self.check_connectivity(suspect, outputs);
+        }
         if let Some(endpoint) = endpoint.filter(|_| matches!(request, ToController::Alive { .. })) {
             self.detector.clear_suspicion(endpoint);
             self.deferred.silent_replicas.remove(&endpoint);
@@ -160,6 +172,9 @@ impl Leader {
                 return push_bounded(&mut self.commands, (sender, token, command));
             }
             (ToController::Shards(reports), Some(endpoint)) => {
+                if reports.iter().any(|report| matches!(report, ShardReport::NoProgress { .. })) {
+                    self.check_connectivity(endpoint, outputs);
+                }
                 for report in reports {
                     if let ShardReport::Slow { replica, latency, .. } = report {
                         self.detector.record_delay(now, &self.draft.directory, replica, latency);
@@ -178,9 +193,12 @@ impl Leader {
             }
             (ToController::ProbeResult { probe_id, target, round_trip_time, answer_delay }, Some(witness)) => {
                 self.survey.record_probe(&self.draft.directory, witness, target, round_trip_time);
-                match round_trip_time {
-                    Some(_) => self.detector.record_answer(now, &self.draft.directory, target, answer_delay),
-                    None => self.detector.record_silence(now, probe_id, witness, target, answer_delay),
+                if round_trip_time.is_some() {
+                    self.connectivity.record_answer(witness, target);
+                    self.detector.record_answer(now, &self.draft.directory, target, answer_delay);
+                } else {
+                    self.connectivity.record_silence(&self.draft.directory, probe_id, witness, target, outputs);
+                    self.detector.record_silence(now, probe_id, witness, target, answer_delay);
                 }
             }
             (ToController::PortStatus { target, is_open }, Some(witness)) => {
@@ -202,6 +220,12 @@ impl Leader {
         if let Some((reporter, suspect)) = self.get_local_endpoint().zip(directory.find_live_endpoint(peer_id)) {
             self.detector.add_suspicion(now, directory, reporter, suspect, Duration::ZERO);
             self.send_probes(now, outputs);
+        }
+    }
+
+    fn check_connectivity(&mut self, primary: Endpoint, outputs: &mut OutputQueue) {
+        if let Some(local) = self.get_local_endpoint().filter(|_| !self.detector.is_busy()) {
+            self.connectivity.start_check(&self.draft.directory, &self.shards, local, primary, outputs);
         }
     }
 
@@ -325,6 +349,7 @@ impl Leader {
         self.sweep_sites(&failures);
         self.detector.silent_hosts.drain(..).for_each(|host| self.shards.avoid_silent_host(self.draft.now, host));
         let is_roster_due = self.get_roster_deadline().is_some_and(|deadline| deadline <= self.draft.now);
+        let local = self.get_local_endpoint();
         let Self { draft, roster, shards, random, .. } = self;
         for queue in [&mut self.peer_requests, &mut self.admissions].into_iter().filter(|_| is_roster_due) {
             for (sender, request) in take_batch(queue) {
@@ -352,6 +377,7 @@ impl Leader {
                 report => shards.handle_report(draft, sender, endpoint, report),
             }
         }
+        self.connectivity.replace_primaries(draft, shards, local);
         shards.run_watches(draft);
         shards.repair_shards(draft);
         shards.rebalance_shards(draft);

@@ -107,8 +107,12 @@ impl ShardTable {
     }
 
     pub fn is_primary(&self, endpoint: Endpoint) -> bool {
-        let mut assignments = self.loads.iter_shards(endpoint.index).filter_map(|shard| self.assignments.get(&shard));
-        assignments.any(|assignment| assignment.primary == endpoint)
+        self.iter_primary_assignments(endpoint).next().is_some()
+    }
+
+    pub fn iter_primary_assignments(&self, primary: Endpoint) -> impl Iterator<Item = &Assignment> {
+        let assignments = self.loads.iter_shards(primary.index).filter_map(|shard| self.assignments.get(&shard));
+        assignments.map(Arc::as_ref).filter(move |assignment| assignment.primary == primary)
     }
 
     fn update_candidate(&mut self, directory: &Directory, index: PeerIndex) {

@@ -137,8 +137,7 @@ fn members_whose_copies_together_exceed_the_uplink_of_the_primary_catch_up() -> 
     simulation.check_convergence()
 }
 
-#[test]
-fn idle_peers_keep_finding_the_few_shards_that_have_a_quorum() -> TestResult {
+fn start_outage_with_one_primary() -> Result<Simulation, listcast_sim::check::Violation> {
     let mut simulation = start_cluster(1, 40, |configuration| {
         let settings = &mut configuration.settings;
         (settings.replica_count, settings.write_quorum, settings.initial_shard_count) = (1, 1, 16);
@@ -146,9 +145,55 @@ fn idle_peers_keep_finding_the_few_shards_that_have_a_quorum() -> TestResult {
     simulation.advance_time(SECOND * 20)?;
     let survivor = simulation.find_primary(GROUP).unwrap();
     apply_faults(&mut simulation, STORAGE_PEERS.filter(|&peer| peer != survivor).map(Fault::Kill))?;
-    // A peer that has never heard from the survivor may need longer than one check to find it.
+    Ok(simulation)
+}
+
+fn has_unready_peer(simulation: &Simulation) -> bool {
+    (SENDER..SENDER + 40).any(|peer| !simulation.is_ready(peer))
+}
+
+#[test]
+fn idle_peers_keep_finding_the_few_shards_that_have_a_quorum() -> TestResult {
+    let mut simulation = start_outage_with_one_primary()?;
     simulation.advance_time(SECOND * 40)?;
-    let has_unready_peer = |simulation: &Simulation| (SENDER..SENDER + 40).any(|peer| !simulation.is_ready(peer));
     assert!(!simulation.wait_until(SECOND * 60, has_unready_peer)?);
+    save_message(&mut simulation)
+}
+
+#[test]
+fn live_primary_without_a_path_to_the_leader_or_to_its_backups_is_replaced() -> TestResult {
+    const RELAY: PeerNumber = RECEIVER;
+    for reaches_leader in [false, true] {
+        let mut simulation = start_cluster(1, 2, |_| {})?;
+        while simulation.find_controller_leader() == simulation.find_primary(GROUP) {
+            let leader = simulation.find_controller_leader().unwrap();
+            simulation.apply_fault(Fault::Kill(leader))?;
+            simulation.advance_time(SECOND * 5)?;
+            simulation.apply_fault(Fault::Start(leader))?;
+            simulation.advance_time(SECOND * 20)?;
+        }
+        let (replicas, leader) = (list_replicas(&simulation), simulation.find_controller_leader().unwrap());
+        let backups = Vec::from_iter(replicas[1..].iter().copied().filter(|&peer| peer != leader));
+        let blocked_at_relay = if reaches_leader { backups } else { vec![leader, backups[0]] };
+        for partition in [block_links(replicas[0], 0..RELAY), block_links(RELAY, blocked_at_relay)] {
+            simulation.apply_fault(Fault::AddPartition(Partition { is_symmetric: true, ..partition }))?;
+        }
+        start_sends(&mut simulation, 1);
+        simulation.advance_time(SECOND * 15)?;
+        // The old primary's penalty expires meanwhile.
+        for _ in 0..60 {
+            save_message(&mut simulation)?;
+            simulation.advance_time(SECOND)?;
+        }
+        simulation.heal_faults()?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn first_check_of_an_outage_finds_the_only_primary_with_a_quorum() -> TestResult {
+    let mut simulation = start_outage_with_one_primary()?;
+    assert!(!simulation.wait_until(SECOND * 20, has_unready_peer)?);
     save_message(&mut simulation)
 }
