@@ -1,6 +1,6 @@
 """A node must reach its seeds by name while the first of two name servers is down. `--control` keeps both up."""
 
-from support import *
+from support import IS_CONTROL, Cluster, NameServer, place_on_machine, print_line, run_script, run_shell, wait_until
 
 
 def main():
