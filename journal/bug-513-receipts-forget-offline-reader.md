@@ -9,7 +9,8 @@ messages.
 
 **Fix.** Every archived membership that had a message raises it.
 
-**Cost.** More queries for receipts restore the group's archived former members. Those that were archived before the upgrade are counted only once
-another one has been.
+**Cost.** More queries for receipts restore the group's archived former members. The first fix missed those that 11f5469 had archived. So while
+rows from before the upgrade can exist, about seven periods, each query for receipts of an older group scans the archive and restores its former members.
 
-**Test.** `receipts_count_a_reader_that_is_removed_while_it_is_offline` in crates/shard.
+**Test.** `receipts_count_a_reader_that_is_removed_while_it_is_offline` and
+`receipts_restore_a_reader_that_was_archived_before_the_upgrade` in crates/shard. The upgrade was also run on real processes before and after.

@@ -138,8 +138,12 @@ impl ShardState {
 
     /// Returns the locators of the archived members of `name`, and of its former members that may be owed `sequence`.
     pub fn list_archived(&self, name: &GroupName, sequence: Sequence) -> Vec<Locator> {
+        // Format version 2 archived a former member that had acknowledged everything without telling its group.
+        let has_earlier_rows = Some(self.header.generations.get_first_notice_index()) < self.header.upgrade_index;
+        let may_have_earlier_row =
+            |group: &Group| has_earlier_rows && group.predates_upgrade() && sequence <= group.last_sequence;
         match self.find_live_group(name) {
-            Some(group) if group.has_archived_former_members(sequence) => {
+            Some(group) if group.has_archived_former_members(sequence) || may_have_earlier_row(group) => {
                 self.archive.list_group_locators(name, group.get_page_count(), true)
             }
             Some(group) if group.get_archived_member_count() > 0 => {

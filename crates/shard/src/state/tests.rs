@@ -121,6 +121,42 @@ fn row_of_a_deleted_name_does_not_depend_on_the_sequence_floor_of_the_replica() 
     }
 }
 
+/// Returns a state that format version 2 has stored: peer 2 was sent message 1 of "room" at index 3, and `effects` followed.
+fn create_upgraded_state(effects: Vec<Effect>) -> (ShardState, GroupName) {
+    let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
+    let (name, peer): (GroupName, _) = ("room".parse().unwrap(), PeerId([2; 16]));
+    state.apply_entry(storage, 1, Entry::Tick { clock: 0, retention_millis: 1000 });
+    apply_effect(&mut state, storage, 2, "room", 1, Effect::Create { members: vec![peer], options: Box::default() });
+    let send = Effect::Send { payload: Bytes::new(), key: None, idempotency_key: Some("a".into()) };
+    apply_effect(&mut state, storage, 3, "room", 1, send);
+    let recipients = vec![(peer, Position { sequence: 1, event_id: 2 })];
+    state.apply_entry(storage, 4, Entry::Progress(vec![GroupProgress { group: name.clone(), recipients }]));
+    (5..).zip(effects).for_each(|(index, effect)| apply_effect(&mut state, storage, index, "room", 2, effect));
+    if state.groups.get(&name).unwrap().find_member(peer).is_none() {
+        state.apply_entry(storage, 8, Entry::Archive { group: name.clone(), peers: vec![peer] });
+    }
+    state.groups.get_mut(&name).unwrap().clear_version_3_fields();
+    state.apply_entry(storage, 9, Entry::Upgrade);
+    (state, name)
+}
+
+#[test]
+fn key_from_before_the_upgrade_may_be_inherited_unless_a_membership_includes_its_message() {
+    let create = Effect::Create { members: vec![PeerId([3; 16])], options: Box::default() };
+    for (effects, expected) in [(vec![Effect::Delete, create], [true, false]), (Vec::new(), [false, false])] {
+        let (state, name) = create_upgraded_state(effects);
+        let group = state.groups.get(&name).unwrap();
+        assert_eq!(group.get_inherited_sequence(), 0);
+        assert_eq!([3, 10].map(|row_index| group.may_have_inherited_key(1, row_index, &state.header)), expected);
+    }
+}
+
+#[test]
+fn receipts_restore_a_reader_that_was_archived_before_the_upgrade() {
+    let (state, name) = create_upgraded_state(vec![Effect::Leave(PeerId([2; 16]))]);
+    assert_eq!([1, Sequence::MAX].map(|sequence| state.list_archived(&name, sequence).len()), [1, 0]);
+}
+
 #[test]
 fn key_from_before_the_upgrade_lasts_for_the_longer_period_of_its_group() {
     let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));

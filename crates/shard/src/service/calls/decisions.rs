@@ -56,11 +56,14 @@ impl Server<'_> {
     }
 
     fn decide_send(&mut self, caller: PeerId, call: &Call, send: SendRef, row: StoredRow) -> Decision {
-        if let StoredRow::KeyedSend(earlier) = row {
+        if let StoredRow::KeyedSend(earlier, row_index) = row {
             let is_equal = earlier.digest.is_none_or(|digest| digest == hash_message(send.key, send.payload))
                 && send.expected_sequence.is_none_or(|expected| expected == earlier.sequence);
-            let inherited_sequence = self.state.groups.get(&call.group).map_or(0, Group::get_inherited_sequence);
-            match (earlier.sequence <= inherited_sequence, is_equal) {
+            let is_inherited = self.state.groups.get(&call.group).is_some_and(|group| {
+                earlier.sequence <= group.get_inherited_sequence()
+                    || (is_equal && group.may_have_inherited_key(earlier.sequence, row_index, &self.state.header))
+            });
+            match (is_inherited, is_equal) {
                 (false, true) => return Ok((earlier.sequence, None)),
                 (false, false) => return Err(Refusal { reason: IdempotencyConflict, value: earlier.sequence }),
                 // A retry must not be saved again, and a new send must not be acknowledged unless it is saved.

@@ -1,8 +1,9 @@
 //! Which rows of idempotency keys a name has, and their age and size, in memory that does not grow with their number.
 
-use super::{CLOCK_PRECISION_MILLIS, Group, Lifecycle};
+use super::{CLOCK_PRECISION_MILLIS, Group, Lifecycle, Recipient};
 use crate::state::Header;
 use crate::state::entry::ClockMillis;
+use listcast_group::Sequence;
 use serde::{Deserialize, Serialize};
 
 /// What an idempotency key adds to its name's share of the disk.
@@ -88,6 +89,27 @@ impl Group {
         header.is_upgraded()
             && self.get_settings().retention_ms.is_some()
             && header.generations.get_key_indexes().is_some_and(|(_, last_index)| !self.has_key_row(last_index))
+    }
+
+    /// Returns whether an earlier release has stored the group's creation.
+    pub(in crate::state) fn predates_upgrade(&self) -> bool {
+        self.first_sequence == 0
+    }
+
+    /// Returns whether the key of `sequence`, whose row has `row_index`, may be that of a predecessor which an earlier
+    /// release did not record. A deletion ends every membership, so one that includes `sequence` rules that out.
+    pub fn may_have_inherited_key(&self, sequence: Sequence, row_index: u64, header: &Header) -> bool {
+        self.predates_upgrade()
+            && header.upgrade_index.is_none_or(|index| row_index < index)
+            && self.get_member_count() > 0
+            && self.iter_members().filter_map(Recipient::get_open_interval).all(|open| open.first_sequence > sequence)
+    }
+
+    /// Clears what format version 2 did not store.
+    #[cfg(test)]
+    pub(in crate::state) fn clear_version_3_fields(&mut self) {
+        self.first_sequence = 0;
+        self.extras.iter_mut().for_each(|extras| extras.last_archived_sequence = 0);
     }
 
     /// Must follow the upgrade, and each change of the settings.
