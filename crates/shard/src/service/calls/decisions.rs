@@ -56,7 +56,8 @@ impl Server<'_> {
     }
 
     fn decide_send(&mut self, caller: PeerId, call: &Call, send: SendRef, row: StoredRow) -> Decision {
-        if let StoredRow::KeyedSend(earlier, row_index) = row {
+        if let StoredRow::KeyedSend(earlier) = row {
+            let (earlier, row_index) = earlier;
             let is_equal = earlier.digest.is_none_or(|digest| digest == hash_message(send.key, send.payload))
                 && send.expected_sequence.is_none_or(|expected| expected == earlier.sequence);
             let is_inherited = self.state.groups.get(&call.group).is_some_and(|group| {

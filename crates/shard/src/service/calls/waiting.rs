@@ -26,7 +26,7 @@ pub(super) enum StoredRow {
     /// The call needs no row, or a verified read has found none.
     Absent,
     /// A key's row and its index.
-    KeyedSend(KeyedSend, u64),
+    KeyedSend((KeyedSend, u64)),
     DeletedName(Sequence),
 }
 
@@ -163,7 +163,7 @@ impl Server<'_> {
             Some(row) if needs_name => {
                 decode(&row.value).ok().filter(|last| *last < MAX_COUNTER).map(StoredRow::DeletedName)
             }
-            Some(row) => decode(&row.value).ok().map(|send| StoredRow::KeyedSend(send, row.index)),
+            Some(row) => decode(&row.value).ok().map(|send| StoredRow::KeyedSend((send, row.index))),
         };
         Some(row.filter(|_| result.is_complete).ok_or(RowUnavailable))
     }
