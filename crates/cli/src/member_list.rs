@@ -92,11 +92,13 @@ fn remove_comment(line: &str) -> Option<&str> {
 
 /// Returns whether the `#` between `before` and `after` is that of a column such as `Player #1` or `C#`.
 fn is_part_of_name(before: &str, after: &str) -> bool {
-    let Some((number, _)) = after.split_once(DELIMITERS) else { return false };
+    let Some((number, columns)) = after.split_once(DELIMITERS) else { return false };
     let number = number.trim_end_matches('"');
     let follows_word = if number.is_empty() { before } else { before.trim_end() }.ends_with(char::is_alphanumeric);
     follows_word
         && !has_peer(before)
+        // A peer among other words, as in `Bob #2024, was ID`, may be in a comment.
+        && columns.split(DELIMITERS).find(|column| has_peer(column)).is_none_or(|column| split_fields(column).next().is_some_and(has_peer))
         && number.len() <= MAX_WORD_HEX_DIGITS
         && number.bytes().all(|byte| byte.is_ascii_digit())
 }
@@ -158,6 +160,7 @@ mod tests {
         for line in [
             format!("Bob, # removed, was {other}"),
             format!("Bob # removed,{other}"),
+            format!("Bob #2024, was {other}"),
             format!("Bob,#{other}"),
             format!("Bob,#12,{other}"),
             format!("\"# {other}, left in March\""),

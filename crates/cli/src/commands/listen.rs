@@ -9,7 +9,7 @@ use crate::{
 use anyhow::{Context, ensure};
 use clap::builder::FalseyValueParser;
 use listcast_client::{
-    Client, Event, GapReason, GroupName, OperationError, Role, Sequence, SubscribeOptions, Subscription,
+    Client, ErrorCode, Event, GapReason, GroupName, OperationError, Role, Sequence, SubscribeOptions, Subscription,
 };
 use listcast_frames::json::encode_event;
 use std::time::Duration;
@@ -47,6 +47,7 @@ pub async fn run_listen(mut arguments: ListenArguments, output: Output) -> anyho
     let mut options = arguments.connection.create_options(Role::Application)?;
     options.acks_membership_events = false;
     let client = Client::connect(options).await.map_err(OperationError::from)?;
+    refuse_cursor_lists(&client, &arguments.cursors).await?;
     let options = SubscribeOptions { cursors: std::mem::take(&mut arguments.cursors), takeover: arguments.takeover };
     let mut subscription =
         if arguments.shared { client.subscribe_shared().await } else { client.subscribe(options).await }?;
@@ -117,6 +118,21 @@ pub fn format_event(event: &Event, output: Output) -> String {
         Event::LongAbsence => "long absence: memberships that ended meanwhile may have been dropped".to_owned(),
         Event::Left { group, last_sequence, .. } => format!("{group:?} left; last sequence {last_sequence}"),
     }
+}
+
+/// `a=5,b=6` is a cursor of the group `a=5,b`. It is refused if only `a` exists, before any message repeats.
+async fn refuse_cursor_lists(client: &Client, cursors: &[(GroupName, Sequence)]) -> anyhow::Result<()> {
+    for (group, _) in cursors {
+        if let Some(Ok((first_group, _))) = group.as_str().split_once([',', ' ']).map(|(first, _)| parse_cursor(first))
+            && client.describe_group(group).await.is_err_and(|error| error.code == ErrorCode::GroupNotFound)
+        {
+            ensure!(
+                client.describe_group(&first_group).await.is_err(),
+                "--cursor names the group {group:?}, which does not exist; give one --cursor per group"
+            );
+        }
+    }
+    Ok(())
 }
 
 fn parse_cursor(text: &str) -> anyhow::Result<(GroupName, Sequence)> {

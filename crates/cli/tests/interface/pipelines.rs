@@ -138,3 +138,12 @@ async fn command_waits_for_a_node_that_restarts() {
     cluster.restart_node(0).await.unwrap();
     get_stdout(await_in_time(process.wait_with_output()).await.unwrap());
 }
+
+#[tokio::test]
+async fn listen_refuses_a_list_in_one_cursor_before_it_prints() {
+    let cluster = start_cluster(1).await;
+    create_backlog(&cluster, 1, 1).await;
+    let output = run_on_node(&cluster, &["listen", "--count", "1", "--cursor", "room=1,other=0"]).await;
+    assert_failure(&output, 1, "one --cursor per group");
+    assert!(output.stdout.is_empty());
+}
