@@ -162,3 +162,19 @@ def test_acks_of_a_worker_are_saved_after_its_group_has_moved(environment):
     environment.proxy.is_accepting = True
     first.call("close")
     assert environment.get_cursor() == 3
+
+
+def test_closing_worker_keeps_its_groups_through_a_reconnect(environment):
+    first, second = start_workers(environment)
+    closing = first.start_call("close")
+    first.call("connection_state")
+    environment.proxy.is_accepting = False
+    environment.proxy.disconnect()
+    wait_until(lambda: environment.node.get_metric("stream_subscribers") == 0, "the disconnect")
+    environment.proxy.is_accepting = True
+    wait_until(lambda: closing.done() or environment.node.get_metric("stream_subscribers") == 2, "the reconnect")
+    assert not closing.done()
+    ack_messages(first, 1, 2, 3)
+    get_result(closing)
+    send_messages(second, environment.group, 1)
+    assert receive_sequences(second, 1) == [4]

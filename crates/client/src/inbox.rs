@@ -31,6 +31,8 @@ pub(crate) struct Inbox {
     unsent_releases: Vec<GroupName>,
     /// The groups whose running handlers delay the `unsubscribe` of a closed shared subscription.
     pub draining_groups: FxHashSet<GroupName>,
+    /// Whether a closed subscription has to get those groups back on a new connection.
+    is_resubscribe_due: bool,
     /// The groups whose buffered events are still to be dropped, in one pass for many releases.
     discarded_groups: FxHashSet<GroupName>,
     /// The progress of the previous subscription, which acks apply to until this one has started.
@@ -84,6 +86,7 @@ impl Inbox {
             releasing_groups: BTreeSet::new(),
             unsent_releases: Vec::new(),
             draining_groups: FxHashSet::default(),
+            is_resubscribe_due: false,
             discarded_groups: FxHashSet::default(),
             previous_groups,
             subscriber_id: rand::random(),
@@ -127,7 +130,7 @@ impl Inbox {
         }
         self.releasing_groups.clear();
         self.unsent_releases.clear();
-        self.draining_groups.clear();
+        self.is_resubscribe_due = self.has_started && !self.draining_groups.is_empty();
         if self.is_shared {
             self.discard_events(|_| true);
         }
@@ -190,7 +193,9 @@ impl Inbox {
             Phase::Active => {
                 self.is_credit_due() || !self.unsent_releases.is_empty() || !self.discarded_groups.is_empty()
             }
-            Phase::Ended(_) => !self.draining_groups.is_empty() && !self.unsent_releases.is_empty(),
+            Phase::Ended(_) => {
+                !self.draining_groups.is_empty() && (self.is_resubscribe_due || !self.unsent_releases.is_empty())
+            }
             Phase::Requested => false,
         }
     }
@@ -198,7 +203,7 @@ impl Inbox {
     /// Appends a credit grant and the releases to `frame`, or the subscribe command and its cursors to `queued_frames`.
     pub fn write_commands(&mut self, frame: &mut Vec<u8>, queued_frames: &mut VecDeque<Vec<u8>>) {
         self.drop_discarded_events();
-        if matches!(self.phase, Phase::Unsent) {
+        if matches!(self.phase, Phase::Unsent) || std::mem::take(&mut self.is_resubscribe_due) {
             return self.write_subscribe(queued_frames);
         }
         let credit = Command::Credit { byte_count: std::mem::take(&mut self.consumed_bytes) };
@@ -288,7 +293,9 @@ impl Inbox {
         // The node repeats the buffered events of groups: the cursors cover only what the application has received.
         self.discard_events(|_| true);
         self.consumed_bytes = 0;
-        self.phase = Phase::Requested;
+        if !self.has_ended() {
+            self.phase = Phase::Requested;
+        }
         self.has_requested_takeover |= self.takeover;
         let mut cursors = self
             .groups
@@ -324,6 +331,12 @@ impl Inbox {
             *progress = GroupProgress::default();
         }
         match *event {
+            // After a restore, other messages may have had the sequences that the application has read.
+            Event::Gap { last_sequence, reason: GapReason::Lost, .. }
+                if self.is_shared && last_sequence <= progress.verified_sequence =>
+            {
+                return std::mem::replace(&mut progress.lost_sequence, last_sequence) != last_sequence;
+            }
             // After a reconnect, a shared subscription resumes behind the acks.
             Event::Message { sequence, .. } | Event::Gap { last_sequence: sequence, .. }
                 if self.is_shared && sequence <= progress.verified_sequence =>
@@ -333,7 +346,9 @@ impl Inbox {
             Event::Message { sequence, .. } => progress.record_delivery(sequence, sequence),
             Event::Gap { first_sequence, last_sequence, reason, .. } => {
                 progress.record_delivery(first_sequence, last_sequence);
-                if reason == GapReason::Acknowledged {
+                if reason == GapReason::Lost {
+                    progress.lost_sequence = last_sequence;
+                } else if reason == GapReason::Acknowledged {
                     progress.mark_processed(first_sequence, last_sequence);
                 }
             }

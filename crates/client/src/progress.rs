@@ -11,6 +11,8 @@ pub(crate) struct GroupProgress {
     pub event_id: u64,
     /// The highest sequence that an event has shown to exist.
     pub verified_sequence: Sequence,
+    /// The end of the last `lost` gap that it has read.
+    pub lost_sequence: Sequence,
     /// No delivered message up to this sequence is unprocessed.
     pub processed_sequence: Sequence,
     /// Whether the last event that it has read is a membership event, and is unacknowledged.

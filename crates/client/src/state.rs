@@ -293,7 +293,7 @@ impl State {
     pub fn handle_disconnect(&mut self, now: Instant, cause: String) {
         self.set_connecting(cause);
         self.admission = Admission::ProbeAt(now);
-        self.is_unsubscribe_due = false;
+        self.is_unsubscribe_due = self.inbox.as_ref().is_some_and(|inbox| !inbox.draining_groups.is_empty());
         self.queued_frames.clear();
         self.calls.mark_all_unsent();
         self.acks.handle_disconnect();

@@ -214,6 +214,7 @@ impl<S: Stream> Dispatcher<S> {
     /// Ends everything that waits for a peer which has stopped. The connections may go on with its replacement.
     pub fn handle_peer_stopped(&mut self, peer: &Peer, now: Time) {
         self.end_subscriptions(OperationError::refused(ErrorCode::Unavailable, "the node stopped or restarted"));
+        self.subscribers.reservations.handle_peer_stopped();
         self.interrupt_requests(now);
         self.stopped_peer_id = Some(peer.peer_id());
         if peer.has_unsaved_acks() {

@@ -4,17 +4,24 @@
 use listcast_group::GroupName;
 use listcast_peer::Peer;
 use listcast_wire::{Time, Timers};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::time::Duration;
 
 /// The groups of a subscriber that has crashed resume elsewhere after this time.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A peer that has just started knows no holders, so all groups wait this long for the acks that reconnecting subscribers
+/// repeat. It is three times the longest backoff of a client library.
+const STARTUP_DELAY: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub(crate) struct Reservations {
     /// The `subscriber_id` that each group waits for.
     client_ids: FxHashMap<GroupName, u64>,
     deadlines: Timers<u64>,
+    startup_deadline: Option<Time>,
+    is_startup_over: bool,
+    /// The groups that had an event before `startup_deadline`.
+    startup_groups: FxHashSet<GroupName>,
 }
 
 impl Reservations {
@@ -25,8 +32,20 @@ impl Reservations {
         }
     }
 
-    pub fn is_reserved(&self, group: &GroupName) -> bool {
-        self.client_ids.contains_key(group)
+    /// Returns whether an event of `group` has to wait. The group then resumes when its reservation ends.
+    pub fn hold_event(&mut self, group: &GroupName) -> bool {
+        if !self.is_startup_over {
+            self.startup_groups.insert(group.clone());
+        }
+        !self.is_startup_over || self.client_ids.contains_key(group)
+    }
+
+    pub fn handle_peer_stopped(&mut self) {
+        (self.startup_deadline, self.is_startup_over) = (None, false);
+    }
+
+    pub fn clear_groups(&mut self) {
+        (self.client_ids, self.deadlines, self.startup_groups) = Default::default();
     }
 
     pub fn remove_group(&mut self, group: &GroupName) {
@@ -41,12 +60,20 @@ impl Reservations {
     }
 
     pub fn end_overdue(&mut self, peer: &mut Peer, now: Time) {
+        if !self.is_startup_over {
+            self.startup_deadline = self.startup_deadline.or_else(|| peer.is_serving().then(|| now + STARTUP_DELAY));
+            if self.startup_deadline.take_if(|deadline| *deadline <= now).is_some() {
+                self.is_startup_over = true;
+                std::mem::take(&mut self.startup_groups).iter().for_each(|group| peer.rewind_group(group));
+            }
+        }
         while let Some(client_id) = self.deadlines.pop_due(now) {
             self.take_groups(peer, client_id);
         }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.deadlines.get_earliest()
+        let startup_deadline = self.startup_deadline.filter(|_| !self.startup_groups.is_empty());
+        self.deadlines.get_earliest().into_iter().chain(startup_deadline).min()
     }
 }

@@ -200,7 +200,7 @@ impl<S: Stream> Dispatcher<S> {
             sharing.remove_group(&group).map(|holder| self.push_to_subscriber(holder, event));
             return true;
         }
-        if self.subscribers.is_draining || self.subscribers.reservations.is_reserved(&group) {
+        if self.subscribers.is_draining || self.subscribers.reservations.hold_event(&group) {
             return false;
         }
         let Some(Assignment { holder, release_deadline: None }) = sharing.assign_group(&group) else { return false };

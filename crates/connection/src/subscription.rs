@@ -192,7 +192,7 @@ impl<S: Stream> Dispatcher<S> {
             self.add_worker(peer, now, id, subscriber.client_id);
             peer.resume_subscriber(SHARED_ID);
         } else {
-            self.subscribers.reservations = Reservations::default();
+            self.subscribers.reservations.clear_groups();
         }
         self.subscribers.list.push(subscriber);
         match self.subscribers.list.len() {

@@ -308,7 +308,7 @@ export class Driver {
   #handleDisconnect(cause: string): void {
     this.#setState("connecting", cause);
     this.#connection = undefined;
-    this.#isUnsubscribeDue = false;
+    this.#isUnsubscribeDue = Boolean(this.#inbox?.drainingGroups.size);
     this.#calls.markAllUnsent();
     this.#acks.handleDisconnect();
     this.#inbox?.handleDisconnect();

@@ -76,7 +76,11 @@ export class Inbox {
   writeCommands(connection: Connection): void {
     this.#dropDiscardedEvents();
     if (this.error === undefined || this.drainingGroups.size > 0) this.#writeReleases(connection);
-    if (this.error !== undefined) return;
+    if (this.error !== undefined) {
+      // A closed subscription has to get the groups of its running handlers back on a new connection.
+      if (this.#phase === "unsent" && this.hasStarted && this.drainingGroups.size > 0) this.#writeSubscribe(connection);
+      return;
+    }
     if (this.#phase === "unsent") {
       this.#writeSubscribe(connection);
     } else if (this.#phase === "active" && this.isCreditDue) {
@@ -88,7 +92,6 @@ export class Inbox {
   handleDisconnect(): void {
     this.#phase = "unsent";
     this.releasingGroups.clear();
-    this.drainingGroups.clear();
     if (this.#fields.shared) this.#discardEvents(({ group }) => group !== undefined);
   }
 
@@ -226,8 +229,11 @@ export class Inbox {
     const progress = this.getOrCreateProgress(event.group);
     if (event.type === "message" || event.type === "gap") {
       const lastSequence = event.type === "gap" ? event.lastSequence : event.sequence;
+      // After a restore, other messages may have had the sequences that the application has read.
+      const isNewLoss = event.type === "gap" && event.reason === "lost" && lastSequence !== progress.lostSequence;
+      if (isNewLoss) progress.lostSequence = lastSequence;
       // After a reconnect, a shared subscription resumes behind the acks.
-      if (this.#fields.shared && lastSequence <= progress.verifiedSequence) return false;
+      if (this.#fields.shared && lastSequence <= progress.verifiedSequence) return isNewLoss;
       progress.recordDelivery(event.type === "gap" ? event.firstSequence : lastSequence, lastSequence);
       if (event.type === "gap" && event.reason === "acknowledged") {
         progress.markProcessed(event.firstSequence, lastSequence);

@@ -4,6 +4,8 @@ export class GroupProgress {
   eventId = 0;
   /** The highest sequence that an event has shown to exist. */
   verifiedSequence = 0;
+  /** The end of the last `lost` gap that the application has read. */
+  lostSequence = 0;
   /** No delivered message up to this sequence is unprocessed. */
   processedSequence = 0;
   /** Whether the last event that the application has read is a membership event, and is unacknowledged. */

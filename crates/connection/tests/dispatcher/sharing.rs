@@ -158,3 +158,22 @@ fn stopping_node_refuses_requests_after_the_release_timeout() {
     assert_eq!(node.call(&holder, create_send("a"))["code"], "unavailable");
     assert!(node.peer.is_drained());
 }
+
+#[test]
+fn groups_wait_after_a_start_for_the_acks_of_other_workers() {
+    let mut node = Node::start();
+    node.create_group("a", 3);
+    node.dispatcher.handle_peer_stopped(&node.peer, node.now);
+    let first = node.subscribe(json!({"shared": true}));
+    node.connect().write_command(create_ack("a", 2));
+    node.run_for(SECOND);
+    assert_eq!(first.take_fields("message", "sequence"), [3]);
+}
+
+#[test]
+fn stopping_node_issues_sessions_while_it_waits_for_releases() {
+    let (mut node, holder) = start_holder();
+    node.dispatcher.begin_drain(node.now);
+    node.run_for(2 * SECOND);
+    assert_eq!(node.call(&holder, json!({"op": "session"}))["type"], "result");
+}

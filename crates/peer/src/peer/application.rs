@@ -42,7 +42,11 @@ impl Peer {
 
     /// Returns a session ID that is greater than every earlier one of this peer.
     pub fn create_session(&mut self, now: Time) -> Result<SessionId, OperationError> {
-        Ok(self.member.create_session(&get_serving_context(&self.cluster, self.drain_phase, now)?))
+        Ok(self.member.create_session(&get_serving_context(
+            &self.cluster,
+            self.drain_phase.get_phase_for_requests(),
+            now,
+        )?))
     }
 }
 

@@ -388,7 +388,7 @@ class Driver:
         if self._is_finished:
             return
         self._set_state("connecting", cause)
-        self._is_unsubscribe_due = False
+        self._is_unsubscribe_due = bool(self._inbox and self._inbox.draining_groups)
         self._calls.mark_all_unsent()
         self._acks.handle_disconnect()
         if self._inbox is not None:

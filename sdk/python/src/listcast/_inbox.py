@@ -72,6 +72,9 @@ class Inbox:
         if self.error is None or self.draining_groups:
             self._write_releases(connection)
         if self.error is not None:
+            # A closed subscription has to get the groups of its running handlers back on a new connection.
+            if self._phase == "unsent" and self.has_started and self.draining_groups:
+                self._write_subscribe(connection)
             return
         if self._phase == "unsent":
             self._write_subscribe(connection)
@@ -85,7 +88,6 @@ class Inbox:
     def handle_disconnect(self) -> None:
         self._phase = "unsent"
         self.releasing_groups.clear()
-        self.draining_groups.clear()
         if self._is_shared:
             self._discard_group_events()
 
@@ -169,9 +171,13 @@ class Inbox:
                 if isinstance(event, Gap)
                 else (event.sequence, event.sequence)
             )
+            # After a restore, other messages may have had the sequences that the application has read.
+            is_new_loss = isinstance(event, Gap) and event.reason == "lost" and last_sequence != progress.lost_sequence
+            if is_new_loss:
+                progress.lost_sequence = last_sequence
             # After a reconnect, a shared subscription resumes behind the acks.
             if self._is_shared and last_sequence <= progress.verified_sequence:
-                return None
+                return event if is_new_loss else None
             progress.record_delivery(first_sequence, last_sequence)
             if isinstance(event, Gap) and event.reason == "acknowledged":
                 progress.mark_processed(first_sequence, last_sequence)

@@ -12,6 +12,8 @@ class GroupProgress:
     event_id: int = 0
     # The highest sequence that an event has shown to exist.
     verified_sequence: int = 0
+    # The end of the last `lost` gap that it has read.
+    lost_sequence: int = 0
     # No delivered message up to this sequence is unprocessed.
     processed_sequence: int = 0
     # Whether the last event that it has read is a membership event, and is unacknowledged.
