@@ -12,3 +12,6 @@
 that is reused after its restart is still refused only within one shard. Each of the two requests then takes effect once, with its own answer.
 
 **Test.** `session_counter_is_refused_for_a_second_group` in crates/member.
+
+**Why the rest stays.** After a restart, neither the node nor the second shard can tell a reused counter from the retry of a request that the crash has lost, which must be executed. Only the first shard knows.
+Asking all shards would let a silent one block every retry. Recording each counter at the node would add an fsync to every send, and fail with an empty disk. Neither was built.

@@ -13,3 +13,5 @@ cases the shard lists its last 4,096 forgotten callers, and only older ones rais
 crashes can still get `session_expired`.
 
 **Test.** `retry_expires_only_if_its_own_caller_was_forgotten` and `session_does_not_expire_because_another_caller_was_forgotten` in crates/shard.
+
+**Not tried.** If the directory recorded the incarnation since which each peer has been listed without interruption, that would replace the list and its bound. It changes the directory's wire and disk formats.
