@@ -1,6 +1,7 @@
 //! `listcast peer drain`.
 
 use crate::{connection::ConnectionArguments, output::Output};
+use listcast_client::{ErrorCode, OperationError};
 use listcast_node::PeerStatus;
 use reqwest::Method;
 use serde_json::Value;
@@ -15,6 +16,8 @@ pub async fn run_drain(connection: &ConnectionArguments, output: Output) -> anyh
     let result = tokio::select! {
         result = &mut drain => result,
         Err(error) = print_progress(connection, output) => {
+            let message = format!("the drain may continue and stop the node: {error:#}");
+            let error = OperationError::unknown(ErrorCode::Unavailable, message).into();
             // A node that is stopping answers the drain last.
             tokio::time::timeout(connection.timeout, drain).await.unwrap_or(Err(error))
         }

@@ -1,10 +1,11 @@
 //! Drains, which end only when the node's data is safe elsewhere.
 
-use crate::support::{assert_failure, await_in_time, create_options, wait_until};
+use crate::support::{assert_failure, await_in_time, create_command, create_options, run_command, wait_until};
 use crate::{connect_client, parse_results, run_on_node};
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use listcast_client::{Event, SubscribeOptions};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 const MESSAGE_COUNT: u32 = 2000;
 
@@ -85,4 +86,21 @@ async fn drain_of_the_second_host_is_refused_although_the_first_has_a_majority_o
     parse_results(&run_on_node(&cluster, 1, &["peer", "drain"]).await);
     let client = connect_client(&cluster, 2).await;
     client.create_group(&"room".parse().unwrap(), vec![client.peer_id()], false).await.unwrap();
+}
+
+#[tokio::test]
+async fn drain_whose_node_stops_answering_has_an_unknown_outcome() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    // The mock node answers only the first challenge, so the drain is sent and the status polls time out.
+    let answer_challenge = async {
+        let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+        while !lines.next_line().await.unwrap().unwrap().is_empty() {}
+        let response = format!("HTTP/1.1 401 Unauthorized\r\n{}: 00\r\n\r\n", listcast_auth::CHALLENGE_HEADER);
+        lines.get_mut().write_all(response.as_bytes()).await.unwrap();
+        lines
+    };
+    let mut command = create_command(&["peer", "drain", "--api", &address, "--token=00", "--timeout=100ms"]);
+    let (_connection, output) = tokio::join!(await_in_time(answer_challenge), run_command(&mut command));
+    assert_failure(&output, 4, "no answer from the node");
 }
