@@ -1,6 +1,7 @@
 """Runs each example as a user would, and checks its output."""
 
 import base64
+import http.client
 import itertools
 import json
 import random
@@ -341,3 +342,63 @@ def test_host_reads_every_tick_before_it_sends_one(cluster):
     with start_process(sys.executable, script, node.data_directory, "match") as host:
         assert read_lines(host, 1) == ["sent tick 51"]
         wait_until(lambda: node.get_json("/v1/groups/match/members")["members"][0]["cursor"] >= 50, "the host's ack")
+
+
+def test_gateway_removes_a_user_who_left_while_it_was_no_member(cluster):
+    admin, node, alice = cluster.nodes[0], cluster.nodes[1], Browser("alice")
+    admin.run_command("group", "create", "room-presence", "--open", "--compact")
+    with start_gateway(node) as gateway:
+        [url] = read_lines(gateway, 1)
+        with alice.connect(url):
+            alice.read_until(lambda: alice.online_users == ["alice"])
+            node.run_command("group", "leave", "room-presence")
+        # This connection ends with the refusal of its key, which follows the refusal of the removal.
+        with pytest.raises(http.client.HTTPException), Browser("bob").connect(url) as response:
+            response.read()
+        node.run_command("group", "join", "room-presence")
+        wait_until(lambda: not node.get_json("/v1/groups/room-presence/state")["entries"], "the removal")
+
+
+def test_gateway_repairs_its_presence_keys_after_a_rejoin(cluster):
+    admin, node, alice = cluster.nodes[0], cluster.nodes[1], Browser("alice")
+    admin.run_command("group", "create", "room-presence", "--open", "--compact")
+
+    def read_keys():
+        return [entry["key"] for entry in admin.get_json("/v1/groups/room-presence/state")["entries"]]
+
+    with start_gateway(node) as gateway, alice.connect(read_lines(gateway, 1)[0]):
+        alice.read_until(lambda: alice.online_users == ["alice"])
+        [key] = read_keys()
+        admin.run_command("group", "leave", "room-presence", "--peer", node.peer_id)
+        admin.run_command("send", "room-presence", "--key", key, "")
+        admin.run_command("send", "room-presence", "--key", f"{node.peer_id}/closed", "bob")
+        admin.run_command("group", "join", "room-presence", "--peer", node.peer_id)
+        wait_until(lambda: read_keys() == [key], "the keys to match the connections")
+
+
+def test_gateway_writes_the_messages_between_two_memberships(cluster):
+    admin, node, alice = cluster.nodes[0], cluster.nodes[1], Browser("alice")
+    admin.run_command("group", "create", "room", "--open", "--history", "1h")
+    with start_gateway(node) as gateway, alice.connect(read_lines(gateway, 1)[0]):
+        admin.run_command("send", "room", "1")
+        alice.read_until(lambda: alice.messages == ["1"])
+        admin.run_command("group", "leave", "room", "--peer", node.peer_id)
+        admin.run_command("send", "room", "--lines", input="2\n3\n")
+        admin.run_command("group", "join", "room", "--peer", node.peer_id)
+        alice.read_until(lambda: alice.messages == ["1", "2", "3"])
+
+
+def test_standby_takes_over_after_a_change_of_the_admins(cluster):
+    script, (host_node, standby_node, player_node) = REPOSITORY / "examples/host-migration/host.py", cluster.nodes
+    members = f"self,{standby_node.peer_id}"
+    host_node.run_command("group", "create", "match", "--member", members, "--admin", standby_node.peer_id)
+    with start_process(sys.executable, script, host_node.data_directory, "match") as host:
+        assert read_lines(host, 1) == ["sent tick 1"]
+        with start_process(sys.executable, script, standby_node.data_directory, "match", "--standby") as standby:
+            wait_until(
+                lambda: any(member["cursor"] for member in host_node.get_json("/v1/groups/match/members")["members"]),
+                "the standby's first ack",
+            )
+            host_node.call_route("PUT", f"/v1/groups/match/admins/{player_node.peer_id}")
+            host.kill()
+            assert read_lines(standby, 1)[0].startswith("sent tick")

@@ -20,6 +20,10 @@ const PAGE = readFileSync(new URL("../index.html", import.meta.url));
 
 interface Browser {
   readonly response: ServerResponse;
+  readonly user: string;
+  readonly key: string;
+  /** The sends of `key` that were not refused. */
+  presenceSendCount: number;
   /** The last message that was written to it. */
   cursor: number;
   isCatchingUp: boolean;
@@ -38,6 +42,8 @@ const onlineUsers = new Map<string, string>();
 /** The last change that `onlineUsers` was read with. */
 let presenceSequence = 0;
 let lastRoomSequence = 0;
+/** Counts the events that may hide messages of the room from the subscription. */
+let roomGapCount = 0;
 let isReady = false;
 
 // The port is bound first, so that a failed start does not end the gateway that has it.
@@ -60,7 +66,7 @@ await joinGroup(PRESENCE, { compact: true });
 const subscription = await client.subscribe({ takeover: true });
 await loadPresence();
 // The connections of this gateway's previous process have ended with it.
-await Promise.all([...onlineUsers.keys()].filter((key) => key.startsWith(client.peerId)).map(removePresence));
+await reconcilePresence();
 isReady = true;
 console.log(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
 
@@ -69,15 +75,24 @@ for await (const event of subscription) {
     lastRoomSequence = event.sequence;
     for (const browser of browsers) {
       if (event.sequence === browser.cursor + 1 && !browser.isCatchingUp) writeMessage(browser, event);
-      else if (event.sequence > browser.cursor) catchUp(browser).catch(() => browser.response.destroy());
+      else if (event.sequence > browser.cursor) startCatchUp(browser);
     }
   } else if (event.type === "message" && event.group === PRESENCE) {
     if (event.sequence > presenceSequence) applyPresence(event);
     browsers.forEach(writePresence);
   } else if (event.group === PRESENCE || event.type === "long_absence") {
     // A gap, and the time between two memberships, hide changes.
-    await retryUntilAnswered(loadPresence).catch(console.error);
+    try {
+      await retryOperation(loadPresence, isTransient);
+      reconcilePresence().catch(console.error);
+    } catch (error) {
+      console.error(error);
+    }
     browsers.forEach(writePresence);
+  }
+  if (event.type === "long_absence" || (event.group === ROOM && ["gap", "joined"].includes(event.type))) {
+    roomGapCount++;
+    browsers.forEach(startCatchUp);
   }
   // The history keeps the messages for browsers, so the ack need not wait for them.
   if (event.group === ROOM || event.group === PRESENCE) client.ackMessage(event);
@@ -90,23 +105,50 @@ async function joinGroup(group: string, options: CreateOptions): Promise<void> {
   await client.join(group);
 }
 
-/** Repeats an idempotent operation for as long as the node or the shard is unavailable. */
-async function retryUntilAnswered<T>(startOperation: () => Promise<T>): Promise<T> {
+function isTransient(error: OperationError): boolean {
+  return error.outcome === "unknown" || ["unavailable", "overloaded"].includes(error.code);
+}
+
+/** Repeats an idempotent operation for as long as `shouldRetry` accepts its error. */
+async function retryOperation<T>(
+  startOperation: () => Promise<T>,
+  shouldRetry: (error: OperationError) => boolean,
+): Promise<T> {
   for (;;) {
     try {
       return await startOperation();
     } catch (error) {
-      const isTransient =
-        error instanceof OperationError &&
-        (error.outcome === "unknown" || ["unavailable", "overloaded"].includes(error.code));
-      if (!isTransient || client.connectionState === "failed") throw error;
+      if (!(error instanceof OperationError && shouldRetry(error)) || client.connectionState === "failed") throw error;
     }
     await sleep(RETRY_DELAY_MS);
   }
 }
 
+/** Saves the key of `browser`, or disconnects it, so that it connects again. */
+async function addPresence(browser: Browser): Promise<void> {
+  browser.presenceSendCount++;
+  try {
+    await client.send(PRESENCE, browser.user, { key: browser.key });
+  } catch (error) {
+    if (error instanceof RefusedError) browser.presenceSendCount--;
+    browser.response.destroy();
+  }
+}
+
+/** Retries refusals too, because `key` outlasts a full disk or the end of a membership. */
 function removePresence(key: string): Promise<number> {
-  return retryUntilAnswered(() => client.send(PRESENCE, "", { key }));
+  return retryOperation(
+    () => client.send(PRESENCE, "", { key }),
+    (error) => error.code !== "group_not_found",
+  );
+}
+
+/** Makes this gateway's keys in `onlineUsers` match its open connections. */
+async function reconcilePresence(): Promise<void> {
+  const openKeys = new Set([...browsers].map(({ key }) => key));
+  const staleKeys = [...onlineUsers.keys()].filter((key) => key.startsWith(client.peerId) && !openKeys.has(key));
+  const unlistedBrowsers = [...browsers].filter(({ key }) => !onlineUsers.has(key));
+  await Promise.all([...staleKeys.map(removePresence), ...unlistedBrowsers.map(addPresence)]);
 }
 
 async function loadPresence(): Promise<void> {
@@ -140,14 +182,18 @@ async function handleRequest(request: IncomingMessage, response: ServerResponse)
 }
 
 async function streamEvents(user: string, cursor: number, response: ServerResponse): Promise<void> {
-  const browser = { response, cursor, isCatchingUp: false };
   const key = `${client.peerId}/${crypto.randomUUID()}`;
+  const browser = { response, user, key, presenceSendCount: 0, cursor, isCatchingUp: false };
   response.writeHead(200, { "content-type": "text/event-stream" }).on("close", () => {
     browsers.delete(browser);
-    removePresence(key).catch(console.error);
+    if (browser.presenceSendCount > 0) removePresence(key).catch(console.error);
   });
   browsers.add(browser);
-  await Promise.all([client.send(PRESENCE, user, { key }), catchUp(browser)]);
+  await Promise.all([addPresence(browser), catchUp(browser)]);
+}
+
+function startCatchUp(browser: Browser): void {
+  catchUp(browser).catch(() => browser.response.destroy());
 }
 
 /** Writes the history until the subscription's next message is the browser's next one. */
@@ -156,12 +202,14 @@ async function catchUp(browser: Browser): Promise<void> {
   browser.isCatchingUp = true;
   while (browser.isCatchingUp) {
     if (browser.response.writableNeedDrain) await once(browser.response, "drain");
+    const previousGapCount = roomGapCount;
     const page = await client.readMessages(ROOM, { after: browser.cursor });
     const missedCount = page.firstAvailableSequence - 1 - browser.cursor;
     if (missedCount > 0 && browser.cursor > 0) writeEvent(browser, "event: gap", missedCount);
     browser.cursor += Math.max(0, missedCount);
     for (const message of page.messages) writeMessage(browser, message);
-    browser.isCatchingUp = page.nextAfter !== null || browser.cursor < lastRoomSequence;
+    browser.isCatchingUp =
+      page.nextAfter !== null || browser.cursor < lastRoomSequence || previousGapCount < roomGapCount;
   }
 }
 

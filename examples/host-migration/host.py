@@ -54,16 +54,28 @@ async def read_cursor(client: listcast.Client, match: str) -> int:
             raise listcast.RefusedError("not_member", f"this peer is not a member of {match!r}")
 
 
+async def replace_silent_host(client: listcast.Client, match: str, reader: TickReader) -> None:
+    """Waits for another silence if the admins have changed. A standby that has lost is no admin, and is refused."""
+    while True:
+        admins = (await client.describe_group(match)).admins
+        await reader.wait_for_silence()
+        try:
+            await client.replace_admins(match, [client.peer_id], expected_admins=admins)
+            break
+        except listcast.RefusedError as error:
+            if error.code != "admins_conflict" or client.peer_id not in (await client.describe_group(match)).admins:
+                raise
+    for peer in set(admins) - {client.peer_id}:
+        await client.leave(match, peer=peer)
+
+
 async def become_host(client: listcast.Client, match: str, is_standby: bool) -> int:
     """Returns the last tick, once this peer has seen it."""
-    admins, cursor = (await client.describe_group(match)).admins, await read_cursor(client, match)
+    cursor = await read_cursor(client, match)
     async with await client.subscribe(cursors={match: cursor}) as subscription:
         reader = TickReader(client, subscription, match, cursor)
         if is_standby:
-            await reader.wait_for_silence()
-            await client.replace_admins(match, [client.peer_id], expected_admins=admins)
-            for peer in set(admins) - {client.peer_id}:
-                await client.leave(match, peer=peer)
+            await replace_silent_host(client, match, reader)
         # The silence may have been that of this peer's own node.
         last_sequence = (await client.describe_group(match)).last_sequence
         while reader.last_sequence < last_sequence:
