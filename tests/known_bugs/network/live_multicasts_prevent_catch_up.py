@@ -1,6 +1,6 @@
-"""A member whose link carries 1.75 times its group's traffic never catches up after its listener was away for 8 s.
+"""A member whose link carries 1.5 times the traffic of its 16 groups never catches up after its listener was away for 12 s.
 
-Default settings. The group saves 8 Mbit/s, and the member's downlink has 14 Mbit/s. `--control` leaves out the absence.
+Default settings. The groups save 8 Mbit/s, and the member's downlink has 12 Mbit/s. `--control` leaves out the absence.
 Needs `tc` and `nft`. SEND_RATE, LINK_KBIT and ABSENCE_S vary it.
 """
 
@@ -8,20 +8,23 @@ import asyncio
 
 from support import IS_CONTROL, get_link_bytes, get_parameter, limit_bandwidth, print_line, run_script, send_steadily
 
-SEND_RATE, LINK_KBIT = get_parameter("SEND_RATE", 250), get_parameter("LINK_KBIT", 14_000)
-ABSENCE_S = get_parameter("ABSENCE_S", 8)
-INTERVAL_S, INTERVAL_COUNT, MAX_LAG_S = 10, 5, 2
+SEND_RATE, LINK_KBIT = get_parameter("SEND_RATE", 250), get_parameter("LINK_KBIT", 12_000)
+ABSENCE_S = get_parameter("ABSENCE_S", 12)
+GROUPS = [f"room-{index}" for index in range(16)]
+INTERVAL_S, INTERVAL_COUNT, MAX_LAG_S = 10, 4, 2
 
 
 async def main(cluster):
     await cluster.start_storage(5)
     sender, member = await cluster.start_members(2)
-    await sender.require_operation("create", group="room", members=[member.peer_id])
+    for group in GROUPS:
+        await sender.require_operation("create", group=group, members=[member.peer_id])
     limit_bandwidth([member], LINK_KBIT)
-    load_task = asyncio.ensure_future(send_steadily(sender, "room", SEND_RATE))
+    load_task = asyncio.gather(*(send_steadily(sender, group, SEND_RATE / len(GROUPS)) for group in GROUPS))
 
     def get_lag():
-        return round((max(cluster.saved["room"]) - member.cursors.get("room", 0)) / SEND_RATE, 1)
+        message_count = sum(max(cluster.saved[group]) - member.cursors.get(group, 0) for group in GROUPS)
+        return round(message_count / SEND_RATE, 1)
 
     await asyncio.sleep(5)
     if get_lag() > MAX_LAG_S:

@@ -184,3 +184,27 @@ fn cut_off_peer_refuses_new_sends_at_once_until_it_is_reconnected() -> TestResul
     save_message(&mut simulation)?;
     simulation.check_convergence()
 }
+
+#[test]
+fn member_that_catches_up_slowly_receives_each_message_once() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    let send_messages = |simulation: &mut listcast_sim::Simulation, count: usize| {
+        (0..count / 10).try_for_each(|_| {
+            for _ in 0..10 {
+                let send = simulation.create_send(SENDER, 4096, false);
+                simulation.start_call(SENDER, GROUP, send, SECOND * 10).unwrap();
+            }
+            simulation.advance_time(MILLISECOND * 40)
+        })
+    };
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    send_messages(&mut simulation, 2000)?;
+    // The delay limits its fetches to 1.7 times the group's rate.
+    apply_faults(&mut simulation, [Fault::Start(RECEIVER), Fault::SetDelay(RECEIVER, MILLISECOND * 150)])?;
+    send_messages(&mut simulation, 3000)?;
+    let message_count = count_messages(&simulation, RECEIVER) as u64;
+    let bytes_per_message = simulation.get_counter(RECEIVER, "transport_bytes_received") / message_count;
+    assert!(bytes_per_message < 4096 * 5 / 4, "{bytes_per_message} bytes for each of {message_count} messages");
+    simulation.heal_faults()?;
+    simulation.check_convergence()
+}

@@ -6,10 +6,11 @@ use super::watch::{get_report_timeout, get_size_class, is_behind};
 use crate::outbox::{MulticastSource, ShardOutput};
 use crate::service::Server;
 use crate::state::group::Recipient;
-use listcast_group::delivery::{BehindMask, FanOut, SizeClass};
+use listcast_group::delivery::{BehindMask, FanOut, MessageBatch, SizeClass};
 use listcast_group::protocol::ToMember;
 use listcast_group::{GroupName, Position, Sequence};
-use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, RelaySeed, Time};
+use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, PeerIndex, RelaySeed, Time};
+use rustc_hash::FxHashMap;
 use std::time::Duration;
 
 /// In a smaller group, the members soon have keys for all their neighbors, whichever relays a sender chooses.
@@ -22,6 +23,13 @@ const SHARED_BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// A sender is distant if the round trip to its site exceeds that within the primary's by this much.
 const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(45);
+
+/// A member is omitted for this long after an answer that leaves it far behind. That exceeds its longest backoff.
+const OMISSION_DURATION: Duration = Duration::from_secs(5);
+
+/// The members that would discard a group's live messages, and until when. For them, an omission is a lost multicast.
+#[derive(Default)]
+pub(super) struct OmittedMembers(FxHashMap<PeerIndex, Time>);
 
 /// The live peers that are owed a range of messages.
 pub(super) struct Destinations {
@@ -85,6 +93,29 @@ impl Server<'_> {
         }
     }
 
+    /// Omits `members` from the live multicasts to `name` while over `max_lag_bytes` follow the `batch` that they have fetched.
+    pub(super) fn update_omissions(
+        &mut self,
+        name: &GroupName,
+        members: &[PeerIndex],
+        batch: &MessageBatch,
+        max_lag_bytes: u64,
+    ) {
+        let Some((group, watch)) =
+            self.state.groups.get(name).zip(self.service.reconciler.watches.groups.get_mut(name))
+        else {
+            return;
+        };
+        let batch_bytes: u64 = batch.messages.iter().map(|message| message.get_size() as u64).sum();
+        let mean_bytes = batch_bytes / batch.through.saturating_sub(batch.after).max(1);
+        if group.last_sequence.saturating_sub(batch.through).saturating_mul(mean_bytes) > max_lag_bytes {
+            let end_time = self.context.now + OMISSION_DURATION;
+            watch.omitted_members.get_or_insert_default().0.extend(members.iter().map(|&index| (index, end_time)));
+        } else if let Some(omitted) = &mut watch.omitted_members {
+            members.iter().for_each(|index| _ = omitted.0.remove(index));
+        }
+    }
+
     /// Must follow the entry of the message `sequence`. Returns what its multicast needs, unless no member is live.
     pub(in crate::service) fn begin_fan_out(&mut self, name: &GroupName, sequence: Sequence) -> Option<FanOut> {
         let (now, group) = (self.context.now, self.state.groups.get(name)?);
@@ -104,6 +135,15 @@ impl Server<'_> {
             if large_group.relay_budget.try_charge_cost(now, SHARED_SEND_INTERVAL, SHARED_BURST_DURATION) {
                 fan_out.destinations = share_relays(fan_out.destinations, name, now);
             }
+        }
+        if let Some(watch) = reconciler.watches.groups.get_mut(name)
+            && let Some(mut omitted) = watch.omitted_members.take()
+        {
+            omitted.0.retain(|_, end_time| now < *end_time);
+            let listed = fan_out.destinations;
+            let indexes = listed.indexes().iter().copied().filter(|index| !omitted.0.contains_key(index)).collect();
+            fan_out.destinations = DestinationSet::new(listed.version(), indexes).with_relay_seed(listed.relay_seed());
+            watch.omitted_members = (!omitted.0.is_empty()).then_some(omitted);
         }
         if size_class.get_report_stride() > 1 {
             reconciler.large_group_timers.set(

@@ -14,6 +14,8 @@ use std::collections::VecDeque;
 /// Further fetches are dropped, and their members repeat them. One takes at most 400 bytes.
 const MAX_QUEUED_FETCH_COUNT: usize = 1 << 16;
 pub(super) const MAX_ANSWER_BYTES: usize = 256 << 10;
+/// A member that is further behind has no room for live messages.
+const MAX_BUFFERED_LAG_BYTES: u64 = 3 << 20;
 /// A larger frame is catch-up, and yields to live traffic.
 const MAX_DATA_LANE_BYTES: usize = 16 << 10;
 /// The windows of this many members bound the answers in flight well enough, so the budget does not count their bytes.
@@ -125,6 +127,7 @@ impl Server<'_> {
     }
 
     pub(super) fn queue_answer(&mut self, process: Process, answer: FetchAnswer) {
+        self.update_omissions(&answer.status.group, &[process.0.index], &answer.batch, MAX_BUFFERED_LAG_BYTES);
         self.service.reconciler.fetches.answer_bytes += get_answer_bytes(&answer);
         self.service.reconciler.fetches.answers.get_or_insert(process).push(answer);
     }

@@ -23,6 +23,8 @@ const MIN_LAG_COUNT: u64 = 16;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A member is forgotten after this time without a fetch, which exceeds its longest backoff.
 const READER_LIFETIME: Duration = Duration::from_secs(30);
+/// A member that shares answers and is further behind discards live messages.
+const MAX_BUFFERED_LAG_BYTES: u64 = (1 << 20) - MAX_ANSWER_BYTES as u64;
 /// Further members are answered directly.
 const MAX_READER_COUNT: usize = 1 << 16;
 /// The rearmost members get this many times the time of all others.
@@ -278,6 +280,7 @@ impl Server<'_> {
     pub(super) fn send_shared_answer(&mut self, key: SiteKey, batch: MessageBatch) {
         if let Some(destinations) = self.confirm_recipients(&key, batch.after, batch.through) {
             self.environment.statistics.repair_multicast_count += 1;
+            self.update_omissions(&key.0, destinations.indexes(), &batch, MAX_BUFFERED_LAG_BYTES);
             self.multicast_to_group(&key.0, destinations, &Broadcast::SharedAnswer(key.0.clone(), batch));
         }
     }

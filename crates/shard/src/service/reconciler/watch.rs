@@ -1,5 +1,6 @@
 //! The groups in which somebody may be behind, with what their members have reported.
 
+use super::fan_out::OmittedMembers;
 use super::lag_index::MIN_SWEEP_LENGTH;
 use super::repairs::LargeGroup;
 use super::turn_queue::Process;
@@ -66,6 +67,7 @@ pub(super) struct Watch {
     /// The time of the last event after `expected`.
     pub change_time: Option<Time>,
     pub large_group: Option<Box<LargeGroup>>,
+    pub omitted_members: Option<Box<OmittedMembers>>,
 }
 
 #[derive(Default)]
