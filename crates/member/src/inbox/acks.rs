@@ -122,8 +122,11 @@ impl Inbox {
     fn handle_unknown_ack(&mut self, subscriber: SubscriberId, group: &str, (sequence, event_id): (Sequence, EventId)) {
         let Ok(group) = group.parse::<GroupName>() else { return };
         let error = match self.table.find_key(group.as_str()).map(|key| &self.table.entries[key]) {
-            Some(membership) if membership.has_ended() && sequence <= membership.get_sequence_bound() => return,
             Some(membership) if membership.has_status() && !membership.get_rare_fields().is_outdated => {
+                // Only a status without an interval has a bound above `head`, and no ack changes that status.
+                if sequence <= membership.get_sequence_bound() {
+                    return;
+                }
                 refuse_sequence("ack", &group, sequence, membership.get_sequence_bound())
             }
             None if self.acks.unverified.len() >= MAX_UNVERIFIED_GROUP_COUNT => {

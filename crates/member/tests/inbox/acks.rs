@@ -1,7 +1,7 @@
 //! Invalid cursors and acks, confirmed acks, and the report of a stalled application.
 
 use crate::harness::*;
-use listcast_group::delivery::{BehindMask, Report};
+use listcast_group::delivery::{BehindMask, Broadcast, Report, ReportMode, SizeClass};
 use listcast_group::protocol::Interval;
 use listcast_member::Notice;
 use std::time::Duration;
@@ -194,4 +194,20 @@ fn cursor_and_ack_beyond_the_last_sequence_are_refused_without_a_membership_too(
     harness.subscribe(Some(4));
     assert_eq!(harness.read_events(), [""; 0]);
     assert_eq!(harness.take_error_message(), r#"the cursor 4 of group "group-0" is beyond its last sequence 3"#);
+}
+
+#[test]
+fn valid_ack_of_a_former_member_is_accepted_while_its_status_is_fetched_again() {
+    let mut harness = Harness::new();
+    harness.sink.capacity = 0;
+    harness.set_status(0, 2, &[]);
+    harness.subscribe(Some(1));
+    harness.answer_fetches();
+    let (group, size_class, report_mode) = (get_group(0), SizeClass::default(), ReportMode::Direct);
+    let head = Broadcast::Head { group, size_class, sequence: 0, report_mode };
+    harness.call_member(|member, context, sink| _ = member.handle_broadcast(context, head, sink));
+    harness.ack(0, 1, 0);
+    assert_eq!(harness.member.poll_notice(), None);
+    harness.ack(0, 3, 0);
+    assert_eq!(harness.take_error_message(), r#"the ack 3 of group "group-0" is beyond its last sequence 2"#);
 }
