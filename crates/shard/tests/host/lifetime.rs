@@ -1,9 +1,11 @@
 //! Expiry, the archive, dormant members, deleted names and decommissioned peers.
 
-use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER};
+use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER, create_report, get_group};
 use crate::operations::{CALLER_ID, PERIOD, SECOND, create_absent_peer, create_ack};
 use listcast_directory::{Change, ShardReport};
-use listcast_group::{GroupSettings, GroupUpdate, Operation, Response};
+use listcast_group::delivery::Report;
+use listcast_group::protocol::ToShard;
+use listcast_group::{GroupSettings, GroupUpdate, Operation, Position, Response};
 use listcast_shard::ShardOutput;
 use listcast_storage::{CrashOutcome, KeyRange, LogItem, MemoryStorage, Storage};
 use std::time::Duration;
@@ -275,4 +277,17 @@ fn longer_retention_period_ends_the_dormancy_that_a_shorter_one_has_caused() {
     harness.announce_arrival(OFFLINE);
     let (status, sequences) = harness.fetch_backlog(OFFLINE, "chat");
     assert_eq!((status.expired_through, sequences), (2, vec![3]));
+}
+
+#[test]
+fn repeated_ack_is_no_progress() {
+    let mut harness = Harness::new(PERIOD);
+    (0..2).for_each(|_| _ = harness.send_text("room", "x"));
+    for _ in 0..2 * PERIOD.as_secs() {
+        harness.call_group("room", create_ack(1)).unwrap();
+        let report = Report { idle_millis: None, ..create_report(get_group(), Position::default()) };
+        harness.send_message(ToShard::Reports(vec![report]));
+        harness.advance_time(SECOND);
+    }
+    assert_eq!(harness.host.statistics().retained_messages, 0);
 }

@@ -112,14 +112,17 @@ impl Server<'_> {
     fn decide_ack(&self, name: &GroupName, caller: PeerId, ack: (Sequence, EventId), row: StoredRow) -> Decision {
         let ((sequence, event_id), last_sequence) = (ack, self.get_last_sequence(name, row));
         let group = self.state.groups.get(name);
-        let is_recipient = group.is_some_and(|group| group.find_recipient(caller).is_some());
+        let recipient = group.and_then(|group| group.find_recipient(caller));
         let is_name_known = group.is_some() || matches!(row, StoredRow::DeletedName(_));
         require(is_name_known || (ack != (0, 0) && sequence <= last_sequence), GroupNotFound)?;
         if sequence > last_sequence {
             return Err(Refusal { reason: SequenceNotFound, value: last_sequence });
         }
-        require(is_recipient || event_id > 0 || self.state.find_live_group(name).is_none(), NotMember)?;
-        Ok((sequence, is_recipient.then_some(Effect::Ack { event_id })))
+        require(recipient.is_some() || event_id > 0 || self.state.find_live_group(name).is_none(), NotMember)?;
+        // The effect counts as progress, so a repeated ack must have none.
+        let is_progress = recipient
+            .is_some_and(|next| next.acknowledged.advance(&next.intervals, sequence, event_id) > next.acknowledged);
+        Ok((sequence, is_progress.then_some(Effect::Ack { event_id })))
     }
 
     fn decide_change(&self, caller: PeerId, call: &Call, group: &Group) -> Decision {
