@@ -90,7 +90,7 @@ The simulator's checker excused any `admins_conflict` after any decommission. It
 | Seeds | Failure |
 |---|---|
 | 750015917 | A peer stays isolated for 120 s after the faults have ended. The three original storage nodes were decommissioned during and just after a partition. The cause was not analyzed |
-| 770210906, 770291414 | Of four or five concurrent drains, one or two stay blocked, and say that too few storage hosts are left. The error may be in the simulator's expectation |
+| 770210906, 770291414 | Of four or five concurrent drains, one or two stay blocked, and say that too few storage hosts are left. It was an error of the simulator, whose replacement peers got only seeds that exit |
 
 ## Not covered
 

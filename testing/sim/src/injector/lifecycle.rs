@@ -61,6 +61,22 @@ impl Injector<'_> {
         machines.map(|machine| machine.host).collect::<BTreeSet<_>>().len()
     }
 
+    /// Adds a peer. If all of its seeds are among `removed_peers`, it also gets one that stays.
+    fn add_replacement(&mut self, is_storage: bool, removed_peers: &[PeerNumber]) -> Result<(), Violation> {
+        let staying_peers = self.list_peers().into_iter().filter(|peer| !removed_peers.contains(peer));
+        let peer = self.simulation.add_peer(is_storage)?;
+        let cluster = &mut self.simulation.cluster;
+        let addresses = Vec::from_iter(staying_peers.map(|peer| cluster.machines[peer].address));
+        if !addresses.iter().any(|address| cluster.machines[peer].configured_seeds.contains(address)) {
+            cluster.machines[peer].configured_seeds.extend(addresses.first());
+            let seeds = cluster.machines[peer].list_seeds();
+            if let Some(process) = cluster.get_active_process(peer) {
+                process.peer.set_seeds(seeds);
+            }
+        }
+        Ok(())
+    }
+
     /// Drains or decommissions `first_peer`, or it and several others in quick succession.
     pub(super) fn remove_peers(&mut self, kind: FaultKind, first_peer: PeerNumber) -> Result<(), Violation> {
         let mut peers = Vec::from_iter(&self.list_peers() - &[first_peer].into());
@@ -70,10 +86,10 @@ impl Injector<'_> {
         peers.push(first_peer);
         let has_replacements = other_count > 0 || self.draw_bool(0.5);
         for &peer in peers.iter().filter(|_| has_replacements) {
-            self.simulation.add_peer(self.simulation.cluster.machines[peer].is_storage)?;
+            self.add_replacement(self.simulation.cluster.machines[peer].is_storage, &peers)?;
         }
         while self.count_staying_hosts(&peers) < MIN_HOST_COUNT {
-            self.simulation.add_peer(true)?;
+            self.add_replacement(true, &peers)?;
         }
         if self.draw_bool(0.3) {
             let kind = if self.draw_bool(0.5) { FaultKind::Pause } else { FaultKind::Partition };
