@@ -8,9 +8,14 @@
 
 **Fix.** In a cluster of up to 64 peers, each version is saved at once. A larger one has enough other peers that have saved a lost version.
 
-**Not fixed.** A peer that has lost `directory.log`, or has seen no version beyond the images, still follows them. Its cursor would have to name its history, which changes the client API.
-Skipping sequences at every start of the whole cluster would also do, but gives every member a gap after each ordinary restart.
+A member that had lost `directory.log`, or a part of it, still followed the fork. Its position is the one part that no other peer can supply, so it is now also in `directory.position`,
+and the peer asks for admission with the later of the two. A peer that has only its identity left gets `long_absence`.
 
-**Cost.** One small sync per node and directory version in a small cluster.
+**No fix.** A member that has seen no directory version beyond the images, and has then crashed, still follows them. Take two runs. In one, it received three messages that the images lack. In the other, the images are current,
+and its application has since read three new messages through a history page. Every disk, the `cluster_id` and the cursor 3 are the same, but only the first run may give a gap.
+Telling them apart takes a sync on the member before each delivery, or a cursor that names its history, which programs of 11f5469 do not have. Skipping at every start of the whole cluster gives each member a gap at an ordinary restart.
+A member that kept running does have the evidence in memory. Using it needs the log position in every multicast, which was not tried.
 
-**Test.** `small_cluster_stores_every_version_of_its_directory` in crates/node.
+**Cost.** Two small syncs per node and directory version in a small cluster, and one more file.
+
+**Test.** `small_cluster_stores_every_version_of_its_directory` and `peer_without_its_stored_directory_refuses_restored_controllers` in crates/node.

@@ -69,6 +69,8 @@ pub(crate) struct Admission {
     provisional_generation_id: Option<u64>,
     /// From the answer that admitted this process.
     pub decommission_version: Option<DirectoryVersion>,
+    /// The position of an earlier run's directory, which this process lacks.
+    pub lost_position: Option<listcast_directory::DirectoryPosition>,
     identity_refusal_count: u32,
     needs_restart: bool,
     fatal_error: Option<FatalError>,
@@ -86,6 +88,7 @@ impl Admission {
             is_removed: false,
             provisional_generation_id: None,
             decommission_version: None,
+            lost_position: None,
             identity_refusal_count: 0,
             needs_restart: false,
             fatal_error: is_name_too_long.then_some(FatalError::NameTooLong),
@@ -224,7 +227,7 @@ impl Admission {
         random: &mut SmallRng,
     ) -> Option<(u32, ToController)> {
         let attempt = self.retry.poll_attempt_with_limit(now, self.get_max_retry_delay(directory), random)?;
-        let position = directory.and_then(Directory::get_position);
+        let position = self.lost_position.or(directory.and_then(Directory::get_position));
         Some((attempt, ToController::Admit(AdmissionRequest { position, ..self.request.clone() })))
     }
 

@@ -3,9 +3,11 @@
 //!
 //! The file is a sequence of records: the chunks of a snapshot, then batches of deltas. A record is its length (4 bytes),
 //! its XXH3 hash (8 bytes), both little-endian, and its bytes. Reading stops at the first damaged one.
+//!
+//! The position is the only part that no other peer can supply, so a second file has it as its one record.
 
 use crate::data_directory::get_parent;
-use listcast_directory::{Delta, Directory, SnapshotDecoder};
+use listcast_directory::{Delta, Directory, DirectoryPosition, SnapshotDecoder};
 use listcast_wire::DirectoryVersion;
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
@@ -48,10 +50,33 @@ impl DirectoryFile {
         self.version
     }
 
-    /// Durably deletes the file, which must exist.
+    fn get_position_path(&self) -> PathBuf {
+        self.path.with_extension("position")
+    }
+
+    /// Returns the position of the last stored directory, unless its file is absent or damaged.
+    pub(crate) fn read_position(&self) -> Option<DirectoryPosition> {
+        listcast_wire::decode(&read_record(&mut File::open(self.get_position_path()).ok()?).ok()?).ok()
+    }
+
+    /// Overwrites the position in place. It is within one sector.
+    fn write_position(&self, position: Option<DirectoryPosition>, needs_sync: bool) -> io::Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(self.get_position_path())?;
+        let is_new = file.metadata()?.len() == 0;
+        write_records(&file, position.map(|position| listcast_wire::encode(&position)))?;
+        if needs_sync {
+            file.sync_data()?;
+        }
+        if is_new { File::open(get_parent(&self.path))?.sync_all() } else { Ok(()) }
+    }
+
+    /// Durably deletes both files.
     pub(crate) fn delete_directory(&mut self) -> io::Result<()> {
         self.version = None;
-        fs::remove_file(&self.path)?;
+        [&self.get_position_path(), &self.path]
+            .into_iter()
+            .filter(|path| path.exists())
+            .try_for_each(fs::remove_file)?;
         File::open(get_parent(&self.path))?.sync_all()
     }
 
@@ -78,6 +103,8 @@ impl DirectoryFile {
     /// outgrown a snapshot.
     pub(crate) fn write_directory(&mut self, directory: &Directory, deltas: Option<Vec<u8>>) -> io::Result<()> {
         let generation_id = directory.get_position().map(|position| position.generation_id);
+        let needs_sync = generation_id != self.generation_id || directory.peer_count() <= MAX_SYNCED_PEER_COUNT;
+        let position_result = self.write_position(directory.get_position(), needs_sync);
         // The nodes of a machine have equal files, and must not rewrite them at the same time.
         let limit_percent = 125 + xxh3_64(self.path.as_os_str().as_encoded_bytes()) % 26;
         let limit = self.snapshot_bytes.max(BYTES_PER_PEER * directory.peer_count() as u64) * limit_percent / 100;
@@ -85,14 +112,14 @@ impl DirectoryFile {
             (Some(deltas), Ok(_)) if deltas.is_empty() => {}
             (Some(deltas), Ok(file)) if (self.snapshot_bytes..limit).contains(&file.metadata()?.len()) => {
                 write_records(&file, [deltas.into()])?;
-                if generation_id != self.generation_id || directory.peer_count() <= MAX_SYNCED_PEER_COUNT {
+                if needs_sync {
                     file.sync_data()?;
                 }
             }
             _ => self.write_snapshot(directory)?,
         }
         (self.version, self.generation_id) = (Some(directory.version()), generation_id);
-        Ok(())
+        position_result
     }
 
     fn write_snapshot(&mut self, directory: &Directory) -> io::Result<()> {

@@ -258,7 +258,9 @@ fn recover_peer(
     let mut peer = Peer::new(now, peer_options, Box::new(shards), Box::new(controller))
         .map_err(|error| NodeError::Storage(format!("cannot recover {:?}: {error}", data_directory.path)))?;
     let (mut directory_file, directory) = DirectoryFile::open(&data_directory.path);
-    if directory.is_some_and(|directory| !peer.restore_directory(now, &directory)) {
+    if directory.is_some_and(|directory| !peer.restore_directory(now, &directory))
+        || directory_file.read_position().is_some_and(|position| !peer.restore_position(position))
+    {
         let describe_error =
             |error| format!("cannot delete the stored directory in {:?}: {error}", data_directory.path);
         directory_file.delete_directory().map_err(|error| NodeError::Storage(describe_error(error)))?;

@@ -3,9 +3,11 @@
 mod common;
 
 use common::{TestCluster, expect_messages, receive_message, run_with_timeout, send_messages, wait_for_counter};
-use listcast_node::{ErrorCode, Event, Node, Outcome, SubscribeOptions};
+use listcast_directory::control::Refusal;
+use listcast_node::{ErrorCode, Event, Node, NodeOptions, Outcome, SubscribeOptions};
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 #[tokio::test]
 async fn every_member_receives_pipelined_sends_in_order() {
@@ -185,7 +187,9 @@ async fn founder_that_starts_first_on_its_initial_image_loses_no_message() {
     cluster.abort_nodes().await;
     initial_files.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
     fs::remove_dir_all(cluster.get_data_directory(0).join("shards")).unwrap();
-    fs::remove_file(cluster.get_data_directory(0).join("directory.log")).unwrap();
+    for name in ["directory.log", "directory.position"] {
+        fs::remove_file(cluster.get_data_directory(0).join(name)).unwrap();
+    }
     for index in 0..5 {
         let mut options = cluster.create_node_options(index);
         options.listen = cluster.nodes[index].local_address();
@@ -258,4 +262,42 @@ async fn shutdown_reports_an_ack_error_unless_a_flush_has() {
         }
         assert_eq!(run_with_timeout(node.shutdown()).await.is_ok(), is_flushed);
     }
+}
+
+#[tokio::test]
+async fn peer_without_its_stored_directory_refuses_restored_controllers() {
+    let mut cluster = TestCluster::start(3).await;
+    let copy_directory = |source: &Path, destination: &Path| {
+        assert!(std::process::Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());
+    };
+    let member_options = NodeOptions { is_storage: false, ..cluster.create_node_options(3) };
+    for is_restored in [false, true] {
+        cluster.abort_nodes().await;
+        for index in 0..3 {
+            let options =
+                NodeOptions { listen: cluster.nodes[index].local_address(), ..cluster.create_node_options(index) };
+            let (path, image_path) = (&options.data_directory, options.data_directory.with_extension("image"));
+            if is_restored {
+                fs::remove_dir_all(path).and_then(|()| fs::rename(image_path, path)).unwrap();
+            } else {
+                copy_directory(path, &image_path);
+            }
+            cluster.nodes[index] = Node::start(options).await.unwrap();
+        }
+        run_with_timeout(cluster.nodes[0].wait_until_ready()).await.unwrap();
+        let member = Node::start(member_options.clone()).await.unwrap();
+        let is_refused = run_with_timeout(async {
+            loop {
+                match member.get_status().await.unwrap().not_ready_reason {
+                    None => break false,
+                    Some(reason) if reason.contains(&Refusal::Diverged.to_string()) => break true,
+                    Some(_) => tokio::time::sleep(std::time::Duration::from_millis(10)).await,
+                }
+            }
+        });
+        assert_eq!(is_refused.await, is_restored);
+        member.shutdown().await.unwrap();
+        assert_eq!(fs::remove_file(member_options.data_directory.join("directory.log")).is_err(), is_restored);
+    }
+    cluster.abort_nodes().await;
 }

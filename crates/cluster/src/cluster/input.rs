@@ -195,6 +195,11 @@ impl Cluster {
         self.is_directory_stale = self.follower.directory().is_some();
     }
 
+    /// Records the `position` that an earlier run has reached, if the restored directory is absent or ends before it.
+    pub fn restore_position(&mut self, position: listcast_directory::DirectoryPosition) {
+        self.admission.lost_position = Some(position).filter(|position| position.version > self.follower.version());
+    }
+
     /// Adopts a committed directory that this process has from elsewhere, if it is newer. This costs no copy.
     pub fn offer_directory(&mut self, now: Time, directory: &Directory) {
         self.follower.share_directory(directory);

@@ -228,6 +228,16 @@ impl Peer {
         true
     }
 
+    /// Lets only a directory that contains `position` admit this process, also if the stored directory is lost or older.
+    /// Returns false under the same condition as [`Self::restore_directory`], which it must follow.
+    pub fn restore_position(&mut self, position: listcast_directory::DirectoryPosition) -> bool {
+        let is_valid = !self.controller.is_log_superseded();
+        if is_valid {
+            self.cluster.restore_position(position);
+        }
+        is_valid
+    }
+
     /// Returns the concatenated encodings of the deltas from `version` to the directory, if all are retained.
     pub fn encode_deltas_after(&self, version: listcast_wire::DirectoryVersion) -> Option<Vec<u8>> {
         self.cluster.encode_deltas_after(version)

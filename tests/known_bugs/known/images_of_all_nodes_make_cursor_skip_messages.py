@@ -1,7 +1,7 @@
-"""A member receives messages beyond an image of the running storage nodes, and loses its `directory.log`. The storage
-nodes start from that image without `cluster recover`. The member must not follow them and skip saved messages.
+"""A member receives messages beyond images of the running storage nodes, while the directory does not change. The
+storage nodes start from those images without `cluster recover`. The member must not skip saved messages.
 
-With --control, the member keeps its `directory.log`.
+With --control, the directory changes after the images.
 """
 
 import signal
@@ -17,9 +17,8 @@ def main():
         sender.create_group("room", [member])
         for node in cluster.storage_nodes:
             node.save_image()
-        image_version = member.get_json("/v1/status")["directory_version"]
         # Restarts take the directory beyond the images.
-        for _ in range(3):
+        for _ in range(3 if IS_CONTROL else 0):
             bystander.stop_process()
             bystander.start_process()
             bystander.wait_until_ready()
@@ -31,10 +30,6 @@ def main():
             "no delivery",
         )
         cluster_id = member.get_cluster_id()
-        require(member.get_json("/v1/status")["directory_version"] > image_version, "the directory has not changed")
-        member.stop_process()
-        if not IS_CONTROL:
-            (member.directory / "directory.log").unlink()
         cluster.stop_nodes(cluster.nodes, signal.SIGKILL)
         for node in cluster.storage_nodes:
             node.restore_image()
