@@ -6,12 +6,14 @@
 
 **Cause.** The controllers knew only where the configuration had started, and the only log reached that far.
 
-**Fix.** The messages cannot be saved: they were on one disk, which no longer has them. But the loss can be reported. A sole replica moves the start of its configuration up to its commit index,
-at once after an idle time and otherwise every 10 ms, or 1 ms per shard. A log that ends earlier blocks its shard, and a forced recovery gives the members a gap.
+**Fix.** The messages cannot be saved: they were on one disk, which no longer has them. But the loss can be reported. A sole replica moves the start of its configuration up to its durable index,
+and commits only what the controllers have recorded that way. A log that ends earlier blocks its shard, and a forced recovery gives the members a gap.
 
-**Not fixed.** An image that lacks only the writes since the last such record, and a cluster whose only controller is on the same disk. Waiting for the controllers in each commit would close the first,
-but would put them on the path of every send. With a kill within milliseconds of the three sends, the rollback was noticed in 3 of 5 runs.
+**Rejected.** Recording the position every 10 ms, without a wait in the commit. With a kill right after three sends, that noticed the rollback in 3 of 5 runs, and in none after a partition.
 
-**Cost.** With `--replicas 1`, up to 100 changes of each busy shard's record per second, and 1,000 in the cluster.
+**No fix.** A cluster with one storage host. Its only controller is rolled back with the replica, as in [bug 109](bug-109-crashed-peer-accepts-fork.md).
 
-**Test.** `only_replica_refuses_after_a_rollback_within_its_epoch_until_an_operator_accepts_the_loss` in testing/sim/tests/scripted/histories.rs.
+**Cost.** With `--replicas 1` on several hosts, each batch also waits for a commit of the controllers, and no shard serves without their leader. That is inherent:
+after the rollback of a write that no second disk knows of, all disks are those of a run without it.
+
+**Test.** `only_replica_refuses_after_a_rollback_within_its_epoch_until_an_operator_accepts_the_loss` and `only_replica_acknowledges_no_send_whose_rollback_would_go_unnoticed` in testing/sim/tests/scripted/histories.rs.

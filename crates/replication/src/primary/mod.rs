@@ -220,8 +220,8 @@ impl Primary {
         let mut is_waiting = false;
         if let Some(copy) = copy.as_mut().filter(|_| self.start_index.is_some()) {
             self.replicate_entries(environment, copy);
-            self.record_sole_position(environment.context, copy.commit_index);
             self.advance_reconfiguration(environment, copy);
+            self.record_sole_position(environment);
             self.check_progress(environment, copy.commit_index);
             self.check_latency(environment);
             self.send_heartbeat(environment);

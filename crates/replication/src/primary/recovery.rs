@@ -1,12 +1,12 @@
 //! The start of an epoch: fences the last active configuration, and adopts the best log.
 
-use super::{Primary, Resignation};
+use super::{Primary, REPORT_INTERVAL, Resignation};
 use crate::copy::{ShardCopy, get_shard_keys};
 use crate::environment::Environment;
 use crate::log::{Batch, LogHistory};
 use crate::persistence::delete_keys;
 use crate::{Event, StateMachine};
-use listcast_directory::{Configuration, Context, Directory, LogPosition, ShardReport};
+use listcast_directory::{Assignment, Configuration, Directory, LogPosition, ShardReport};
 use listcast_storage::Region;
 use listcast_wire::Endpoint;
 use std::time::Duration;
@@ -16,9 +16,6 @@ const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(150);
 /// A copy counts as damaged only once its uncommitted rows have been needed and unreadable for this long.
 const UNREADABLE_TAIL_TIMEOUT: Duration = Duration::from_secs(30);
 const BLOCKED_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// A sole replica has its position recorded at most this often, and all shards together once per the second interval.
-const MIN_POSITION_INTERVAL: Duration = Duration::from_millis(10);
-const POSITION_INTERVAL_PER_SHARD: Duration = Duration::from_millis(1);
 
 /// A log that is neither absent nor damaged.
 #[derive(Clone, Copy)]
@@ -115,25 +112,21 @@ impl Primary {
         }
     }
 
-    /// Moves the start of a configuration without other members up to `commit_index`. No other log can show that this
-    /// one was rolled back, so only the controllers can, if they are on other disks. No commit waits for them.
-    pub(super) fn record_sole_position(&mut self, context: &Context, commit_index: u64) {
+    /// Moves the start of a configuration without other members up to the durable index, so that those entries can commit.
+    pub(super) fn record_sole_position(&mut self, environment: &mut Environment) {
+        let (context, index) = (environment.context, self.local_durable_index);
         let is_outdated = |active: &&Configuration| {
-            active.members == [context.local]
-                && active.start.index < commit_index
-                && active.accepted_loss_epoch.is_none()
+            active.members == [context.local] && self.get_quorum_index(context, active) < index
         };
         let Some(active) = self.assignment.active.as_ref().filter(is_outdated) else { return };
-        if self.proposal.is_some() || !self.is_activated() || context.directory.controllers().len() < 2 {
+        if self.proposal.is_some() || !self.is_activated() {
             return;
         }
-        let interval = MIN_POSITION_INTERVAL.max(POSITION_INTERVAL_PER_SHARD * context.directory.shard_count() as u32);
-        if context.now < self.phase_start + interval {
-            return self.schedule_review(self.phase_start + interval);
-        }
-        self.proposal =
-            Some(Configuration { start: LogPosition { index: commit_index, ..active.start }, ..active.clone() });
-        (self.is_settled, self.next_report_time) = (false, context.now);
+        let configuration = Configuration { start: LogPosition { index, ..active.start }, ..active.clone() };
+        (self.proposal, self.is_settled, self.next_report_time) = (Some(configuration.clone()), false, context.now);
+        let Assignment { shard, epoch, activation_count, .. } = self.assignment;
+        let report = ShardReport::Activate { shard, epoch, activation_count, configuration };
+        self.repeat_report(environment, REPORT_INTERVAL, report);
     }
 
     /// Starts a shard that has never served. An old image of the first node is in that state too, so no log is touched

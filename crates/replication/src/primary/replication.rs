@@ -151,13 +151,18 @@ impl Primary {
         self.find_follower(endpoint).map_or(0, |follower| follower.durable_index)
     }
 
-    /// Returns the highest index that is durable on a write quorum of `configuration`.
+    /// Returns the highest index that is durable on a write quorum of `configuration`, and whose loss in the rollback of
+    /// one disk a recovery would notice: a second log has it, or the controllers have it as the configuration's start.
     pub(super) fn get_quorum_index(&self, context: &Context, configuration: &Configuration) -> u64 {
         let members = &configuration.members;
         let mut indexes: SmallVec<[u64; 8]> =
             members.iter().map(|&member| self.get_durable_index(context, member)).collect();
         indexes.sort_unstable();
         let write_quorum = context.directory.settings().get_write_quorum(members.len());
-        indexes.get(members.len().saturating_sub(write_quorum)).copied().unwrap_or(0)
+        let get_shared_index = |log_count| members.len().checked_sub(log_count).and_then(|rank| indexes.get(rank));
+        if write_quorum == 1 && context.directory.controllers().len() > 1 {
+            return configuration.start.index.max(get_shared_index(2).copied().unwrap_or(0));
+        }
+        get_shared_index(write_quorum).copied().unwrap_or(0)
     }
 }

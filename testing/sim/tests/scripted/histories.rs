@@ -364,3 +364,22 @@ fn sends_before_the_recovery_of_restored_nodes_are_delivered_or_within_a_gap() -
     }
     Ok(())
 }
+
+#[test]
+fn only_replica_acknowledges_no_send_whose_rollback_would_go_unnoticed() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1);
+    })?;
+    let replica = simulation.find_primary(GROUP).unwrap();
+    simulation.advance_time(SECOND * 5)?;
+    let partition = Partition { is_symmetric: true, ..block_links(replica, (0..16).filter(|&peer| peer != SENDER)) };
+    let sender_partition =
+        Partition { is_symmetric: true, ..block_links(SENDER, (0..16).filter(|&peer| peer != replica)) };
+    let faults = [Fault::BackUpDisk(replica), Fault::AddPartition(partition), Fault::AddPartition(sender_partition)];
+    apply_faults(&mut simulation, faults)?;
+    let send = simulation.create_send(SENDER, 1000, false);
+    let result = simulation.complete_call(SENDER, GROUP, send)?;
+    assert!(!matches!(result, CallResult::Acknowledged(_)), "{result:?}");
+    simulation.apply_fault(Fault::DamageDisk(replica, DiskDamage::RollBack))?;
+    simulation.check_convergence()
+}

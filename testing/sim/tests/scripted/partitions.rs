@@ -140,11 +140,15 @@ fn members_whose_copies_together_exceed_the_uplink_of_the_primary_catch_up() -> 
 fn start_outage_with_one_primary() -> Result<Simulation, listcast_sim::check::Violation> {
     let mut simulation = start_cluster(1, 40, |configuration| {
         let settings = &mut configuration.settings;
-        (settings.replica_count, settings.write_quorum, settings.initial_shard_count) = (1, 1, 16);
+        (settings.replica_count, settings.write_quorum, settings.initial_shard_count) = (2, 2, 16);
     })?;
     simulation.advance_time(SECOND * 20)?;
-    let survivor = simulation.find_primary(GROUP).unwrap();
-    apply_faults(&mut simulation, STORAGE_PEERS.filter(|&peer| peer != survivor).map(Fault::Kill))?;
+    let mut other_peers = list_replicas(&simulation).split_off(1);
+    let frame_counts = Vec::from_iter(STORAGE_PEERS.map(|peer| simulation.get_counter(peer, "transport_frames_sent")));
+    (0..100).try_for_each(|_| acknowledge_call(&mut simulation, SENDER, Action::Join { peer: SENDER }))?;
+    // The backup of `GROUP` has answered each call's entry, and survives with the primary.
+    other_peers.sort_by_key(|&peer| simulation.get_counter(peer, "transport_frames_sent") - frame_counts[peer]);
+    apply_faults(&mut simulation, other_peers.into_iter().rev().skip(1).map(Fault::Kill))?;
     Ok(simulation)
 }
 
