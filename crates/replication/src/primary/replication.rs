@@ -159,10 +159,9 @@ impl Primary {
             members.iter().map(|&member| self.get_durable_index(context, member)).collect();
         indexes.sort_unstable();
         let write_quorum = context.directory.settings().get_write_quorum(members.len());
-        let get_shared_index = |log_count| members.len().checked_sub(log_count).and_then(|rank| indexes.get(rank));
         if write_quorum == 1 && context.directory.controllers().len() > 1 {
-            return configuration.start.index.max(get_shared_index(2).copied().unwrap_or(0));
+            return configuration.start.index.max(indexes.iter().nth_back(1).copied().unwrap_or(0));
         }
-        get_shared_index(write_quorum).copied().unwrap_or(0)
+        indexes.get(members.len().saturating_sub(write_quorum)).copied().unwrap_or(0)
     }
 }
