@@ -30,8 +30,7 @@ pub struct NodeInfo {
 
 #[derive(Default)]
 struct NodeState {
-    /// Bound and not listening, so that the kernel gives the port to no other socket before the node restarts.
-    api_port_reservation: Option<tokio::net::TcpSocket>,
+    /// The API has the TCP port of the same number.
     listen_port_reservation: Option<PortReservation>,
     addresses: Option<NodeAddresses>,
     /// `None` while the node is stopped on purpose.
@@ -283,12 +282,6 @@ impl LocalCluster {
         process.send_signal(signal)?;
         let check_exit = || std::future::ready(process.get_exit_status().context("it is still running"));
         let exit_status = self.wait_until(&format!("node {index} to exit"), &[], check_exit).await?;
-        let node = &mut self.lock_nodes()[index];
-        if let Some(addresses) = &node.addresses {
-            let socket = tokio::net::TcpSocket::new_v4()?;
-            socket.set_reuseaddr(true)?;
-            node.api_port_reservation = socket.bind(addresses.api).is_ok().then_some(socket);
-        }
         Ok(Some(exit_status))
     }
 
@@ -320,8 +313,9 @@ impl LocalCluster {
             }
             (None, Some(addresses)) => (addresses.listen.port(), addresses.api.port()),
             (None, None) => {
-                let reservation = PortReservation::reserve_port().context("cannot reserve a UDP port")?;
-                (node.listen_port_reservation.insert(reservation).port, 0)
+                let reservation = PortReservation::reserve_port().context("cannot reserve a port")?;
+                let port = node.listen_port_reservation.insert(reservation).port;
+                (port, port)
             }
         };
         Ok(NodeAddresses {

@@ -1,4 +1,4 @@
-//! UDP ports that stay free while their node is stopped.
+//! UDP and TCP ports that stay free while their node is stopped.
 
 use std::{
     ops::Range,
@@ -35,6 +35,7 @@ impl PortReservation {
 
 /// A trial `bind` would race with the node's: a child that another thread is spawning keeps the socket until `exec`.
 fn is_port_bound(port: u16) -> bool {
-    let mut tables = ["/proc/net/udp", "/proc/net/udp6"].into_iter().flat_map(std::fs::read_to_string);
+    let paths = ["/proc/net/udp", "/proc/net/udp6", "/proc/net/tcp", "/proc/net/tcp6"];
+    let mut tables = paths.into_iter().flat_map(std::fs::read_to_string);
     tables.any(|table| table.contains(&format!(":{port:04X} ")))
 }

@@ -25,7 +25,14 @@ const PEERS_FILE: &str = "peers.txt";
 pub(crate) struct DataDirectory {
     pub(crate) path: PathBuf,
     /// The directory itself is locked, because a lock file can be deleted and cannot be created on a full disk.
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for DataDirectory {
+    fn drop(&mut self) {
+        // Closing is not enough: a child that another thread is spawning shares the lock until its `exec`.
+        let _ = self.lock.unlock();
+    }
 }
 
 impl DataDirectory {
@@ -34,7 +41,7 @@ impl DataDirectory {
         create_private_directory(path)?;
         let lock = File::open(path).map_err(NodeError::for_file("open", path))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), _lock: lock }),
+            Ok(()) => Ok(Self { path: path.into(), lock }),
             Err(TryLockError::WouldBlock) => Err(NodeError::DirectoryInUse(path.into())),
             Err(TryLockError::Error(error)) => Err(NodeError::for_file("lock", path)(error)),
         }
@@ -212,5 +219,12 @@ mod tests {
         assert_eq!(directory.read_cluster_id(), None);
         fs::write(path.path().join(PEERS_FILE), b"\xff\n\n127.0.0.1:1\r\n").unwrap();
         assert_eq!(directory.read_peer_addresses(), ["127.0.0.1:1".parse().unwrap()]);
+    }
+
+    #[test]
+    fn drop_releases_the_lock_although_a_child_process_has_its_descriptor() {
+        let directory = tempfile::tempdir().unwrap();
+        let _inherited = DataDirectory::open(directory.path()).unwrap().lock.try_clone().unwrap();
+        assert!(DataDirectory::open(directory.path()).is_ok());
     }
 }

@@ -146,6 +146,16 @@ async fn cluster_up_rejoins_a_first_node_whose_directory_is_gone() {
 }
 
 #[tokio::test]
+async fn cluster_up_chooses_no_ephemeral_api_port() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_process, nodes) = start_cluster_up(directory.path(), &["--nodes", "2"]).await;
+    for node in nodes {
+        let address: std::net::SocketAddr = node["api"].as_str().unwrap().parse().unwrap();
+        assert!(address.port() < 32_768, "another socket can get {address} before the restart");
+    }
+}
+
+#[tokio::test]
 async fn demo_passes_its_check() {
     let stdout = get_stdout(run_command(&mut create_command(&["demo", "--json"])).await);
     let report: Value = serde_json::from_str(&stdout).unwrap();
