@@ -11,7 +11,7 @@ import sys
 import time
 
 import support
-from support import IS_CONTROL, Cluster, Driver, run_check, wait_until
+from support import IS_CONTROL, Cluster, run_check, wait_until
 
 
 def detect_bug():
