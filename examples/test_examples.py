@@ -402,3 +402,16 @@ def test_standby_takes_over_after_a_change_of_the_admins(cluster):
             host_node.call_route("PUT", f"/v1/groups/match/admins/{player_node.peer_id}")
             host.kill()
             assert read_lines(standby, 1)[0].startswith("sent tick")
+
+
+def test_consumer_records_a_lost_gap_and_applies_later_deposits(cluster, tmp_path):
+    node, script = cluster.nodes[0], REPOSITORY / "examples/sqlite-consumer/consumer.py"
+    node.run_command("group", "create", "deposits", "--member", "self")
+    node.run_command("cluster", "recover", "--accept-data-loss")
+    node.run_command("send", "deposits", '{"account": "a", "amount": 1}')
+    sequence = node.get_json("/v1/groups/deposits")["last_sequence"]
+    with start_process(sys.executable, script, node.data_directory, "deposits", tmp_path / "ledger.db") as consumer:
+        assert read_lines(consumer, 1) == [f"applied {sequence}"]
+    with closing(sqlite3.connect(tmp_path / "ledger.db")) as database:
+        query = "SELECT min(first_sequence), max(last_sequence) FROM gaps WHERE reason = 'lost'"
+        assert list(database.execute(query)) == [(1, sequence - 1)]

@@ -3,6 +3,7 @@
 Each message is JSON: {"account": "alice", "amount": 5}. One transaction advances the group's cursor and stores the
 deposit, and does nothing if the cursor has passed the message. The ack follows the commit, and only releases it.
 One cursor suffices because this loop applies one message at a time. docs/clients.md has the recipe for concurrent ones.
+The table `gaps` lists the sequences whose deposits may be missing from the balances.
 """
 
 import argparse
@@ -19,6 +20,7 @@ PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS balances (account TEXT PRIMARY KEY, amount INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS cursors (group_name TEXT PRIMARY KEY, sequence INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS cluster (row_id INTEGER PRIMARY KEY, cluster_id TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS gaps (group_name TEXT, first_sequence INTEGER, last_sequence INTEGER, reason TEXT);
 """
 ADVANCE_CURSOR = """
 INSERT INTO cursors VALUES (?, ?)
@@ -47,6 +49,16 @@ def apply_message(database: sqlite3.Connection, message: listcast.Message) -> bo
             database.execute(ADD_DEPOSIT, deposit)
         else:
             print(f"skipped message {message.sequence}, which is not a deposit", file=sys.stderr)
+    return True
+
+
+def record_gap(database: sqlite3.Connection, gap: listcast.Gap) -> bool:
+    """Returns False if the cursor has passed `gap`, whose deposits a previous process has then handled."""
+    with database:
+        if database.execute(ADVANCE_CURSOR, (gap.group, gap.last_sequence)).rowcount == 0:
+            return False
+        row = gap.group, gap.first_sequence, gap.last_sequence, gap.reason
+        database.execute("INSERT INTO gaps VALUES (?, ?, ?, ?)", row)
     return True
 
 
@@ -97,9 +109,9 @@ async def consume_deposits(
                 continue
             if isinstance(event, listcast.Left):
                 print(f"the membership in {event.group!r} has ended", file=sys.stderr)
-            # A gap below the cursor only has deposits that the previous process applied and acknowledged.
-            if isinstance(event, listcast.Gap) and event.last_sequence > read_cursors(database).get(event.group, 0):
-                sys.exit(f"deposits {event.first_sequence} to {event.last_sequence} are lost: {event.reason}")
+            if isinstance(event, listcast.Gap) and record_gap(database, event):
+                sequences = f"{event.first_sequence} to {event.last_sequence}"
+                print(f"deposits {sequences} of {event.group!r} are lost: {event.reason}", file=sys.stderr)
             if isinstance(event, listcast.Message) and apply_message(database, event):
                 print(f"applied {event.sequence}", flush=True)
             client.ack_message(event)
