@@ -49,3 +49,20 @@ and the transport's retransmissions to dead peers (91 against 64). The forwarder
 | 6a0ecfd | 82 to 259 | 153 | 43 | 5 |
 
 So 200 kB was no bound before either. The means differ by 1.9 standard errors, which neither shows nor excludes a small increase. No fix was tried.
+
+## Later changes
+
+A model that had made none of these changes read them, and did not run them. The first two precede 2e07e50.
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| cli: `send_whose_client_has_gone…` | `shutdown()` before the close | A process that is being spawned holds a copy of the descriptor | As strict: the node gets the same FIN |
+| bench: sharing | The worker acknowledges before it unsubscribes | A client keeps its shared groups until then | As strict: it follows the measurement and the check. It no longer unsubscribes with unacknowledged messages |
+| transport: size of `Neighbor` | At most 160 bytes, not 152 | A token per direction (bug 830) | **Weaker** by that recorded cost: 640 kB for 80,000 neighbors |
+| clients: three mock nodes | Skip `clock` commands | A new command | As strict for all other commands |
+| connection: window | Records progress in a call of its own | A timeout is no progress | As strict |
+| node: `founder_that_starts_first…` | Also removes `directory.position` | The initial image lacks it | As strict |
+| sim: injector | A replacement whose seeds are all being removed gets one that stays | It could not find the cluster | Narrower by that misconfiguration. No check changes |
+| sim: `idle_peers_keep_finding…` | Two replicas and two survivors, not one | A sole replica commits only what the controllers have recorded (bug 111) | Same assertions, but **weaker** by that behavior: with one replica, sends need the controllers |
+| regressions: `early_founder_image_erases_shard` (bug 101) | Moved into the repository; background load over HTTP | Another support module | As strict: the same groups, messages, restores and waits after them |
+| known bugs: 109, 820 | Other triggers | The first triggers are fixed | Still expected to fail, for narrower bugs |
