@@ -17,3 +17,7 @@ fields, so older ones still decode. Decommissions of 11f5469 are not in it. One 
 
 **Test.** `decommissioned_peer_exits_and_gets_long_absence_once_if_it_returns` in crates/cli;
 `decommission_stays_in_a_snapshot_after_the_directory_has_forgotten_it` in crates/controller.
+
+**After a forced recovery.** A model that tested the operator's procedures saw the bug again. A process that had run through `cluster recover
+--accept-data-loss` attributed any later removal of its entry to that restore, and joined again. It now does so only until the restored directory has listed it.
+`peer_that_is_decommissioned_after_a_forced_recovery_exits` in crates/cli shows it.

@@ -10,6 +10,7 @@ use std::{fs, path::PathBuf, time::Duration};
 
 /// For a data directory that no node has used. It is long enough for one that was started a moment ago.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Node")]
@@ -47,6 +48,18 @@ impl ConnectionArguments {
 
     pub fn load_credentials(&self, role: Role) -> anyhow::Result<Credentials> {
         Ok(self.create_options(role)?.load_credentials().map_err(OperationError::from)?)
+    }
+
+    /// Waits for up to `timeout` until the API accepts a connection. The next request reports any error.
+    pub async fn wait_until_listening(&self, role: Role) {
+        let probe = async {
+            while let Ok(Credentials { address, .. }) = self.load_credentials(role)
+                && tokio::net::TcpStream::connect(address).await.is_err()
+            {
+                tokio::time::sleep(CONNECT_RETRY_INTERVAL).await;
+            }
+        };
+        _ = tokio::time::timeout(self.timeout, probe).await;
     }
 
     /// Sends one HTTP request without fields. It is never retried: a repeated drain could stop a restarted node.

@@ -69,6 +69,8 @@ pub(crate) struct Admission {
     provisional_generation_id: Option<u64>,
     /// From the answer that admitted this process.
     pub decommission_version: Option<DirectoryVersion>,
+    /// The `restored_version` of the last directory that listed this process.
+    listed_restored_version: DirectoryVersion,
     /// The position of an earlier run's directory, which this process lacks.
     pub lost_position: Option<listcast_directory::DirectoryPosition>,
     identity_refusal_count: u32,
@@ -88,6 +90,7 @@ impl Admission {
             is_removed: false,
             provisional_generation_id: None,
             decommission_version: None,
+            listed_restored_version: 0,
             lost_position: None,
             identity_refusal_count: 0,
             needs_restart: false,
@@ -196,13 +199,15 @@ impl Admission {
                 self.needs_restart = true;
             }
             Some(record) if record.incarnation == local.incarnation => {
+                self.listed_restored_version = directory.restored_version();
                 self.provisional_generation_id =
                     directory.last_generation_id().filter(|_| directory.final_id().is_none());
             }
-            // The restored directory may have lost this process's admission.
+            // The restored directory may have lost this process's admission, unless it has listed the process.
             record
                 if record.map_or(0, |record| record.incarnation).max(local.incarnation)
-                    < directory.restored_version() =>
+                    < directory.restored_version()
+                    && self.listed_restored_version != directory.restored_version() =>
             {
                 self.needs_restart = true;
             }

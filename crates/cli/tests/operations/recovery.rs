@@ -71,3 +71,29 @@ async fn blocked_shard_serves_again_only_after_forced_recovery() {
     socket.call_ok(json!({"op": "subscribe", "takeover": true})).await;
     assert_eq!(socket.read_message().await["payload"], "YmVmb3Jl");
 }
+
+#[tokio::test]
+async fn peer_that_is_decommissioned_after_a_forced_recovery_exits() {
+    let cluster = LocalCluster::start(create_options(4)).await.unwrap();
+    let peer_id = cluster.get_peer_id(3).await.unwrap().to_string();
+    parse_results(&run_on_node(&cluster, 3, &["cluster", "recover", "--accept-data-loss"]).await);
+    cluster.wait_until_settled().await.unwrap();
+    parse_results(&run_on_node(&cluster, 0, &["peer", "decommission", &peer_id]).await);
+    wait_until(async || {
+        let log = fs::read_to_string(cluster.get_log_file(3)).unwrap();
+        assert!(!log.contains("joining again"), "{log}");
+        log.contains("error: this peer has been decommissioned")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn recovery_waits_for_a_node_that_is_not_listening_yet() {
+    let cluster = LocalCluster::start(create_options(1)).await.unwrap();
+    cluster.kill_node(0).await.unwrap();
+    let (output, ()) = tokio::join!(run_on_node(&cluster, 0, &["cluster", "recover"]), async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        cluster.spawn_node(0).unwrap();
+    });
+    parse_results(&output);
+}
