@@ -37,7 +37,7 @@ pub struct Space {
     pub used_bytes: u64,
     /// The value of `used_bytes` at which the storage is full: the quota, or less if the file system has no room.
     pub capacity_bytes: u64,
-    /// The capacity that may soon return: writes are failing, or another program has just taken it.
+    /// The capacity that may return: writes are failing, or another program has taken it.
     pub unavailable_bytes: u64,
 }
 

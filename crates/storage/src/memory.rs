@@ -37,6 +37,7 @@ struct DiskState {
     sync_target: u64,
     durable_count: u64,
     quota_bytes: Option<u64>,
+    unavailable_bytes: u64,
     is_automatic: bool,
     is_full: bool,
     are_reads_deferred: bool,
@@ -191,6 +192,11 @@ impl MemoryDisk {
         self.lock_state().is_full = is_full;
     }
 
+    /// Sets the part of the capacity that another program has taken.
+    pub fn set_unavailable_bytes(&self, byte_count: u64) {
+        self.lock_state().unavailable_bytes = byte_count;
+    }
+
     /// Sets the storage's capacity, which is unlimited at first.
     pub fn set_quota(&self, quota_bytes: Option<u64>) {
         self.lock_state().quota_bytes = quota_bytes;
@@ -249,10 +255,17 @@ impl Backend for MemoryDisk {
         Progress { durable_count: *durable_count, checkpoint_count, segment_bytes, size_shift: engine.size_shift }
     }
 
-    fn get_capacity_bytes(&self) -> (u64, u64) {
+    fn get_capacity_bytes(&self, _used_bytes: u64) -> (u64, u64) {
         let state = self.lock_state();
         let quota_bytes = state.quota_bytes.unwrap_or(1 << 50);
-        (if state.is_full { state.engine.statistics.segment_bytes } else { quota_bytes }, quota_bytes)
+        (
+            if state.is_full {
+                state.engine.statistics.segment_bytes
+            } else {
+                quota_bytes.saturating_sub(state.unavailable_bytes)
+            },
+            quota_bytes,
+        )
     }
 }
 

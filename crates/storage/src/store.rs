@@ -42,7 +42,7 @@ pub trait Backend: Send {
     fn poll_event(&mut self) -> Option<Event>;
     fn get_progress(&self) -> Progress;
     /// Returns the present capacity, and the one without passing shortages.
-    fn get_capacity_bytes(&self) -> (u64, u64);
+    fn get_capacity_bytes(&self, used_bytes: u64) -> (u64, u64);
 }
 
 /// The sizes of the changes between two checkpoints.
@@ -338,11 +338,8 @@ impl<B: Backend> Storage for Store<B> {
     fn get_space(&self) -> Space {
         let progress = self.backend.get_progress();
         let Sizes { state_bytes, row_bytes, .. } = self.get_pending_sizes(progress);
-        let (capacity_bytes, lasting_bytes) = self.backend.get_capacity_bytes();
-        Space {
-            used_bytes: progress.segment_bytes + state_bytes + row_bytes,
-            capacity_bytes,
-            unavailable_bytes: lasting_bytes.saturating_sub(capacity_bytes),
-        }
+        let used_bytes = progress.segment_bytes + state_bytes + row_bytes;
+        let (capacity_bytes, lasting_bytes) = self.backend.get_capacity_bytes(used_bytes);
+        Space { used_bytes, capacity_bytes, unavailable_bytes: lasting_bytes.saturating_sub(capacity_bytes) }
     }
 }

@@ -232,3 +232,15 @@ fn storage_is_full_only_until_the_refused_backlog_is_gone() {
     assert!(harness.get_stored_bytes() > QUOTA_BYTES / 4 * 3);
     assert_eq!(harness.host.get_storage_health(), StorageHealth::Healthy);
 }
+
+#[test]
+fn shortage_from_another_program_refuses_the_largest_backlog_first_and_keeps_the_history() {
+    let mut harness = Harness::new(DAY);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
+    (0..700).for_each(|_| _ = harness.call_group("chat", create_send()).unwrap());
+    harness.disk.set_unavailable_bytes(QUOTA_BYTES / 2);
+    assert!(fill_group(&mut harness, "room") > 0);
+    harness.call_group("chat", create_send()).unwrap();
+    assert_eq!(harness.describe_group("chat").retained_message_count, 701);
+}

@@ -3,9 +3,10 @@
 use super::disk::{DiskSpace, get_parent};
 use super::log_format::LOG_NAMES;
 use super::shared::Shared;
+use crate::integrity::{seal, unseal};
 use crate::segment::FILE_PREFIX;
 use std::cell::Cell;
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -13,11 +14,11 @@ use std::time::{Duration, Instant};
 /// The free space to keep, or a twentieth of the file system if that is less.
 const RESERVE_BYTES: u64 = 256 << 20;
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// Space that another program has taken counts as lost for good after one to two of these periods.
-const SHORTAGE_PERIOD: Duration = Duration::from_secs(60);
 
 /// Holds a part of the reserve, which other programs could otherwise take.
 const RESERVE_FILE: &str = "reserve";
+/// Holds [`Shared::budget_bytes`].
+const BUDGET_FILE: &str = "budget";
 
 fn get_reserve_bytes(space: &DiskSpace) -> u64 {
     RESERVE_BYTES.min(space.total_bytes / 20)
@@ -93,14 +94,31 @@ pub(super) fn admit_checkpoint(shared: &Shared, byte_count: u64) -> io::Result<(
     Err(io::Error::new(io::ErrorKind::StorageFull, message))
 }
 
+/// Returns the budget that was last stored, or 0 if the file is absent or damaged.
+pub(super) fn load_budget(directory: &Path) -> u64 {
+    let mut bytes = std::fs::read(directory.join(BUDGET_FILE)).unwrap_or_default();
+    unseal(&mut bytes, 0).and_then(|_| bytes.first_chunk().copied()).map_or(0, u64::from_le_bytes)
+}
+
+/// Stores the budget if it differs from `stored_bytes` by over a 64th. Overwriting the file needs no free space.
+pub(super) fn store_budget(shared: &Shared, stored_bytes: &mut u64) -> io::Result<()> {
+    let budget_bytes = shared.budget_bytes.load(Ordering::Relaxed);
+    if budget_bytes.abs_diff(*stored_bytes) > budget_bytes / 64 {
+        let mut bytes = budget_bytes.to_le_bytes().to_vec();
+        seal(&mut bytes, 0, 0);
+        let path = shared.directory.join(BUDGET_FILE);
+        std::fs::File::options().write(true).create(true).truncate(false).open(path)?.write_all(&bytes)?;
+        *stored_bytes = budget_bytes;
+    }
+    Ok(())
+}
+
 #[derive(Clone, Copy)]
 struct Reading {
     time: Instant,
     capacity_bytes: u64,
     lasting_bytes: u64,
-    /// The most space that other programs have left in the period from `period_start`, and in the previous one.
-    peak_bytes: [u64; 2],
-    period_start: Instant,
+    written_log_bytes: u64,
 }
 
 pub(super) struct Capacity {
@@ -113,37 +131,38 @@ impl Capacity {
         Self { quota_bytes: quota_bytes.unwrap_or(1 << 50), last_reading: Cell::new(None) }
     }
 
-    /// Returns the size that the segments may reach, and that size without passing shortages.
-    pub(super) fn get_bytes(&self, shared: &Shared, now: Instant) -> (u64, u64) {
+    /// Returns the size that `used_bytes` may reach now, and the size that the budget allows.
+    pub(super) fn get_bytes(&self, shared: &Shared, now: Instant, used_bytes: u64) -> (u64, u64) {
         let segment_bytes = shared.observed.row_bytes.load(Ordering::Relaxed);
         let reading = self.last_reading.get().filter(|reading| now < reading.time + SPACE_CHECK_INTERVAL);
-        let reading = reading.unwrap_or_else(|| self.read_space(shared, now, segment_bytes));
+        let reading = reading.unwrap_or_else(|| self.read_space(shared, now, segment_bytes, used_bytes));
         self.last_reading.set(Some(reading));
         let is_retrying = shared.retrying_thread_count.load(Ordering::Relaxed) > 0;
         let capacity_bytes = if is_retrying { segment_bytes } else { reading.capacity_bytes };
         (capacity_bytes.min(self.quota_bytes), reading.lasting_bytes.min(self.quota_bytes))
     }
 
-    fn read_space(&self, shared: &Shared, now: Instant, segment_bytes: u64) -> Reading {
-        let space = shared.disk.get_space(get_parent(&shared.directory));
-        // The period before the start is unknown, so a shortage may have just begun.
-        let initial_bytes = [0, space.as_ref().map_or(0, |space| space.total_bytes)];
-        let (mut peak_bytes, mut period_start) =
-            self.last_reading.get().map_or((initial_bytes, now), |last| (last.peak_bytes, last.period_start));
-        if now >= period_start + SHORTAGE_PERIOD {
-            (peak_bytes, period_start) = ([0, peak_bytes[0]], now);
-        }
-        let Ok(space) = space else {
-            return Reading { time: now, capacity_bytes: u64::MAX, lasting_bytes: u64::MAX, peak_bytes, period_start };
+    fn read_space(&self, shared: &Shared, time: Instant, segment_bytes: u64, used_bytes: u64) -> Reading {
+        let written_log_bytes = shared.observed.written_log_bytes.load(Ordering::Relaxed);
+        let Ok(space) = shared.disk.get_space(get_parent(&shared.directory)) else {
+            return Reading { time, capacity_bytes: u64::MAX, lasting_bytes: u64::MAX, written_log_bytes };
         };
         let log_bytes: u64 = LOG_NAMES.iter().map(|name| get_file_bytes(&shared.directory, name)).sum();
         let yielding_bytes = get_reserve_file_bytes(&shared.directory) + shared.damaged_bytes.load(Ordering::Relaxed);
         let left_bytes = space.available_bytes.saturating_add(segment_bytes + log_bytes + yielding_bytes);
         // Acks and purges can change every record, and a checkpoint then writes the whole state again.
         let kept_bytes = log_bytes + get_reserve_bytes(&space) + shared.state_bytes.load(Ordering::Relaxed);
-        peak_bytes[0] = peak_bytes[0].max(left_bytes);
-        let [capacity_bytes, lasting_bytes] =
-            [left_bytes, peak_bytes[0].max(peak_bytes[1])].map(|byte_count| byte_count.saturating_sub(kept_bytes));
-        Reading { time: now, capacity_bytes, lasting_bytes, peak_bytes, period_start }
+        let capacity_bytes = left_bytes.saturating_sub(kept_bytes);
+        let added_bytes = written_log_bytes - self.last_reading.get().map_or(0, |last| last.written_log_bytes);
+        // Another program alone never makes the budget scarce: it lowers it only until two thirds are in use, and not at
+        // all while the disk is full. Beyond that, the budget shrinks by what the storage itself writes.
+        let min_budget_bytes = match (shared.budget_bytes.load(Ordering::Relaxed), used_bytes >= capacity_bytes) {
+            (0, true) => space.total_bytes,
+            (previous_bytes, true) => previous_bytes,
+            (previous_bytes, false) => previous_bytes.saturating_sub(added_bytes).min(kept_bytes + used_bytes / 2 * 3),
+        };
+        let budget_bytes = left_bytes.max(min_budget_bytes.min(space.total_bytes));
+        shared.budget_bytes.store(budget_bytes, Ordering::Relaxed);
+        Reading { time, capacity_bytes, lasting_bytes: budget_bytes.saturating_sub(kept_bytes), written_log_bytes }
     }
 }

@@ -214,7 +214,7 @@ impl Backend for FileBackend {
         }
     }
 
-    fn get_capacity_bytes(&self) -> (u64, u64) {
-        self.capacity.get_bytes(&self.shared, std::time::Instant::now())
+    fn get_capacity_bytes(&self, used_bytes: u64) -> (u64, u64) {
+        self.capacity.get_bytes(&self.shared, std::time::Instant::now(), used_bytes)
     }
 }

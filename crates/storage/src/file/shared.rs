@@ -1,6 +1,6 @@
 //! The state that the caller's thread, the log thread and the engine thread share.
 
-use super::capacity::{release_reserve_file, remove_damaged_segments};
+use super::capacity::{load_budget, release_reserve_file, remove_damaged_segments};
 use super::disk::Disk;
 use super::log_writer::FileIdentity;
 use crate::EngineStatistics;
@@ -110,6 +110,9 @@ pub(super) struct Shared {
     pub(super) state_bytes: AtomicU64,
     /// The size of the segments of the storage that was set aside as damaged.
     pub(super) damaged_bytes: AtomicU64,
+    /// The part of the file system by which data may be dropped, or 0 if it is unknown. It is at least what other
+    /// programs leave. See `journal/bug-324-other-program-erases-history.md`.
+    pub(super) budget_bytes: AtomicU64,
     pub(super) is_closing: AtomicBool,
     pub(super) observed: Arc<Observed>,
 }
@@ -117,6 +120,7 @@ pub(super) struct Shared {
 impl Shared {
     pub(super) fn new(directory: PathBuf, disk: Arc<dyn Disk>, on_progress: Box<dyn Fn() + Send + Sync>) -> Self {
         Self {
+            budget_bytes: load_budget(&directory).into(),
             directory,
             disk,
             on_progress,

@@ -63,7 +63,7 @@ impl Server<'_> {
         self.log.get_quorum_space(&*self.environment.storage)
     }
 
-    /// Dropping history cannot be undone, so it and the shares follow this space, and only refusals the present one.
+    /// Dropping history cannot be undone, so it follows this space, and only refusals the present one.
     fn get_lasting_space(&self) -> Space {
         self.log.get_lasting_space(&*self.environment.storage)
     }
@@ -86,14 +86,15 @@ impl Server<'_> {
     pub(super) fn make_room(&mut self, name: &GroupName, send: SendRef) -> Result<(), Refusal> {
         require(self.get_free_bytes() > 0, DiskFull)?;
         let share = self.get_lasting_space().get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE);
+        let present_share = self.get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE).min(share);
         let group = &self.state.groups[name];
         let mut added_bytes = get_retained_size(send.key, send.payload);
         let key_bytes = if send.idempotency_key.is_some() { KEY_ROW_BYTES } else { 0 };
         if let Some((compaction, key)) = group.get_compaction().zip(send.key) {
             require(send.payload.is_empty() || compaction.has_room_for_value(key), TooManyKeys)?;
             // The replaced message stays if an ended membership is owed it, which is only worth a scan near a limit.
-            let is_near_limit =
-                has_max_message_count(group) || compute_excess(group, share, (added_bytes, key_bytes)) != [0; 2];
+            let is_near_limit = has_max_message_count(group)
+                || compute_excess(group, present_share, (added_bytes, key_bytes)) != [0; 2];
             let is_freed = |&(sequence, _): &(Sequence, u64)| {
                 is_near_limit && !(compaction.precedes_leave(sequence) && group.is_owed_after_leave(sequence))
             };
@@ -104,17 +105,21 @@ impl Server<'_> {
                 require(!has_max_message_count(&self.state.groups[name]), TooManyCompactMessages)?;
             }
         }
-        let get_excess = |server: &Self| compute_excess(&server.state.groups[name], share, (added_bytes, key_bytes));
-        if get_excess(self) == [0; 2] {
+        let get_excess =
+            |server: &Self, share| compute_excess(&server.state.groups[name], share, (added_bytes, key_bytes));
+        if get_excess(self, present_share) == [0; 2] {
             return Ok(());
         }
         if self.state.groups[name].needs_trim() {
             self.release_history(name, 0);
         }
-        let [own_excess, share_excess] = get_excess(self);
+        let [own_excess, share_excess] = get_excess(self, share);
         self.release_history(name, own_excess.max(share_excess));
         let group = &self.state.groups[name];
-        match (get_excess(self), group.get_settings().max_bytes) {
+        // During a passing shortage the history stays, and the rest is limited by the present space.
+        let history_bytes = if present_share < share { group.compute_history_bytes() } else { 0 };
+        match (get_excess(self, share.min(present_share.saturating_add(history_bytes))), group.get_settings().max_bytes)
+        {
             ([0, 0], _) => Ok(()),
             ([_, 0], Some(value)) => Err(Refusal { reason: MaxBytesReached, value }),
             _ => {

@@ -398,7 +398,7 @@ fn checkpoint_completes_at_the_limit_on_threads() {
 }
 
 #[test]
-fn failed_sync_and_a_disk_that_another_program_has_just_filled_are_passing_shortages() {
+fn failed_sync_is_a_passing_shortage() {
     let fixture = Fixture::create();
     let mut storage = fixture.open_storage();
     append_durably(&mut storage, b"record");
@@ -408,21 +408,56 @@ fn failed_sync_and_a_disk_that_another_program_has_just_filled_are_passing_short
     storage.start_sync();
     wait_for_retry(&storage);
     assert!(!storage.get_space().get_lasting().is_scarce());
+}
 
-    fixture.set_faults(Faults { is_full: true, ..Faults::default() });
-    let (backend, start_time) = (&storage.backend, Instant::now());
-    let get_lasting_bytes =
-        |seconds| backend.capacity.get_bytes(&backend.shared, start_time + Duration::from_secs(seconds)).1;
-    assert_eq!([1, 61, 122].map(get_lasting_bytes).map(|byte_count| byte_count > 0), [true, true, false]);
+/// Returns a storage with 2 MB of rows, and a function that returns its lasting space ten minutes after another program
+/// has resized its file on their disk of 20 MiB.
+fn create_shared_disk(fixture: &Fixture) -> (FileStorage, impl FnMut(&FileStorage, u64) -> crate::Space) {
+    let parent = fixture.parent.path().to_owned();
+    std::fs::create_dir(parent.join("other")).unwrap();
+    let other_file = File::create(parent.join("other/file")).unwrap();
+    fixture.set_faults(Faults { file_system: Some((20 << 20, parent)), ..Faults::default() });
+    let mut storage = fixture.open_storage();
+    (0..400u16).for_each(|key| storage.put_row(&key.to_be_bytes(), 1, &[1; 5000]));
+    run_checkpoint(&mut storage);
+    let mut now = Instant::now();
+    (storage, move |storage, other_bytes| {
+        other_file.set_len(other_bytes).unwrap();
+        now += Duration::from_secs(600);
+        let (backend, used_bytes) = (&storage.backend, storage.get_space().used_bytes);
+        let capacity_bytes = backend.capacity.get_bytes(&backend.shared, now, used_bytes).1;
+        crate::Space { used_bytes, capacity_bytes, unavailable_bytes: 0 }
+    })
 }
 
 #[test]
-fn shortage_that_a_start_finds_is_passing_at_first() {
+fn other_program_causes_no_lasting_shortage_also_after_a_restart() {
+    for (step_kib, final_kib) in [(20 << 10, 20 << 10), (128, 20 << 10), (128, 16_640)] {
+        let fixture = Fixture::create();
+        let (storage, mut resize_other_file) = create_shared_disk(&fixture);
+        for other_kib in (0..final_kib).step_by(step_kib).chain([final_kib; 3]) {
+            assert!(!resize_other_file(&storage, other_kib << 10).is_scarce(), "{other_kib} KiB");
+        }
+        crate::file::capacity::store_budget(&storage.backend.shared, &mut 0).unwrap();
+        drop(storage);
+        let storage = fixture.open_storage();
+        (0..3).for_each(|_| assert!(!resize_other_file(&storage, final_kib << 10).is_scarce()));
+    }
+}
+
+#[test]
+fn full_disk_that_a_start_without_a_budget_finds_is_no_lasting_shortage() {
     let fixture = Fixture::create();
-    let storage = fixture.open_storage();
     fixture.set_faults(Faults { is_full: true, ..Faults::default() });
-    let (capacity, start_time) = (crate::file::capacity::Capacity::new(None), Instant::now());
-    let get_lasting_bytes =
-        |seconds| capacity.get_bytes(&storage.backend.shared, start_time + Duration::from_secs(seconds)).1;
-    assert_eq!([0, 59, 61].map(get_lasting_bytes).map(|byte_count| byte_count > 0), [true, true, false]);
+    let space = fixture.open_storage().get_space();
+    assert!(space.is_scarce() && !space.get_lasting().is_scarce());
+}
+
+#[test]
+fn own_writes_make_a_shortage_lasting() {
+    let fixture = Fixture::create();
+    let (storage, mut resize_other_file) = create_shared_disk(&fixture);
+    assert!(!resize_other_file(&storage, 16_640 << 10).is_scarce());
+    storage.backend.shared.observed.written_log_bytes.fetch_add(1 << 20, std::sync::atomic::Ordering::Relaxed);
+    assert!(resize_other_file(&storage, 16_640 << 10).is_scarce());
 }
