@@ -66,3 +66,8 @@ A model that had made none of these changes read them, and did not run them. The
 | sim: `idle_peers_keep_finding…` | Two replicas and two survivors, not one | A sole replica commits only what the controllers have recorded (bug 111) | Same assertions, but **weaker** by that behavior: with one replica, sends need the controllers |
 | regressions: `early_founder_image_erases_shard` (bug 101) | Moved into the repository; background load over HTTP | Another support module | As strict: the same groups, messages, restores and waits after them |
 | known bugs: 109, 820 | Other triggers | The first triggers are fixed | Still expected to fail, for narrower bugs |
+
+## The periods of a shortage (bug 324)
+
+Two tests in `crates/storage/src/file/tests/faults.rs` asserted that a disk which another program has filled becomes a lasting shortage after 61 or 122 s, which is the bug.
+`other_program_causes_no_lasting_shortage_also_after_a_restart` and `full_disk_that_a_start_without_a_budget_finds_is_no_lasting_shortage` assert that it does not, and `own_writes_make_a_shortage_lasting` that history can still give way.
