@@ -52,10 +52,17 @@ impl ConnectionArguments {
 
     /// Waits for up to `timeout` until the API accepts a connection. The next request reports any error.
     pub async fn wait_until_listening(&self, role: Role) {
+        if self.load_credentials(role).is_err() {
+            return;
+        }
         let probe = async {
-            while let Ok(Credentials { address, .. }) = self.load_credentials(role)
-                && tokio::net::TcpStream::connect(address).await.is_err()
-            {
+            loop {
+                // The file with the addresses can be absent while the node starts.
+                if let Ok(Credentials { address, .. }) = self.load_credentials(role)
+                    && tokio::net::TcpStream::connect(address).await.is_ok()
+                {
+                    return;
+                }
                 tokio::time::sleep(CONNECT_RETRY_INTERVAL).await;
             }
         };

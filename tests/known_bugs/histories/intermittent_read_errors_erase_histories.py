@@ -1,0 +1,34 @@
+"""Intermittent read errors, which change no stored byte, erase the histories on all replicas.
+
+HOST_COUNT hosts (default 3) store 31 MiB of histories, with a quota of 60 MiB. For 15 s, a quarter of the reads fail with EIO
+on FAULTY_COUNT of them (default 2), as with one bad path to a shared SAN. With --control, no read fails.
+"""
+
+from support import *
+
+
+def main():
+    with Cluster(
+        int(os.environ.get("HOST_COUNT", 3)), 1, environment=build_shim(), node_arguments=["--disk-quota", "60MiB"]
+    ) as cluster:
+        sender, groups = cluster.member_nodes[0], [f"group-{index}" for index in range(16)]
+        for group in groups:
+            sender.create_group(group, [], history_ms=86400000)
+        saved = sender.send_messages(groups, 500, 4000)
+        time.sleep(2)
+        faulty_nodes = cluster.storage_nodes[: int(os.environ.get("FAULTY_COUNT", 2))]
+        for node in faulty_nodes:
+            set_disk_fault(node, "flaky-read", not IS_CONTROL)
+        for group in groups:
+            sender.get_json(f"/v1/groups/{group}/messages?timeout_ms=500")
+        for _ in range(5):
+            time.sleep(3)
+            print_line("MiB of segments:", [get_segment_mib(node) for node in cluster.storage_nodes])
+        for node in faulty_nodes:
+            set_disk_fault(node, "flaky-read", False)
+        cluster.wait_until_settled()
+        stored_count = sum(len(read_history(sender, group)) for group in groups)
+        return f"{len(saved)} messages in the histories", f"{stored_count} messages", stored_count < len(saved)
+
+
+run_script(main)
