@@ -17,3 +17,22 @@ listcast bench --nodes 64 --groups 10000 --rate 10000 --duration 15s
 Every send was acknowledged, and every delivery was right. The median CPU is 2.8% higher, which is inside the old build's range. This load is far from saturation, which was not measured.
 
 A killed shared worker's groups now move after 2 s instead of milliseconds, because the node waits for its acks in case it reconnects. Each `bug-*.md` file has the other costs.
+
+## Under churn
+
+The same method, with 30 departures in a minute, half of them by SIGKILL and a third for good:
+
+```sh
+listcast bench --nodes 300 --groups 10000 --rate 2000 --duration 60s --churn 10%
+```
+
+| | 11f5469 | a436c5b |
+|---|---|---|
+| Node CPU per send, us | 2,061; 1,896; 1,952 | 2,068; 2,057; 2,094 |
+| Delivery p99, ms | 3.84; 3.52; 3.71 | 3.90; 3.90; 3.97 |
+| Slowest catch-up after a return, ms | 7.7; 9.0; 7.7 | 53.2; 8.8; 8.7 |
+| Datagrams per send | 17.79; 17.78; 17.82 | 17.77; 17.71; 17.78 |
+| Datagram bytes per send | 6,629; 6,629; 6,634 | 6,764; 6,750; 6,766 |
+| All nodes, MiB | 5,002; 4,999; 4,978 | 5,256; 5,277; 5,268 |
+
+Every send was acknowledged, and every delivery was right. The median CPU is 5.9% higher, which is above the old build's range. Churn causes no more datagrams than before.
