@@ -36,3 +36,5 @@ listcast bench --nodes 300 --groups 10000 --rate 2000 --duration 60s --churn 10%
 | All nodes, MiB | 5,002; 4,999; 4,978 | 5,256; 5,277; 5,268 |
 
 Every send was acknowledged, and every delivery was right. The median CPU is 5.9% higher, which is above the old build's range. Churn causes no more datagrams than before.
+
+Each run takes 9 s longer, because `bench` and `cluster up` now read the kernel's TCP tables before they choose a node's port: about 30 ms per node. A node's own start is not affected.
