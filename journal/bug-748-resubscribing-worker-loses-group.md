@@ -1,11 +1,13 @@
-# 748: a worker that subscribes again never gets its group
+# Bug 748: A worker that kept subscribing again never got a group back
 
-**Found by.** A model that tested the fix of bug 739.
+**Found by.** A model that tested the fix of bug 739, which caused it.
 
-**How it showed.** After one unacknowledged message, a sole shared worker that subscribes again more often than every 60 s receives nothing more from that group.
+**How it showed.** After one unacknowledged message, a shared worker that closed and subscribed again more often than every 60 s got no more messages of that group.
 
-**Cause.** A regression of the fix of bug 739: each inbox inherits the unprocessed progress, and each release restarts the handover timer.
+**Cause.** Each subscription inherited the unprocessed progress, and each `close` and `release` restarted the client's single handover timer.
 
-**Fix.** Not merged yet: one handover deadline per group, set once and inherited by later subscriptions, made the script pass.
+**Fix.** The deadline is part of a group's progress, so it is set once and inherited. The timer expires each group separately.
 
-**Test.** Entry 748 of tests/known_bugs/scripts.toml, which is expected to fail.
+**Cost.** The release of another group no longer extends a slow handler's 60 s.
+
+**Test.** `test_unacknowledged_message_returns_to_a_worker_that_keeps_subscribing_again` in sdk/conformance, and sdk/python/tests/test_handover.py for the deadlines of several groups.

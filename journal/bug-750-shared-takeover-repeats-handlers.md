@@ -6,6 +6,6 @@
 
 **Cause.** That path ends the earlier inbox with `handle_error` instead of `close`, so `draining_groups` stays empty.
 
-**Fix.** None yet.
+**Fix.** A takeover records the groups of running handlers as `close` does, so the new subscription inherits them.
 
-**Test.** Entry 750 of tests/known_bugs/scripts.toml, which is expected to fail.
+**Test.** `test_shared_takeover_by_the_same_client_waits_for_its_running_handlers` in sdk/conformance.

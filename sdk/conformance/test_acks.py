@@ -1,11 +1,12 @@
 """Every kind of ack counts toward a group's progress, and a shared group moves only after its holder's acks."""
 
 import signal
+import time
 
 import pytest
 
-from cluster import wait_until
-from driver import get_result
+from cluster import TIMEOUT, wait_until
+from driver import DRIVER_COMMANDS, get_result
 from test_consumers import start_consumer
 from test_scenarios import receive_sequences, send_messages
 
@@ -115,6 +116,39 @@ def test_next_shared_subscription_of_a_client_waits_for_its_running_handlers(env
     ack_messages(first, 3, 1, 2)
     first.call("close")
     assert receive_sequences(second, 1) == [4]
+
+
+@pytest.mark.parametrize("language", ["python", "typescript"])
+def test_shared_takeover_by_the_same_client_waits_for_its_running_handlers(create_environment, language):
+    """The Rust client's `subscribe_shared` has no `takeover`."""
+    environment = create_environment(DRIVER_COMMANDS[language])
+    first, second = start_workers(environment)
+    first.call("subscribe", shared=True, takeover=True)
+    send_messages(second, environment.group, 1)
+    ack_messages(first, 3, 1, 2)
+    first.call("close")
+    assert receive_sequences(second, 1) == [4]
+
+
+def test_unacknowledged_message_returns_to_a_worker_that_keeps_subscribing_again(environments):
+    """All clients run at once, because the handlers' timeout is 60 s."""
+    workers = {environment: environment.connect_member() for environment in environments}
+    for environment, worker in workers.items():
+        send_messages(worker, environment.group, 1)
+        worker.call("subscribe", shared=True)
+        assert receive_sequences(worker, 1) == [1]
+    deadline, stalled_environments = time.monotonic() + 60 + TIMEOUT, environments
+    while stalled_environments:
+        assert time.monotonic() < deadline, [environment.driver_command for environment in stalled_environments]
+        for environment in stalled_environments:
+            workers[environment].call("unsubscribe")
+            workers[environment].call("subscribe", shared=True)
+        time.sleep(1)
+        # The first two events were the `joined` and the message.
+        stalled_environments = [
+            environment for environment in environments if environment.node.get_metric("stream_events_total") == 2
+        ]
+    assert [receive_sequences(worker, 1) for worker in workers.values()] == [[1]] * len(workers)
 
 
 def test_next_shared_subscription_of_a_client_resumes_after_its_running_handlers(environment):

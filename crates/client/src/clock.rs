@@ -1,7 +1,7 @@
 //! Bounds the node's clock, so that the node can refuse a change that has timed out at the client.
 
 use listcast_frames::{Command, binary};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 
 pub(crate) const CLOCK_ID: u64 = 2;
@@ -9,19 +9,37 @@ pub(crate) const CLOCK_ID: u64 = 2;
 const DRIFT_DIVISOR: u32 = 1000;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 
+/// A reading of the client's monotonic clock and of its wall clock.
+#[derive(Clone, Copy)]
+struct Timestamp {
+    monotonic: Instant,
+    wall: SystemTime,
+}
+
+impl Timestamp {
+    fn new(now: Instant) -> Self {
+        Self { monotonic: now, wall: SystemTime::now() }
+    }
+
+    /// Includes a system suspend, which the monotonic clock omits. The wall clock can step, so this is no lower bound.
+    fn measure_max_age(self, now: Instant) -> Duration {
+        (now - self.monotonic).max(self.wall.elapsed().unwrap_or_default())
+    }
+}
+
 /// What one connection knows of its node's clock.
 #[derive(Default)]
 pub(crate) struct NodeClock {
     /// The lowest and the highest value that the clock can have had at an instant. An older node gives none.
-    sample: Option<(Instant, Duration, Duration)>,
-    request_time: Option<Instant>,
+    sample: Option<(Timestamp, Duration, Duration)>,
+    request_time: Option<Timestamp>,
     is_requested: bool,
 }
 
 impl NodeClock {
     pub fn request_sample(&mut self, now: Instant, frame: &mut Vec<u8>) {
         if !std::mem::replace(&mut self.is_requested, true) {
-            self.request_time = Some(now);
+            self.request_time = Some(Timestamp::new(now));
             binary::encode_command(CLOCK_ID, &Command::Clock, frame);
         }
     }
@@ -30,7 +48,7 @@ impl NodeClock {
     pub fn prepare_deadline(&mut self, now: Instant, timeout: Duration, frame: &mut Vec<u8>) -> bool {
         let Some((lower, upper)) = self.get_bounds(now) else { return true };
         let is_precise = upper - lower <= timeout;
-        if !is_precise || self.request_time.is_some_and(|time| now - time > SAMPLE_INTERVAL) {
+        if !is_precise || self.request_time.is_some_and(|time| now - time.monotonic > SAMPLE_INTERVAL) {
             self.request_sample(now, frame);
         }
         is_precise
@@ -45,20 +63,20 @@ impl NodeClock {
     pub fn handle_answer(&mut self, now: Instant, clock_us: Option<u64>) {
         self.is_requested = false;
         let Some((time, request_time)) = clock_us.map(Duration::from_micros).zip(self.request_time) else { return };
-        let (lower, upper) = (time, time + (now - request_time));
+        let (lower, upper) = (time, time + request_time.measure_max_age(now));
         self.sample = Some(match self.get_bounds(now) {
             // The previous bounds narrow those of a delayed answer, unless a clock has jumped.
             Some(previous) if previous.0 <= upper && lower <= previous.1 => {
-                (now, lower.max(previous.0), upper.min(previous.1))
+                (Timestamp::new(now), lower.max(previous.0), upper.min(previous.1))
             }
-            _ => (now, lower, upper),
+            _ => (Timestamp::new(now), lower, upper),
         });
     }
 
     fn get_bounds(&self, now: Instant) -> Option<(Duration, Duration)> {
         let (time, lower, upper) = self.sample?;
-        let age = now - time;
-        Some((lower + age - age / DRIFT_DIVISOR, upper + age + age / DRIFT_DIVISOR))
+        let (age, max_age) = (now - time.monotonic, time.measure_max_age(now));
+        Some((lower + age - age / DRIFT_DIVISOR, upper + max_age + max_age / DRIFT_DIVISOR))
     }
 }
 
@@ -81,6 +99,23 @@ mod tests {
         clock.handle_answer(start + 2 * SECOND, Some(102_000_000));
         assert!(clock.prepare_deadline(start + 2 * SECOND, SECOND, &mut frame));
         assert!(!clock.prepare_deadline(start + 600 * SECOND, SECOND, &mut frame));
+    }
+
+    #[test]
+    fn change_waits_for_a_sample_that_was_requested_after_a_suspend() {
+        let (mut clock, now, mut frame) = (NodeClock::default(), Instant::now(), Vec::new());
+        let (timeout, suspend_duration) = (100 * SECOND, 200 * SECOND);
+        add_sample(&mut clock, now, Duration::ZERO, 100);
+        clock.sample.as_mut().unwrap().0.wall -= suspend_duration;
+        assert!(!clock.prepare_deadline(now, timeout, &mut frame) && !frame.is_empty());
+        // A second suspend delays the answer.
+        clock.sample.as_mut().unwrap().0.wall -= suspend_duration;
+        clock.request_time.as_mut().unwrap().wall -= suspend_duration;
+        clock.handle_answer(now, Some(300_000_000));
+        assert!(!clock.prepare_deadline(now, timeout, &mut frame));
+        clock.handle_answer(now, Some(500_000_000));
+        assert!(clock.prepare_deadline(now, timeout, &mut frame));
+        assert_eq!(clock.compute_deadline(now, timeout), Some(599_900_000));
     }
 
     #[test]

@@ -7,7 +7,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::{
     collections::{BTreeSet, VecDeque},
     task::{Poll, Waker},
+    time::Duration,
 };
+use tokio::time::Instant;
 
 const PAGE_CURSOR_COUNT: usize = 512;
 
@@ -128,7 +130,15 @@ impl Inbox {
         if !self.has_ended() {
             self.phase = Phase::Unsent;
         }
-        self.releasing_groups.clear();
+        // A disconnect cancels the release, but not the timeout of a closed subscription's handlers.
+        for group in std::mem::take(&mut self.releasing_groups) {
+            if !self.has_ended()
+                && let Some(progress) = self.groups.get_mut(&group)
+                && !progress.is_inherited
+            {
+                progress.handover_deadline = None;
+            }
+        }
         self.unsent_releases.clear();
         self.is_resubscribe_due = self.has_started && !self.draining_groups.is_empty();
         if self.is_shared {
@@ -144,10 +154,35 @@ impl Inbox {
         }
     }
 
+    /// Starts the timeout of each new handover, and abandons the handlers of expired ones. Returns the next deadline.
+    pub fn expire_handovers(&mut self, now: Instant, timeout: Duration) -> Option<Instant> {
+        let mut deadlines = Vec::new();
+        for group in self.list_handover_groups() {
+            let progress = self.groups.get_mut(&group);
+            let deadline = progress.map_or(now, |progress| *progress.handover_deadline.get_or_insert(now + timeout));
+            if deadline > now {
+                deadlines.push(deadline);
+            } else {
+                self.abandon_group(group);
+            }
+        }
+        deadlines.into_iter().min()
+    }
+
     /// Stops waiting for the acks that a release or an `unsubscribe` needs.
     pub fn abandon_handlers(&mut self) {
-        self.draining_groups.clear();
-        for group in std::mem::take(&mut self.releasing_groups) {
+        for group in self.list_handover_groups() {
+            self.abandon_group(group);
+        }
+    }
+
+    fn list_handover_groups(&self) -> Vec<GroupName> {
+        self.releasing_groups.iter().chain(&self.draining_groups).cloned().collect()
+    }
+
+    fn abandon_group(&mut self, group: GroupName) {
+        self.draining_groups.remove(&group);
+        if self.releasing_groups.remove(&group) {
             self.groups.remove(&group);
             self.unsent_releases.push(group);
         }

@@ -2,6 +2,7 @@
 
 use listcast_group::Sequence;
 use std::{cmp::Reverse, collections::BinaryHeap};
+use tokio::time::Instant;
 
 #[derive(Default)]
 pub(crate) struct GroupProgress {
@@ -19,6 +20,8 @@ pub(crate) struct GroupProgress {
     pub has_unprocessed_event: bool,
     /// Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release.
     pub is_inherited: bool,
+    /// When a release or an `unsubscribe` stops waiting for the handlers. Later subscriptions inherit it.
+    pub handover_deadline: Option<Instant>,
     /// The processed ranges behind an unprocessed message.
     ranges: BinaryHeap<Reverse<(Sequence, Sequence)>>,
 }

@@ -202,7 +202,7 @@ impl State {
     pub fn end_subscription(&mut self, id: u64, error: OperationError) {
         if let Some(inbox) = self.get_inbox(id).filter(|inbox| !inbox.has_ended()) {
             inbox.close(error);
-            self.handover_deadline = (!inbox.draining_groups.is_empty()).then(|| Instant::now() + HANDOVER_TIMEOUT);
+            self.handover_deadline = inbox.expire_handovers(Instant::now(), HANDOVER_TIMEOUT);
             (self.is_unsubscribe_due, self.acks.is_flush_due) = (true, true);
             self.schedule_acks(Instant::now());
         }
@@ -356,7 +356,8 @@ impl State {
                 ServerItem::Release { group } => {
                     if let Some(inbox) = &mut self.inbox {
                         inbox.begin_release(group);
-                        self.handover_deadline = Some(now + HANDOVER_TIMEOUT);
+                        // The next write starts the timeouts, in one pass for many releases.
+                        self.handover_deadline = Some(now);
                     }
                 }
                 ServerItem::Result { id, reply } => self.handle_result(now, id, Ok(reply))?,
@@ -395,7 +396,7 @@ impl State {
         if self.handover_deadline.take_if(|deadline| *deadline <= now).is_some()
             && let Some(inbox) = &mut self.inbox
         {
-            inbox.abandon_handlers();
+            self.handover_deadline = inbox.expire_handovers(now, HANDOVER_TIMEOUT);
         }
         let can_unsubscribe =
             self.is_unsubscribe_due && self.inbox.as_ref().is_none_or(|inbox| inbox.draining_groups.is_empty());

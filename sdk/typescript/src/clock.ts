@@ -7,16 +7,28 @@ const SAMPLE_INTERVAL_MS = 5000;
 
 type Bounds = { lower: number; upper: number };
 
+/** A reading of the client's monotonic clock and of its wall clock, in milliseconds. */
+type Timestamp = { monotonic: number; wall: number };
+
+function createTimestamp(now: number): Timestamp {
+  return { monotonic: now, wall: Date.now() };
+}
+
+/** Includes a system suspend, which the monotonic clock omits. The wall clock can step, so this is no lower bound. */
+function measureMaxAge({ monotonic, wall }: Timestamp, now: number): number {
+  return Math.max(now - monotonic, Date.now() - wall);
+}
+
 /** Bounds the clock of one connection's node, so that the node can refuse a change that has timed out at the client. */
 export class NodeClock {
   /** The lowest and the highest value in milliseconds that the clock can have had at `time`. An older node gives none. */
-  #sample: (Bounds & { time: number }) | undefined;
-  #requestTime = 0;
+  #sample: (Bounds & { time: Timestamp }) | undefined;
+  #requestTime = createTimestamp(0);
   #isRequested = false;
 
   requestSample(now: number, connection: Connection): void {
     if (this.#isRequested) return;
-    [this.#isRequested, this.#requestTime] = [true, now];
+    [this.#isRequested, this.#requestTime] = [true, createTimestamp(now)];
     connection.writeFrame(`{"op":"clock","id":${CLOCK_ID}}`);
   }
 
@@ -25,7 +37,7 @@ export class NodeClock {
     const bounds = this.#getBounds(now);
     if (bounds === undefined) return true;
     const isPrecise = bounds.upper - bounds.lower <= timeoutMs;
-    if (!isPrecise || now - this.#requestTime > SAMPLE_INTERVAL_MS) this.requestSample(now, connection);
+    if (!isPrecise || now - this.#requestTime.monotonic > SAMPLE_INTERVAL_MS) this.requestSample(now, connection);
     return isPrecise;
   }
 
@@ -39,18 +51,19 @@ export class NodeClock {
     this.#isRequested = false;
     if (clockUs === undefined) return;
     let lower = clockUs / 1000;
-    let upper = lower + now - this.#requestTime;
+    let upper = lower + measureMaxAge(this.#requestTime, now);
     const previous = this.#getBounds(now);
     // The previous bounds narrow those of a delayed answer, unless a clock has jumped.
     if (previous && previous.lower <= upper && lower <= previous.upper) {
       [lower, upper] = [Math.max(lower, previous.lower), Math.min(upper, previous.upper)];
     }
-    this.#sample = { time: now, lower, upper };
+    this.#sample = { time: createTimestamp(now), lower, upper };
   }
 
   #getBounds(now: number): Bounds | undefined {
     if (this.#sample === undefined) return undefined;
     const { time, lower, upper } = this.#sample;
-    return { lower: lower + (now - time) * (1 - MAX_DRIFT), upper: upper + (now - time) * (1 + MAX_DRIFT) };
+    const [age, maxAge] = [now - time.monotonic, measureMaxAge(time, now)];
+    return { lower: lower + age * (1 - MAX_DRIFT), upper: upper + maxAge * (1 + MAX_DRIFT) };
   }
 }

@@ -115,6 +115,7 @@ export class Driver {
     if (this.#refusal) throw this.#refusal;
     if (this.#inbox !== undefined && this.#inbox.error === undefined) {
       if (!fields.takeover) throw new RefusedError("subscriber_exists", "this client has a subscription");
+      this.#inbox.beginDrain();
       this.#inbox.handleError(new RefusedError("taken_over", "another subscription of this client took over"));
       // The node would keep the previous subscriber if it refuses the new one.
       this.#isUnsubscribeDue = true;
@@ -144,7 +145,7 @@ export class Driver {
     if (!isActive) return;
     this.#isUnsubscribeDue = this.#acks.isFlushDue = true;
     this.scheduleFlush();
-    if (inbox.drainingGroups.size > 0) this.#startHandoverTimer();
+    if (inbox.drainingGroups.size > 0) this.#expireHandovers();
   }
 
   async close(): Promise<void> {
@@ -200,12 +201,16 @@ export class Driver {
     }
   }
 
-  #startHandoverTimer(): void {
-    const abandonHandlers = () => {
-      this.#inbox?.abandonHandlers();
-      this.scheduleFlush();
-    };
-    this.#handoverTimer = this.#handoverTimer?.refresh() ?? setTimeout(abandonHandlers, HANDOVER_TIMEOUT_MS).unref();
+  #startHandoverTimer(delayMs: number): void {
+    clearTimeout(this.#handoverTimer);
+    this.#handoverTimer = setTimeout(() => this.#expireHandovers(), delayMs).unref();
+  }
+
+  #expireHandovers(): void {
+    const now = performance.now();
+    const deadline = this.#inbox?.expireHandovers(now, HANDOVER_TIMEOUT_MS) ?? Infinity;
+    if (deadline < Infinity) this.#startHandoverTimer(deadline - now);
+    this.scheduleFlush();
   }
 
   #resetAckWait(): void {
@@ -325,7 +330,8 @@ export class Driver {
     if (this.#finished.signal.aborted) return;
     if (frame.type === "release") {
       this.#inbox?.beginRelease(frame.group);
-      this.#startHandoverTimer();
+      // The timer starts the timeouts, in one pass for many releases.
+      this.#startHandoverTimer(0);
       this.scheduleFlush();
     } else if (frame.type !== "result" && frame.type !== "error") {
       const event = decodeEvent(frame);

@@ -91,6 +91,11 @@ export class Inbox {
 
   handleDisconnect(): void {
     this.#phase = "unsent";
+    // A disconnect cancels the release, but not the timeout of a closed subscription's handlers.
+    for (const group of this.releasingGroups) {
+      const progress = this.groups.get(group);
+      if (this.error === undefined && progress && !progress.isInherited) progress.handoverDeadline = undefined;
+    }
     this.releasingGroups.clear();
     if (this.#fields.shared) this.#discardEvents(({ group }) => group !== undefined);
   }
@@ -101,10 +106,21 @@ export class Inbox {
     this.releasingGroups.add(group);
   }
 
-  /** Stops waiting for the acks that a release or an `unsubscribe` needs. */
-  abandonHandlers(): void {
-    this.drainingGroups.clear();
-    for (const group of this.releasingGroups) this.groups.delete(group);
+  /** Starts the timeout of new handovers, and abandons the expired ones. Returns the next deadline, or `Infinity`. */
+  expireHandovers(now: number, timeoutMs: number): number {
+    let nextDeadline = Infinity;
+    for (const group of [...this.releasingGroups, ...this.drainingGroups]) {
+      const progress = this.groups.get(group);
+      if (progress) progress.handoverDeadline ??= now + timeoutMs;
+      const deadline = progress?.handoverDeadline ?? now;
+      if (deadline > now) {
+        nextDeadline = Math.min(nextDeadline, deadline);
+        continue;
+      }
+      this.drainingGroups.delete(group);
+      if (this.releasingGroups.has(group)) this.groups.delete(group);
+    }
+    return nextDeadline;
   }
 
   handleStarted(): void {
@@ -132,12 +148,17 @@ export class Inbox {
     }
   }
 
-  close(): void {
+  /** Records the groups with running handlers. Must precede the end of the subscription. */
+  beginDrain(): void {
     if (this.error === undefined && this.#fields.shared) {
       for (const [group, progress] of this.groups) {
         if ((this.#phase === "active" || progress.isInherited) && !progress.isProcessed) this.drainingGroups.add(group);
       }
     }
+  }
+
+  close(): void {
+    this.beginDrain();
     this.isClosed ||= this.error === undefined;
     this.handleError(new RefusedError("unavailable", "the subscription is closed"));
   }

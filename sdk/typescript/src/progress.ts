@@ -12,6 +12,8 @@ export class GroupProgress {
   hasUnprocessedEvent = false;
   /** Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release. */
   isInherited = false;
+  /** When a release or an `unsubscribe` stops waiting for the handlers. Later subscriptions inherit it. */
+  handoverDeadline: number | undefined;
   /** The processed ranges behind an unprocessed message: the last sequence by the first. */
   #ranges: Map<number, number> | undefined;
 

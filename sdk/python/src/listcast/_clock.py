@@ -1,5 +1,7 @@
 """Bounds the node's clock, so that the node can refuse a change that has timed out at the client."""
 
+import time
+
 from ._connection import Connection
 
 CLOCK_ID = 2
@@ -8,18 +10,30 @@ MAX_DRIFT = 0.001
 SAMPLE_INTERVAL = 5.0
 
 
+class Timestamp:
+    """A reading of the client's monotonic clock and of its wall clock."""
+
+    def __init__(self, now: float) -> None:
+        self.monotonic = now
+        self._wall = time.time()
+
+    def measure_max_age(self, now: float) -> float:
+        """Includes a system suspend, which the monotonic clock omits. The wall clock can step: no lower bound."""
+        return max(now - self.monotonic, time.time() - self._wall)
+
+
 class NodeClock:
     """What one connection knows of its node's clock."""
 
     def __init__(self) -> None:
         # A time, and the lowest and the highest value that the clock can have had then. An older node gives none.
-        self._sample: tuple[float, float, float] | None = None
-        self._request_time = 0.0
+        self._sample: tuple[Timestamp, float, float] | None = None
+        self._request_time = Timestamp(0.0)
         self._is_requested = False
 
     def request_sample(self, now: float, connection: Connection) -> None:
         if not self._is_requested:
-            self._is_requested, self._request_time = True, now
+            self._is_requested, self._request_time = True, Timestamp(now)
             connection.write_frame(b'{"op":"clock","id":%d}' % CLOCK_ID)
 
     def prepare_deadline(self, now: float, timeout: float, connection: Connection) -> bool:
@@ -27,7 +41,7 @@ class NodeClock:
         if (bounds := self._get_bounds(now)) is None:
             return True
         is_precise = bounds[1] - bounds[0] <= timeout
-        if not is_precise or now - self._request_time > SAMPLE_INTERVAL:
+        if not is_precise or now - self._request_time.monotonic > SAMPLE_INTERVAL:
             self.request_sample(now, connection)
         return is_precise
 
@@ -41,14 +55,15 @@ class NodeClock:
         if clock_us is None:
             return
         lower = clock_us / 1e6
-        upper = lower + now - self._request_time
+        upper = lower + self._request_time.measure_max_age(now)
         # The previous bounds narrow those of a delayed answer, unless a clock has jumped.
         if (previous := self._get_bounds(now)) and previous[0] <= upper and lower <= previous[1]:
             lower, upper = max(lower, previous[0]), min(upper, previous[1])
-        self._sample = now, lower, upper
+        self._sample = Timestamp(now), lower, upper
 
     def _get_bounds(self, now: float) -> tuple[float, float] | None:
         if self._sample is None:
             return None
-        time, lower, upper = self._sample
-        return lower + (now - time) * (1 - MAX_DRIFT), upper + (now - time) * (1 + MAX_DRIFT)
+        timestamp, lower, upper = self._sample
+        age, max_age = now - timestamp.monotonic, timestamp.measure_max_age(now)
+        return lower + age * (1 - MAX_DRIFT), upper + max_age * (1 + MAX_DRIFT)

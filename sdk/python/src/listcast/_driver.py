@@ -115,6 +115,7 @@ class Driver:
                 self.end_subscription(self._inbox)
             elif not options.get("takeover"):
                 raise RefusedError("subscriber_exists", "this client has a subscription")
+            self._inbox.begin_drain()
             self._inbox.handle_error(RefusedError("taken_over", "another subscription of this client took over"))
             # The node would keep the previous subscriber if it refuses the new one.
             self._is_unsubscribe_due = True
@@ -151,7 +152,7 @@ class Driver:
             self._is_unsubscribe_due = self._acks.is_flush_due = True
             self.schedule_flush()
             if inbox.draining_groups:
-                self._start_handover_timer(inbox)
+                self._handle_handover_timer(inbox)
 
     async def close(self, *, awaits_handlers: bool) -> None:
         self._begin_close(awaits_handlers=awaits_handlers)
@@ -253,13 +254,15 @@ class Driver:
         self._is_ack_wait_over = True
         self.schedule_flush()
 
-    def _start_handover_timer(self, inbox: Inbox) -> None:
+    def _start_handover_timer(self, inbox: Inbox, delay: float) -> None:
         if self._handover_timer is not None:
             self._handover_timer.cancel()
-        self._handover_timer = self.loop.call_later(HANDOVER_TIMEOUT, self._handle_handover_timer, inbox)
+        self._handover_timer = self.loop.call_later(delay, self._handle_handover_timer, inbox)
 
     def _handle_handover_timer(self, inbox: Inbox) -> None:
-        inbox.abandon_handlers()
+        now = self.loop.time()
+        if (deadline := inbox.expire_handovers(now, HANDOVER_TIMEOUT)) is not None:
+            self._start_handover_timer(inbox, deadline - now)
         self.schedule_flush()
 
     def _check_open(self) -> None:
@@ -272,7 +275,7 @@ class Driver:
         if self._inbox is not None:
             self.end_subscription(self._inbox)
             if not awaits_handlers:
-                self._inbox.abandon_handlers()
+                self._inbox.abandon_handlers(self._inbox.releasing_groups | self._inbox.draining_groups)
         self.schedule_flush()
 
     def _finish_close(self) -> None:
@@ -403,7 +406,8 @@ class Driver:
                 return
             if isinstance(frame, Release):
                 self._inbox.begin_release(frame.group)
-                self._start_handover_timer(self._inbox)
+                # The timer starts the timeouts, in one pass for many releases.
+                self._start_handover_timer(self._inbox, 0)
                 self.schedule_flush()
             else:
                 self._inbox.handle_event(frame)

@@ -87,6 +87,10 @@ class Inbox:
 
     def handle_disconnect(self) -> None:
         self._phase = "unsent"
+        # A disconnect cancels the release, but not the timeout of a closed subscription's handlers.
+        for group in self.releasing_groups:
+            if self.error is None and (progress := self.groups.get(group)) and not progress.is_inherited:
+                progress.handover_deadline = None
         self.releasing_groups.clear()
         if self._is_shared:
             self._discard_group_events()
@@ -97,10 +101,23 @@ class Inbox:
             self.is_credit_due = True
             self.releasing_groups.add(group)
 
-    def abandon_handlers(self) -> None:
-        """Stops waiting for the acks that a release or an `unsubscribe` needs."""
-        self.draining_groups.clear()
-        for group in self.releasing_groups:
+    def expire_handovers(self, now: float, timeout: float) -> float | None:
+        """Starts the timeout of new handovers, and abandons the expired ones. Returns the next deadline."""
+        groups = self.releasing_groups | self.draining_groups
+        deadlines: dict[str, float] = {}
+        for group in groups & self.groups.keys():
+            progress = self.groups[group]
+            if progress.handover_deadline is None:
+                progress.handover_deadline = now + timeout
+            if progress.handover_deadline > now:
+                deadlines[group] = progress.handover_deadline
+        self.abandon_handlers(groups - deadlines.keys())
+        return min(deadlines.values(), default=None)
+
+    def abandon_handlers(self, groups: set[str]) -> None:
+        """Stops waiting for the acks of `groups` that a release or an `unsubscribe` needs."""
+        self.draining_groups -= groups
+        for group in self.releasing_groups & groups:
             self.groups.pop(group, None)
 
     def handle_started(self) -> None:
@@ -127,13 +144,17 @@ class Inbox:
                 self._changed.set()
             self._events.append(event)
 
-    def close(self) -> None:
+    def begin_drain(self) -> None:
+        """Records the groups with running handlers. Must precede the end of the subscription."""
         if self.error is None and self._is_shared:
             self.draining_groups = {
                 group
                 for group, progress in self.groups.items()
                 if (self._phase == "active" or progress.is_inherited) and not progress.is_processed
             }
+
+    def close(self) -> None:
+        self.begin_drain()
         self.is_closed |= self.error is None
         self.handle_error(RefusedError("unavailable", "the subscription is closed"))
 

@@ -20,6 +20,8 @@ class GroupProgress:
     has_unprocessed_event: bool = False
     # Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release.
     is_inherited: bool = False
+    # When a release or an `unsubscribe` stops waiting for the handlers. Later subscriptions inherit it.
+    handover_deadline: float | None = None
     # A heap of the processed ranges behind an unprocessed message.
     _ranges: list[tuple[int, int]] | None = None
 
