@@ -36,6 +36,7 @@ pub enum RefusalReason {
     PredecessorKey,
     SequenceBeforeFirst,
     TooManyCompactMessages,
+    TooManyKeyReuses,
 }
 
 /// A shard's refusal of a call.
@@ -110,6 +111,10 @@ impl Refusal {
             IdempotencyConflict => (
                 Code::IdempotencyConflict,
                 format!("the idempotency key was used for another request, at sequence {value} of group {group:?}"),
+            ),
+            TooManyKeyReuses => (
+                Code::IdempotencyConflict,
+                format!("{value} deleted groups named {group:?} still have this idempotency key; use another key"),
             ),
             PredecessorKey => (
                 Code::IdempotencyConflict,

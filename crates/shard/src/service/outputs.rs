@@ -77,7 +77,8 @@ impl Server<'_> {
         let storage = &mut *self.environment.storage;
         let index = self.log.append_entry(storage, &bytes, self.context.now + delay);
         if let Entry::Call(CallEntry {
-            effect: Some(Effect::Send { .. } | Effect::Create { .. } | Effect::Join(_)),
+            effect:
+                Some(Effect::Send { .. } | Effect::SendWithReusedKey { .. } | Effect::Create { .. } | Effect::Join(_)),
             ..
         }) = entry
         {

@@ -161,11 +161,18 @@ impl ShardState {
         if !self.shard.contains_hash(hash) || sequence >= MAX_COUNTER {
             return;
         }
+        let (effect, predecessor_sends) = match effect {
+            Effect::SendWithReusedKey { payload, key, idempotency_key, predecessor_sends } => {
+                (Effect::Send { payload, key, idempotency_key }, predecessor_sends)
+            }
+            effect => (effect, Box::default()),
+        };
         match &effect {
             Effect::Create { .. } => _ = self.groups.get_or_insert_default(&name),
             Effect::Send { payload, key, idempotency_key: Some(idempotency_key) } => {
-                let value = rows::KeyedSend { sequence, digest: Some(rows::hash_message(key.as_deref(), payload)) };
-                storage.put_row(&rows::get_idempotency_key(&name, caller, idempotency_key), index, &encode(&value));
+                let send = rows::KeyedSend { sequence, digest: Some(rows::hash_message(key.as_deref(), payload)) };
+                let value = rows::encode_key_row(send, &predecessor_sends);
+                storage.put_row(&rows::get_idempotency_key(&name, caller, idempotency_key), index, &value);
                 if !self.header.is_upgraded() {
                     self.header.generations.record_key(index);
                 }
@@ -175,6 +182,7 @@ impl ShardState {
         let changes_settings = matches!(effect, Effect::Configure(_));
         self.update_group((storage, index), &name, |group, header| {
             apply_effect(group, (caller, sequence, effect), index, header);
+            predecessor_sends.iter().for_each(|&(_, key_index)| group.extend_last_key_span(key_index));
             if changes_settings {
                 group.record_earlier_keys(header);
             }
@@ -299,6 +307,10 @@ fn apply_effect(
         Effect::ReplaceAdmins(peers) => group.admins = peers.into_iter().collect(),
         Effect::Configure(settings) => group.set_settings(settings),
         Effect::Purge { kept_through } => group.purge_messages(kept_through, header),
-        Effect::Send { .. } | Effect::Create { .. } | Effect::Delete | Effect::Join(_) => {}
+        Effect::Send { .. }
+        | Effect::SendWithReusedKey { .. }
+        | Effect::Create { .. }
+        | Effect::Delete
+        | Effect::Join(_) => {}
     }
 }

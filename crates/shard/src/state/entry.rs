@@ -2,6 +2,7 @@
 
 use super::archive::{ArchivedRecipient, Locator};
 use super::call_history::RequestDigest;
+use super::rows::IndexedSend;
 use bytes::Bytes;
 use listcast_group::{CreateOptions, EventId, GroupName, GroupSettings, Position, Refusal, Sequence, SessionTag};
 use listcast_wire::{DecodeError, DirectoryVersion, Incarnation, PeerId, encode_into, take_decoded};
@@ -127,6 +128,13 @@ pub(crate) enum Effect {
     /// Spares the recipients that are owed a message up to `kept_through`.
     Purge {
         kept_through: Sequence,
+    },
+    /// A send under an idempotency key of deleted groups. The key's new row keeps their sends.
+    SendWithReusedKey {
+        payload: Bytes,
+        key: Option<String>,
+        idempotency_key: Option<String>,
+        predecessor_sends: Box<[IndexedSend]>,
     },
 }
 

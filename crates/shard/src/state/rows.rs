@@ -35,12 +35,32 @@ pub(super) mod kind {
     pub const IDEMPOTENCY_KEY: u8 = b'k';
 }
 
-/// The value of an idempotency key's row.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// The start of the value of an idempotency key's row.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct KeyedSend {
     pub sequence: Sequence,
     /// The result of [`hash_message`]. Release 0.1.0 stored none, so its keys match every payload.
     pub digest: Option<u64>,
+}
+
+/// A send, and the index of the entry that saved it.
+pub(crate) type IndexedSend = (KeyedSend, u64);
+
+pub(super) fn encode_key_row(send: KeyedSend, predecessor_sends: &[IndexedSend]) -> Vec<u8> {
+    let mut value = Vec::new();
+    encode_into(&send, &mut value);
+    predecessor_sends.iter().for_each(|predecessor_send| encode_into(predecessor_send, &mut value));
+    value
+}
+
+/// Returns the sends in the row of an idempotency key, newest first. Each is of another group of the name.
+pub(crate) fn decode_key_row(row: &Row) -> Option<Vec<IndexedSend>> {
+    let mut rest = &row.value[..];
+    let mut sends = vec![(take_decoded(&mut rest).ok()?, row.index)];
+    while !rest.is_empty() {
+        sends.push(take_decoded(&mut rest).ok()?);
+    }
+    Some(sends)
 }
 
 pub(crate) fn hash_message(key: Option<&str>, payload: &[u8]) -> u64 {

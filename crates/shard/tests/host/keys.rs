@@ -135,3 +135,35 @@ fn keys_count_toward_the_share_of_their_name_and_the_operator_can_find_and_free_
     assert!(harness.get_stored_bytes() < QUOTA_BYTES / 10);
     assert_eq!(harness.create_group("busy", &[], Default::default()), key_count + 1);
 }
+
+#[test]
+fn key_of_a_deleted_group_lasts_for_its_period_after_a_successor_has_reused_it() {
+    let mut harness = Harness::new(PERIOD);
+    for (text, retention) in [("first", 20 * PERIOD), ("second", PERIOD), ("third", PERIOD)] {
+        let sequence = harness.create_group("match", &[], create_settings(retention));
+        assert_eq!(harness.send_with_key("match", text, "a"), create_sent(sequence));
+        harness.call_group("match", Operation::Delete).unwrap();
+    }
+    harness.create_group("match", &[], Default::default());
+    assert_eq!(["first", "second", "third"].map(|text| harness.send_with_key("match", text, "a")), [CONFLICT; 3]);
+    for (duration, expected) in [(20 * PERIOD - SECOND, CONFLICT), (2 * PERIOD, create_sent(4))] {
+        harness.advance_time(duration);
+        harness.restart_intact_host();
+        assert_eq!(harness.send_with_key("match", "first", "a"), expected);
+    }
+}
+
+#[test]
+fn key_that_1024_deleted_groups_have_is_refused_until_one_expires() {
+    let mut harness = Harness::new(PERIOD);
+    for sequence in 1..=1024 {
+        harness.create_group("match", &[], Default::default());
+        assert_eq!(harness.send_with_key("match", &sequence.to_string(), "a"), create_sent(sequence));
+        harness.call_group("match", Operation::Delete).unwrap();
+        harness.advance_time(if sequence == 1 { PERIOD * 3 / 4 } else { Duration::ZERO });
+    }
+    harness.create_group("match", &[], Default::default());
+    assert_eq!(harness.send_with_key("match", "next", "a"), CONFLICT);
+    harness.advance_time(PERIOD * 3 / 4);
+    assert_eq!(["1024", "next"].map(|text| harness.send_with_key("match", text, "a")), [CONFLICT, create_sent(1025)]);
+}

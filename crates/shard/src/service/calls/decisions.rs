@@ -13,6 +13,9 @@ use listcast_group::{
 };
 use listcast_wire::PeerId;
 
+/// The groups of a name that may have an unexpired send under one idempotency key. It bounds the key's row.
+const MAX_SENDS_PER_KEY: usize = 1024;
+
 /// The sequence of the response and the change of the group, or the refusal.
 type Decision = Result<(Sequence, Option<Effect>), Refusal>;
 
@@ -56,8 +59,8 @@ impl Server<'_> {
     }
 
     fn decide_send(&mut self, caller: PeerId, call: &Call, send: SendRef, row: StoredRow) -> Decision {
-        if let StoredRow::KeyedSend(earlier) = row {
-            let (earlier, row_index) = earlier;
+        let earlier_sends = if let StoredRow::KeyedSend(earlier) = row { earlier } else { Vec::new() };
+        for &(earlier, row_index) in &earlier_sends {
             let is_equal = earlier.digest.is_none_or(|digest| digest == hash_message(send.key, send.payload))
                 && send.expected_sequence.is_none_or(|expected| expected == earlier.sequence);
             let is_inherited = self.state.groups.get(&call.group).is_some_and(|group| {
@@ -79,16 +82,26 @@ impl Server<'_> {
         if send.expected_sequence.is_some_and(|expected| expected != sequence) {
             return Err(Refusal { reason: SequenceConflict, value: group.last_sequence });
         }
+        if earlier_sends.len() >= MAX_SENDS_PER_KEY {
+            return Err(Refusal { reason: TooManyKeyReuses, value: MAX_SENDS_PER_KEY as u64 });
+        }
         if !self.has_ample_room(group, send) {
             self.make_room(&call.group, send)?;
         }
         let (key, idempotency_key) = (send.key.map(String::from), send.idempotency_key.map(String::from));
-        Ok((sequence, Some(Effect::Send { payload: send.payload.clone(), key, idempotency_key })))
+        let payload = send.payload.clone();
+        let effect = match earlier_sends.is_empty() {
+            true => Effect::Send { payload, key, idempotency_key },
+            false => {
+                Effect::SendWithReusedKey { payload, key, idempotency_key, predecessor_sends: earlier_sends.into() }
+            }
+        };
+        Ok((sequence, Some(effect)))
     }
 
     /// Returns the sequence after which `name` continues.
-    fn get_last_sequence(&self, name: &GroupName, row: StoredRow) -> Sequence {
-        let stored_sequence = if let StoredRow::DeletedName(last_sequence) = row { last_sequence } else { 0 };
+    fn get_last_sequence(&self, name: &GroupName, row: &StoredRow) -> Sequence {
+        let stored_sequence = if let &StoredRow::DeletedName(last_sequence) = row { last_sequence } else { 0 };
         self.state.find_last_sequence(name).unwrap_or(stored_sequence.max(self.state.header.generations.sequence_floor))
     }
 
@@ -105,12 +118,12 @@ impl Server<'_> {
             require(former_members.all(Recipient::can_rejoin), TooManyMemberships)?;
         }
         require(self.get_free_bytes() > 0, DiskFull)?;
-        Ok((self.get_last_sequence(name, row) + 1, Some(Effect::Create { members: members.to_vec(), options })))
+        Ok((self.get_last_sequence(name, &row) + 1, Some(Effect::Create { members: members.to_vec(), options })))
     }
 
     /// An ack is valid after a leave or a deletion too, and so is its repetition once the membership is forgotten.
     fn decide_ack(&self, name: &GroupName, caller: PeerId, ack: (Sequence, EventId), row: StoredRow) -> Decision {
-        let ((sequence, event_id), last_sequence) = (ack, self.get_last_sequence(name, row));
+        let ((sequence, event_id), last_sequence) = (ack, self.get_last_sequence(name, &row));
         let group = self.state.groups.get(name);
         let recipient = group.and_then(|group| group.find_recipient(caller));
         let is_name_known = group.is_some() || matches!(row, StoredRow::DeletedName(_));

@@ -5,7 +5,7 @@ use crate::service::Server;
 use crate::state::archive::Locator;
 use crate::state::call_history::CallStatus;
 use crate::state::entry::MAX_COUNTER;
-use crate::state::rows::{self, KeyedSend};
+use crate::state::rows::{self, IndexedSend};
 use bytes::Bytes;
 use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Sequence};
 use listcast_storage::{Read, ReadId, ReadResult};
@@ -21,12 +21,11 @@ const CALL_BYTES: usize = 768;
 type QueueKey = (PeerId, GroupName);
 
 /// What the disk says about a call.
-#[derive(Clone, Copy)]
 pub(super) enum StoredRow {
     /// The call needs no row, or a verified read has found none.
     Absent,
-    /// A key's row and its index.
-    KeyedSend((KeyedSend, u64)),
+    /// The unexpired sends under the call's idempotency key, newest first.
+    KeyedSend(Vec<IndexedSend>),
     DeletedName(Sequence),
 }
 
@@ -163,7 +162,10 @@ impl Server<'_> {
             Some(row) if needs_name => {
                 decode(&row.value).ok().filter(|last| *last < MAX_COUNTER).map(StoredRow::DeletedName)
             }
-            Some(row) => decode(&row.value).ok().map(|send| StoredRow::KeyedSend((send, row.index))),
+            Some(row) => rows::decode_key_row(row).map(|mut sends| {
+                sends.retain(|&(_, index)| self.state.is_row_live(&row.key, index));
+                StoredRow::KeyedSend(sends)
+            }),
         };
         Some(row.filter(|_| result.is_complete).ok_or(RowUnavailable))
     }

@@ -21,6 +21,8 @@ struct KeySpan {
     key_count: u64,
     /// Present once the name has a later group: the `retention_ms` of the keys' own group, or 0.
     predecessor_millis: Option<u64>,
+    /// Its rows hold sends of deleted groups whose keys last until this clock.
+    min_expiry_clock: ClockMillis,
 }
 
 /// In the order of their indexes.
@@ -48,6 +50,7 @@ impl KeySpans {
                 (earlier.last_index, earlier.last_clock) = (later.last_index, later.last_clock.max(earlier.last_clock));
                 earlier.key_count = earlier.key_count.saturating_add(later.key_count);
                 earlier.predecessor_millis = earlier.predecessor_millis.max(later.predecessor_millis);
+                earlier.min_expiry_clock = earlier.min_expiry_clock.max(later.min_expiry_clock);
             }
         });
     }
@@ -59,7 +62,15 @@ impl KeySpans {
 
 impl KeySpan {
     fn new((first_index, last_index): (u64, u64), clock: ClockMillis) -> Self {
-        Self { first_index, last_index, first_clock: clock, last_clock: clock, key_count: 1, predecessor_millis: None }
+        Self {
+            first_index,
+            last_index,
+            first_clock: clock,
+            last_clock: clock,
+            key_count: 1,
+            predecessor_millis: None,
+            min_expiry_clock: 0,
+        }
     }
 
     /// Returns the longer of the cluster's period and that of the keys' group. `group_millis` is that of the last group.
@@ -69,7 +80,7 @@ impl KeySpan {
 
     fn is_expired(&self, group_millis: u64, header: &Header) -> bool {
         let age_millis = header.clock.saturating_sub(self.last_clock).saturating_sub(CLOCK_PRECISION_MILLIS);
-        age_millis > self.get_period_millis(group_millis, header)
+        age_millis > self.get_period_millis(group_millis, header) && header.clock > self.min_expiry_clock
     }
 }
 
@@ -131,6 +142,17 @@ impl Group {
                 span.key_count = span.key_count.saturating_add(1);
             }
             _ => self.keys.push_span(KeySpan::new((index, index), clock)),
+        }
+    }
+
+    /// Makes the newest key's row last as long as the predecessor's key from the entry at `key_index`, which it holds.
+    pub(in crate::state) fn extend_last_key_span(&mut self, key_index: u64) {
+        let mut spans = self.keys.0.iter().copied();
+        if let Some(span) = spans.find(|span| (span.first_index..=span.last_index).contains(&key_index))
+            && let Some(last_span) = self.keys.0.last_mut()
+        {
+            let period_millis = span.predecessor_millis.unwrap_or(0).saturating_add(CLOCK_PRECISION_MILLIS);
+            last_span.min_expiry_clock = last_span.min_expiry_clock.max(span.last_clock.saturating_add(period_millis));
         }
     }
 
