@@ -13,9 +13,8 @@ group's sequence, and nobody received it.
 **Other options.** Keys that end with their group would save a true retry twice, once in each group.
 
 **Cost.** A new message that equals a predecessor's and has its key is refused. A group's record has one more number. A group that was created before
-the upgrade knows its predecessor only while that one owes a message, so the first fix still lost such a send. Now an equal send under a key from before
-the upgrade is also refused if the group has members, and none in memory has been one since that message. That can refuse a true retry.
+the upgrade knows its predecessor only while that one owes a message, so the first fix still lost such a send. Bugs 527 and 528 have the rule for those keys.
 
 **Test.** `key_of_a_deleted_group_neither_drops_a_send_to_its_successor_nor_saves_a_retry` in crates/shard. It replaces a test that required the old
 answer. The simulator's model now requires the refusal. The upgrade has
-`key_from_before_the_upgrade_may_be_inherited_unless_a_membership_includes_its_message`, and was run on real processes before and after.
+the test of bug 527.

@@ -4,8 +4,8 @@
 
 **How it showed.** A history group without members, recreated under 11f5469, acknowledged an equal send under its predecessor's key, and did not save it.
 
-**Cause.** `may_have_inherited_key` requires a member.
+**Cause.** The fix of bug 501 doubted a key only if the group had a member.
 
-**Fix.** None yet. Refusing here too widens bug 527.
+**Fix.** That of bug 527: an ack needs a proof that the key is the present group's. This send now ends as unknown.
 
-**Test.** The script of bug 527, with `--empty`.
+**Test.** That of bug 527. The finder's script was run on real processes before and after.

@@ -37,6 +37,7 @@ pub enum RefusalReason {
     SequenceBeforeFirst,
     TooManyCompactMessages,
     TooManyKeyReuses,
+    UnknownKeyOrigin,
 }
 
 /// A shard's refusal of a call.
@@ -123,6 +124,14 @@ impl Refusal {
                      use another key to send it to a later group of that name"
                 ),
             ),
+            UnknownKeyOrigin => (
+                Code::IdempotencyConflict,
+                format!(
+                    "an earlier release saved this send with its idempotency key as sequence {value} of {group:?}, and \
+                     did not record whether that group was deleted since; if this is a retry, it is saved, and \
+                     otherwise it needs another key"
+                ),
+            ),
             CounterReused => (Code::InvalidRequest, "the session counter was used for another request".into()),
             Superseded => {
                 (Code::Superseded, format!("a later operation of this session on group {group:?} took effect first"))
@@ -142,7 +151,8 @@ impl Refusal {
             ),
             MaxBytesReached => (Code::StorageFull, format!("group {group:?} has reached its max_bytes of {value}")),
         };
-        let outcome = if self.reason == SessionExpired { Outcome::Unknown } else { Outcome::Refused };
+        let outcome =
+            if matches!(self.reason, SessionExpired | UnknownKeyOrigin) { Outcome::Unknown } else { Outcome::Refused };
         OperationError { code, outcome, message, last_sequence: (self.reason == SequenceConflict).then_some(value) }
     }
 }

@@ -1,11 +1,12 @@
 //! Conversions of logs that are encoded here as release 0.1.0 encoded them.
 
 use super::import_shards;
+use crate::state::group::KeyOrigin;
 use crate::state::{ShardState, rows};
 use bytes::Bytes;
 use listcast_directory::ShardId;
-use listcast_group::GroupName;
-use listcast_replication::ReplicaHost;
+use listcast_group::{GroupName, Outcome, Refusal, RefusalReason};
+use listcast_replication::{IMPORTED_ROW_INDEX, ReplicaHost};
 use listcast_storage::{ImportTarget, MemoryStorage, Read, RowVisitor, Storage, StorageError, Version1Storage};
 use listcast_wire::{PeerId, decode, encode};
 
@@ -102,4 +103,15 @@ fn idempotency_key_of_a_retained_message_has_its_digest() {
         decode::<rows::KeyedSend>(&storage.poll_read().unwrap().1.rows[0].value).unwrap().digest
     });
     assert_eq!(digests, [None, Some(rows::hash_message(None, b"payload"))]);
+}
+
+#[test]
+fn retry_from_before_a_possible_deletion_is_neither_acknowledged_nor_refused() {
+    let mut storage = OldStorage::default();
+    storage.create_group(ADMIN, 1, &[MEMBER]).send_message(1).append_call(MEMBER, 1, (3u8, None::<()>));
+    let host = storage.convert_storage().0;
+    let state = host.iter_copies().next().unwrap().1;
+    let send = (rows::KeyedSend { sequence: 1, digest: Some(0) }, IMPORTED_ROW_INDEX);
+    assert_eq!(state.groups.get(&get_group_name()).unwrap().find_key_origin(send, &state.header), KeyOrigin::Unknown);
+    assert_eq!(Refusal::from(RefusalReason::UnknownKeyOrigin).into_error(&get_group_name()).outcome, Outcome::Unknown);
 }

@@ -141,13 +141,44 @@ fn create_upgraded_state(effects: Vec<Effect>) -> (ShardState, GroupName) {
 }
 
 #[test]
-fn key_from_before_the_upgrade_may_be_inherited_unless_a_membership_includes_its_message() {
-    let create = Effect::Create { members: vec![PeerId([3; 16])], options: Box::default() };
-    for (effects, expected) in [(vec![Effect::Delete, create], [true, false]), (Vec::new(), [false, false])] {
-        let (state, name) = create_upgraded_state(effects);
-        let group = state.groups.get(&name).unwrap();
-        assert_eq!(group.get_inherited_sequence(), 0);
-        assert_eq!([3, 10].map(|row_index| group.may_have_inherited_key(1, row_index, &state.header)), expected);
+fn key_from_before_the_upgrade_has_a_known_origin_only_where_the_group_proves_it() {
+    use group::KeyOrigin::*;
+    let create_group = |members: &[u8], history_ms| {
+        let options =
+            CreateOptions { settings: GroupSettings { history_ms, ..Default::default() }, ..Default::default() };
+        Effect::Create {
+            members: members.iter().map(|&number| PeerId([number; 16])).collect(),
+            options: options.into(),
+        }
+    };
+    let replace_member = vec![Effect::Join(PeerId([3; 16])), Effect::Leave(PeerId([2; 16]))];
+    let cases = [
+        (create_group(&[2], 0), true, Vec::new(), LastGroup),
+        (create_group(&[2], 0), false, replace_member.clone(), LastGroup),
+        (create_group(&[2], 1000), true, replace_member.clone(), LastGroup),
+        (create_group(&[], 1000), false, Vec::new(), LastGroup),
+        (create_group(&[2], 0), true, vec![Effect::Delete], LastGroup),
+        (create_group(&[2], 0), false, vec![Effect::Delete, create_group(&[3], 0)], Predecessor),
+        (create_group(&[2], 0), true, replace_member, Unknown),
+        (create_group(&[2], 0), true, vec![Effect::Delete, create_group(&[3], 0)], Unknown),
+        (create_group(&[], 1000), false, vec![Effect::Delete, create_group(&[], 1000)], Unknown),
+        (create_group(&[], 0), false, vec![Effect::Delete, create_group(&[], 0)], Unknown),
+    ];
+    for (case_index, (creation, is_acknowledged, effects, expected)) in cases.into_iter().enumerate() {
+        let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
+        let (name, peer): (GroupName, _) = ("room".parse().unwrap(), PeerId([2; 16]));
+        let send = Effect::Send { payload: Bytes::new(), key: None, idempotency_key: Some("a".into()) };
+        (2..).zip([creation, send]).for_each(|(index, next)| apply_effect(&mut state, storage, index, "room", 1, next));
+        let recipients = vec![(peer, Position { sequence: is_acknowledged.into(), event_id: 2 })];
+        state.apply_entry(storage, 4, Entry::Progress(vec![GroupProgress { group: name.clone(), recipients }]));
+        (5..).zip(effects).for_each(|(index, effect)| apply_effect(&mut state, storage, index, "room", 2, effect));
+        state.groups.get_mut(&name).unwrap().clear_version_3_fields();
+        state.apply_entry(storage, 9, Entry::Upgrade);
+        let find_origin = |sequence, row_index| {
+            let send = rows::KeyedSend { sequence, digest: Some(0) };
+            state.groups.get(&name).unwrap().find_key_origin((send, row_index), &state.header)
+        };
+        assert_eq!([find_origin(1, 3), find_origin(2, 10)], [expected, LastGroup], "case {case_index}");
     }
 }
 

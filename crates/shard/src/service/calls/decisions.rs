@@ -4,7 +4,7 @@ use super::require;
 use super::waiting::StoredRow;
 use crate::service::Server;
 use crate::state::entry::{Effect, Entry};
-use crate::state::group::{Admins, Group, Lifecycle, Recipient};
+use crate::state::group::{Admins, Group, KeyOrigin, Lifecycle, Recipient};
 use crate::state::rows::hash_message;
 use listcast_group::RefusalReason::*;
 use listcast_group::protocol::Call;
@@ -63,17 +63,17 @@ impl Server<'_> {
         for &(earlier, row_index) in &earlier_sends {
             let is_equal = earlier.digest.is_none_or(|digest| digest == hash_message(send.key, send.payload))
                 && send.expected_sequence.is_none_or(|expected| expected == earlier.sequence);
-            let is_inherited = self.state.groups.get(&call.group).is_some_and(|group| {
-                earlier.sequence <= group.get_inherited_sequence()
-                    || (is_equal && group.may_have_inherited_key(earlier.sequence, row_index, &self.state.header))
-            });
-            match (is_inherited, is_equal) {
-                (false, true) => return Ok((earlier.sequence, None)),
-                (false, false) => return Err(Refusal { reason: IdempotencyConflict, value: earlier.sequence }),
+            let find_origin = |group: &Group| group.find_key_origin((earlier, row_index), &self.state.header);
+            let reason = match (self.state.groups.get(&call.group).map_or(KeyOrigin::LastGroup, find_origin), is_equal)
+            {
+                (KeyOrigin::LastGroup, true) => return Ok((earlier.sequence, None)),
+                (KeyOrigin::LastGroup | KeyOrigin::Unknown, false) => IdempotencyConflict,
                 // A retry must not be saved again, and a new send must not be acknowledged unless it is saved.
-                (true, true) => return Err(Refusal { reason: PredecessorKey, value: earlier.sequence }),
-                (true, false) => {}
-            }
+                (KeyOrigin::Predecessor, true) => PredecessorKey,
+                (KeyOrigin::Unknown, true) => UnknownKeyOrigin,
+                (KeyOrigin::Predecessor, false) => continue,
+            };
+            return Err(Refusal { reason, value: earlier.sequence });
         }
         let group = self.state.find_live_group(&call.group).ok_or(GroupNotFound)?;
         require(is_admin(group, caller, call) || group.find_member(caller).is_some(), NotMember)?;

@@ -3,13 +3,23 @@
 use super::{CLOCK_PRECISION_MILLIS, Group, Lifecycle, Recipient};
 use crate::state::Header;
 use crate::state::entry::ClockMillis;
-use listcast_group::Sequence;
+use crate::state::rows::IndexedSend;
+use listcast_replication::IMPORTED_ROW_INDEX;
 use serde::{Deserialize, Serialize};
 
 /// What an idempotency key adds to its name's share of the disk.
 pub(crate) const KEY_ROW_BYTES: u64 = 40;
 /// Past it, the two that are closest in time are merged, so the keys of the earlier one expire later.
 const MAX_SPAN_COUNT: usize = 16;
+
+/// The group of a name that has saved a send with an idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum KeyOrigin {
+    LastGroup,
+    Predecessor,
+    /// An earlier release has not recorded whether the name was deleted after the send.
+    Unknown,
+}
 
 /// The keys that a range of entries has saved, within about a quarter of their period.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -107,13 +117,26 @@ impl Group {
         self.first_sequence == 0
     }
 
-    /// Returns whether the key of `sequence`, whose row has `row_index`, may be that of a predecessor which an earlier
-    /// release did not record. A deletion ends every membership, so one that includes `sequence` rules that out.
-    pub fn may_have_inherited_key(&self, sequence: Sequence, row_index: u64, header: &Header) -> bool {
-        self.predates_upgrade()
-            && header.upgrade_index.is_none_or(|index| row_index < index)
-            && self.get_member_count() > 0
-            && self.iter_members().filter_map(Recipient::get_open_interval).all(|open| open.first_sequence > sequence)
+    /// Returns which group of the name has saved `send`.
+    pub fn find_key_origin(&self, (send, row_index): IndexedSend, header: &Header) -> KeyOrigin {
+        let inherited_sequence = self.get_inherited_sequence();
+        if send.sequence <= inherited_sequence {
+            // The conversion of release 0.1.0 records a predecessor wherever there may have been one.
+            let is_certain = !self.predates_upgrade() || row_index != IMPORTED_ROW_INDEX;
+            return if is_certain { KeyOrigin::Predecessor } else { KeyOrigin::Unknown };
+        }
+        // A deletion ends the history and every membership, and leaves its retained messages to a predecessor. That of
+        // release 0.1.0 did not if format version 2 has converted it, whose keys then have no digest.
+        let is_certain = !self.predates_upgrade()
+            || header.upgrade_index.is_some_and(|index| row_index > index)
+            || self.lifecycle != Lifecycle::Live
+            || self.get_history_start().is_some_and(|after| after < send.sequence)
+            || (send.digest.is_some() && self.iter_retained(inherited_sequence, send.sequence).next().is_some())
+            || self
+                .iter_members()
+                .filter_map(Recipient::get_open_interval)
+                .any(|open| open.first_sequence <= send.sequence);
+        if is_certain { KeyOrigin::LastGroup } else { KeyOrigin::Unknown }
     }
 
     /// Clears what format version 2 did not store.

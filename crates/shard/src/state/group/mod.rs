@@ -14,7 +14,7 @@ mod tests;
 
 pub(crate) use admins::Admins;
 pub(crate) use expiry::{CLOCK_PRECISION_MILLIS, get_tick_millis};
-pub(crate) use keys::KEY_ROW_BYTES;
+pub(crate) use keys::{KEY_ROW_BYTES, KeyOrigin};
 pub(crate) use messages::{StoredMessage, get_retained_size};
 pub(crate) use recipient::Recipient;
 
