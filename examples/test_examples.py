@@ -415,3 +415,13 @@ def test_consumer_records_a_lost_gap_and_applies_later_deposits(cluster, tmp_pat
     with closing(sqlite3.connect(tmp_path / "ledger.db")) as database:
         query = "SELECT min(first_sequence), max(last_sequence) FROM gaps WHERE reason = 'lost'"
         assert list(database.execute(query)) == [(1, sequence - 1)]
+
+
+def test_standby_takes_over_a_match_that_reuses_a_name(cluster):
+    script, node = REPOSITORY / "examples/host-migration/host.py", cluster.nodes[0]
+    node.run_command("group", "create", "match", "--member", "self")
+    node.run_command("send", "match", "tick 1")
+    node.call_route("DELETE", "/v1/groups/match")
+    node.run_command("group", "create", "match", "--member", "self")
+    with start_process(sys.executable, script, node.data_directory, "match", "--standby") as standby:
+        assert read_lines(standby, 1) == ["sent tick 2"]

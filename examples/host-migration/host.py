@@ -22,9 +22,10 @@ class TickReader:
     def __init__(self, client: listcast.Client, subscription: listcast.Subscription, match: str, cursor: int) -> None:
         self._client, self._subscription, self._match, self.last_sequence = client, subscription, match, cursor
 
-    async def read_event(self) -> None:
-        while (event := await self._subscription.receive()).group != self._match:
-            pass
+    async def read_event(self, max_silence: float | None = None) -> None:
+        async with asyncio.timeout(max_silence):
+            while (event := await self._subscription.receive()).group != self._match:
+                pass
         if isinstance(event, listcast.Message):
             self.last_sequence = event.sequence
         elif isinstance(event, listcast.Gap) and event.reason == "acknowledged":
@@ -33,13 +34,16 @@ class TickReader:
             sys.exit(f"ticks {event.first_sequence} to {event.last_sequence} are lost: {event.reason}")
         elif isinstance(event, listcast.Left) and event.last_sequence >= self.last_sequence:
             self._client.ack_message(event)
-            raise listcast.RefusedError("not_member", f"this peer was removed from {self._match!r}")
+            # The event may be of an earlier membership, or match, that the present one follows without a missed tick.
+            if await read_cursor(self._client, self._match) > self.last_sequence:
+                raise listcast.RefusedError("not_member", f"this peer was removed from {self._match!r}")
+            return
         self._client.ack_message(event)
 
     async def wait_for_silence(self) -> None:
         with suppress(TimeoutError):
             while True:
-                await asyncio.wait_for(self.read_event(), HOST_TIMEOUT)
+                await self.read_event(HOST_TIMEOUT)
 
 
 async def read_cursor(client: listcast.Client, match: str) -> int:
@@ -96,6 +100,8 @@ async def run_host(data_directory: str, match: str, is_standby: bool) -> None:
         try:
             await send_ticks(client, match, await become_host(client, match, is_standby))
         except listcast.RefusedError as error:
+            if error.code == "group_not_found":
+                sys.exit(f"the match {match!r} does not exist")
             if error.code not in ("admins_conflict", "forbidden", "not_member", "sequence_conflict"):
                 raise
             print("another peer is the host")

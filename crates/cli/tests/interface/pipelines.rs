@@ -6,7 +6,7 @@ use crate::support::{
 };
 use listcast_local_cluster::LocalCluster;
 use serde_json::Value;
-use std::{fs, process::Stdio, time::Duration};
+use std::{fs, os::fd::OwnedFd, os::unix::net::UnixStream, process::Stdio, time::Duration};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, BufReader},
     process::{Child, Command},
@@ -146,4 +146,23 @@ async fn listen_refuses_a_list_in_one_cursor_before_it_prints() {
     let output = run_on_node(&cluster, &["listen", "--count", "1", "--cursor", "room=1,other=0"]).await;
     assert_failure(&output, 1, "one --cursor per group");
     assert!(output.stdout.is_empty());
+}
+
+#[tokio::test]
+async fn listen_acknowledges_nothing_of_a_full_socket_whose_reader_exits() {
+    let cluster = start_cluster(1).await;
+    create_backlog(&cluster, 600, 4000).await;
+    let (reader, writer) = UnixStream::pair().unwrap();
+    let mut process = create_node_command(&cluster, &["listen"]).stdout(OwnedFd::from(writer)).spawn().unwrap();
+    // A socket that takes nothing between two polls is full, and the next write blocks.
+    let mut previous_byte_count = 0;
+    wait_until(async || {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let byte_count = rustix::io::ioctl_fionread(&reader).unwrap();
+        byte_count > 0 && std::mem::replace(&mut previous_byte_count, byte_count) == byte_count
+    })
+    .await;
+    drop(reader);
+    await_in_time(process.wait()).await.unwrap();
+    assert_eq!(get_cursor(&cluster).await, 0);
 }
