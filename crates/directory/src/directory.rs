@@ -229,6 +229,13 @@ impl Directory {
         self.contents.peers.find_index(peer_id)
     }
 
+    /// Returns a version since which the peer of the current process `endpoint` has been listed without interruption.
+    pub fn find_listed_version(&self, endpoint: Endpoint) -> Option<DirectoryVersion> {
+        self.get_peer(endpoint.index).filter(|record| record.incarnation == endpoint.incarnation)?;
+        // The history that a restore has undone may have removed the peer.
+        Some(self.contents.peers.get_first_incarnation(endpoint.index).max(self.restored_version()))
+    }
+
     /// Returns the current process of `peer_id`, if it is live.
     #[inline]
     pub fn find_live_endpoint(&self, peer_id: &PeerId) -> Option<Endpoint> {

@@ -78,13 +78,16 @@ const TAG_SHIFT: u32 = 24;
 /// The number of consecutive indexes that share a count of live peers.
 const BLOCK_LENGTH: u32 = 256;
 
-/// Peer records in parallel arrays (66 bytes a peer, 78 with IPv6), and a linear-probing table from ID to index.
+/// Peer records in parallel arrays (66 bytes a peer, 12 more with IPv6 and 8 more after a restart), and a linear-probing
+/// table from ID to index.
 #[derive(Clone, Default)]
 pub(crate) struct PeerTable {
     hot_fields: ChunkedArray<HotFields>,
     peer_ids: ChunkedArray<PeerId>,
     contact_fields: ChunkedArray<ContactFields>,
     ipv6_prefixes: ChunkedArray<[u8; 12]>,
+    /// The incarnation with which a peer entered the table, or 0 if that is its current one.
+    first_incarnations: ChunkedArray<DirectoryVersion>,
     /// By block. After a fleet has stopped, a search for a live peer would otherwise read the whole table.
     live_counts: ChunkedArray<u16>,
     slots: ChunkedArray<u32>,
@@ -137,6 +140,14 @@ impl PeerTable {
     #[inline]
     pub(crate) fn find_index(&self, peer_id: &PeerId) -> Option<PeerIndex> {
         self.find_slot(peer_id).map(|(_, index)| index)
+    }
+
+    /// Returns an incarnation since which the peer at `index` has been in the table, which is 0 if `index` is vacant.
+    pub(crate) fn get_first_incarnation(&self, index: PeerIndex) -> DirectoryVersion {
+        match self.first_incarnations.get(index.0 as usize) {
+            0 => self.hot_fields.get(index.0 as usize).get_location(index).endpoint.incarnation,
+            incarnation => incarnation,
+        }
     }
 
     pub(crate) fn iter_live_locations(
@@ -198,6 +209,7 @@ impl PeerTable {
             self.peer_count += 1;
             self.index_limit = self.index_limit.max(index.0 + 1);
         }
+        self.first_incarnations.set(position, self.get_first_incarnation(index));
         let mut contact = ContactFields { exchange_key: record.exchange_key, ..Default::default() };
         contact.port = record.address.port();
         match record.address.ip() {
@@ -216,6 +228,7 @@ impl PeerTable {
     pub(crate) fn restart_peer(&mut self, index: PeerIndex, incarnation: DirectoryVersion, exchange_key: [u8; 32]) {
         let (position, hot_fields) = (index.0 as usize, self.hot_fields.get(index.0 as usize));
         if hot_fields.get_state().is_some() {
+            self.first_incarnations.set(position, self.get_first_incarnation(index));
             let kept_bits = hot_fields.bits & ((1 << INCARNATION_SHIFT) - 1) & !STATE_MASK;
             let bits = kept_bits | encode_state(PeerState::Up) | incarnation << INCARNATION_SHIFT;
             self.contact_fields.set(position, ContactFields { exchange_key, ..self.contact_fields.get(position) });
@@ -238,6 +251,7 @@ impl PeerTable {
         if let Some((slot_position, _)) = slot {
             self.remove_slot(slot_position);
             self.set_hot_fields(index, HotFields::default());
+            self.first_incarnations.set(index.0 as usize, 0);
             self.peer_count -= 1;
         }
     }
@@ -261,6 +275,7 @@ impl PeerTable {
             + self.peer_ids.get_heap_bytes()
             + self.contact_fields.get_heap_bytes()
             + self.ipv6_prefixes.get_heap_bytes()
+            + self.first_incarnations.get_heap_bytes()
             + self.live_counts.get_heap_bytes()
             + self.slots.get_heap_bytes()
     }

@@ -63,6 +63,27 @@ fn restart_has_the_effect_of_an_admission_with_the_same_fields() {
 }
 
 #[test]
+fn listed_version_outlasts_restarts_and_snapshots_but_no_removal_or_restore() {
+    let (mut directory, index) = (create_directory(3, 1), PeerIndex(2));
+    let restart = Change::Restart { index, exchange_key: [9; 32] };
+    for (changes, expected) in [
+        (vec![restart.clone()], 1),
+        (vec![admit_peer(2)], 1),
+        (vec![Change::Remove { index }, admit_peer(2)], 4),
+        (vec![restart.clone()], 4),
+        (vec![create_admission(2, 7, ([1; 16], 1).into())], 6),
+        (vec![restart], 6),
+        (vec![Change::Restore], 8),
+    ] {
+        apply_changes(&mut directory, changes);
+        let endpoint = directory.get_live_endpoint(index).unwrap();
+        assert_eq!(directory.find_listed_version(endpoint), Some(expected));
+        directory = copy_by_snapshot(&directory);
+        assert_eq!(directory.find_listed_version(endpoint), Some(expected));
+    }
+}
+
+#[test]
 fn random_changes_match_a_model_and_leave_clones_unchanged() {
     let mut random = StdRng::seed_from_u64(1);
     let mut directory = create_directory(0, 1);

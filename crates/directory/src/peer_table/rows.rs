@@ -2,7 +2,7 @@
 //!
 //! A row is the offset from the chunk's first index (2 bytes), the bits of [`HotFields`] (8), the host (4), the peer ID
 //! (16), the exchange key (32), the address suffix (4) and the port (2), with little-endian integers. The prefix (12)
-//! of an IPv6 address follows.
+//! of an IPv6 address follows, and then the first incarnation (8) if the offset has [`FIRST_INCARNATION_FLAG`].
 
 use super::{ContactFields, HotFields, IPV6_FLAG, PeerTable};
 use crate::Location;
@@ -11,6 +11,8 @@ use listcast_wire::{PeerId, PeerIndex};
 use std::ops::Range;
 
 const ROW_BYTES: usize = 68;
+/// Format version 2 never sets it.
+const FIRST_INCARNATION_FLAG: u16 = 1 << 15;
 
 pub(crate) struct Row {
     position: usize,
@@ -18,6 +20,7 @@ pub(crate) struct Row {
     peer_id: PeerId,
     contact: ContactFields,
     ipv6_prefix: [u8; 12],
+    first_incarnation: u64,
 }
 
 fn take_array<const LENGTH: usize>(bytes: &mut &[u8]) -> Option<[u8; LENGTH]> {
@@ -32,7 +35,9 @@ impl PeerTable {
             let hot_fields @ HotFields { bits, host } = self.hot_fields.get(position);
             if hot_fields.get_state().is_some() {
                 let ContactFields { exchange_key, address_suffix, port } = self.contact_fields.get(position);
-                bytes.extend_from_slice(&offset.to_le_bytes());
+                let first_incarnation = self.first_incarnations.get(position);
+                let flag = if first_incarnation == 0 { 0 } else { FIRST_INCARNATION_FLAG };
+                bytes.extend_from_slice(&(offset | flag).to_le_bytes());
                 bytes.extend_from_slice(&bits.to_le_bytes());
                 bytes.extend_from_slice(&host.to_le_bytes());
                 bytes.extend_from_slice(&self.peer_ids.get(position).0);
@@ -41,6 +46,9 @@ impl PeerTable {
                 bytes.extend_from_slice(&port.to_le_bytes());
                 if bits & IPV6_FLAG != 0 {
                     bytes.extend_from_slice(&self.ipv6_prefixes.get(position));
+                }
+                if flag != 0 {
+                    bytes.extend_from_slice(&first_incarnation.to_le_bytes());
                 }
             }
         }
@@ -55,7 +63,8 @@ impl PeerTable {
     ) -> Option<Vec<Row>> {
         let (mut rows, bytes, mut min_index) = (Vec::with_capacity(bytes.len() / ROW_BYTES), &mut bytes, indexes.start);
         while !bytes.is_empty() {
-            let index = indexes.start.checked_add(u16::from_le_bytes(take_array(bytes)?).into())?;
+            let flagged_offset = u16::from_le_bytes(take_array(bytes)?);
+            let index = indexes.start.checked_add((flagged_offset & !FIRST_INCARNATION_FLAG).into())?;
             let hot_fields = HotFields {
                 bits: u64::from_le_bytes(take_array(bytes)?),
                 host: u32::from_le_bytes(take_array(bytes)?),
@@ -67,7 +76,9 @@ impl PeerTable {
                 (PeerId(take_array(bytes)?), take_array(bytes)?, take_array(bytes)?);
             let contact = ContactFields { exchange_key, address_suffix, port: u16::from_le_bytes(take_array(bytes)?) };
             let ipv6_prefix = if hot_fields.bits & IPV6_FLAG == 0 { [0; 12] } else { take_array(bytes)? };
-            rows.push(Row { position: index as usize, hot_fields, peer_id, contact, ipv6_prefix });
+            let first_incarnation =
+                if flagged_offset & FIRST_INCARNATION_FLAG == 0 { 0 } else { u64::from_le_bytes(take_array(bytes)?) };
+            rows.push(Row { position: index as usize, hot_fields, peer_id, contact, ipv6_prefix, first_incarnation });
             min_index = index + 1;
         }
         Some(rows)
@@ -92,6 +103,7 @@ impl PeerTable {
                 let index = PeerIndex(row.position as u32);
                 self.insert_slot(index);
                 self.ipv6_prefixes.set(row.position, row.ipv6_prefix);
+                self.first_incarnations.set(row.position, row.first_incarnation);
                 self.set_hot_fields(index, row.hot_fields);
                 self.peer_count += 1;
             }

@@ -61,6 +61,28 @@ fn retry_expires_only_if_its_own_caller_was_forgotten() {
 }
 
 #[test]
+fn retry_of_a_peer_that_has_stayed_listed_outlasts_any_number_of_departures() {
+    let mut harness = Harness::new(DAY);
+    harness.admit_peer(2);
+    let create_call = |harness: &mut Harness, incarnation, is_retry| {
+        let session = Some(SessionTag { id: SessionId { incarnation, number: 1 }, counter: 1, floor: 1, is_retry });
+        Call { session, ..harness.create_call("room", Operation::Join { peer: Some(CALLER_ID) }) }
+    };
+    let first_incarnation = harness.get_endpoint(2).incarnation;
+    harness.admit_peer(3);
+    let from = harness.get_endpoint(3);
+    for number in 0..5000 {
+        let call = ToShard::Call(create_call(&mut harness, from.incarnation, false));
+        harness.call_host(|host, context| host.handle_member_message(context, from, create_absent_peer(number), call));
+    }
+    harness.send_text("room", "keeps the clock running");
+    harness.advance_time(DAY / 4);
+    harness.admit_peer(2);
+    let retry = Call { is_operator: true, ..create_call(&mut harness, first_incarnation, true) };
+    assert_eq!(harness.complete_call(2, retry), Ok(Response::Joined { first_sequence: 1 }));
+}
+
+#[test]
 fn ack_beyond_the_last_sequence_is_refused_and_has_no_effect() {
     let mut harness = Harness::new(DAY);
     (0..3).for_each(|_| _ = harness.send_text("room", "x"));

@@ -71,8 +71,13 @@ impl Server<'_> {
 
     fn classify_call(&self, received: &ReceivedCall) -> CallStatus {
         let &ReceivedCall { from, caller, ref call, digest, .. } = received;
-        let is_retry = call.session.is_some_and(|tag| tag.is_retry);
-        let forgotten_incarnation = if is_retry { self.state.header.get_forgotten_incarnation(caller) } else { 0 };
+        // A caller is forgotten only while the directory does not list it.
+        let may_be_forgotten = call.session.is_some_and(|tag| {
+            tag.is_retry
+                && self.context.directory.find_listed_version(from).is_none_or(|version| tag.id.incarnation < version)
+        });
+        let forgotten_incarnation =
+            if may_be_forgotten { self.state.header.get_forgotten_incarnation(caller) } else { 0 };
         self.state.history.classify_call(caller, from.incarnation, call, digest, forgotten_incarnation)
     }
 
