@@ -13,6 +13,10 @@ memberships.
 **Other options.** Restoring all recipients to compute the union again would take quadratic time while they return one by one.
 
 **Cost.** About 6 bytes of the group's record per distinct start or end. Beyond 32,768 of them, near neighbors are merged, and the messages between
-them stay until they expire. A hold from before the upgrade stays one range.
+them stay until they expire. After the upgrade, a group whose hold is one range restores its archived recipients once, and archives them again.
 
-**Test.** `archived_former_members_retain_only_what_they_are_owed` and `union_covers_the_remaining_ranges_and_is_exact_until_a_merge` in crates/shard.
+**Test.** `archived_former_members_retain_only_what_they_are_owed`, `former_members_that_were_archived_before_the_upgrade_retain_only_what_they_are_owed` and
+`union_covers_the_remaining_ranges_and_is_exact_until_a_merge` in crates/shard.
+
+**What stays open.** Two limits of the idempotency keys that 11f5469 stored, until they expire. A deleted group that had left memory left only its last sequence, so its period cannot be known, and no fix is possible.
+The keys also count toward no group. Counting them takes a read of all rows of each shard, which was not built.

@@ -261,6 +261,11 @@ impl Server<'_> {
     /// Returns whether it has left recipients that could be archived.
     fn archive_recipients(&mut self, name: &GroupName) -> bool {
         let Some(group) = self.state.groups.get(name) else { return false };
+        if group.has_inexact_hold() {
+            // The hold ends with the last restore, and the review after that archives the recipients in a new one.
+            self.state.list_all_archived(name).into_iter().for_each(|locator| self.request_restore(locator, false));
+            return false;
+        }
         let can_archive = |recipient: &&Recipient| {
             group.can_archive(recipient, &self.state.header)
                 && (recipient.intervals.is_empty() || recipient.find_live_endpoint(self.context.directory).is_none())

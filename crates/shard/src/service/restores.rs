@@ -137,6 +137,7 @@ impl Server<'_> {
         if result.is_complete {
             tracing::error!(shard = %self.state.shard, ?locators, "the row of archived recipients is lost");
             self.append_entry(Entry::DropLocators(locators));
+            self.restart_scan(Scan::ScheduleNotices);
         } else {
             locators.into_iter().for_each(|locator| self.request_restore(locator, false));
             self.service.restores.retry_time = Some(self.context.now + RETRY_DELAY);

@@ -84,7 +84,7 @@ impl ShardState {
                 self.dirty_keys.extend(peers.into_iter().map(RecordKey::Caller));
             }
             Entry::FoldNames => self.header.generations.fold_names(index),
-            Entry::DropLocators(locators) => locators.into_iter().for_each(|locator| _ = self.archive.remove(locator)),
+            Entry::DropLocators(locators) => self.drop_locators((storage, index), locators),
             Entry::Upgrade => self.apply_upgrade((storage, index)),
             Entry::ExpireKeys(names) => {
                 names.iter().for_each(|name| self.update_group((storage, index), name, Group::expire_keys));
@@ -233,7 +233,23 @@ impl ShardState {
             let get_locator =
                 |member: &ArchivedRecipient| Locator::for_member(name, page_number, member.recipient.peer);
             storage.put_row(&rows::get_archive_key(get_locator(&members[0])), index, &encode_page(&mut members));
-            members.iter().for_each(|member| self.archive.insert(get_locator(member), 0));
+            self.archive.insert_page(members.iter().map(get_locator), index);
+        }
+    }
+
+    fn drop_locators(&mut self, (storage, index): Target, mut locators: Vec<Locator>) {
+        locators.retain(|&locator| self.archive.remove(locator) && self.header.is_upgraded());
+        self.record_lost_recipients(locators.iter().map(|locator| locator.get_peer_hash()).collect(), index);
+        for locator in locators.into_iter().filter(|locator| locator.is_member()) {
+            let owners = self.groups.iter_range(locator.get_group_prefixes());
+            let owners = owners.filter(|(name, group)| locator.matches_group(name.get_hash(), group.get_page_count()));
+            // A count that is too low would hide the other pages of a group with a similar hash.
+            if let Some(name) = owners.exactly_one().ok().map(|(name, _)| name.clone()) {
+                self.update_group((storage, index), &name, |group, _| {
+                    group.record_archive_exit(true, 0);
+                    group.trim_messages();
+                });
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 use super::entry::{ClockMillis, MAX_COUNTER};
 use super::generations::MAX_GENERATION_COUNT;
 use super::group::Recipient;
+use super::hash_ordered_map::{HashPrefix, get_hash_prefix};
 use super::sorted_set::{Keyed, SortedSet};
 use itertools::Itertools;
 use listcast_directory::ShardId;
@@ -10,6 +11,7 @@ use listcast_group::{GroupName, Sequence};
 use listcast_wire::PeerId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 const ADDRESS_BITS: u32 = 34;
@@ -55,7 +57,7 @@ impl ArchivedRecipient {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Locator(u64);
 
-fn hash_peer(peer: PeerId) -> u32 {
+pub(super) fn hash_peer(peer: PeerId) -> u32 {
     (xxh3_64(&peer.0) >> PEER_SHIFT) as u32
 }
 
@@ -93,6 +95,12 @@ impl Locator {
     /// Returns the hash with which the row's key starts.
     pub fn get_row_hash(self) -> u64 {
         self.0 << (u64::BITS - ADDRESS_BITS)
+    }
+
+    /// Returns the hash prefixes of the groups that it can belong to.
+    pub(super) fn get_group_prefixes(self) -> Range<HashPrefix> {
+        let offset_mask = u64::MAX >> ShardId::MAX_DEPTH;
+        get_hash_prefix(self.get_row_hash() & !offset_mask)..get_hash_prefix(self.get_row_hash() | offset_mask) + 1
     }
 
     pub(super) fn get_peer_hash(self) -> u32 {
@@ -170,6 +178,8 @@ pub(crate) struct Archive {
     slots: SortedSet<Slot>,
     /// The number of locators of each page, by its address.
     page_lengths: BTreeMap<u64, u32>,
+    /// The index of the entry that has put each of those pages, if this process has applied it.
+    page_indexes: BTreeMap<u64, u64>,
     /// The buckets that have changed since their record was last stored.
     pub(super) dirty_buckets: BTreeSet<Bucket>,
 }
@@ -184,8 +194,23 @@ impl Archive {
     }
 
     /// Returns the number of members that are still archived in the page whose key starts with `row_hash`.
-    pub fn get_page_length(&self, row_hash: u64) -> usize {
+    fn get_page_length(&self, row_hash: u64) -> usize {
         self.page_lengths.get(&get_address(row_hash)).map_or(0, |&length| length as usize)
+    }
+
+    /// Returns whether the page that the entry at `index` has put at `row_hash` may have an archived member. Addresses are
+    /// reused, and a compaction drops a replaced row by itself only if it reads the newer one too.
+    pub(super) fn is_page_live(&self, row_hash: u64, index: u64) -> bool {
+        self.get_page_length(row_hash) > 0
+            && self.page_indexes.get(&get_address(row_hash)).is_none_or(|&last_index| index >= last_index)
+    }
+
+    /// Adds the `locators` of the page that the entry at `index` has put.
+    pub(super) fn insert_page(&mut self, locators: impl Iterator<Item = Locator>, index: u64) {
+        for locator in locators {
+            self.insert(locator, 0);
+            self.page_indexes.insert(locator.get_address(), index);
+        }
     }
 
     pub(super) fn find_free_page_number(&self, name: &GroupName, first_number: u32) -> Option<u32> {
@@ -247,11 +272,11 @@ impl Archive {
 
     fn remove_slot(&mut self, locator: Locator) -> bool {
         let (is_removed, address) = (self.slots.remove(locator).is_some(), locator.get_address());
-        if is_removed
-            && locator.is_member()
-            && let Some(length @ 2..) = self.page_lengths.remove(&address)
-        {
-            self.page_lengths.insert(address, length - 1);
+        if is_removed && locator.is_member() {
+            match self.page_lengths.remove(&address) {
+                Some(length @ 2..) => _ = self.page_lengths.insert(address, length - 1),
+                _ => _ = self.page_indexes.remove(&address),
+            }
         }
         is_removed
     }
@@ -271,8 +296,10 @@ impl Archive {
     pub(super) fn extract_shard(&mut self, shard: ShardId) -> Self {
         self.mark_all_dirty();
         let slots = self.slots.extract_if(|slot| shard.contains_hash(slot.get_key().get_row_hash()));
-        let page_lengths = self.page_lengths.split_off(&get_address(*shard.get_hash_range().start()));
-        let mut other = Self { slots, page_lengths, dirty_buckets: BTreeSet::new() };
+        let first_address = get_address(*shard.get_hash_range().start());
+        let (page_lengths, page_indexes) =
+            (self.page_lengths.split_off(&first_address), self.page_indexes.split_off(&first_address));
+        let mut other = Self { slots, page_lengths, page_indexes, dirty_buckets: BTreeSet::new() };
         other.mark_all_dirty();
         other
     }

@@ -1,6 +1,7 @@
 //! The peers that are owed `long_absence`, because the shard has dropped an ended membership that they had not acknowledged.
 
 use super::ShardState;
+use super::archive::hash_peer;
 use super::entry::ClockMillis;
 use super::hash_ordered_map::{END_PREFIX, HashPrefix, PREFIX_BITS};
 use listcast_directory::ShardId;
@@ -27,24 +28,31 @@ pub(crate) struct OwedNotice {
     pub clock: ClockMillis,
 }
 
-/// A Bloom filter of the absent peers whose records were dropped to make room. It may also match others, which then get one
-/// needless notice.
-#[derive(Clone, Serialize, Deserialize)]
+/// A Bloom filter of the absent peers whose records were dropped to make room, or whose archived recipients were lost. It
+/// may also match others, which then get one needless notice.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct FoldedNotices {
     bits: Vec<u8>,
     /// No folded drop is later.
     clock: ClockMillis,
 }
 
-/// Returns the byte offset and the mask of each bit of `peer` in the filter.
-fn get_filter_bits(peer: PeerId) -> [(usize, u8); 2] {
-    let hash = xxh3_64(&peer.0);
+/// Returns the byte offset and the mask of each bit of a peer in the filter. A locator has only `peer_hash`.
+fn get_filter_bits(peer_hash: u32) -> [(usize, u8); 2] {
+    let hash = xxh3_64(&peer_hash.to_le_bytes());
     [hash as u32, (hash >> 32) as u32].map(|bit| (bit as usize / 8 % FILTER_BYTES, 1 << (bit % 8)))
 }
 
 impl FoldedNotices {
     fn matches_peer(&self, peer: PeerId) -> bool {
-        get_filter_bits(peer).iter().all(|&(offset, mask)| self.bits.get(offset).is_some_and(|byte| byte & mask != 0))
+        let has_bit = |(offset, mask): (usize, u8)| self.bits.get(offset).is_some_and(|byte| byte & mask != 0);
+        get_filter_bits(hash_peer(peer)).into_iter().all(has_bit)
+    }
+
+    fn insert_peer(&mut self, peer_hash: u32, clock: ClockMillis) {
+        self.bits.resize(FILTER_BYTES, 0);
+        self.clock = self.clock.max(clock);
+        get_filter_bits(peer_hash).into_iter().for_each(|(offset, mask)| self.bits[offset] |= mask);
     }
 }
 
@@ -69,10 +77,20 @@ impl ShardState {
     pub(super) fn fold_notice(&mut self, peer: PeerId) {
         let Some((key, notice)) = self.notices.find_record(peer) else { return };
         self.notices.set_record(key, None);
-        let folded = self.header.folded_notices.get_or_insert(FoldedNotices { bits: Vec::new(), clock: 0 });
-        folded.bits.resize(FILTER_BYTES, 0);
-        folded.clock = folded.clock.max(notice.clock);
-        get_filter_bits(peer).into_iter().for_each(|(offset, mask)| folded.bits[offset] |= mask);
+        self.header.folded_notices.get_or_insert_default().insert_peer(hash_peer(peer), notice.clock);
+    }
+
+    /// Owes a notice to each peer with one of `peer_hashes`, whose recipient the entry at `log_index` has forgotten.
+    pub(super) fn record_lost_recipients(&mut self, peer_hashes: BTreeSet<u32>, log_index: u64) {
+        let clock = self.header.clock;
+        peer_hashes
+            .iter()
+            .for_each(|&hash| self.header.folded_notices.get_or_insert_default().insert_peer(hash, clock));
+        // A record overrides the filter.
+        let keys = self.notices.records.keys().filter(|(peer, _)| peer_hashes.contains(&hash_peer(*peer)));
+        for key in keys.copied().collect::<Vec<_>>() {
+            self.notices.set_record(key, Some(OwedNotice { log_index, clock }));
+        }
     }
 
     pub(super) fn unfold_notice(&mut self, peer: PeerId, log_index: u64) {

@@ -186,7 +186,7 @@ impl ShardState {
             kind::MESSAGE => is_retained(suffix) == Some(true),
             kind::IDEMPOTENCY_KEY => self.is_key_row_live(hash, index),
             kind::DELETED_NAME => index >= self.header.generations.first_name_index,
-            kind::MEMBER_PAGE => self.archive.get_page_length(hash) > 0,
+            kind::MEMBER_PAGE => self.archive.is_page_live(hash, index),
             kind::FORMER_MEMBER => parse_locator(hash, suffix).is_some_and(|locator| self.archive.contains(locator)),
             _ => false,
         })

@@ -183,6 +183,20 @@ fn key_from_before_the_upgrade_has_a_known_origin_only_where_the_group_proves_it
 }
 
 #[test]
+fn page_is_dead_once_a_later_page_has_its_address() {
+    let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
+    let (name, peer): (GroupName, _) = ("room".parse().unwrap(), PeerId([2; 16]));
+    apply_effect(&mut state, storage, 1, "room", 1, Effect::Create { members: vec![peer], options: Box::default() });
+    let archiving = Entry::ArchiveAbsent { group: name.clone(), peers: vec![(peer, 0)] };
+    state.apply_entry(storage, 2, archiving.clone());
+    let restoration = Entry::Restore(read_archived(&state, storage, peer));
+    (3..).zip([restoration, archiving]).for_each(|(index, entry)| state.apply_entry(storage, index, entry));
+    let key = rows::get_archive_key(Locator::for_member(&name, 0, peer));
+    assert_eq!([2, 4].map(|index| state.is_row_live(&key, index)), [false, true]);
+    assert!(load_state(&encode_records(&state), &state.encode_header()).unwrap().is_row_live(&key, 4));
+}
+
+#[test]
 fn receipts_restore_a_reader_that_was_archived_before_the_upgrade() {
     let (state, name) = create_upgraded_state(vec![Effect::Leave(PeerId([2; 16]))]);
     assert_eq!([1, Sequence::MAX].map(|sequence| state.list_archived(&name, sequence).len()), [1, 0]);

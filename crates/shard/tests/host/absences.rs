@@ -1,6 +1,7 @@
 //! When a member is dormant, when an ended membership is dropped, and the notice that stands for it.
 
 use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER, create_report, create_send};
+use crate::lifetime::create_chat_without_rows;
 use crate::operations::{PERIOD, SECOND, create_absent_peer};
 use listcast_directory::{Change, PeerState};
 use listcast_group::delivery::Report;
@@ -263,6 +264,22 @@ fn gap_that_arose_late_in_the_archive_stays_although_its_period_is_no_longer_kno
             harness.host.statistics().owed_notices
         });
         assert_eq!(notice_counts, [0, 301], "is_deleted: {is_deleted}");
+    }
+}
+
+#[test]
+fn member_whose_archived_row_is_lost_gets_a_notice_and_is_no_longer_counted() {
+    for is_found_lost_earlier in [false, true] {
+        let mut harness = create_chat_without_rows();
+        if is_found_lost_earlier {
+            harness.call_group("chat", Operation::ListMembers { after: None, limit: 10 }).unwrap();
+            harness.restart_intact_host();
+        }
+        harness.announce_arrival(OFFLINE);
+        let id = *take_notices(&mut harness, SECOND).first().expect("the peer gets a notice");
+        harness.send_as_peer(OFFLINE, ToShard::AckAbsence(id));
+        assert_eq!(take_notices(&mut harness, PERIOD), []);
+        assert_eq!(harness.describe_group("chat").member_count, 0);
     }
 }
 

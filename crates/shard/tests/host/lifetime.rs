@@ -175,11 +175,8 @@ fn live_peer_that_never_acknowledges_its_leave_is_told_when_that_is_forgotten() 
     }
 }
 
-#[test]
-fn lost_row_of_an_archived_member_does_not_block_its_group() {
-    let mut harness = create_chat(PERIOD, GroupSettings::default());
-    harness.advance_time(2 * PERIOD);
-    harness.restart_intact_host();
+/// Restarts the host after `change` has edited its storage and the records of its log.
+pub fn rewrite_disk(harness: &mut Harness, change: impl FnOnce(&mut MemoryStorage, &mut [Vec<u8>])) {
     let mut storage = MemoryStorage::open_automatic(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
     let mut records = Vec::new();
     storage
@@ -189,10 +186,24 @@ fn lost_row_of_an_archived_member_does_not_block_its_group() {
             }
         })
         .unwrap();
-    storage.discard_rows(KeyRange::all().into());
+    change(&mut storage, &mut records);
     storage.start_checkpoint();
     records.iter().for_each(|record| _ = storage.append_record(record));
     harness.restart_host(storage.get_disk().capture_image(CrashOutcome::KEEP_ALL));
+}
+
+/// Returns a harness that has lost the row of the archived member `OFFLINE_PEER`.
+pub fn create_chat_without_rows() -> Harness {
+    let mut harness = create_chat(PERIOD, GroupSettings::default());
+    harness.advance_time(2 * PERIOD);
+    harness.restart_intact_host();
+    rewrite_disk(&mut harness, |storage, _| storage.discard_rows(KeyRange::all().into()));
+    harness
+}
+
+#[test]
+fn lost_row_of_an_archived_member_does_not_block_its_group() {
+    let mut harness = create_chat_without_rows();
     assert_eq!(get_counts(&harness), [1, 0, 1]);
     assert_eq!(harness.call_group("chat", Operation::Delete), Ok(Response::Deleted { last_sequence: 1 }));
     assert_eq!(get_counts(&harness), [0, 0, 0]);

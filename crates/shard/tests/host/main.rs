@@ -15,3 +15,4 @@ mod repair;
 mod reviews;
 mod scans;
 mod storage;
+mod upgrades;

@@ -134,6 +134,12 @@ impl Group {
         held_ranges.chain(recent_range)
     }
 
+    /// Returns whether format version 2 has started a hold of former members, which does not know what each is owed.
+    pub fn has_inexact_hold(&self) -> bool {
+        let extras = self.get_extras();
+        extras.held_ranges.is_none() && extras.hold.as_ref().is_some_and(|hold| hold.after < hold.last_sequence)
+    }
+
     /// Returns the delay after which a review must look at a new message.
     pub fn get_review_delay(&self, header: &Header) -> u64 {
         let recent_millis =
@@ -378,10 +384,17 @@ impl Group {
             .find_map(|range| self.backlog.find_last_missing(range));
         recipient.expired_through = last_missing.unwrap_or(recipient.expired_through);
         let extras = self.extras.get_or_insert_default();
-        extras.archived_member_count = extras.archived_member_count.saturating_sub(is_member.into());
         if purged_through > extras.purged_through {
             (extras.purged_after, extras.purged_through) = (purged_after, purged_through);
         }
+        self.record_archive_exit(is_member, hold_id);
+        self.insert_recipient(recipient);
+    }
+
+    /// Stops counting an archived recipient, which the hold `hold_id` has stood in for. A trim must follow.
+    pub(in crate::state) fn record_archive_exit(&mut self, is_member: bool, hold_id: u64) {
+        let extras = self.extras.get_or_insert_default();
+        extras.archived_member_count = extras.archived_member_count.saturating_sub(is_member.into());
         let has_archived_member = extras.archived_member_count > 0;
         if !has_archived_member {
             (extras.page_count, extras.page_clock, extras.dormant_progress_clock) = (0, 0, None);
@@ -392,6 +405,5 @@ impl Group {
             hold.progress_clock.take_if(|_| !has_archived_member);
             hold.recipient_count == 0
         });
-        self.insert_recipient(recipient);
     }
 }

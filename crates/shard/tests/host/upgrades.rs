@@ -1,0 +1,40 @@
+//! State that entries have built by the rules of format version 2.
+
+use crate::harness::{DAY, Harness, OFFLINE_PEER};
+use crate::lifetime::rewrite_disk;
+use crate::operations::{SECOND, create_absent_peer, create_ack};
+use listcast_group::{GroupSettings, Operation};
+
+/// The length and the encoding of the entries `Upgrade` and `FoldNames`. The latter has no effect on a new shard.
+const UPGRADE_ENTRY: [u8; 2] = [1, 11];
+const FOLD_NAMES_ENTRY: [u8; 2] = [1, 9];
+
+/// Restarts the host on a log without its upgrade entry, so the upgrade follows all present entries.
+fn repeat_upgrade(harness: &mut Harness) {
+    rewrite_disk(harness, |_, records| {
+        let find_entry = |record: &[u8]| record.windows(2).position(|bytes| bytes == UPGRADE_ENTRY);
+        let (offset, record) = records.iter_mut().find_map(|record| Some((find_entry(record)?, record))).unwrap();
+        record[offset..][..2].copy_from_slice(&FOLD_NAMES_ENTRY);
+    });
+}
+
+#[test]
+fn former_members_that_were_archived_before_the_upgrade_retain_only_what_they_are_owed() {
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &[OFFLINE_PEER], GroupSettings::default());
+    (0..20).for_each(|_| _ = harness.send_text("chat", "x"));
+    let peers: Vec<_> = (0..600).map(create_absent_peer).collect();
+    peers.iter().for_each(|&peer| _ = harness.call_group("chat", Operation::Join { peer: Some(peer) }).unwrap());
+    harness.send_text("chat", "x");
+    for peer in [OFFLINE_PEER].into_iter().chain(peers) {
+        harness.call_group("chat", Operation::Leave { peer: Some(peer) }).unwrap();
+    }
+    harness.advance_time(SECOND);
+    repeat_upgrade(&mut harness);
+    harness.announce_arrival(OFFLINE_PEER.0[0]);
+    assert_eq!(harness.fetch_backlog(OFFLINE_PEER.0[0], "chat").1, Vec::from_iter(1..=21));
+    harness.call_as_peer(OFFLINE_PEER.0[0], "chat", create_ack(21)).unwrap();
+    harness.advance_time(DAY / 100);
+    assert_eq!(harness.describe_group("chat").retained_message_count, 1);
+    assert_eq!(harness.host.statistics().archived_recipients, 601);
+}
