@@ -9,7 +9,7 @@ because what a minority stores beyond that may be stale (a node that returns wit
 
 **Cost.** With one full disk and one absent node of five, sends are refused until either is back. If a minority of a shard's hosts stores more than the others and is full, sends are refused until replicas have moved.
 
-The minute was later replaced by a budget (`bug-324-other-program-erases-history.md`).
+The minute was later replaced by a budget (`bug-324-other-program-erases-history.md`), and the median with its test by the live size (`bug-325-small-host-erases-histories.md`).
 
 **Tests.** `history_survives_one_full_disk_while_another_replica_is_absent` in `testing/sim/tests/scripted/disks.rs`, `rows_that_only_a_minority_stores_cause_no_lasting_shortage` in `space.rs`,
 and `full_disk_that_a_start_without_a_budget_finds_is_no_lasting_shortage` in `crates/storage/src/file/tests/faults.rs`.

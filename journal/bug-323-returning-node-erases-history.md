@@ -10,4 +10,4 @@
 
 **Cost.** See 321.
 
-**Test.** `rows_that_only_a_minority_stores_cause_no_lasting_shortage` in `crates/replication/src/primary/space.rs`.
+**Test.** `only_growth_on_a_scarce_disk_is_droppable` in `crates/replication/src/live_size.rs`, since the live size has replaced the median (`bug-325-small-host-erases-histories.md`).

@@ -9,6 +9,8 @@ and not at all while the disk is full. Beyond that, it shrinks by what the stora
 The budget is in a file, because a start cannot tell whose data has filled a disk. Without the file, it is what other programs leave, or the whole disk if that is full.
 A group's share limits its backlog by the present space, so the largest backlog is still refused first.
 
+The shrinking by the log's writes was later removed (`bug-329-traffic-erodes-history.md`).
+
 **Rejected:** a longer period, which only delays the loss. The size of the file system as the budget would let a history fill a disk that has always been shared, and never give way.
 
 **Cost.** While another program keeps a needed disk full, sends are refused until it frees space, replicas move, or histories expire or are purged.

@@ -17,8 +17,8 @@ use std::collections::BTreeMap;
 const MAX_QUEUED_BYTES: u64 = 2 << 20;
 /// A recovering primary that lacks more than this resigns instead of receiving it.
 const MAX_SUFFIX_BYTES: u64 = 256 << 10;
-/// A move must leave this fraction of the disk free. Space is then not scarce, which could make the copy move on.
-const MOVE_MARGIN_DIVISOR: u64 = 3;
+/// No copy has to leave more than this fraction of the disk free. Space is then not scarce.
+const MAX_MARGIN_DIVISOR: u64 = 3;
 
 /// A replica's relation to the primary of one epoch.
 pub(crate) struct Backup<M> {
@@ -276,7 +276,7 @@ impl<M: StateMachine> Backup<M> {
 fn try_reserve_space(environment: &mut Environment, shard: ShardId, required: RequiredSpace) -> bool {
     let (space, reservations) = (environment.storage.get_space(), &mut environment.host.reserved_bytes);
     reservations.remove(&shard);
-    let margin_bytes = if required.is_move { space.capacity_bytes / MOVE_MARGIN_DIVISOR } else { 0 };
+    let margin_bytes = required.margin_bytes.min(space.capacity_bytes / MAX_MARGIN_DIVISOR);
     let taken_bytes = reservations.values().copied().chain([space.used_bytes, margin_bytes]);
     let has_space = required.bytes <= taken_bytes.fold(space.capacity_bytes, u64::saturating_sub);
     reservations.extend(has_space.then_some((shard, required.bytes)));

@@ -1,7 +1,8 @@
 //! Observes the host's storage, so that the primaries learn in time when it is full or makes no progress.
 
+use crate::live_size::LiveSize;
 use crate::message::DiskReport;
-use listcast_storage::{ReadId, Storage};
+use listcast_storage::{ReadId, Space, Storage};
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -18,6 +19,9 @@ pub(crate) struct DiskWatch {
     /// While the storage is congested, its completed checkpoint count, and since when it has had that value.
     congestion: Option<(u64, Time)>,
     pub is_stalled: bool,
+    pub live: LiveSize,
+    /// The numbers of copies and of installed snapshots when `live` was last updated.
+    copy_counts: Option<(usize, u64)>,
     /// Rises whenever the condition has changed so much that idle shards must learn of it.
     pub announcement_count: u64,
     announced: Option<DiskReport>,
@@ -28,13 +32,30 @@ pub(crate) struct DiskWatch {
 fn is_significant_change(previous: DiskReport, current: DiskReport) -> bool {
     let (previous_bytes, free_bytes) = (previous.space.get_free_bytes(), current.space.get_free_bytes());
     previous.is_stalled != current.is_stalled
+        || current.live.has_shrunk_from(previous.live, current.space)
         || (previous_bytes == 0) != (free_bytes == 0)
         || previous_bytes.abs_diff(free_bytes) > (previous_bytes / 4).max(current.space.capacity_bytes / 1024)
 }
 
 impl DiskWatch {
     pub fn create_report(&self, storage: &dyn Storage) -> DiskReport {
-        DiskReport { space: storage.get_space(), is_stalled: self.is_stalled }
+        DiskReport { space: storage.get_space(), live: self.live, is_stalled: self.is_stalled }
+    }
+
+    /// Records the size of the copies. A change of `copy_counts` means that log entries have not caused its change.
+    pub fn record_live_bytes(
+        &mut self,
+        byte_count: u64,
+        copy_counts: (usize, u64),
+        space: Space,
+        has_refused_share: bool,
+    ) {
+        match self.copy_counts.replace(copy_counts) {
+            None => self.live = LiveSize::new(byte_count),
+            Some(previous_counts) if previous_counts != copy_counts => self.live.record_copy(byte_count),
+            Some(_) => {}
+        }
+        self.live.record_size(byte_count, space, has_refused_share);
     }
 
     fn get_stall_deadline(&self) -> Option<Time> {

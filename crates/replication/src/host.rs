@@ -80,7 +80,7 @@ impl<M: StateMachine> ReplicaHost<M> {
         let (Role::Primary(primary), Some(copy)) = (&mut replica.role, &mut replica.copy) else { return None };
         let key = get_replica_key(replica.shard);
         self.touched.extend((self.touched.last() != Some(&key)).then_some(key));
-        Some(primary.open_log(copy))
+        Some(primary.open_log(copy, &self.state.disk_watch.live))
     }
 
     /// Returns the newest primary of the shard that has `hash`, as far as its replica on this host knows.
@@ -224,11 +224,18 @@ impl<M: StateMachine> ReplicaHost<M> {
         let (table, environment) = (&mut self.table, &mut Environment { context, storage, host: &mut self.state });
         self.remote_reads.run_timers(environment, table);
         self.filler.run(environment, table, &mut self.touched);
-        let unstaged_bytes = table.iter_copies().map(|copy| copy.state.get_unstaged_bytes()).sum();
+        let (mut copy_count, mut unstaged_bytes, mut live_bytes) = (0, 0, 0u64);
+        for copy in table.iter_copies() {
+            copy_count += 1;
+            unstaged_bytes += copy.state.get_unstaged_bytes();
+            live_bytes = live_bytes.saturating_add(copy.state.estimate_stored_bytes());
+        }
         let seed = FxBuildHasher.hash_one((context.local_id, context.now.0));
         let Environment { storage, host, .. } = environment;
         let is_started = host.scheduler.run(context.now, seed, *storage, unstaged_bytes, table.iter_copies_mut());
         host.statistics.checkpoint_count += u64::from(is_started);
+        let copy_counts = (copy_count, host.statistics.installed_snapshot_count);
+        host.disk_watch.record_live_bytes(live_bytes, copy_counts, storage.get_space(), host.has_refused_share);
         let progress =
             (storage.get_durable_count(), host.scheduler.get_completed_count(*storage), storage.is_congested());
         if std::mem::replace(&mut self.disk_progress, progress) != progress {

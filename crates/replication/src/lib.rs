@@ -18,6 +18,7 @@ mod evacuation;
 mod heartbeat;
 mod holes;
 mod host;
+mod live_size;
 mod log;
 mod message;
 mod persistence;

@@ -1,5 +1,6 @@
 //! The messages between the replicas of a shard.
 
+use crate::live_size::LiveSize;
 use crate::log::{Batch, LogHistory};
 use bytes::Bytes;
 use listcast_directory::{Epoch, LogPosition, ShardId};
@@ -116,8 +117,8 @@ pub(crate) struct RowDigests {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RequiredSpace {
     pub bytes: u64,
-    /// Whether the copy only moves a replica. It must then leave a margin, or its receiver would soon pass it on.
-    pub is_move: bool,
+    /// The copy must leave this much free, or a third of the disk if that is less.
+    pub margin_bytes: u64,
 }
 
 /// A log that is neither absent nor damaged.
@@ -144,6 +145,7 @@ pub(crate) struct Ack {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DiskReport {
     pub space: Space,
+    pub live: LiveSize,
     /// Whether its reads or its checkpoints make no progress.
     pub is_stalled: bool,
 }

@@ -1,7 +1,7 @@
 //! The shard role's inputs and outputs: routes members' messages to services, and the rest to the replicas.
 
 use crate::outbox::{Environment, MulticastSource, ShardOutput};
-use crate::service::{HostSizes, Server, Service};
+use crate::service::{Server, Service};
 use crate::state::ShardState;
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate, ShardDirective, ShardId};
@@ -276,14 +276,14 @@ impl ShardHost {
             return;
         }
         self.next_reclaim_time = context.now + RECLAIM_INTERVAL;
-        let states = self.replicas.iter_copies().map(|(_, state, _)| state);
-        let host_sizes = HostSizes::new(self.environment.storage.get_space(), states);
+        let sizes = self.replicas.iter_copies().map(|(_, state, _)| state.sizes.history_group_bytes);
+        let history_bytes = sizes.fold(0, u64::saturating_add);
         let is_scarce = |&hash: &u64| {
             let log = self.replicas.open_log(hash);
-            log.is_some_and(|(log, _)| log.get_lasting_space(&*self.environment.storage).is_scarce())
+            log.is_some_and(|(log, _)| log.get_lasting_space(&*self.environment.storage).get_droppable_bytes() > 0)
         };
         for hash in self.services.keys().copied().filter(is_scarce).collect::<Vec<_>>() {
-            self.open_server(context, hash).iter_mut().for_each(|server| server.reclaim_space(host_sizes));
+            self.open_server(context, hash).iter_mut().for_each(|server| server.reclaim_space(history_bytes));
         }
     }
 

@@ -56,6 +56,11 @@ impl Space {
         self.capacity_bytes.saturating_sub(self.used_bytes)
     }
 
+    /// Returns by how much `used_bytes` exceeds two thirds of the capacity, to which a scarce disk's histories shrink.
+    pub fn get_droppable_bytes(self) -> u64 {
+        self.used_bytes.saturating_sub(self.capacity_bytes / 3 * 2)
+    }
+
     /// Returns whether three quarters of the capacity are used.
     pub fn is_scarce(self) -> bool {
         self.used_bytes >= self.capacity_bytes / 4 * 3
@@ -236,8 +241,9 @@ pub trait Storage: Send {
     /// and in a replay. A full storage may lag twice as far, because its checkpoint waits for the entries that free space.
     fn is_congested(&self) -> bool;
 
-    /// Returns whether the device fails all reads of segments. The rows of a filled hole would then be a hole again.
-    fn are_reads_failing(&self) -> bool;
+    /// Returns whether `region` has a lost block while the device fails reads of intact ones. Its rows are then probably
+    /// not lost, and a second copy of them would be a hole again.
+    fn are_reads_failing(&self, region: &Region) -> bool;
 
     /// Starts looking for sparse, small or damaged segments and rewriting them, unless that is going on.
     fn start_compaction(&mut self);

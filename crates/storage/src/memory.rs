@@ -49,12 +49,14 @@ impl DiskState {
         while self.engine.step_compaction().expect(INFALLIBLE) {}
     }
 
-    /// Runs rounds until one recovers no block.
+    /// Runs rounds until one recovers no block, and a device that reads again no longer counts as failing.
     fn retry_lost_blocks(&mut self) {
         let count_ended_losses =
             |state: &Self| state.engine.events.iter().filter(|event| matches!(event, Event::LossEnded(_))).count();
         let mut ended_count = None;
-        while ended_count.replace(count_ended_losses(self)) != ended_count {
+        while ended_count.replace(count_ended_losses(self)) != ended_count
+            || (self.engine.are_reads_failing() && !self.engine.directory.are_reads_failing)
+        {
             self.engine.retry_lost_blocks().expect(INFALLIBLE);
         }
     }
@@ -292,9 +294,9 @@ impl MemoryStorage {
             engine.directory.list_names().expect(INFALLIBLE).iter().for_each(|name| engine.directory.remove_file(name));
             records.clear();
         }
-        engine.retry_lost_blocks().expect(INFALLIBLE);
         let holes = engine.get_header().holes.clone();
-        let state = DiskState { engine, records, run_count, ..DiskState::default() };
+        let mut state = DiskState { engine, records, run_count, ..DiskState::default() };
+        state.retry_lost_blocks();
         Self::from_backend(MemoryDisk(Arc::new(Mutex::new(state))), holes)
     }
 

@@ -297,8 +297,8 @@ impl<B: Backend> Storage for Store<B> {
         self.backend.get_progress().checkpoint_count < self.started_checkpoint_count
     }
 
-    fn are_reads_failing(&self) -> bool {
-        self.are_reads_failing
+    fn are_reads_failing(&self, region: &Region) -> bool {
+        self.are_reads_failing && self.holes.overlaps_loss(region)
     }
 
     fn is_congested(&self) -> bool {

@@ -114,7 +114,7 @@ impl HoleFiller {
         let Some(RegionRows { covered, rows, is_complete }) = rows.filter(|rows| is_valid(&rows.covered)) else {
             return task.ask_next_holder(environment, replica, &mut self.requests, request.region, previous_holders);
         };
-        if is_complete && !rows.is_empty() && environment.storage.are_reads_failing() {
+        if is_complete && !rows.is_empty() && environment.storage.are_reads_failing(&covered) {
             return task.retry_time = environment.context.now + FAILING_READS_DELAY;
         }
         let row_bytes = get_row_bytes(&rows);

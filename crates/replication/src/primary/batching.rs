@@ -4,6 +4,7 @@ use super::Primary;
 use super::space::QuorumSpace;
 use crate::StateMachine;
 use crate::copy::{BatchWriter, ShardCopy};
+use crate::live_size::LiveSize;
 use listcast_directory::Assignment;
 use listcast_storage::{Space, Storage};
 use listcast_wire::Time;
@@ -45,6 +46,7 @@ pub struct LogHandle<'a> {
     writer: BatchWriter<'a>,
     batcher: &'a mut Batcher,
     space: &'a mut QuorumSpace,
+    local_live: &'a LiveSize,
     assignment: &'a Assignment,
 }
 
@@ -52,9 +54,19 @@ impl Primary {
     pub(crate) fn open_log<'a, M: StateMachine>(
         &'a mut self,
         copy: &'a mut ShardCopy<M>,
+        local_live: &'a LiveSize,
     ) -> (LogHandle<'a>, &'a mut M) {
         let (writer, state) = copy.split_writer(self.assignment.epoch);
-        (LogHandle { writer, batcher: &mut self.batcher, space: &mut self.space, assignment: &self.assignment }, state)
+        (
+            LogHandle {
+                writer,
+                batcher: &mut self.batcher,
+                space: &mut self.space,
+                local_live,
+                assignment: &self.assignment,
+            },
+            state,
+        )
     }
 }
 
@@ -81,14 +93,13 @@ impl LogHandle<'_> {
 
     /// Returns the space of the fullest replica that a write quorum needs, which may be this one.
     pub fn get_quorum_space(&self, storage: &dyn Storage) -> Space {
-        let local = storage.get_space();
-        self.space.limit.filter(|limit| limit.get_free_bytes() < local.get_free_bytes()).unwrap_or(local)
+        self.space.get_present(storage.get_space())
     }
 
-    /// Returns the space by which data may be dropped to make room: that of a write quorum of any replicas, without
-    /// passing shortages. A primary that is fuller hands its role over.
+    /// Returns the space by which data may be dropped to make room: the live data and the lasting capacity of a
+    /// write quorum of any replicas. A primary that is fuller hands its role over.
     pub fn get_lasting_space(&self, storage: &dyn Storage) -> Space {
-        self.space.get_lasting(storage.get_space())
+        self.space.get_lasting(storage.get_space(), *self.local_live)
     }
 
     /// Records that the last entry adds data, which a full follower must not receive unless the quorum needs it.

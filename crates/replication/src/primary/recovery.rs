@@ -218,7 +218,8 @@ impl Primary {
             let skip = Batch::new_skip(copy.log.get_last_position(), self.assignment.epoch, index_floor);
             copy.append_batch(environment.storage, skip);
         }
-        self.start_index = Some(self.open_log(copy).0.append_entry(environment.storage, &[], now));
+        let (mut log, _) = self.open_log(copy, &environment.host.disk_watch.live);
+        self.start_index = Some(log.append_entry(environment.storage, &[], now));
         self.phase_start = now;
         self.update_followers(environment);
         self.release_entries(environment, copy);

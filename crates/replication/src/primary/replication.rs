@@ -41,7 +41,7 @@ impl Primary {
         let trim_index = self.get_trim_index(environment, copy);
         let extra_bytes = self.followers.iter().map(|follower| follower.extra_tail_bytes).max().unwrap_or(0);
         copy.trim_log(trim_index, environment.host.max_tail_bytes + extra_bytes);
-        let required_space = self.admit_new_copy(environment.context, copy);
+        let required_space = self.admit_new_copy(environment, copy);
         let holders = self.followers.iter().any(|next| next.needs_holders(now)).then(|| self.list_holders());
         for (rank, follower) in self.followers.iter_mut().enumerate() {
             let fitness = follower.get_fitness();
@@ -97,7 +97,12 @@ impl Primary {
     }
 
     /// Returns the space that a follower without a copy must have, or `None` if no such copy may start now.
-    fn admit_new_copy<M: StateMachine>(&mut self, context: &Context, copy: &ShardCopy<M>) -> Option<RequiredSpace> {
+    fn admit_new_copy<M: StateMachine>(
+        &mut self,
+        environment: &Environment,
+        copy: &ShardCopy<M>,
+    ) -> Option<RequiredSpace> {
+        let context = environment.context;
         self.followers.iter().find(|follower| follower.is_empty())?;
         let stored_bytes = *self.stored_bytes.get_or_insert_with(|| copy.state.estimate_stored_bytes());
         let Some(active) = &self.assignment.active else { return Some(RequiredSpace::default()) };
@@ -116,7 +121,18 @@ impl Primary {
         let bytes = if copy_count < directory.get_replica_floor() { 0 } else { stored_bytes };
         let is_drain =
             active.members.iter().any(|member| directory.get_state(member.index) == Some(PeerState::Draining));
-        Some(RequiredSpace { bytes, is_move: !is_drain && copy_count >= directory.get_replica_target() })
+        let margin_bytes = if is_drain {
+            0
+        } else if copy_count >= directory.get_replica_target() {
+            // The receiver of a move would otherwise soon pass the copy on.
+            u64::MAX
+        } else if directory.settings().get_write_quorum(copy_count + 1) > copy_count {
+            // Every commit would need the receiver, so a full one would stop the sends.
+            self.space.get_present(environment.storage.get_space()).get_free_bytes() / 2
+        } else {
+            0
+        };
+        Some(RequiredSpace { bytes, margin_bytes })
     }
 
     fn advance_commit<M: StateMachine>(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>) {

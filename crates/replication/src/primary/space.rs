@@ -8,6 +8,7 @@ use super::follower::Follower;
 use crate::StateMachine;
 use crate::copy::ShardCopy;
 use crate::environment::Environment;
+use crate::live_size::{LiveSize, compute_lasting_space};
 use crate::message::ToBackup;
 use listcast_storage::Space;
 use listcast_wire::{Backoff, Lane, Time};
@@ -27,9 +28,9 @@ const ABSENT_SPACE: Space = Space { used_bytes: 0, capacity_bytes: u64::MAX, una
 #[derive(Default)]
 pub(super) struct QuorumSpace {
     /// The space of the fullest follower that a write quorum needs.
-    pub limit: Option<Space>,
-    /// The lasting space of each follower that the shard has when no host is absent.
-    lasting_spaces: SmallVec<[Space; 8]>,
+    limit: Option<Space>,
+    /// The space and the live size of each follower that the shard has when no host is absent.
+    lasting_spaces: SmallVec<[(Space, LiveSize); 8]>,
     /// The write quorum when no host is absent.
     lasting_quorum: usize,
     /// The index of the last entry that adds data.
@@ -39,17 +40,14 @@ pub(super) struct QuorumSpace {
 }
 
 impl QuorumSpace {
-    /// Returns the lasting space of the fullest replica among the emptiest that make up a quorum.
-    ///
-    /// `used_bytes` counts only up to its median. What a minority stores beyond that may be stale or duplicate rows.
-    pub fn get_lasting(&self, local: Space) -> Space {
-        let mut spaces = self.lasting_spaces.clone();
-        spaces.push(local.get_lasting());
-        spaces.sort_by_key(|space| space.used_bytes);
-        let median_bytes = spaces[(spaces.len() - 1) / 2].used_bytes;
-        spaces.iter_mut().for_each(|space| space.used_bytes = space.used_bytes.min(median_bytes));
-        spaces.sort_by_key(get_excess_bytes);
-        spaces[self.lasting_quorum.clamp(1, spaces.len()) - 1]
+    /// Returns the space of the fullest replica that a write quorum needs, which may be the `local` one.
+    pub fn get_present(&self, local: Space) -> Space {
+        self.limit.filter(|limit| limit.get_free_bytes() < local.get_free_bytes()).unwrap_or(local)
+    }
+
+    /// See [`compute_lasting_space`].
+    pub fn get_lasting(&self, local: Space, local_live: LiveSize) -> Space {
+        compute_lasting_space(self.lasting_spaces.iter().copied().chain([(local, local_live)]), self.lasting_quorum)
     }
 }
 
@@ -95,8 +93,11 @@ impl Primary {
         let host_count = directory.storage_host_count().max(1 + spaces.len());
         let target_count = self.assignment.get_replica_count(directory.settings()).min(host_count);
         self.space.lasting_quorum = directory.settings().get_write_quorum(target_count).max(quorum);
-        self.space.lasting_spaces = spaces.iter().map(|(space, _)| space.get_lasting()).collect();
-        self.space.lasting_spaces.resize(spaces.len().max(target_count.saturating_sub(1)), ABSENT_SPACE);
+        self.space.lasting_spaces =
+            spaces.iter().filter_map(|&(space, rank)| Some((space, self.followers[rank].disk?.live))).collect();
+        self.space
+            .lasting_spaces
+            .resize(spaces.len().max(target_count.saturating_sub(1)), (ABSENT_SPACE, LiveSize::default()));
 
         if std::mem::take(&mut self.space.has_refused_share) {
             environment.host.has_refused_share = true;
@@ -143,21 +144,5 @@ impl Primary {
                 self.is_settled = false;
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn rows_that_only_a_minority_stores_cause_no_lasting_shortage() {
-        let is_scarce = |used_bytes: [u64; 3]| {
-            let [local, followers @ ..] =
-                used_bytes.map(|used_bytes| Space { used_bytes, capacity_bytes: 100, unavailable_bytes: 0 });
-            let lasting_spaces = followers.into_iter().collect();
-            QuorumSpace { lasting_spaces, lasting_quorum: 3, ..QuorumSpace::default() }.get_lasting(local).is_scarce()
-        };
-        assert_eq!([[10, 10, 99], [99, 10, 10], [10, 80, 99]].map(is_scarce), [false, false, true]);
     }
 }

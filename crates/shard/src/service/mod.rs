@@ -16,7 +16,6 @@ mod sharing;
 use crate::outbox::{Environment, ShardOutput};
 use crate::state::ShardState;
 use crate::state::entry::Entry;
-pub(crate) use calls::HostSizes;
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::GroupName;
 use listcast_group::credit::CreditController;

@@ -26,11 +26,19 @@ pub(crate) fn get_hash_prefix(hash: u64) -> HashPrefix {
 
 pub(crate) trait HashOrdered: Eq + Clone {
     fn get_prefix(&self) -> HashPrefix;
+
+    fn get_byte_count(&self) -> usize {
+        size_of::<Self>()
+    }
 }
 
 impl HashOrdered for GroupName {
     fn get_prefix(&self) -> HashPrefix {
         get_hash_prefix(self.get_hash())
+    }
+
+    fn get_byte_count(&self) -> usize {
+        self.as_str().len()
     }
 }
 
@@ -104,17 +112,23 @@ pub(crate) struct HashOrderedMap<K, V> {
     boundaries: Vec<HashPrefix>,
     partitions: Vec<Partition<K, V>>,
     length: usize,
+    key_bytes: usize,
 }
 
 impl<K: HashOrdered, V> Default for HashOrderedMap<K, V> {
     fn default() -> Self {
-        Self { boundaries: Vec::new(), partitions: vec![Partition::from_entries(Vec::new())], length: 0 }
+        Self { boundaries: Vec::new(), partitions: vec![Partition::from_entries(Vec::new())], length: 0, key_bytes: 0 }
     }
 }
 
 impl<K: HashOrdered, V> HashOrderedMap<K, V> {
     pub fn len(&self) -> usize {
         self.length
+    }
+
+    /// Returns the total size of the keys.
+    pub fn get_key_bytes(&self) -> usize {
+        self.key_bytes
     }
 
     fn find_partition_index(&self, prefix: HashPrefix) -> usize {
@@ -154,6 +168,7 @@ impl<K: HashOrdered, V> HashOrderedMap<K, V> {
                 partition_index = self.find_partition_index(key.get_prefix());
             }
             self.length += 1;
+            self.key_bytes += key.get_byte_count();
             self.partitions[partition_index].push_entry((key.clone(), V::default()))
         });
         &mut self.partitions[partition_index].entries[index].1
@@ -163,6 +178,7 @@ impl<K: HashOrdered, V> HashOrderedMap<K, V> {
         let (partition_index, index) = self.search_key(key);
         let value = self.partitions[partition_index].remove_entry(index?);
         self.length -= 1;
+        self.key_bytes -= key.get_byte_count();
         if self.partitions[partition_index].entries.is_empty() && !self.boundaries.is_empty() {
             self.partitions.remove(partition_index);
             self.boundaries.remove(partition_index.saturating_sub(1));
@@ -187,8 +203,9 @@ impl<K: HashOrdered, V> HashOrderedMap<K, V> {
         let (boundaries, partitions) = (self.boundaries.split_off(index), self.partitions.split_off(index));
         self.boundaries.pop();
         let length = partitions.iter().map(|partition| partition.entries.len()).sum();
-        self.length -= length;
-        Self { boundaries, partitions, length }
+        let key_bytes = partitions.iter().flat_map(|next| &next.entries).map(|(key, _)| key.get_byte_count()).sum();
+        (self.length, self.key_bytes) = (self.length - length, self.key_bytes - key_bytes);
+        Self { boundaries, partitions, length, key_bytes }
     }
 
     /// Returns the prefixes of the step of a scan that starts at `cursor`. The last step ends at [`END_PREFIX`].

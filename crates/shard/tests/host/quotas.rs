@@ -244,3 +244,67 @@ fn shortage_from_another_program_refuses_the_largest_backlog_first_and_keeps_the
     harness.call_group("chat", create_send()).unwrap();
     assert_eq!(harness.describe_group("chat").retained_message_count, 701);
 }
+
+/// Returns a harness whose group `chat` has a history of half the quota.
+fn create_history() -> Harness {
+    let mut harness = Harness::new(DAY);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
+    (0..1040).for_each(|_| _ = harness.call_group("chat", create_send()).unwrap());
+    harness.advance_time(30 * SECOND);
+    harness
+}
+
+#[test]
+fn history_on_a_disk_that_has_become_smaller_gives_way_only_to_new_data() {
+    let mut harness = create_history();
+    harness.disk.set_quota(Some(QUOTA_BYTES * 5 / 8));
+    harness.advance_time(30 * SECOND);
+    assert_eq!(harness.describe_group("chat").retained_message_count, 1040);
+    for _ in 0..1000 {
+        harness.call_group("chat", create_send()).unwrap();
+        harness.advance_time(SECOND / 10);
+    }
+    assert!((700..1060).contains(&harness.describe_group("chat").retained_message_count));
+}
+
+#[test]
+fn excess_is_dropped_once_while_its_rows_wait_for_a_compaction() {
+    let mut harness = create_history();
+    harness.is_disk_stalled = true;
+    harness.disk.set_quota(Some(QUOTA_BYTES * 3 / 8));
+    harness.call_host(|_, _| {});
+    harness.advance_time(10 * SECOND);
+    assert!((510..=521).contains(&harness.host.statistics().retained_messages));
+}
+
+#[test]
+fn histories_of_many_small_groups_shrink_only_to_two_thirds_of_the_disk() {
+    let mut harness = Harness::new(DAY);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    let mut peak_bytes = 0;
+    for number in 0..10_000 {
+        let name = &format!("chat-{number}");
+        harness.create_group(name, &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
+        (0..3).for_each(|_| _ = harness.send_text(name, &"x".repeat(300)));
+        harness.advance_time(SECOND / 100);
+        let retained_bytes = harness.host.statistics().retained_bytes;
+        peak_bytes = peak_bytes.max(retained_bytes);
+        assert!(retained_bytes > peak_bytes * 3 / 4, "{retained_bytes} of {peak_bytes} bytes are left");
+    }
+}
+
+#[test]
+fn history_gives_way_to_groups_with_long_names() {
+    let mut harness = create_history();
+    for number in 0..12_000 {
+        let name = &format!("{number:x<255}");
+        harness.create_group(name, &[OFFLINE_PEER], GroupSettings::default());
+        harness.send_text(name, "x");
+        harness.advance_time(SECOND / 100);
+        if harness.describe_group("chat").retained_message_count == 0 {
+            return;
+        }
+    }
+    panic!("the history has not given way");
+}

@@ -15,6 +15,8 @@ const RETRY_ROUND_COST: usize = 1024;
 const UNREADABLE_BLOCK_COST: usize = 256;
 /// Invalid bytes that the device still returns after this many rounds are not expected to change.
 const PERMANENT_ROUND_COUNT: u64 = 15;
+/// The device counts as failing for this many rounds after the last sign of it.
+const FAILING_ROUND_COUNT: u64 = 3;
 
 /// Identifies one loss of a block within a run. A block that is lost again gets another one.
 pub type LossId = u64;
@@ -34,8 +36,8 @@ pub(super) struct LossCounters {
     round_count: u64,
     /// The loss that was retried last.
     retried_id: LossId,
-    /// The result of the last [`Engine::probe_reads`].
-    are_reads_failing: bool,
+    /// While the device fails reads of intact blocks, the round with which that is assumed to have ended.
+    failing_end_round: Option<u64>,
 }
 
 impl LossCounters {
@@ -59,8 +61,11 @@ impl TableSegment {
 impl<D: Directory> Engine<D> {
     /// Reports each lost block once, and has the damaged segments rewritten.
     pub(super) fn report_findings(&mut self, findings: &[Finding]) {
-        if !self.loss_counters.are_reads_failing && findings.iter().any(|next| next.condition.get_error().is_some()) {
-            self.probe_reads();
+        if !self.are_reads_failing()
+            && let Some(finding) = findings.iter().find(|next| next.condition.get_error().is_some())
+            && (self.is_readable_again(finding) || self.probe_reads())
+        {
+            self.record_failing_reads();
         }
         for &Finding { segment_id, block, condition } in findings {
             for (table, segments) in [Table::State, Table::Rows].into_iter().zip(&mut self.manifest.tables) {
@@ -86,8 +91,27 @@ impl<D: Directory> Engine<D> {
         }
     }
 
-    /// Tells a failing device from bad sectors, by reading the newest and the oldest segment of each table.
-    fn probe_reads(&mut self) {
+    pub fn are_reads_failing(&self) -> bool {
+        self.loss_counters.failing_end_round.is_some()
+    }
+
+    fn record_failing_reads(&mut self) {
+        let LossCounters { failing_end_round, round_count, .. } = &mut self.loss_counters;
+        if failing_end_round.replace(*round_count + FAILING_ROUND_COUNT).is_none() {
+            self.events.push_back(Event::ReadsFailing(true));
+        }
+    }
+
+    /// Tells a device that fails some reads from a bad sector, by repeating the read.
+    fn is_readable_again(&self, &Finding { segment_id, block, .. }: &Finding) -> bool {
+        self.iter_segments().find(|next| next.get_id() == segment_id).is_some_and(|TableSegment { segment, .. }| {
+            segment.is_block_indexed(block)
+                && segment.read_block_from_device(&self.directory, block).is_ok_and(|condition| !condition.is_lost())
+        })
+    }
+
+    /// Returns whether the device fails all reads, as those of the newest and the oldest segment of each table show.
+    fn probe_reads(&self) -> bool {
         let ends = self.manifest.tables.iter().flat_map(|table| [table.last(), table.first()]).flatten();
         let mut segments: Vec<_> = ends.map(|next| &next.segment).collect();
         segments.dedup_by_key(|segment| segment.summary.id);
@@ -99,17 +123,17 @@ impl<D: Directory> Engine<D> {
             };
             matches!(condition, Ok(Condition::Unreadable(_)))
         };
-        let are_reads_failing = segments.len() > 1 && segments.iter().all(is_unreadable);
-        if std::mem::replace(&mut self.loss_counters.are_reads_failing, are_reads_failing) != are_reads_failing {
-            self.events.push_back(Event::ReadsFailing(are_reads_failing));
-        }
+        segments.len() > 1 && segments.iter().all(is_unreadable)
     }
 
     /// Runs one round of reads of the lost blocks of rows. The next round continues where it ends.
     pub fn retry_lost_blocks(&mut self) -> io::Result<()> {
         self.loss_counters.round_count += 1;
-        if self.loss_counters.are_reads_failing {
-            self.probe_reads();
+        let round_count = self.loss_counters.round_count;
+        if self.are_reads_failing() && self.probe_reads() {
+            self.record_failing_reads();
+        } else if self.loss_counters.failing_end_round.take_if(|round| *round <= round_count).is_some() {
+            self.events.push_back(Event::ReadsFailing(false));
         }
         let segments = self.manifest.tables[Table::Rows as usize].iter().enumerate();
         let mut losses: Vec<_> = segments
@@ -134,6 +158,7 @@ impl<D: Directory> Engine<D> {
                 next.lost_blocks.retain(|lost| lost.id != id);
                 self.events.push_back(Event::LossEnded(id));
                 self.compaction.is_requested = true;
+                self.record_failing_reads();
             } else if condition == Condition::Lost
                 && self.loss_counters.round_count >= first_round + PERMANENT_ROUND_COUNT
             {
@@ -145,5 +170,70 @@ impl<D: Directory> Engine<D> {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::{Batch, Command};
+    use crate::image::MemoryDirectory;
+    use crate::{Read, Space};
+    use std::cell::Cell;
+
+    /// Fails the next `failure_count` reads of the first segment.
+    #[derive(Default)]
+    struct FlakyDirectory {
+        files: MemoryDirectory,
+        failure_count: Cell<u32>,
+    }
+
+    impl Directory for FlakyDirectory {
+        fn write_file(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+            self.files.write_file(name, offset, bytes)
+        }
+
+        fn sync_names(&mut self) -> io::Result<()> {
+            self.files.sync_names()
+        }
+
+        fn read_file(&self, name: &str, offset: u64, max_bytes: usize) -> io::Result<Vec<u8>> {
+            if name == get_file_name(0) && self.failure_count.replace(self.failure_count.get().saturating_sub(1)) > 0 {
+                return Err(io::Error::from_raw_os_error(5));
+            }
+            self.files.read_file(name, offset, max_bytes)
+        }
+
+        fn remove_file(&mut self, name: &str) {
+            self.files.remove_file(name);
+        }
+
+        fn list_names(&self) -> io::Result<Vec<String>> {
+            self.files.list_names()
+        }
+    }
+
+    #[test]
+    fn device_counts_as_failing_after_an_intermittent_error_but_not_for_a_bad_sector() {
+        for (failure_count, expected) in [(1, [true, true]), (2, [false, true]), (u32::MAX, [false, false])] {
+            let mut engine = Engine::new(FlakyDirectory::default(), 0);
+            let space = Space { used_bytes: 0, capacity_bytes: u64::MAX, unavailable_bytes: 0 };
+            for key in [b"a", b"b"] {
+                let mut batch = Batch::default();
+                batch.add_row(Table::Rows, key, 1, b"value");
+                let checkpoint = Command::StartCheckpoint { holes: Vec::new(), replaced_ids: Vec::new(), space };
+                engine.commands.extend([Command::Put(batch), checkpoint, Command::SetFirstFrame(0)]);
+                engine.run_commands().unwrap();
+                while engine.step_checkpoint().unwrap() {}
+            }
+            engine.directory.failure_count.set(failure_count);
+            engine.commands.push_back(Command::Read(Read::from_key("a"), 1));
+            engine.run_commands().unwrap();
+            let is_failing_at_once = matches!(engine.events[0], Event::ReadsFailing(true));
+            engine.retry_lost_blocks().unwrap();
+            assert_eq!([is_failing_at_once, engine.are_reads_failing()], expected, "{failure_count} failures");
+            (0..FAILING_ROUND_COUNT).for_each(|_| engine.retry_lost_blocks().unwrap());
+            assert!(!engine.are_reads_failing());
+        }
     }
 }

@@ -95,7 +95,7 @@ pub enum Event {
     LossEnded(LossId),
     /// The device has returned invalid bytes for the block for a long time.
     LossPersists(LossId),
-    /// The device has begun or ceased to fail all reads of segments.
+    /// The device has begun or ceased to fail reads of intact blocks.
     ReadsFailing(bool),
     Maintenance(MaintenanceRequest),
 }

@@ -20,6 +20,11 @@ const RESERVE_FILE: &str = "reserve";
 /// Holds [`Shared::budget_bytes`].
 const BUDGET_FILE: &str = "budget";
 
+/// Measures the file system of the storage, which may be a mount point, or may have yet to be created.
+fn measure_file_system(shared: &Shared) -> io::Result<DiskSpace> {
+    shared.disk.get_space(&shared.directory).or_else(|_| shared.disk.get_space(get_parent(&shared.directory)))
+}
+
 fn get_reserve_bytes(space: &DiskSpace) -> u64 {
     RESERVE_BYTES.min(space.total_bytes / 20)
 }
@@ -68,7 +73,7 @@ pub(super) fn measure_damaged_segments(shared: &Shared) -> Vec<(PathBuf, u64)> {
 /// Deletes segments of the storage that was set aside, until `byte_count` bytes can be written outside the reserve.
 pub(super) fn remove_damaged_segments(shared: &Shared, byte_count: u64) {
     let is_short = || {
-        let space = shared.disk.get_space(get_parent(&shared.directory));
+        let space = measure_file_system(shared);
         space.is_ok_and(|space| space.available_bytes < get_reserve_bytes(&space) + byte_count)
     };
     if shared.damaged_bytes.load(Ordering::Relaxed) == 0 || !is_short() {
@@ -118,7 +123,6 @@ struct Reading {
     time: Instant,
     capacity_bytes: u64,
     lasting_bytes: u64,
-    written_log_bytes: u64,
 }
 
 pub(super) struct Capacity {
@@ -143,9 +147,8 @@ impl Capacity {
     }
 
     fn read_space(&self, shared: &Shared, time: Instant, segment_bytes: u64, used_bytes: u64) -> Reading {
-        let written_log_bytes = shared.observed.written_log_bytes.load(Ordering::Relaxed);
-        let Ok(space) = shared.disk.get_space(get_parent(&shared.directory)) else {
-            return Reading { time, capacity_bytes: u64::MAX, lasting_bytes: u64::MAX, written_log_bytes };
+        let Ok(space) = measure_file_system(shared) else {
+            return Reading { time, capacity_bytes: u64::MAX, lasting_bytes: u64::MAX };
         };
         let log_bytes: u64 = LOG_NAMES.iter().map(|name| get_file_bytes(&shared.directory, name)).sum();
         let yielding_bytes = get_reserve_file_bytes(&shared.directory) + shared.damaged_bytes.load(Ordering::Relaxed);
@@ -153,16 +156,14 @@ impl Capacity {
         // Acks and purges can change every record, and a checkpoint then writes the whole state again.
         let kept_bytes = log_bytes + get_reserve_bytes(&space) + shared.state_bytes.load(Ordering::Relaxed);
         let capacity_bytes = left_bytes.saturating_sub(kept_bytes);
-        let added_bytes = written_log_bytes - self.last_reading.get().map_or(0, |last| last.written_log_bytes);
         // Another program alone never makes the budget scarce: it lowers it only until two thirds are in use, and not at
-        // all while the disk is full. Beyond that, the budget shrinks by what the storage itself writes.
-        let min_budget_bytes = match (shared.budget_bytes.load(Ordering::Relaxed), used_bytes >= capacity_bytes) {
-            (0, true) => space.total_bytes,
-            (previous_bytes, true) => previous_bytes,
-            (previous_bytes, false) => previous_bytes.saturating_sub(added_bytes).min(kept_bytes + used_bytes / 2 * 3),
-        };
-        let budget_bytes = left_bytes.max(min_budget_bytes.min(space.total_bytes));
-        shared.budget_bytes.store(budget_bytes, Ordering::Relaxed);
-        Reading { time, capacity_bytes, lasting_bytes: budget_bytes.saturating_sub(kept_bytes), written_log_bytes }
+        // all while the disk is full. An unknown budget starts as the whole disk.
+        let stored_bytes = shared.budget_bytes.load(Ordering::Relaxed);
+        let previous_bytes = if stored_bytes == 0 { u64::MAX } else { stored_bytes };
+        let min_budget_bytes =
+            if used_bytes >= capacity_bytes { previous_bytes } else { previous_bytes.min(used_bytes / 2 * 3) };
+        let lasting_bytes = capacity_bytes.max(min_budget_bytes.min(space.total_bytes.saturating_sub(kept_bytes)));
+        shared.budget_bytes.store(lasting_bytes, Ordering::Relaxed);
+        Reading { time, capacity_bytes, lasting_bytes }
     }
 }

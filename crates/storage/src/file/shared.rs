@@ -110,8 +110,8 @@ pub(super) struct Shared {
     pub(super) state_bytes: AtomicU64,
     /// The size of the segments of the storage that was set aside as damaged.
     pub(super) damaged_bytes: AtomicU64,
-    /// The part of the file system by which data may be dropped, or 0 if it is unknown. It is at least what other
-    /// programs leave. See `journal/bug-324-other-program-erases-history.md`.
+    /// The capacity by which data may be dropped, or 0 if it is unknown. It is at least what other programs
+    /// leave. See `journal/bug-324-other-program-erases-history.md`.
     pub(super) budget_bytes: AtomicU64,
     pub(super) is_closing: AtomicBool,
     pub(super) observed: Arc<Observed>,

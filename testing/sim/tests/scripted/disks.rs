@@ -192,6 +192,21 @@ fn history_survives_one_full_disk_while_another_replica_is_absent() -> TestResul
 }
 
 #[test]
+fn small_disk_that_every_commit_would_need_costs_neither_the_history_nor_the_sends() -> TestResult {
+    let mut simulation = start_without_receiver(|configuration| configuration.settings.write_quorum = 5)?;
+    create_history(&mut simulation)?;
+    fill_backlog(&mut simulation, 100)?;
+    let [primary, backup, ..] = list_replicas(&simulation)[..] else { panic!("the shard has no backup") };
+    let stored_bytes = get_stored_bytes(&simulation, primary);
+    let quota = Fault::SetQuota(backup, stored_bytes * 9 / 8);
+    apply_faults(&mut simulation, [Fault::DamageDisk(backup, DiskDamage::Erase), Fault::Start(backup), quota])?;
+    simulation.advance_time(SECOND * 20)?;
+    assert_eq!(get_stored_bytes(&simulation, list_replicas(&simulation)[0]), stored_bytes);
+    assert_eq!(fill_backlog(&mut simulation, 100)?, 100);
+    Ok(())
+}
+
+#[test]
 fn shard_that_cannot_commit_counts_as_unavailable() -> TestResult {
     let mut simulation = start_without_receiver(|configuration| {
         (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1)

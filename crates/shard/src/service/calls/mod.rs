@@ -9,7 +9,6 @@ mod quota;
 mod waiting;
 
 pub(super) use listing::Listing;
-pub(crate) use quota::HostSizes;
 
 use super::Server;
 use crate::outbox::{MulticastSource, ShardOutput};

@@ -4,37 +4,19 @@
 use super::require;
 use crate::service::Server;
 use crate::service::scans::Scan;
-use crate::state::ShardState;
 use crate::state::entry::Entry;
 use crate::state::group::{Group, KEY_ROW_BYTES, get_retained_size};
 use crate::state::hash_ordered_map::HashPrefix;
 use listcast_group::RefusalReason::{DiskFull, DiskShareReached, MaxBytesReached, TooManyCompactMessages, TooManyKeys};
 use listcast_group::{GroupName, MAX_COMPACT_MESSAGES, Refusal, SendRef, Sequence};
-use listcast_replication::StateMachine;
 use listcast_storage::Space;
 use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// One group can take four fifths of the disk, and `n` groups leave `1 / (4n + 1)` of it free.
 const FREE_SPACE_MULTIPLE: u64 = 4;
 /// Folding deleted names makes new names start above sequence 1, which is not worth fewer bytes than this.
 const MIN_FOLDED_BYTES: u64 = 16 << 10;
-
-/// The sums over the shards on one disk.
-#[derive(Clone, Copy)]
-pub(crate) struct HostSizes {
-    /// An estimate of the rows that wait for a compaction.
-    dead_bytes: u64,
-    history_group_bytes: u64,
-}
-
-impl HostSizes {
-    pub fn new<'a>(space: Space, states: impl Iterator<Item = &'a ShardState>) -> Self {
-        states.fold(Self { dead_bytes: space.used_bytes, history_group_bytes: 0 }, |sum, state| Self {
-            dead_bytes: sum.dead_bytes.saturating_sub(state.estimate_stored_bytes()),
-            history_group_bytes: sum.history_group_bytes.saturating_add(state.sizes.history_group_bytes),
-        })
-    }
-}
 
 fn has_max_message_count(group: &Group) -> bool {
     group.get_compaction().is_some_and(|compaction| compaction.get_message_count() >= MAX_COMPACT_MESSAGES)
@@ -56,6 +38,28 @@ fn compute_excess(group: &Group, share: u64, (message_bytes, key_bytes): (u64, u
         get_excess(get_own_bytes(group), group.get_settings().max_bytes.unwrap_or(u64::MAX), message_bytes),
         get_excess(group.get_sizes().get_stored_bytes(), share, message_bytes + key_bytes),
     ]
+}
+
+/// Returns the last sequence of the oldest `byte_count` bytes of releasable history, or 0 if that is no message. The
+/// number of messages is rounded down after `rounding`, which is below 1, has been added.
+fn find_release_end(group: &Group, mut byte_count: f64, rounding: f64) -> Sequence {
+    let mut through = 0;
+    for (last_sequence, part_bytes) in group.iter_releasable_history() {
+        let part_bytes = part_bytes as f64;
+        if byte_count < part_bytes {
+            // A compact group's span has no bytes, and its parts are single removals.
+            let span = group.backlog.get_spans_after(last_sequence - 1).first().filter(|span| span.byte_count > 0);
+            let message_bytes =
+                span.map_or(part_bytes, |span| span.byte_count as f64 / (span.last - span.first + 1) as f64);
+            let message_count = (part_bytes / message_bytes).round() as u64;
+            return match ((byte_count / message_bytes + rounding) as u64).min(message_count) {
+                0 => through,
+                released_count => last_sequence.saturating_sub(message_count - released_count),
+            };
+        }
+        (through, byte_count) = (last_sequence, byte_count - part_bytes);
+    }
+    through
 }
 
 impl Server<'_> {
@@ -151,32 +155,34 @@ impl Server<'_> {
         }
     }
 
-    /// Shrinks the shard's histories by their part of the excess, and folds deleted names. Space must be scarce.
+    /// Shrinks the shard's histories by their part of the droppable bytes, of which there must be some, and folds deleted
+    /// names. `host_history_bytes` is the size of the groups with a history in all shards on this disk.
     ///
     /// A group can reach its share only once four fifths of the disk are used, so the live data must shrink to two thirds.
-    /// Dead rows count as live as far as they exceed an eighth, so no history outlasts a shortage that the estimate misses.
-    pub fn reclaim_space(&mut self, host_sizes: HostSizes) {
+    pub fn reclaim_space(&mut self, host_history_bytes: u64) {
         let space = self.get_lasting_space();
         if self.state.header.generations.get_name_bytes() >= MIN_FOLDED_BYTES.max(space.get_free_bytes() / 64) {
             self.append_entry(Entry::FoldNames);
         }
         self.request_notice_folding(true);
-        let live_bytes = space.used_bytes.saturating_sub(host_sizes.dead_bytes.min(space.capacity_bytes / 8));
-        let excess_bytes = live_bytes.saturating_sub(space.capacity_bytes / 3 * 2);
-        if excess_bytes > 0 && self.state.sizes.history_group_bytes > 0 {
-            let fraction = excess_bytes as f64 / host_sizes.history_group_bytes.max(1) as f64;
+        if self.state.sizes.history_group_bytes > 0 {
+            let fraction = space.get_droppable_bytes() as f64 / host_history_bytes.max(1) as f64;
             self.request_scan(Scan::ShrinkHistories { fraction });
         }
     }
 
-    /// Frees `fraction` of the retained bytes of each group in `range`, as far as its history has them.
+    /// Frees `fraction` of the retained bytes of each group in `range`, as far as its history has them. Each part is
+    /// rounded to whole messages at random, so that many small groups lose no more in all than one large group.
     pub(in crate::service) fn shrink_histories(&mut self, range: Range<HashPrefix>, fraction: f64) {
-        let parts = self.state.groups.iter_range(range).filter_map(|(name, group)| {
-            let byte_count = (group.get_sizes().history_group_bytes as f64 * fraction).ceil() as u64;
-            (byte_count > 0).then(|| (name.clone(), byte_count))
+        let releases = self.state.groups.iter_range(range).filter_map(|(name, group)| {
+            let random_number = xxh3_64_with_seed(&self.context.now.0.to_le_bytes(), name.get_hash());
+            let byte_count = group.get_sizes().history_group_bytes as f64 * fraction;
+            let through = find_release_end(group, byte_count, f64::from(random_number as u32) / 2f64.powi(32));
+            (through > 0 || (byte_count > 0.0 && group.needs_trim()))
+                .then(|| Entry::ReleaseHistory { group: name.clone(), through })
         });
-        for (name, byte_count) in parts.collect::<Vec<_>>() {
-            self.release_history(&name, byte_count);
+        for entry in releases.collect::<Vec<_>>() {
+            self.append_lazy_entry(entry);
         }
     }
 }

@@ -42,6 +42,11 @@ impl Compaction {
             || self.latest.get(key).is_some_and(|sequence| !self.latest_removals.contains(sequence))
     }
 
+    /// Estimates the encoded size of the keys and their sequences, from the first key.
+    pub fn estimate_key_bytes(&self) -> usize {
+        self.latest.first_key_value().map_or(0, |(key, _)| (key.len() + size_of::<Sequence>()) * self.latest.len())
+    }
+
     pub fn get_message_count(&self) -> usize {
         self.sizes.len()
     }

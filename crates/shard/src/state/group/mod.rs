@@ -88,6 +88,8 @@ pub(crate) struct Sizes {
     pub history_group_bytes: u64,
     /// The size of the rows of idempotency keys.
     pub key_bytes: u64,
+    /// An estimate of the size of the further admins and of the compact keys in the record.
+    pub list_bytes: u64,
     /// The memory of the messages that have no row yet.
     pub unstored_bytes: u64,
 }
@@ -106,6 +108,7 @@ impl Sizes {
         replace(&mut self.retained_bytes, old.retained_bytes, new.retained_bytes);
         replace(&mut self.history_group_bytes, old.history_group_bytes, new.history_group_bytes);
         replace(&mut self.key_bytes, old.key_bytes, new.key_bytes);
+        replace(&mut self.list_bytes, old.list_bytes, new.list_bytes);
         replace(&mut self.unstored_bytes, old.unstored_bytes, new.unstored_bytes);
     }
 }
@@ -156,12 +159,15 @@ impl Group {
     pub fn get_sizes(&self) -> Sizes {
         let compaction = self.get_compaction();
         let retained_bytes = self.backlog.byte_count.saturating_add(compaction.map_or(0, |next| next.byte_count));
+        let admin_count = if self.lifecycle == Lifecycle::Live { self.admins.len().saturating_sub(1) } else { 0 };
         Sizes {
             recipient_count: (self.members.len() + self.get_former_member_count()) as u64,
             message_count: self.backlog.message_count + compaction.map_or(0, |next| next.sizes.len() as u64),
             retained_bytes,
             history_group_bytes: self.get_history_start().map_or(0, |_| retained_bytes),
             key_bytes: self.keys.get_byte_count(),
+            list_bytes: (admin_count * size_of::<PeerId>() + compaction.map_or(0, Compaction::estimate_key_bytes))
+                as u64,
             unstored_bytes: self.unstored_bytes,
         }
     }

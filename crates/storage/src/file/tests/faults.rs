@@ -25,6 +25,8 @@ struct Faults {
     /// The size of a file system that has only the subdirectories of this directory.
     file_system: Option<(u64, std::path::PathBuf)>,
     is_at_thread_limit: bool,
+    /// A directory whose own file system is full, unlike those of its subdirectories.
+    full_directory: Option<std::path::PathBuf>,
 }
 
 impl Faults {
@@ -79,12 +81,13 @@ impl Disk for FaultyDisk {
         }
     }
 
-    fn get_space(&self, _: &Path) -> io::Result<DiskSpace> {
+    fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {
         let faults = self.0.lock();
         if let Some(space) = faults.get_file_system_space() {
             return Ok(space);
         }
         let is_full = faults.is_full
+            || faults.full_directory.as_deref() == Some(path)
             || faults
                 .size_limit
                 .as_ref()
@@ -454,10 +457,28 @@ fn full_disk_that_a_start_without_a_budget_finds_is_no_lasting_shortage() {
 }
 
 #[test]
-fn own_writes_make_a_shortage_lasting() {
+fn other_program_that_a_start_without_a_budget_finds_is_no_lasting_shortage() {
     let fixture = Fixture::create();
     let (storage, mut resize_other_file) = create_shared_disk(&fixture);
+    storage.backend.shared.budget_bytes.store(0, std::sync::atomic::Ordering::Relaxed);
+    assert!(!resize_other_file(&storage, 16_640 << 10).is_scarce());
+}
+
+#[test]
+fn space_is_that_of_the_storage_if_it_is_a_mount_point() {
+    let fixture = Fixture::create();
+    append_durably(&mut fixture.open_storage(), b"record");
+    fixture.set_faults(Faults { full_directory: Some(fixture.parent.path().into()), ..Faults::default() });
+    assert!(!fixture.open_storage().get_space().is_scarce());
+}
+
+#[test]
+fn own_rows_make_a_shortage_lasting_but_the_log_does_not() {
+    let fixture = Fixture::create();
+    let (mut storage, mut resize_other_file) = create_shared_disk(&fixture);
     assert!(!resize_other_file(&storage, 16_640 << 10).is_scarce());
     storage.backend.shared.observed.written_log_bytes.fetch_add(1 << 20, std::sync::atomic::Ordering::Relaxed);
+    assert!(!resize_other_file(&storage, 16_640 << 10).is_scarce());
+    (0..70u16).for_each(|key| storage.put_row(&key.to_be_bytes(), 2, &[1; 5000]));
     assert!(resize_other_file(&storage, 16_640 << 10).is_scarce());
 }

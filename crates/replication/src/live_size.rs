@@ -1,0 +1,142 @@
+//! Decides when data may be dropped to make room: only for live data that the logs have added to a scarce disk.
+//!
+//! Dead or duplicate rows, a copy and a restart therefore drop nothing. See `journal/bug-325-small-host-erases-histories.md`.
+
+use listcast_storage::Space;
+use serde::{Deserialize, Serialize};
+
+/// Each time that new data fills a disk, this fraction of its capacity gives way beyond the growth.
+const HEADROOM_DIVISOR: u64 = 32;
+
+/// The size of a host's copies, estimated from their replicated states.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LiveSize {
+    bytes: u64,
+    /// The part that is no reason to drop data: what the host had at its start, after its copies last changed, or when
+    /// it last had room.
+    base_bytes: u64,
+    /// The part of the base that copies have added since the host last had room. They may be substitutes that leave again.
+    copied_bytes: u64,
+    /// Whether the disk had free space at the last record. It is not reported.
+    #[serde(skip)]
+    had_free_space: bool,
+}
+
+impl LiveSize {
+    pub fn new(bytes: u64) -> Self {
+        Self { bytes, base_bytes: bytes, copied_bytes: 0, had_free_space: false }
+    }
+
+    /// Records the size after a copy has been added, replaced or removed.
+    pub fn record_copy(&mut self, bytes: u64) {
+        *self = Self {
+            copied_bytes: self.copied_bytes.saturating_add(bytes).saturating_sub(self.bytes),
+            ..Self::new(bytes)
+        };
+    }
+
+    /// Returns whether a primary that still has `previous` could drop too much of a disk with this `space`.
+    pub fn has_shrunk_from(self, previous: Self, space: Space) -> bool {
+        let space = Space { used_bytes: previous.bytes, ..space.get_lasting() };
+        space.get_droppable_bytes() > 0 && previous.bytes.saturating_sub(self.bytes) > space.capacity_bytes / 128
+    }
+
+    /// Records the size after log entries. While the host refuses data, the base falls with it, so that what is dropped
+    /// makes room again.
+    pub fn record_size(&mut self, bytes: u64, space: Space, has_refused_share: bool) {
+        let space = space.get_lasting();
+        let is_full = space.get_free_bytes() == 0;
+        self.bytes = bytes;
+        if (Space { used_bytes: bytes, ..space }).get_droppable_bytes() == 0 {
+            *self = Self::new(bytes);
+        } else if is_full && self.had_free_space && bytes > self.base_bytes {
+            self.base_bytes = self.base_bytes.saturating_sub(space.capacity_bytes / HEADROOM_DIVISOR);
+        } else if is_full || has_refused_share {
+            self.base_bytes = self.base_bytes.min(bytes);
+        }
+        self.had_free_space = !is_full;
+    }
+}
+
+/// Returns the live bytes and the capacity by which a shard with these `replicas` drops data: those of the replica with
+/// the most to drop among the `write_quorum` replicas with the least.
+///
+/// A replica's capacity is its lasting one, raised until its base is not droppable. The bases do not count once live data,
+/// without recent copies, takes seven eighths of most replicas, because new data would be refused before it could displace anything.
+pub(crate) fn compute_lasting_space(
+    replicas: impl Iterator<Item = (Space, LiveSize)> + Clone,
+    write_quorum: usize,
+) -> Space {
+    let replicas = replicas.map(|(space, live)| (space.get_lasting(), live));
+    let is_full = |(space, live): &(Space, LiveSize)| {
+        live.bytes.saturating_sub(live.copied_bytes) >= space.capacity_bytes / 8 * 7
+    };
+    let full_count = replicas.clone().filter(is_full).count();
+    let is_majority_full = 2 * full_count > replicas.clone().count();
+    let get_live_space = |(space, live): (Space, LiveSize)| {
+        let kept_bytes = match (space.is_scarce(), is_majority_full) {
+            (false, _) => live.bytes,
+            (true, false) => live.base_bytes,
+            (true, true) => 0,
+        };
+        let capacity_bytes = space.capacity_bytes.max(kept_bytes.div_ceil(2).saturating_mul(3));
+        Space { used_bytes: live.bytes, capacity_bytes, unavailable_bytes: 0 }
+    };
+    let mut spaces: smallvec::SmallVec<[Space; 8]> = replicas.map(get_live_space).collect();
+    spaces.sort_by_key(|space| (space.get_droppable_bytes(), std::cmp::Reverse(space.get_free_bytes())));
+    spaces[write_quorum.clamp(1, spaces.len()) - 1]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a replica with a capacity of 300 bytes, whose live data has had `live_sizes` since its last copy.
+    fn create_replica(used_bytes: u64, live_sizes: &[u64]) -> (Space, LiveSize) {
+        let space = Space { used_bytes, capacity_bytes: 300, unavailable_bytes: 0 };
+        let mut live = LiveSize::new(live_sizes[0]);
+        live_sizes.iter().for_each(|&bytes| live.record_size(bytes, space, false));
+        (space, live)
+    }
+
+    fn get_droppable_bytes(replicas: [(Space, LiveSize); 3]) -> u64 {
+        compute_lasting_space(replicas.into_iter(), 3).get_droppable_bytes()
+    }
+
+    #[test]
+    fn dead_and_duplicate_rows_make_nothing_droppable() {
+        assert_eq!(get_droppable_bytes([create_replica(300, &[0, 150]); 3]), 0);
+    }
+
+    #[test]
+    fn only_growth_on_a_scarce_disk_is_droppable() {
+        let get_bytes = |used_bytes, live_sizes: &[u64]| {
+            let empty_replica = create_replica(10, &[10]);
+            get_droppable_bytes([empty_replica, create_replica(used_bytes, live_sizes), empty_replica])
+        };
+        assert_eq!([get_bytes(220, &[0, 220]), get_bytes(230, &[0, 220])], [0, 20]);
+        assert_eq!([get_bytes(290, &[280]), get_bytes(290, &[280, 284]), get_bytes(290, &[280, 250, 280])], [0, 4, 0]);
+        assert_eq!([get_bytes(290, &[280, 100, 230]), get_bytes(300, &[280, 250, 280])], [30, 30]);
+    }
+
+    #[test]
+    fn new_data_that_fills_a_disk_makes_room_for_more() {
+        let (space, mut live) = create_replica(290, &[260]);
+        let full_space = Space { used_bytes: 300, ..space };
+        (0..3).for_each(|_| live.record_size(262, full_space, false));
+        assert_eq!(get_droppable_bytes([(full_space, live), create_replica(10, &[10]), create_replica(10, &[10])]), 10);
+    }
+
+    #[test]
+    fn copies_that_almost_fill_all_replicas_make_nothing_droppable() {
+        let (space, mut live) = create_replica(290, &[0, 210]);
+        live.record_copy(280);
+        assert_eq!(get_droppable_bytes([(space, live); 3]), 0);
+    }
+
+    #[test]
+    fn data_that_almost_fills_most_replicas_is_droppable() {
+        let [full, empty] = [280, 10].map(|bytes| create_replica(bytes, &[bytes]));
+        assert_eq!([[full, full, empty], [create_replica(255, &[255]); 3]].map(get_droppable_bytes), [80, 0]);
+    }
+}
