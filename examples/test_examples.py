@@ -155,7 +155,7 @@ class Browser:
     """Reads a gateway's server-sent events, and resumes after the last ID as `EventSource` does."""
 
     def __init__(self, user):
-        self.user, self.last_event_id, self.messages, self.online_users = user, "0", [], None
+        self.user, self.last_event_id, self.messages, self.online_users = user, "", [], None
 
     def connect(self, url):
         request = urllib.request.Request(
@@ -166,14 +166,15 @@ class Browser:
 
     def read_until(self, condition):
         while not condition():
-            header, data, _ = [self.response.readline().decode().strip().partition(": ") for _ in range(3)]
-            if header[0] == "id":
-                self.last_event_id = header[2]
-                self.messages.append(json.loads(data[2]))
-            elif header[2] == "gap":
-                self.messages.append(int(data[2]))
-            else:
-                self.online_users = json.loads(data[2])
+            fields = {}
+            while line := self.response.readline().decode().strip():
+                name, _, fields[name] = line.partition(": ")
+            assert fields, "the event stream has ended"
+            self.last_event_id = fields.get("id", self.last_event_id)
+            if fields.get("event") == "presence":
+                self.online_users = json.loads(fields["data"])
+            elif "data" in fields:
+                self.messages.append(json.loads(fields["data"]))
 
 
 def test_user_misses_and_repeats_nothing_across_gateways(cluster):
@@ -386,6 +387,24 @@ def test_gateway_writes_the_messages_between_two_memberships(cluster):
         admin.run_command("send", "room", "--lines", input="2\n3\n")
         admin.run_command("group", "join", "room", "--peer", node.peer_id)
         alice.read_until(lambda: alice.messages == ["1", "2", "3"])
+
+
+def test_gateway_reports_each_gap_once_to_a_browser_without_messages(cluster):
+    admin, node, alice = cluster.nodes[0], cluster.nodes[1], Browser("alice")
+    admin.run_command("group", "create", "room", "--open", "--history", "1h")
+    with start_gateway(node) as gateway:
+        [url] = read_lines(gateway, 1)
+        with alice.connect(url):
+            alice.read_until(lambda: alice.last_event_id == "0")
+            admin.run_command("group", "leave", "room", "--peer", node.peer_id)
+            admin.run_command("send", "room", "--lines", input="1\n2\n3\n")
+            admin.call_route("POST", "/v1/groups/room/purge")
+            admin.run_command("group", "join", "room", "--peer", node.peer_id)
+            alice.read_until(lambda: alice.messages)
+        admin.run_command("send", "room", "4")
+        with alice.connect(url):
+            alice.read_until(lambda: "4" in alice.messages)
+    assert alice.messages == [3, "4"]
 
 
 def test_standby_takes_over_after_a_change_of_the_admins(cluster):

@@ -6,8 +6,8 @@
 
 **Cause.** Commands that use HTTP connect once. Those that use the client library retry until `--timeout`.
 
-**Fix.** The command waits for up to `--timeout` until the API accepts a connection. The other HTTP commands still fail at once.
+**Fix.** The command waits for up to `--timeout` until the API accepts a connection. [Bug 237](bug-237-operator-commands-do-not-wait.md) extends that to the other HTTP commands.
 
 **Cost.** With a stopped node, the error comes after `--timeout`.
 
-**Test.** `recovery_waits_for_a_node_that_is_not_listening_yet` in crates/cli.
+**Test.** `operator_commands_retry_until_the_node_answers` in crates/cli.

@@ -24,8 +24,10 @@ interface Browser {
   readonly key: string;
   /** The sends of `key` that were not refused. */
   presenceSendCount: number;
-  /** The last message that was written to it. */
+  /** The last sequence that was written to it, as a message or in a gap. */
   cursor: number;
+  /** A new browser starts at the oldest stored message, without a gap. */
+  isNew: boolean;
   isCatchingUp: boolean;
 }
 
@@ -175,15 +177,16 @@ async function handleRequest(request: IncomingMessage, response: ServerResponse)
   if (request.method === "POST" && pathname === "/messages") {
     response.end(String(await client.send(ROOM, `${user}: ${searchParams.get("text")}`)));
   } else if (pathname === "/events") {
-    await streamEvents(user, Number(request.headers["last-event-id"] ?? 0), response);
+    await streamEvents(user, String(request.headers["last-event-id"] ?? ""), response);
   } else {
     response.setHeader("content-type", "text/html; charset=utf-8").end(PAGE);
   }
 }
 
-async function streamEvents(user: string, cursor: number, response: ServerResponse): Promise<void> {
+async function streamEvents(user: string, lastEventId: string, response: ServerResponse): Promise<void> {
   const key = `${client.peerId}/${crypto.randomUUID()}`;
-  const browser = { response, user, key, presenceSendCount: 0, cursor, isCatchingUp: false };
+  const [cursor, isNew] = [Number(lastEventId), lastEventId === ""];
+  const browser = { response, user, key, presenceSendCount: 0, cursor, isNew, isCatchingUp: false };
   response.writeHead(200, { "content-type": "text/event-stream" }).on("close", () => {
     browsers.delete(browser);
     if (browser.presenceSendCount > 0) removePresence(key).catch(console.error);
@@ -205,8 +208,10 @@ async function catchUp(browser: Browser): Promise<void> {
     const previousGapCount = roomGapCount;
     const page = await client.readMessages(ROOM, { after: browser.cursor });
     const missedCount = page.firstAvailableSequence - 1 - browser.cursor;
-    if (missedCount > 0 && browser.cursor > 0) writeEvent(browser, "event: gap", missedCount);
     browser.cursor += Math.max(0, missedCount);
+    if (browser.isNew) browser.response.write(`id: ${browser.cursor}\n\n`);
+    else if (missedCount > 0) writeEvent(browser, `id: ${browser.cursor}\nevent: gap`, missedCount);
+    browser.isNew = false;
     for (const message of page.messages) writeMessage(browser, message);
     browser.isCatchingUp =
       page.nextAfter !== null || browser.cursor < lastRoomSequence || previousGapCount < roomGapCount;

@@ -4,9 +4,14 @@ use crate::duration::parse_duration;
 use anyhow::{Context, bail};
 use listcast_auth::{CHALLENGE_HEADER, ChallengeAnswer, PROOF_HEADER, Role};
 use listcast_client::{Client, ClientOptions, ConnectError, Credentials, ErrorCode, OperationError, Outcome};
+use listcast_node::belongs_to_cluster;
 use reqwest::{Method, StatusCode, header::AUTHORIZATION};
 use serde::{Serialize, de::DeserializeOwned};
-use std::{fs, path::PathBuf, time::Duration};
+use std::{
+    fs,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 /// For a data directory that no node has used. It is long enough for one that was started a moment ago.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -50,23 +55,22 @@ impl ConnectionArguments {
         Ok(self.create_options(role)?.load_credentials().map_err(OperationError::from)?)
     }
 
-    /// Waits for up to `timeout` until the API accepts a connection. The next request reports any error.
-    pub async fn wait_until_listening(&self, role: Role) {
-        if self.load_credentials(role).is_err() {
-            return;
-        }
-        let probe = async {
-            loop {
-                // The file with the addresses can be absent while the node starts.
-                if let Ok(Credentials { address, .. }) = self.load_credentials(role)
-                    && tokio::net::TcpStream::connect(address).await.is_ok()
-                {
-                    return;
-                }
-                tokio::time::sleep(CONNECT_RETRY_INTERVAL).await;
+    /// Retries for as long as [`Self::connect_as`] does, and returns the node's challenge.
+    pub async fn wait_until_listening(&self, role: Role) -> anyhow::Result<String> {
+        let (options, client, start_time) = (self.create_options(role)?, self.create_http_client()?, Instant::now());
+        loop {
+            let attempt = async { fetch_challenge(&client, options.load_credentials()?.address).await };
+            match attempt.await {
+                Err(error)
+                    if error.code == ErrorCode::Unavailable && start_time.elapsed() < options.connect_timeout => {}
+                result => return Ok(result?),
             }
-        };
-        _ = tokio::time::timeout(self.timeout, probe).await;
+            tokio::time::sleep(CONNECT_RETRY_INTERVAL).await;
+        }
+    }
+
+    fn create_http_client(&self) -> reqwest::Result<reqwest::Client> {
+        reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).timeout(self.timeout).build()
     }
 
     /// Sends one HTTP request without fields. It is never retried: a repeated drain could stop a restarted node.
@@ -86,9 +90,7 @@ impl ConnectionArguments {
 
     async fn send_request<T: DeserializeOwned>(&self, method: Method, path: &str, body: Vec<u8>) -> anyhow::Result<T> {
         let (role, has_effect) = (Role::required_for(method.as_str(), path), !method.is_safe());
-        let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
-        let client = builder.timeout(self.timeout).build()?;
-        let challenge = fetch_challenge(&client, self.load_credentials(role)?.address).await?;
+        let (client, challenge) = (self.create_http_client()?, self.wait_until_listening(role).await?);
         // The node may have moved, and a process at its old address may have relayed the challenge.
         let Credentials { address, token, .. } = self.load_credentials(role)?;
         let answer = ChallengeAnswer::new(&token, &challenge);
@@ -119,7 +121,9 @@ impl ConnectionArguments {
         };
         options.role = role;
         options.timeout = self.timeout;
-        let is_unused = |directory: &PathBuf| self.api.is_none() && !directory.join(role.token_file_name()).exists();
+        let is_unused = |directory: &PathBuf| {
+            self.api.is_none() && !directory.join(role.token_file_name()).exists() && !belongs_to_cluster(directory)
+        };
         options.connect_timeout =
             if self.data_directory.as_ref().is_some_and(is_unused) { CONNECT_TIMEOUT } else { self.timeout };
         Ok(options)
@@ -137,7 +141,8 @@ impl ConnectionArguments {
 }
 
 async fn fetch_challenge(client: &reqwest::Client, address: String) -> Result<String, OperationError> {
-    let response = client.head(format!("http://{address}/v1/status")).send().await;
+    let request = client.head(format!("http://{address}/v1/status")).build();
+    let response = client.execute(request.map_err(|_| ConnectError::InvalidAddress(address.clone()))?).await;
     let response = response.map_err(|error| convert_http_error(error, &address, false))?;
     let challenge = response.headers().get(CHALLENGE_HEADER).and_then(|value| value.to_str().ok());
     Ok(challenge.ok_or(ConnectError::Unverified(address))?.to_owned())

@@ -26,8 +26,8 @@ pub fn read_member_list(path: &Path) -> anyhow::Result<Vec<Option<PeerId>>> {
 
 fn parse_member_list(text: &str) -> anyhow::Result<Vec<Option<PeerId>>> {
     let (mut members, mut has_column_names) = (Vec::new(), false);
-    for (line_number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
-        let Some(content) = remove_comment(line) else {
+    for (line_number, line) in split_rows(text)? {
+        let Some(content) = remove_comment(&line) else {
             bail!(
                 "line {line_number} names a peer after a '#' that may or may not start a comment; start a comment line with \"# \", or remove the '#'"
             );
@@ -51,6 +51,39 @@ fn parse_member_list(text: &str) -> anyhow::Result<Vec<Option<PeerId>>> {
     // An empty file is more often a failed export than a request for an empty group.
     ensure!(!members.is_empty(), "it lists no peer");
     Ok(members)
+}
+
+/// Returns each row with the number of its first line. A line break in a quoted field becomes a space.
+fn split_rows(text: &str) -> anyhow::Result<Vec<(usize, String)>> {
+    let (mut rows, mut is_quoted) = (Vec::<(usize, String)>::new(), false);
+    for (line_number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
+        match rows.last_mut().filter(|_| is_quoted) {
+            Some((first_line_number, row)) => {
+                // If the opening quote is a stray one, this line is a row of its own.
+                ensure!(
+                    !has_peer(line.replace("\"\"", "").split('"').next().unwrap_or_default()),
+                    "line {line_number} names a peer inside a quoted field of the row that starts on line {first_line_number}; close the quote, or remove the peer"
+                );
+                row.extend([" ", line]);
+            }
+            None => rows.push((line_number, line.to_owned())),
+        }
+        if is_quoted || !line.trim_start().starts_with("# ") {
+            is_quoted = ends_in_quoted_field(line, is_quoted);
+        }
+    }
+    Ok(rows)
+}
+
+/// A quote opens a field only at its start, or as the second half of an escaped quote.
+fn ends_in_quoted_field(line: &str, mut is_quoted: bool) -> bool {
+    let mut can_open = true;
+    for character in line.chars() {
+        let is_toggle = character == '"' && (is_quoted || can_open);
+        is_quoted ^= is_toggle;
+        can_open = is_toggle || character.is_whitespace() || DELIMITERS.contains(&character);
+    }
+    is_quoted
 }
 
 fn count_hex_digits(field: &str) -> usize {
@@ -173,6 +206,26 @@ mod tests {
             for (text, prefix) in [(format!("{line}\n{peer}"), "line 1"), (format!("{peer}\n{line}"), "line 2")] {
                 assert!(parse_member_list(&text).unwrap_err().to_string().starts_with(prefix), "{text}");
             }
+        }
+    }
+
+    #[test]
+    fn line_break_in_a_quoted_field_starts_no_row() {
+        let (peer, other) = ("ab".repeat(16), "cd".repeat(16));
+        for text in [
+            format!("peer,note\r\n{peer},\"New \"\"laptop\"\",\r\n\r\nin March\"\r\n"),
+            format!("address;peer\n\"1 Main St\nSpringfield\";{peer}"),
+            format!("# an \"unclosed quote\n5\" disk,{peer}"),
+        ] {
+            assert_eq!(parse_member_list(&text).unwrap(), [Some(PeerId([0xab; 16]))], "{text}");
+        }
+        for text in [
+            format!("{peer},\"New laptop.\nReplaces {other}\""),
+            format!("{peer},\"A \"\"new\"\" laptop.\n{other}\nwas stolen\""),
+            format!("{peer},\"Added by\nself\""),
+            format!("{peer},\"unclosed\n{other},Bob"),
+        ] {
+            assert!(parse_member_list(&text).unwrap_err().to_string().starts_with("line 2"), "{text}");
         }
     }
 

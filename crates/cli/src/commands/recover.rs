@@ -23,7 +23,7 @@ pub struct RecoverArguments {
 
 pub async fn run_recover(arguments: RecoverArguments, output: Output) -> anyhow::Result<()> {
     let RecoverArguments { accept_data_loss, mut connection } = arguments;
-    connection.wait_until_listening(Role::Operator).await;
+    connection.wait_until_listening(Role::Operator).await?;
     // Nodes that have just started cannot describe the outage yet.
     if let Ok(status) = connection.call_route::<ClusterStatus>(Method::GET, "/v1/cluster").await {
         status.describe_waits().iter().try_for_each(|line| output.print_progress(escape_text(line)))?;

@@ -36,7 +36,11 @@ async fn drained_node_exits_and_its_shards_move() {
     let peers = parse_results(&run_on_node(&cluster, 0, &["peer", "list"]).await);
     let absent: Vec<_> = peers.iter().filter(|peer| peer["state"] != "up").map(|peer| &peer["peer_id"]).collect();
     assert_eq!((peers.len(), absent), (4, vec![&json!(peer_id)]));
-    assert_failure(&run_on_node(&cluster, 3, &["peer", "drain"]).await, 3, "no answer from the node");
+    assert_failure(
+        &run_on_node(&cluster, 3, &["peer", "drain", "--timeout", "1s"]).await,
+        3,
+        "no answer from the node",
+    );
 }
 
 #[tokio::test]

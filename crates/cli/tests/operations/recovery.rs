@@ -88,12 +88,17 @@ async fn peer_that_is_decommissioned_after_a_forced_recovery_exits() {
 }
 
 #[tokio::test]
-async fn recovery_waits_for_a_node_that_is_not_listening_yet() {
-    let cluster = LocalCluster::start(create_options(1)).await.unwrap();
-    cluster.kill_node(0).await.unwrap();
-    let (output, ()) = tokio::join!(run_on_node(&cluster, 0, &["cluster", "recover"]), async {
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-        cluster.spawn_node(0).unwrap();
-    });
-    parse_results(&output);
+async fn operator_commands_retry_until_the_node_answers() {
+    for arguments in [["cluster", "recover"], ["peer", "list"], ["cluster", "settings"], ["secret", "reload"]] {
+        let cluster = LocalCluster::start(create_options(1)).await.unwrap();
+        let address = cluster.get_node(0).unwrap().api_address;
+        cluster.kill_node(0).await.unwrap();
+        let listener = tokio::net::TcpListener::bind(address).await.unwrap();
+        let (output, ()) = tokio::join!(run_on_node(&cluster, 0, &arguments), async {
+            // The node starts only after an attempt has failed.
+            drop((listener.accept().await.unwrap(), listener));
+            cluster.spawn_node(0).unwrap();
+        });
+        parse_results(&output);
+    }
 }
