@@ -4,6 +4,7 @@
 //! through third peers, and uses the first one that the neighbor confirms. On a detour, it keeps probing the direct
 //! path.
 
+use crate::route::Route;
 use listcast_directory::Directory;
 use listcast_wire::{PeerIndex, RateBudget, Time};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -12,12 +13,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 /// The search starts at this number of consecutive retransmission timeouts or lost acknowledgments.
-const FIRST_SEARCH_FAILURE_COUNT: u32 = 2;
+pub(crate) const FIRST_SEARCH_FAILURE_COUNT: u32 = 2;
 /// The first rounds of a search try several relays. Later ones try one, because the neighbor is probably dead.
 const WIDE_ROUND_COUNT: u32 = 4;
 const WIDE_ROUND_SIZE: usize = 3;
 /// How many consecutive directory entries a round examines for random candidates.
-const SCAN_LENGTH: u32 = 64;
+pub(crate) const SCAN_LENGTH: u32 = 64;
 /// The node-wide interval between probes grows with the cluster. A probe costs four datagrams and a key agreement, and
 /// an overloaded machine makes all of its neighbors search at once.
 const PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(1);
@@ -37,14 +38,22 @@ pub(crate) enum Path {
     #[default]
     Direct,
     Detour(PeerIndex),
+    /// Through the relays of a [`Route`], which a search has found after single relays had failed.
+    Routed,
 }
 
 /// The outgoing path of one link.
 #[derive(Default)]
 pub(crate) struct PathState {
     pub current: Path,
-    /// The neighbor confirmed the direct path, so its own use of a detour is no reason to leave it.
-    pub is_direct_confirmed: bool,
+    /// Empty unless `current` is [`Path::Routed`].
+    pub route: Route,
+    /// The neighbor confirmed the current path, so its own use of another, which may work only in its direction, is no
+    /// reason to leave it.
+    pub is_confirmed: bool,
+    /// The sender has given up on a neighbor that stayed live, and nothing has been acknowledged since. So a witness reaches
+    /// it, although no single relay does.
+    pub needs_route: bool,
     /// Relays were probed, and neither a reply nor an acknowledgment has arrived since.
     pub is_searching: bool,
     detour_start: Time,
@@ -54,13 +63,18 @@ pub(crate) struct PathState {
 }
 
 impl PathState {
-    pub fn select_path(&mut self, now: Time, path: Path) {
+    /// Makes `path` the current one. `route` is used only by [`Path::Routed`].
+    pub fn select_path(&mut self, now: Time, path: Path, route: &[SocketAddr]) {
+        self.route.clear();
+        if path == Path::Routed {
+            self.route.extend(route);
+        }
         if self.current == Path::Direct {
             // A short stall can start a detour while the direct path works.
             (self.detour_start, self.next_direct_probe) = (now, now);
         }
         self.current = path;
-        self.is_direct_confirmed = path == Path::Direct;
+        self.is_confirmed = false;
     }
 
     /// Returns whether the current detour has outlasted two probes of the direct path, which `queueing_delay` does not
@@ -96,6 +110,14 @@ impl<const N: usize> RecentPeers<N> {
     }
 }
 
+/// Returns the node-wide interval between probes, and the duration of a burst.
+pub(crate) fn get_probe_interval(directory: &Directory, late_ack_delay: Duration) -> (Duration, Duration) {
+    let interval = PROBE_INTERVAL_PER_PEER * directory.live_peer_count() as u32;
+    let stretch = late_ack_delay.div_duration_f32(TOLERATED_ACK_DELAY).max(1.0).powi(2);
+    let interval = interval.clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+    (interval.mul_f32(stretch).min(MAX_STRETCHED_INTERVAL), PROBE_BURST.max(interval * MIN_BURST_COUNT))
+}
+
 /// Chooses the relays to probe, for all links.
 pub(crate) struct RelaySelector {
     pub working_relays: RecentPeers<3>,
@@ -115,6 +137,11 @@ impl RelaySelector {
             random: SmallRng::seed_from_u64(seed),
             probe_budget: RateBudget::default(),
         }
+    }
+
+    /// Returns the peers that have recently been reached directly.
+    pub fn list_known_peers(&self) -> Vec<PeerIndex> {
+        self.working_relays.0.iter().chain(&self.recent_senders.0).copied().collect()
     }
 
     /// Returns a few relays for a repeated hello.
@@ -153,11 +180,7 @@ impl RelaySelector {
         let start = self.random.random_range(0..index_limit);
         let scanned = (0..SCAN_LENGTH.min(index_limit)).map(|offset| PeerIndex((start + offset) % index_limit));
         let known = self.working_relays.0.iter().chain(&self.recent_senders.0).copied();
-        let interval = PROBE_INTERVAL_PER_PEER * directory.live_peer_count() as u32;
-        let stretch = late_ack_delay.div_duration_f32(TOLERATED_ACK_DELAY).max(1.0).powi(2);
-        let interval = interval.clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
-        let burst = PROBE_BURST.max(interval * MIN_BURST_COUNT);
-        let interval = interval.mul_f32(stretch).min(MAX_STRETCHED_INTERVAL);
+        let (interval, burst) = get_probe_interval(directory, late_ack_delay);
         let mut relays = Vec::new();
         for index in known.chain(scanned) {
             if relays.len() == round_size || self.probe_budget.is_exhausted(now, burst) {

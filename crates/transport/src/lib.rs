@@ -28,6 +28,7 @@ mod payload;
 mod receiver;
 mod redundancy;
 mod replay;
+mod route;
 mod send_queue;
 mod sender;
 mod staging;

@@ -7,6 +7,7 @@ use crate::link::Link;
 use crate::packet::{ENVELOPE_SIZE, Header, KeyId, Token, write_envelope};
 use crate::payload::{Ack, PayloadHeader};
 use crate::replay::ReplayWindow;
+use crate::route::Route;
 use crate::staging::StagingState;
 use listcast_directory::{Directory, NetworkConditions, SiteId};
 use listcast_wire::{Endpoint, Incarnation, PeerId, PeerIndex, RoundTripEstimator, Time};
@@ -32,10 +33,10 @@ pub(crate) struct Introduction {
     pub address: SocketAddr,
     /// The addresses that lead, or once led, to the process, the oldest first.
     pub known_addresses: Vec<SocketAddr>,
-    /// The peer through which the handshake has completed, unless it did directly.
-    pub relay: Option<SocketAddr>,
-    /// Until this time, a relayed handshake is only the slower copy of a direct one.
-    pub direct_until: Time,
+    /// The peers through which the handshake has completed.
+    pub route: Route,
+    /// Until this time, a handshake over a longer route is only the slower copy of that one.
+    pub route_kept_until: Time,
     pub next_hello_at: Time,
     /// False if a secret has been withdrawn since the last handshake.
     pub is_confirmed: bool,
@@ -74,6 +75,18 @@ pub(crate) struct Neighbor {
     pub link: Option<Box<Link>>,
     /// The segment that the last link expected next, so that a retransmission is not delivered again.
     pub next_sequence: u64,
+}
+
+impl Neighbor {
+    /// Returns the relays whose addresses the datagrams to this neighbor carry in an envelope.
+    #[inline]
+    pub fn get_route(&self) -> &[SocketAddr] {
+        match (&self.session.name, &self.link) {
+            (Name::Introduced(introduction), _) => &introduction.route,
+            (Name::Admitted { .. }, Some(link)) => &link.path.route,
+            (Name::Admitted { .. }, None) => &[],
+        }
+    }
 }
 
 impl Session {
@@ -117,11 +130,11 @@ impl Session {
         }
     }
 
-    /// Returns the first hop of `path`, unless that is a relay which is not live.
+    /// Returns the first hop of `path`, unless that is a relay which is not live. For [`Path::Routed`], it is the last hop.
     pub fn resolve_path(&self, directory: Option<&Directory>, path: Path) -> Option<SocketAddr> {
         match (path, &self.name) {
-            (Path::Direct, Name::Admitted { index, .. }) => Some(directory?.get_peer(*index)?.address),
-            (Path::Direct, Name::Introduced(introduction)) => Some(introduction.address),
+            (Path::Direct | Path::Routed, Name::Admitted { index, .. }) => Some(directory?.get_peer(*index)?.address),
+            (Path::Direct | Path::Routed, Name::Introduced(introduction)) => Some(introduction.address),
             (Path::Detour(relay), _) => Some(directory?.get_peer(relay).filter(|record| record.is_live())?.address),
         }
     }
@@ -241,7 +254,7 @@ impl Session {
             Name::Introduced(_) => Header::Introduced { sender: protector.local_key_id },
         };
         let datagram_start = buffer.len();
-        let header_start = datagram_start + if path == Path::Direct { 0 } else { ENVELOPE_SIZE };
+        let header_start = datagram_start + if matches!(path, Path::Detour(_)) { ENVELOPE_SIZE } else { 0 };
         buffer.resize(header_start, 0);
         header.encode(number, buffer);
         let payload_start = buffer.len();

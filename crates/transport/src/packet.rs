@@ -16,12 +16,10 @@ pub const LOOPBACK_DATAGRAM_SIZE: usize = 8192;
 /// Packet numbers, sequences and incarnations take 48 bits.
 pub(crate) const COUNTER_SIZE: usize = 6;
 const ENDPOINT_SIZE: usize = 4 + COUNTER_SIZE;
-const MAC_SIZE: usize = 8;
+pub(crate) const MAC_SIZE: usize = 8;
 pub(crate) const MAX_HEADER_SIZE: usize = 1 + 2 * ENDPOINT_SIZE + MAC_SIZE + COUNTER_SIZE;
 pub(crate) const ENVELOPE_SIZE: usize = 1 + 4 + MAC_SIZE;
 pub(crate) const ADDRESS_SIZE: usize = 1 + 16 + 2;
-/// With the header of an introduced packet, it is smaller than an admitted packet's header and envelope.
-pub(crate) const ADDRESS_ENVELOPE_SIZE: usize = 1 + MAC_SIZE + ADDRESS_SIZE;
 
 /// The first byte of a datagram: the protocol version in the high four bits, the kind in the low four.
 pub(crate) mod kind {
@@ -121,28 +119,6 @@ pub(crate) fn verify_envelope(secret: &ClusterSecret, datagram: &[u8]) -> Option
     let relay: [u8; 4] = read_array(input)?;
     let mac: [u8; MAC_SIZE] = read_array(input)?;
     secret.verify_mac(Purpose::Envelope, &[&relay, input], &mac).then_some(PeerIndex(u32::from_be_bytes(relay)))
-}
-
-/// Returns `content` in an envelope of `kind`. `address` is its destination on the way to the relay, and then its source.
-pub(crate) fn create_address_envelope(
-    secret: &ClusterSecret,
-    kind: u8,
-    address: SocketAddr,
-    content: &[u8],
-) -> Vec<u8> {
-    let mut body = Vec::new();
-    encode_address(address, &mut body);
-    body.extend_from_slice(content);
-    [&[kind][..], &secret.compute_mac::<MAC_SIZE>(Purpose::Envelope, &[&[kind], &body]), &body].concat()
-}
-
-/// Returns the address and the content of an authentic envelope.
-pub(crate) fn verify_address_envelope<'a>(
-    secret: &ClusterSecret,
-    mut datagram: &'a [u8],
-) -> Option<(SocketAddr, &'a [u8])> {
-    let (kind, mac): ([u8; 1], [u8; MAC_SIZE]) = (read_array(&mut datagram)?, read_array(&mut datagram)?);
-    secret.verify_mac(Purpose::Envelope, &[&kind, datagram], &mac).then_some((read_address(&mut datagram)?, datagram))
 }
 
 pub(crate) fn encode_address(address: SocketAddr, buffer: &mut Vec<u8>) {

@@ -2,8 +2,9 @@
 
 use crate::crypto::TAG_SIZE;
 use crate::detour::Path;
-use crate::packet::{COUNTER_SIZE, ENVELOPE_SIZE, MAX_HEADER_SIZE, read_array, read_counter};
+use crate::packet::{ADDRESS_SIZE, COUNTER_SIZE, ENVELOPE_SIZE, MAX_HEADER_SIZE, read_array, read_counter};
 use crate::redundancy::LossSignal;
+use crate::route::MAX_RELAY_COUNT;
 use bytes::{Buf, BufMut};
 use listcast_wire::{Lane, PeerIndex};
 
@@ -16,6 +17,7 @@ const HAS_DUPLICATE: u8 = 32;
 const HAS_ECHO: u8 = 64;
 const HAS_LOSS_SIGNAL: u8 = 128;
 const DIRECT_PATH: u32 = u32::MAX;
+const ROUTED_PATH: u32 = u32::MAX - 1;
 
 const LANE_MASK: u8 = 3;
 const IS_FIRST: u8 = 4;
@@ -76,6 +78,8 @@ pub(crate) struct PayloadHeader<'a> {
     pub segment: Option<SegmentHeader>,
     pub is_probe: bool,
     pub probe_reply: Option<ProbeReply>,
+    /// The encoded addresses of the relays that the answered probe has passed, if its path was [`Path::Routed`].
+    pub probe_route: &'a [u8],
 }
 
 impl<'a> PayloadHeader<'a> {
@@ -107,8 +111,16 @@ impl<'a> PayloadHeader<'a> {
             buffer.put_u16((segment.sequence - segment.base_sequence) as u16);
         }
         if let Some(ProbeReply { path, size }) = self.probe_reply {
-            buffer.put_u32(if let Path::Detour(relay) = path { relay.0 } else { DIRECT_PATH });
+            buffer.put_u32(match path {
+                Path::Direct => DIRECT_PATH,
+                Path::Routed => ROUTED_PATH,
+                Path::Detour(relay) => relay.0,
+            });
             buffer.put_u16(size);
+            if path == Path::Routed {
+                buffer.push((self.probe_route.len() / ADDRESS_SIZE) as u8);
+                buffer.extend_from_slice(self.probe_route);
+            }
         }
     }
 
@@ -142,9 +154,15 @@ impl<'a> PayloadHeader<'a> {
         if flags & HAS_PROBE_REPLY != 0 {
             let path = match input.try_get_u32().ok()? {
                 DIRECT_PATH => Path::Direct,
+                ROUTED_PATH => Path::Routed,
                 relay => Path::Detour(PeerIndex(relay)),
             };
             header.probe_reply = Some(ProbeReply { path, size: input.try_get_u16().ok()? });
+            if path == Path::Routed {
+                let relay_count = usize::from(input.try_get_u8().ok()?);
+                (1..=MAX_RELAY_COUNT).contains(&relay_count).then_some(())?;
+                header.probe_route = input.split_off(..relay_count * ADDRESS_SIZE)?;
+            }
         }
         Some((header, input))
     }

@@ -1,19 +1,21 @@
 //! Detours for introduced neighbors, so that a peer joins, and controllers agree, through any peer that reaches both ends.
 //!
 //! An unanswered hello is also sent through relays. An answer takes the path of its request, and a neighbor's packets take
-//! the path of its latest handshake.
+//! the path of its latest handshake. The same envelopes carry the packets of any neighbor that needs several relays.
 
 use super::Transport;
-use crate::neighbor::{Introduction, Name};
 use crate::neighbor_table::NeighborId;
-use crate::packet::{create_address_envelope, kind, verify_address_envelope};
+use crate::route::{AddressEnvelope, MAX_RELAY_COUNT};
 use listcast_directory::Directory;
 use listcast_wire::Time;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
-/// These repetitions of a hello also go through relays. After them, the address is probably unused.
+/// These repetitions of a hello also go through single relays. After them, the address is probably unused.
 const SEARCH_ATTEMPTS: RangeInclusive<u32> = 2..=5;
+/// From this repetition on, single relays have had two rounds, and random walks join them.
+const FIRST_WALK_ATTEMPT: u32 = 4;
+const WALKS_PER_ROUND: usize = 2;
 
 impl Transport {
     /// Sends hellos through relays to `address`, which has not answered `attempt_count` direct ones.
@@ -24,7 +26,15 @@ impl Transport {
         address: SocketAddr,
         attempt_count: u32,
     ) {
-        if !SEARCH_ATTEMPTS.contains(&attempt_count) {
+        // An unreliable frame causes one hello, so a dial may time out with few attempts.
+        let needs_walks = attempt_count >= FIRST_WALK_ATTEMPT || self.routes.has_timed_out(address);
+        if attempt_count < *SEARCH_ATTEMPTS.start() && !needs_walks {
+            return;
+        }
+        let hello = self.create_hello(now, address, None).encode(&self.protector.secret, None);
+        self.search_route(now, directory, address, needs_walks, |_| hello.clone());
+        // Without a directory, the walk has started at the only relay.
+        if !SEARCH_ATTEMPTS.contains(&attempt_count) || (needs_walks && directory.is_none()) {
             return;
         }
         let mut relays = Vec::from_iter(self.relays.hello_relay);
@@ -32,10 +42,9 @@ impl Transport {
             let indexes = self.relays.select_hello_relays(now, directory, local.index, self.late_acks.get_delay(now));
             relays.extend(indexes.into_iter().filter_map(|index| Some(directory.get_peer(index)?.address)));
         }
-        let hello = self.create_hello(now, address, None).encode(&self.protector.secret, None);
         for relay in relays.into_iter().filter(|&relay| relay != address) {
             self.statistics.detour_probes_sent += 1;
-            self.queue_through_relay(Some(relay), address, hello.clone());
+            self.queue_through_relays(&[relay], address, hello.clone());
         }
     }
 
@@ -46,38 +55,86 @@ impl Transport {
         }
     }
 
-    pub(super) fn queue_through_relay(
+    /// Sends results of `create_probe` over the last known route to `destination`, and, if `needs_walks`, on random walks.
+    pub(super) fn search_route(
         &mut self,
-        relay: Option<SocketAddr>,
+        now: Time,
+        directory: Option<&Directory>,
         destination: SocketAddr,
-        datagram: Vec<u8>,
+        needs_walks: bool,
+        mut create_probe: impl FnMut(&mut Self) -> Vec<u8>,
     ) {
-        let Some(relay) = relay else { return self.queue_datagram(destination, datagram) };
-        self.queue_datagram(
-            relay,
-            create_address_envelope(&self.protector.secret, kind::TO_ADDRESS_RELAY, destination, &datagram),
-        );
+        if let Some(route) = self.routes.find_route(destination).cloned() {
+            let probe = create_probe(self);
+            self.statistics.detour_probes_sent += 1;
+            self.queue_through_relays(&route, destination, probe);
+        }
+        let envelope = AddressEnvelope { previous_hops: Vec::new(), next_hops: vec![destination], is_search: true };
+        let walk_count = if directory.is_some() { WALKS_PER_ROUND } else { 1 };
+        for _ in (0..walk_count).filter(|_| needs_walks) {
+            let seed = self.relays.hello_relay.filter(|&relay| directory.is_none() && relay != destination);
+            let Some(relay) = seed.or_else(|| self.select_next_hop(now, directory, &envelope)) else { return };
+            let probe = create_probe(self);
+            self.statistics.detour_probes_sent += 1;
+            self.queue_datagram(relay, envelope.encode(&self.protector.secret, &probe));
+        }
     }
 
-    /// If `id` is an introduced neighbor with a relay, moves its datagrams of `size` bytes from `buffer[start..]` into
-    /// envelopes, and returns true.
+    fn select_next_hop(
+        &mut self,
+        now: Time,
+        directory: Option<&Directory>,
+        envelope: &AddressEnvelope,
+    ) -> Option<SocketAddr> {
+        let (local, known_peers) = (self.protector.local.map(|local| local.index), self.relays.list_known_peers());
+        self.routes.select_next_hop(now, (directory?, local), envelope, &known_peers, self.late_acks.get_delay(now))
+    }
+
+    pub(super) fn queue_through_relays(&mut self, route: &[SocketAddr], destination: SocketAddr, datagram: Vec<u8>) {
+        let Some((&relay, later_relays)) = route.split_first() else {
+            return self.queue_datagram(destination, datagram);
+        };
+        let next_hops = [later_relays, &[destination]].concat();
+        let envelope = AddressEnvelope { previous_hops: Vec::new(), next_hops, is_search: false };
+        self.queue_datagram(relay, envelope.encode(&self.protector.secret, &datagram));
+    }
+
+    /// If `id` has a route, moves its datagrams of `size` bytes from `buffer[start..]` into envelopes, and returns true.
     #[inline]
-    pub(super) fn divert_to_relay(&mut self, id: NeighborId, size: usize, start: usize, buffer: &mut Vec<u8>) -> bool {
-        let Name::Introduced(introduction) = &self.neighbors[id].session.name else { return false };
-        let Introduction { relay: relay @ Some(_), address, .. } = **introduction else { return false };
+    pub(super) fn divert_to_relay(
+        &mut self,
+        id: NeighborId,
+        (destination, size): (SocketAddr, usize),
+        start: usize,
+        buffer: &mut Vec<u8>,
+    ) -> bool {
+        let route @ [_, ..] = self.neighbors[id].get_route() else { return false };
+        let route = route.to_vec();
         for datagram in buffer.split_off(start).chunks(size) {
-            self.queue_through_relay(relay, address, datagram.to_vec());
+            self.queue_through_relays(&route, destination, datagram.to_vec());
         }
         true
     }
 
-    /// Forwards the content of the envelope `datagram`, without keeping state.
-    pub(super) fn relay_by_address(&mut self, source: SocketAddr, datagram: &[u8]) -> Option<()> {
-        let (destination, content) = verify_address_envelope(&self.protector.secret, datagram)?;
-        self.queue_datagram(
-            destination,
-            create_address_envelope(&self.protector.secret, kind::FROM_ADDRESS_RELAY, source, content),
-        );
+    /// Forwards the content of the envelope `datagram` to its next hop, and continues a search.
+    pub(super) fn relay_by_address(
+        &mut self,
+        now: Time,
+        directory: Option<&Directory>,
+        from: SocketAddr,
+        datagram: &[u8],
+    ) -> Option<()> {
+        let (mut envelope, content) = AddressEnvelope::decode(&self.protector.secret, datagram)?;
+        let next_hop = *envelope.next_hops.first()?;
+        self.routes.record_source(from);
+        envelope.previous_hops.push(from);
+        let is_continued = envelope.is_search && envelope.count_relays() <= MAX_RELAY_COUNT;
+        if let Some(relay) = is_continued.then(|| self.select_next_hop(now, directory, &envelope)).flatten() {
+            self.queue_datagram(relay, envelope.encode(&self.protector.secret, content));
+        }
+        envelope.next_hops.remove(0);
+        envelope.is_search = false;
+        self.queue_datagram(next_hop, envelope.encode(&self.protector.secret, content));
         self.statistics.datagrams_relayed += 1;
         Some(())
     }

@@ -40,7 +40,7 @@ impl Transport {
         self.neighbors.open_link(now, id);
         let session = &mut self.neighbors[id].session;
         // A direct handshake ends a detour.
-        let has_relay = session.introduction_mut().is_some_and(|introduction| introduction.relay.is_some());
+        let has_relay = session.introduction_mut().is_some_and(|introduction| !introduction.route.is_empty());
         if has_relay || (!lane.is_reliable() && !session.is_heard_within(now, REVALIDATION_INTERVAL)) {
             self.revalidate_neighbor(now, id);
         }
@@ -116,11 +116,11 @@ impl Transport {
         }
     }
 
-    /// Handles a hello from the address `from`, which has come through `relay` or else directly.
+    /// Handles a hello from the address `from`, whose answer takes `route`.
     pub(super) fn handle_hello(
         &mut self,
         now: Time,
-        (from, relay): (SocketAddr, Option<SocketAddr>),
+        (from, route): (SocketAddr, &[SocketAddr]),
         datagram: &[u8],
     ) -> Result<(), Rejection> {
         let (version, step) = read_hello_prefix(datagram).ok_or(Rejection::Invalid)?;
@@ -168,11 +168,11 @@ impl Transport {
             if !verify_hello_proof(&key, &self.exchange_key(), datagram) {
                 return Err(Rejection::Invalid);
             }
-            self.complete_handshake(now, address, relay, &hello).ok_or(Rejection::Invalid)?;
+            self.complete_handshake(now, address, route, &hello).ok_or(Rejection::Invalid)?;
         }
         if hello.step < FINAL_STEP {
             let answer = self.create_hello(now, from, Some(&hello));
-            self.queue_through_relay(relay, from, answer.encode(&self.protector.secret, Some((&remote_key, &key))));
+            self.queue_through_relays(route, from, answer.encode(&self.protector.secret, Some((&remote_key, &key))));
         }
         Ok(())
     }
@@ -233,18 +233,21 @@ impl Transport {
         &mut self,
         now: Time,
         address: SocketAddr,
-        relay: Option<SocketAddr>,
+        route: &[SocketAddr],
         hello: &Hello,
     ) -> Option<()> {
         let key_id = KeyId::from_exchange_key(&hello.credentials.exchange_key);
         let id = self.neighbors.find_introduced(key_id).or_else(|| self.insert_introduced(now, address, hello))?;
         let link = self.neighbors.open_link(now, id);
-        link.path_mtu.confirmed_size.take_if(|_| relay.is_some());
+        link.path_mtu.confirmed_size.take_if(|_| !route.is_empty());
         let introduction = self.neighbors[id].session.introduction_mut()?;
-        if relay.is_none() {
-            introduction.direct_until = now + REVALIDATION_INTERVAL;
+        introduction.is_confirmed = true;
+        if route.len() <= introduction.route.len() || now >= introduction.route_kept_until {
+            (introduction.route, introduction.route_kept_until) = (route.to_vec(), now + REVALIDATION_INTERVAL);
+            self.routes.record_route(address, route);
         }
-        (introduction.is_confirmed, introduction.relay) = (true, relay.filter(|_| now >= introduction.direct_until));
+        let relay = route.first().copied();
+        self.routes.record_source(relay.unwrap_or(address));
         let is_first_relay = self.relays.hello_relay.is_none();
         self.relays.hello_relay =
             relay.or(self.relays.hello_relay.filter(|_| self.protector.local.is_some())).or(Some(address));
@@ -292,8 +295,8 @@ impl Transport {
             address,
             known_addresses,
             next_hello_at,
-            relay: None,
-            direct_until: now,
+            route: Vec::new(),
+            route_kept_until: now,
             is_confirmed: true,
         };
         let name = Name::Introduced(Box::new(introduction));

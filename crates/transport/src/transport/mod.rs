@@ -24,6 +24,7 @@ use crate::neighbor_table::{NeighborId, NeighborTable};
 use crate::packet::{KeyId, Token, encode_endpoint};
 use crate::receiver::ReassemblyUsage;
 use crate::redundancy::Redundancy;
+use crate::route::RouteFinder;
 use crate::send_queue::{REPAIRABLE_NEIGHBOR_RESERVE, REPAIRABLE_SHARED_LIMIT, REPAIRABLE_TOTAL_LIMIT};
 use crate::staging::Staging;
 use crate::{ClusterSecret, Identity, Source, TransportEvent, TransportStatistics};
@@ -69,6 +70,7 @@ pub struct Transport {
     queued_bytes: usize,
     reassembly: ReassemblyUsage,
     relays: Box<RelaySelector>,
+    routes: Box<RouteFinder>,
     keys: Box<LocalKeys>,
 }
 
@@ -117,6 +119,7 @@ impl Transport {
             queued_bytes: 0,
             reassembly: ReassemblyUsage::default(),
             relays: Box::new(RelaySelector::new(u64::from_le_bytes(relay_seed))),
+            routes: Box::new(RouteFinder::new(!u64::from_le_bytes(relay_seed))),
             keys: Box::new(LocalKeys {
                 cluster_ids: ClusterIds::default(),
                 peer_id,

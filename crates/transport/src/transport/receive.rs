@@ -6,12 +6,10 @@ use crate::held::Arrival;
 use crate::loss::MAX_GAP_AGE;
 use crate::neighbor::Name;
 use crate::neighbor_table::NeighborId;
-use crate::packet::{
-    ADDRESS_ENVELOPE_SIZE, ENVELOPE_SIZE, Header, LOOPBACK_DATAGRAM_SIZE, Token, kind, verify_address_envelope,
-    verify_envelope,
-};
+use crate::packet::{ENVELOPE_SIZE, Header, LOOPBACK_DATAGRAM_SIZE, Token, kind, verify_envelope};
 use crate::payload::{Ack, Chunk, PayloadHeader, ProbeReply, SegmentHeader};
 use crate::redundancy::LOSSY_CONDITION_LIFETIME;
+use crate::route::{AddressEnvelope, get_envelope_size};
 use crate::{FrameList, ReceivedFrames, TransportEvent};
 use listcast_directory::Directory;
 use listcast_wire::{Endpoint, Lane, Time};
@@ -44,29 +42,50 @@ impl Transport {
         let result = match datagram.first().copied() {
             _ if datagram.len() > LOOPBACK_DATAGRAM_SIZE => Err(Rejection::Invalid),
             Some(kind::ADMITTED | kind::COPY | kind::INTRODUCED) => {
-                self.handle_packet(now, directory, arrival, datagram)
+                self.handle_packet(now, directory, (arrival, &[]), datagram)
             }
             Some(kind::FROM_RELAY) => match verify_envelope(&self.protector.secret, datagram) {
                 Some(relay) => {
                     let arrival = Arrival { path: Path::Detour(relay), ..arrival };
-                    self.handle_packet(now, directory, arrival, &mut datagram[ENVELOPE_SIZE..])
+                    self.handle_packet(now, directory, (arrival, &[]), &mut datagram[ENVELOPE_SIZE..])
                 }
                 None => Err(Rejection::Invalid),
             },
-            Some(kind::TO_RELAY) => Err(self.relay_datagram(directory, datagram).ok_or(Rejection::Invalid).err()?),
-            Some(kind::TO_ADDRESS_RELAY) => {
-                Err(self.relay_by_address(from, datagram).ok_or(Rejection::Invalid).err()?)
+            Some(kind::TO_RELAY) => {
+                Err(self.relay_datagram(directory, from, datagram).ok_or(Rejection::Invalid).err()?)
             }
-            Some(kind::FROM_ADDRESS_RELAY) => match verify_address_envelope(&self.protector.secret, datagram) {
-                Some((_, [kind::INTRODUCED, ..])) => {
-                    self.handle_packet(now, directory, arrival, &mut datagram[ADDRESS_ENVELOPE_SIZE..])
-                }
-                Some((source, hello)) => Err(self.handle_hello(now, (source, Some(from)), hello).err()?),
-                None => Err(Rejection::Invalid),
-            },
-            _ => Err(self.handle_hello(now, (from, None), datagram).err()?),
+            Some(kind::TO_ADDRESS_RELAY) => {
+                Err(self.relay_by_address(now, directory, from, datagram).ok_or(Rejection::Invalid).err()?)
+            }
+            Some(kind::FROM_ADDRESS_RELAY) => self.handle_routed_datagram(now, directory, arrival, datagram)?,
+            _ => Err(self.handle_hello(now, (from, &[]), datagram).err()?),
         };
         self.count_result(result)
+    }
+
+    /// Handles the content of an envelope that has passed its last relay.
+    fn handle_routed_datagram<'a>(
+        &mut self,
+        now: Time,
+        directory: Option<&Directory>,
+        arrival: Arrival,
+        datagram: &'a mut [u8],
+    ) -> Option<Result<ReceivedFrames<'a>, Rejection>> {
+        let Some((source, route)) = AddressEnvelope::decode(&self.protector.secret, datagram)
+            .filter(|(envelope, _)| envelope.next_hops.is_empty())
+            .and_then(|(envelope, _)| envelope.get_return_route(arrival.from))
+        else {
+            return Some(Err(Rejection::Invalid));
+        };
+        self.routes.record_source(arrival.from);
+        let content = &mut datagram[get_envelope_size(route.len())..];
+        Some(match content.first().copied() {
+            Some(kind::ADMITTED) => {
+                self.handle_packet(now, directory, (Arrival { path: Path::Routed, ..arrival }, &route), content)
+            }
+            Some(kind::INTRODUCED) => self.handle_packet(now, directory, (arrival, &[]), content),
+            _ => Err(self.handle_hello(now, (source, &route), content).err()?),
+        })
     }
 
     fn count_result<'a>(&mut self, result: Result<ReceivedFrames<'a>, Rejection>) -> Option<ReceivedFrames<'a>> {
@@ -81,10 +100,11 @@ impl Transport {
     }
 
     /// Forwards another peer's packet to its receiver, without keeping state.
-    fn relay_datagram(&mut self, directory: Option<&Directory>, datagram: &[u8]) -> Option<()> {
+    fn relay_datagram(&mut self, directory: Option<&Directory>, from: SocketAddr, datagram: &[u8]) -> Option<()> {
         let local = self.protector.local?;
         verify_envelope(&self.protector.secret, datagram).filter(|&relay| relay == local.index)?;
         let (Header::Admitted { receiver, .. }, ..) = Header::decode(&datagram[ENVELOPE_SIZE..])? else { return None };
+        self.routes.record_source(from);
         let destination = find_record(directory, receiver)?.address;
         self.queue_datagram(destination, [&[kind::FROM_RELAY], &datagram[1..]].concat());
         self.statistics.datagrams_relayed += 1;
@@ -94,7 +114,7 @@ impl Transport {
     pub(super) fn retry_held_packets(&mut self, now: Time, directory: Option<&Directory>) {
         self.should_retry_held = false;
         for (arrival, mut packet) in self.held.take_packets(now) {
-            let result = self.handle_packet(now, directory, arrival, &mut packet);
+            let result = self.handle_packet(now, directory, (arrival, &[]), &mut packet);
             let Some(ReceivedFrames { source, frames, .. }) = self.count_result(result) else { continue };
             let frames = frames.into_iter().map(|frame| frame.into_owned().into());
             self.events.extend(frames.map(|frame| TransportEvent::Frame { source, frame }));
@@ -105,7 +125,7 @@ impl Transport {
         &mut self,
         now: Time,
         directory: Option<&Directory>,
-        arrival: Arrival,
+        (arrival, route): (Arrival, &[SocketAddr]),
         packet: &'a mut [u8],
     ) -> Result<ReceivedFrames<'a>, Rejection> {
         let is_copy = packet.first() == Some(&kind::COPY);
@@ -133,7 +153,7 @@ impl Transport {
         let mut frames = FrameList::new();
         let is_introduced = self.neighbors[id].session.endpoint().is_none();
         if header.segment.is_some() || header.is_probe || header.probe_reply.is_some() || is_introduced {
-            self.update_path(now, directory, id, incoming, &header);
+            self.update_path(now, directory, id, (incoming, route), &header);
         }
         if let Some(ack) = header.ack {
             self.handle_ack(now, id, arrival.path, ack, sample);
@@ -178,6 +198,8 @@ impl Transport {
             Some(local) if local != receiver && receiver.incarnation <= local.incarnation => {
                 return Err(Rejection::Invalid);
             }
+            // Its route would be lost, and its sender repeats it.
+            _ if arrival.path == Path::Routed => {}
             _ => self.held.hold_packet(arrival, packet),
         }
         if is_sender_ahead && self.held.take_report(arrival.received_at, version) {
@@ -233,7 +255,7 @@ impl Transport {
         if !link.sender.handle_ack(now, ack, sample, &mut self.queued_bytes) {
             return;
         }
-        link.path.is_searching = false;
+        (link.path.is_searching, link.path.needs_route) = (false, false);
         self.statistics.repaired_losses += u64::from(is_repair);
         if let Some(delay) = stall_duration {
             // The margin keeps the next equally late acknowledgment from causing a retransmission.

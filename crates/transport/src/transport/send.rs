@@ -68,7 +68,7 @@ impl Transport {
             }
             _ => {
                 let frame = self.staging.take_bytes(content);
-                self.queue_frame(now, destination, neighbor, lane, frame)
+                self.queue_frame(now, directory, destination, neighbor, lane, frame)
             }
         };
         match result {
@@ -94,6 +94,7 @@ impl Transport {
     fn queue_frame(
         &mut self,
         now: Time,
+        directory: Option<&Directory>,
         destination: Destination,
         neighbor: Option<NeighborId>,
         lane: Lane,
@@ -109,6 +110,7 @@ impl Transport {
             (None, Destination::Address(address)) => {
                 if self.dialer.push_frame(now, address, lane, frame, &mut self.queued_bytes)? {
                     self.send_hello(now, address);
+                    self.search_address_detour(now, directory, address, 0);
                 }
             }
         }

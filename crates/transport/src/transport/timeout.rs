@@ -49,6 +49,7 @@ impl Transport {
                 }
                 DialTimeout::GiveUp(address) => {
                     self.statistics.handshake_timeouts += 1;
+                    self.routes.record_timeout(address);
                     let frames = self.dialer.take_frames(address, &mut self.queued_bytes);
                     self.report_undelivered(None, frames);
                 }
@@ -72,6 +73,7 @@ impl Transport {
         let timeout_count = link.sender.timeout_count();
         let is_stalled = outcome.is_retransmitting && timeout_count == STALL_TIMEOUT_COUNT;
         let is_heard = session.is_heard_within(now, DOWN_PEER_TIMEOUT);
+        link.path.needs_route |= outcome.should_give_up;
         match (session.endpoint(), directory) {
             _ if outcome.should_give_up => self.give_up_frames(id),
             (Some(endpoint), Some(directory)) if directory.is_live(endpoint) => {

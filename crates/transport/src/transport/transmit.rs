@@ -7,8 +7,9 @@ use crate::detour::{Path, PathState};
 use crate::link::PathMtu;
 use crate::neighbor::Neighbor;
 use crate::neighbor_table::NeighborId;
-use crate::packet::{ADDRESS_ENVELOPE_SIZE, BASE_DATAGRAM_SIZE, LOOPBACK_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE, kind};
+use crate::packet::{BASE_DATAGRAM_SIZE, LOOPBACK_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE, kind};
 use crate::payload::{CHUNK_HEADER_SIZE, Chunk, PayloadHeader, SEGMENT_OVERHEAD};
+use crate::route::get_envelope_size;
 use crate::staging::Cursor;
 use listcast_directory::Directory;
 use listcast_wire::{Lane, Time};
@@ -37,11 +38,11 @@ impl Transport {
                 Some((destination, datagram.len()))
             } else if let Some((id, cursor)) = self.staging.pop_neighbor() {
                 let batch = self.write_staged_frames(now, directory, id, cursor, buffer);
-                batch.filter(|&(_, size)| !self.divert_to_relay(id, size, start, buffer))
+                batch.filter(|&batch| !self.divert_to_relay(id, batch, start, buffer))
             } else {
                 let id = self.neighbors.pop_ready(now)?;
                 let batch = self.write_link_packets(now, directory, id, buffer);
-                batch.filter(|&(_, size)| !self.divert_to_relay(id, size, start, buffer))
+                batch.filter(|&batch| !self.divert_to_relay(id, batch, start, buffer))
             };
             if let Some(batch) = batch {
                 break batch;
@@ -84,13 +85,14 @@ impl Transport {
     ) -> Option<(SocketAddr, usize)> {
         self.neighbors[id].staging.clear_frames();
         let (path, destination) = self.select_route(now, directory, id)?;
+        let envelope_size = get_envelope_size(self.neighbors[id].get_route().len());
         let Neighbor { session, link, .. } = &mut self.neighbors[id];
         let mut ack = link.as_mut().and_then(|link| link.receiver.take_cumulative_ack());
         // No acknowledgment would reveal that the MTU of a network path has fallen.
         let has_local_ip = self.local_ip == Some(destination.ip()) && path == Path::Direct;
         let size = match link.as_ref().filter(|_| has_local_ip).map(|link| link.get_datagram_limit()) {
             Some(LOOPBACK_DATAGRAM_SIZE) => LOOPBACK_DATAGRAM_SIZE,
-            _ => BASE_DATAGRAM_SIZE - session.introduction_mut().map_or(0, |_| ADDRESS_ENVELOPE_SIZE),
+            _ => BASE_DATAGRAM_SIZE - envelope_size,
         };
         let loss_signal = self.redundancy.get_signal(now);
         let needs_copy = session.endpoint().is_some() && path == Path::Direct && self.staging.needs_copy(&cursor);
@@ -171,8 +173,9 @@ impl Transport {
         (path, destination): (Path, SocketAddr),
         buffer: &mut Vec<u8>,
     ) -> bool {
+        let overhead = SEGMENT_OVERHEAD + get_envelope_size(self.neighbors[id].get_route().len());
         let Neighbor { session, link: Some(link), .. } = &mut self.neighbors[id] else { return false };
-        let capacity = link.get_datagram_limit() - SEGMENT_OVERHEAD;
+        let capacity = link.get_datagram_limit() - overhead;
         let mut bitmap = Vec::new();
         let header = session.take_header(now, link.receiver.take_ack(&mut bitmap));
         // A bitmap does not fit beside a full segment.
@@ -197,13 +200,14 @@ impl Transport {
         // The path's MTU has fallen since the segment was filled, so it travels as the fragments of one frame.
         let mut chunks = Vec::new();
         segment.encode(&mut chunks);
-        let parts = chunks.chunks(BASE_DATAGRAM_SIZE - SEGMENT_OVERHEAD - ADDRESS_ENVELOPE_SIZE - CHUNK_HEADER_SIZE);
+        let parts = chunks.chunks(BASE_DATAGRAM_SIZE - overhead - CHUNK_HEADER_SIZE);
         let (last_index, mut datagrams) = (parts.len() - 1, vec![Vec::new(); parts.len()]);
         for ((index, bytes), datagram) in parts.enumerate().zip(&mut datagrams) {
             let chunk = Chunk { lane: Lane::Unreliable, is_first: index == 0, is_last: index == last_index, bytes };
             session.write_datagram(&mut self.protector, path, &header, datagram, |buffer| chunk.encode(buffer));
         }
-        datagrams.into_iter().for_each(|datagram| self.queue_datagram(destination, datagram));
+        let route = self.neighbors[id].get_route().to_vec();
+        datagrams.into_iter().for_each(|datagram| self.queue_through_relays(&route, destination, datagram));
         false
     }
 

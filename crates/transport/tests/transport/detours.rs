@@ -114,3 +114,36 @@ fn first_handshake_gives_the_unanswered_dials_a_relay() {
     network.run_for_millis(10);
     assert_eq!(network.list_frames(1), ["request"]);
 }
+
+#[test]
+fn ends_of_a_chain_of_six_relays_exchange_frames_at_the_smallest_mtu_until_the_direct_path_returns() {
+    for is_by_address in [false, true] {
+        let mut network = create_warm_network(8, 0);
+        let chain = [0, 2, 3, 4, 5, 6, 7, 1];
+        (0..8).for_each(|index| (index + 2..8).for_each(|other| network.block_pair(chain[index], chain[other])));
+        network.max_datagram_size = listcast_transport::BASE_DATAGRAM_SIZE;
+        let send_frame = |network: &mut Network, to: usize, lane, size| {
+            network.nodes[to].events.clear();
+            let endpoint = Destination::Admitted(network.nodes[to].endpoint);
+            let destination = if is_by_address { Destination::Address(get_address(to)) } else { endpoint };
+            network.send_to(1 - to, destination, lane, create_frame(0, size));
+            network.run_for_millis(1000);
+            network.list_frames(to).contains(&create_frame(0, size))
+        };
+        // Neighbors in the chain know their links from their own traffic.
+        for pair in chain.windows(2) {
+            network.send_frame(pair[0], pair[1], Lane::Data, "frame".into());
+            network.send_frame(pair[1], pair[0], Lane::Data, "frame".into());
+        }
+        assert!((0..30).any(|_| send_frame(&mut network, 1, Lane::Data, 10)), "is_by_address: {is_by_address}");
+        for (to, lane) in [(1, Lane::Bulk), (0, Lane::Bulk), (1, Lane::Unreliable), (0, Lane::Unreliable)] {
+            assert!(send_frame(&mut network, to, lane, 30_000), "is_by_address: {is_by_address}, to {to}, {lane:?}");
+        }
+        network.blocked.clear();
+        let relayed_counts = [(); 4].map(|()| {
+            assert!([0, 1].into_iter().all(|to| send_frame(&mut network, to, Lane::Data, 10)));
+            count_relayed(&network)
+        });
+        assert_eq!(relayed_counts[2], relayed_counts[3]);
+    }
+}

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use listcast_group::ErrorCode;
 use listcast_sim::history::{Action, CallResult, PeerNumber};
 use listcast_sim::{Fault, Partition, Simulation};
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use rayon::prelude::*;
 
 use crate::support::*;
 
@@ -200,4 +202,115 @@ fn first_check_of_an_outage_finds_the_only_primary_with_a_quorum() -> TestResult
     let mut simulation = start_outage_with_one_primary()?;
     assert!(!simulation.wait_until(SECOND * 20, has_unready_peer)?);
     save_message(&mut simulation)
+}
+
+const RANDOM_PEER_COUNT: usize = 8;
+
+/// Returns the peers that `start` reaches over links of which neither direction is in `blocked_links`.
+fn find_component(start: PeerNumber, blocked_links: &BTreeSet<(PeerNumber, PeerNumber)>) -> BTreeSet<PeerNumber> {
+    let is_connected = |from, to| !blocked_links.contains(&(from, to)) && !blocked_links.contains(&(to, from));
+    (0..RANDOM_PEER_COUNT).fold(BTreeSet::from([start]), |component, _| {
+        (0..RANDOM_PEER_COUNT).filter(|&to| component.iter().any(|&from| is_connected(from, to))).collect()
+    })
+}
+
+/// Returns random blocked links that leave a majority of the storage peers in one component, and that component.
+fn draw_partial_partition(seed: u64) -> (BTreeSet<(PeerNumber, PeerNumber)>, BTreeSet<PeerNumber>) {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let (cut_probability, one_way_probability) = (random.random_range(0.3..0.8), [0.0, 0.3][seed as usize % 2]);
+    loop {
+        let mut blocked_links = BTreeSet::new();
+        for (from, to) in (0..RANDOM_PEER_COUNT).flat_map(|from| (0..from).map(move |to| (from, to))) {
+            match (random.random_bool(cut_probability), random.random_bool(one_way_probability)) {
+                (true, true) => blocked_links.extend([if random.random() { (from, to) } else { (to, from) }]),
+                (true, false) => blocked_links.extend([(from, to), (to, from)]),
+                (false, _) => {}
+            }
+        }
+        let mut components = STORAGE_PEERS.map(|peer| find_component(peer, &blocked_links));
+        if let Some(component) = components.find(|peers| 2 * peers.range(STORAGE_PEERS).count() > STORAGE_PEERS.len()) {
+            return (blocked_links, component);
+        }
+    }
+}
+
+/// Returns a description of the failure, if a peer of the majority's component cannot send or receive.
+fn run_partial_partition(seed: u64) -> Result<Option<String>, listcast_sim::check::Violation> {
+    const ROUND_COUNT: usize = 40;
+    let mut simulation = start_cluster(seed, RANDOM_PEER_COUNT - STORAGE_PEERS.len(), |configuration| {
+        configuration.topology.site_count = if configuration.seed % 3 == 0 { 3 } else { 1 };
+    })?;
+    STORAGE_PEERS.into_iter().try_for_each(|peer| acknowledge_call(&mut simulation, peer, Action::Join { peer }))?;
+    let (blocked_links, component) = draw_partial_partition(seed);
+    apply_faults(
+        &mut simulation,
+        blocked_links.iter().map(|&(from, to)| Fault::AddPartition(block_links(from, [to]))),
+    )?;
+    let run_rounds = |simulation: &mut Simulation| {
+        let mut calls = Vec::new();
+        for _ in 0..ROUND_COUNT {
+            for &peer in &component {
+                let send = simulation.create_send(peer, if peer % 2 == 0 { 100 } else { 4096 }, false);
+                calls.push(simulation.start_call(peer, GROUP, send, SECOND * 10));
+            }
+            simulation.advance_time(SECOND)?;
+        }
+        simulation.advance_time(SECOND * 10).map(|()| calls)
+    };
+    let peer = *component.iter().nth(seed as usize / 4 % component.len()).unwrap();
+    // A restarted controller has no vote, so the others must still be a majority.
+    if seed % 4 >= 2 && component.range(STORAGE_PEERS).filter(|&&other| other != peer).count() >= 3 {
+        simulation.schedule_fault(SECOND * 15, Fault::Kill(peer));
+        simulation.schedule_fault(SECOND * 15, Fault::Start(peer));
+    }
+    run_rounds(&mut simulation)?;
+    let calls = run_rounds(&mut simulation)?;
+    if calls.contains(&None) {
+        return Ok(Some(format!("seed {seed}: the restarted peer accepts no calls")));
+    }
+    let calls = calls.iter().flatten().map(|&index| &simulation.get_history().calls[index]);
+    let failed_calls = Vec::from_iter(calls.filter(|call| !matches!(call.get_result(), CallResult::Acknowledged(_))));
+    let message_counts = BTreeSet::from_iter(component.iter().map(|&peer| count_messages(&simulation, peer)));
+    let failure = (!failed_calls.is_empty() || message_counts.len() > 1).then(|| {
+        let (failed_count, callers) =
+            (failed_calls.len(), BTreeSet::from_iter(failed_calls.iter().map(|call| call.peer)));
+        format!(
+            "seed {seed}: {failed_count} sends of {callers:?} failed, and {component:?} received {message_counts:?}"
+        )
+    });
+    simulation.heal_faults()?;
+    simulation.check_convergence().map(|()| failure)
+}
+
+#[test]
+fn every_peer_with_a_path_to_the_majority_is_served_under_random_partial_partitions() {
+    let seed_count = std::env::var("LISTCAST_PARTITION_SEEDS").map_or(40, |count| count.parse().unwrap());
+    let run_seed = |seed| run_partial_partition(seed).unwrap_or_else(|error| Some(format!("seed {seed}: {error:?}")));
+    let failures: Vec<String> = (0..seed_count).into_par_iter().filter_map(run_seed).collect();
+    assert!(failures.is_empty(), "{} of {seed_count} seeds failed: {failures:#?}", failures.len());
+}
+
+#[test]
+fn sender_reaches_a_primary_behind_one_backup_to_which_it_has_no_link() -> TestResult {
+    for member_count in [2, 100] {
+        let mut simulation = start_cluster(1, member_count, |_| {})?;
+        let (replicas, leader) = (list_replicas(&simulation), simulation.find_controller_leader().unwrap());
+        let backup = replicas[1..].iter().copied().find(|&peer| peer != leader).unwrap();
+        let other_peers = (0..SENDER + member_count).filter(|&peer| peer != backup);
+        for partition in [block_links(replicas[0], other_peers), block_links(SENDER, [backup])] {
+            simulation.apply_fault(Fault::AddPartition(Partition { is_symmetric: true, ..partition }))?;
+        }
+        start_sends(&mut simulation, 1);
+        simulation.advance_time(SECOND * 15)?;
+        // The longer pause exceeds the lifetime of an idle link.
+        for pause_seconds in [1, 1, 1, 40].repeat(3) {
+            save_message(&mut simulation)?;
+            simulation.advance_time(SECOND * pause_seconds)?;
+        }
+        let message_counts = (SENDER..SENDER + member_count).map(|peer| count_messages(&simulation, peer));
+        assert_eq!(BTreeSet::from_iter(message_counts).len(), 1);
+        simulation.heal_faults()?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
 }
