@@ -77,6 +77,8 @@ pub(crate) struct PayloadHeader<'a> {
     pub ack: Option<Ack<'a>>,
     pub segment: Option<SegmentHeader>,
     pub is_probe: bool,
+    /// Whether this probe takes the place of a retransmission.
+    pub is_stall_probe: bool,
     pub probe_reply: Option<ProbeReply>,
     /// The encoded addresses of the relays that the answered probe has passed, if its path was [`Path::Routed`].
     pub probe_route: &'a [u8],
@@ -88,7 +90,7 @@ impl<'a> PayloadHeader<'a> {
             (u8::from(self.ack.is_some()) * HAS_ACK)
                 | (u8::from(self.ack.is_some_and(|ack| ack.has_duplicate)) * HAS_DUPLICATE)
                 | (u8::from(self.segment.is_some()) * HAS_SEGMENT)
-                | (u8::from(self.segment.is_some_and(|segment| segment.is_urgent)) * IS_URGENT)
+                | (u8::from(self.segment.map_or(self.is_stall_probe, |segment| segment.is_urgent)) * IS_URGENT)
                 | (u8::from(self.is_probe) * IS_PROBE)
                 | (u8::from(self.probe_reply.is_some()) * HAS_PROBE_REPLY)
                 | (u8::from(self.echoed_timestamp.is_some()) * HAS_ECHO)
@@ -129,6 +131,7 @@ impl<'a> PayloadHeader<'a> {
         let flags = input.try_get_u8().ok()?;
         let mut header =
             Self { timestamp: input.try_get_u32().ok()?, is_probe: flags & IS_PROBE != 0, ..Self::default() };
+        header.is_stall_probe = flags & (IS_PROBE | IS_URGENT | HAS_SEGMENT) == IS_PROBE | IS_URGENT;
         if flags & HAS_ECHO != 0 {
             header.echoed_timestamp = Some(input.try_get_u32().ok()?);
         }

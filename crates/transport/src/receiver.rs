@@ -71,6 +71,11 @@ impl Receiver {
             self.lost_ack_count = 0;
             return None;
         }
+        self.count_repetition()
+    }
+
+    /// Like [`Self::count_lost_acks`], for a repeated segment or a probe in its place.
+    pub fn count_repetition(&mut self) -> Option<u32> {
         // Duplicates that accumulated during a pause of this process arrive while the acknowledgment is pending.
         self.pending_ack.is_none().then(|| {
             self.lost_ack_count = self.lost_ack_count.saturating_add(1);

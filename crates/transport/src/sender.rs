@@ -23,6 +23,10 @@ const MAX_STALL_DURATION: Duration = Duration::from_secs(15);
 const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(500);
 /// A timer that fires later than this indicates that this process was paused or starved.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(40);
+/// From this number of consecutive timeouts on, a neighbor that has sent nothing meanwhile is probably dead. It gets a probe
+/// instead of a larger segment, and its reply causes the retransmission.
+const FIRST_PROBE_TIMEOUT_COUNT: u32 = 2;
+const MAX_PROBE_SIZE: usize = 128;
 /// A segment is lost when one that was sent this many transmissions later is acknowledged.
 const REORDERING_THRESHOLD: u64 = 3;
 
@@ -64,6 +68,8 @@ struct StallTimers {
 #[derive(Default)]
 pub(crate) struct TimeoutOutcome {
     pub is_retransmitting: bool,
+    /// Whether a probe must take the place of that retransmission.
+    pub needs_probe: bool,
     pub is_unresponsive: bool,
     pub should_give_up: bool,
 }
@@ -283,7 +289,8 @@ impl Sender {
         self.set_state(0, SegmentState::Pending);
     }
 
-    pub fn handle_timeout(&mut self, now: Time, is_backoff_steep: bool) -> TimeoutOutcome {
+    /// `is_silent` is true if the neighbor would answer a probe, and has sent nothing during the stall.
+    pub fn handle_timeout(&mut self, now: Time, is_backoff_steep: bool, is_silent: bool) -> TimeoutOutcome {
         let (mut outcome, timeout) = (TimeoutOutcome::default(), self.retransmission_timeout);
         let deadline = self.deadline().filter(|&deadline| deadline <= now);
         let (Some(deadline), Some(timers)) = (deadline, &mut self.timers) else { return outcome };
@@ -312,7 +319,13 @@ impl Sender {
             if timers.timeout_count == 3 {
                 self.window.collapse();
             }
-            self.set_state(0, SegmentState::Pending);
+            outcome.needs_probe = is_silent
+                && !self.is_lossy
+                && timers.timeout_count >= FIRST_PROBE_TIMEOUT_COUNT
+                && self.segments[0].size > MAX_PROBE_SIZE;
+            if !outcome.needs_probe {
+                self.set_state(0, SegmentState::Pending);
+            }
         }
         outcome
     }

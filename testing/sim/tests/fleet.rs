@@ -100,12 +100,9 @@ fn send_to_half_dead_members_causes_no_storm() {
         // Up to 1.2 copies of the message, and one notification. Each dead member costs about one more frame.
         assert_figure(report, "half dead: multicasts received per delivery", 0.9..=2.2);
         assert_figure(report, "half dead: forwarded bytes per delivery", 4096.0..=3.0 * 4096.0);
-        assert_figure(report, "half dead: kB from the sender", 4.0..=270.0);
+        assert_figure(report, "half dead: kB from the sender", 4.0..=200.0);
         assert_figure(report, "half dead: survivors marked down", 0.0..=0.0);
     }
-    // One sender's traffic varies threefold with the number of its first hops that are dead.
-    let sent_sizes = reports.map(|report| report.get_figure("half dead: kB from the sender"));
-    assert!((4.0..=200.0).contains(&(sent_sizes.iter().sum::<f64>() / 3.0)), "{sent_sizes:?} kB from the senders");
 }
 
 #[test]

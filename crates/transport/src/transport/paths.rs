@@ -119,6 +119,11 @@ impl Transport {
         }
     }
 
+    pub(super) fn send_stall_probe(&mut self, now: Time, directory: Option<&Directory>, id: NeighborId) {
+        let header = PayloadHeader { is_stall_probe: true, ..create_probe_header(now) };
+        self.send_path_packet(directory, id, (Path::Direct, &[]), header, 0);
+    }
+
     /// Queues a probe of at least `min_size` bytes.
     pub(super) fn send_probe(
         &mut self,

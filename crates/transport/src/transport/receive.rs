@@ -155,6 +155,12 @@ impl Transport {
         if header.segment.is_some() || header.is_probe || header.probe_reply.is_some() || is_introduced {
             self.update_path(now, directory, id, (incoming, route), &header);
         }
+        if header.is_stall_probe
+            && let Some((count, directory)) =
+                self.neighbors.open_link(now, id).receiver.count_repetition().zip(directory)
+        {
+            self.search_path(now, directory, id, count);
+        }
         if let Some(ack) = header.ack {
             self.handle_ack(now, id, arrival.path, ack, sample);
         }

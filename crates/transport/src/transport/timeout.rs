@@ -2,6 +2,7 @@
 
 use super::Transport;
 use crate::TransportEvent;
+use crate::detour::Path;
 use crate::dialer::DialTimeout;
 use crate::neighbor::Neighbor;
 use crate::neighbor_table::NeighborId;
@@ -69,7 +70,11 @@ impl Transport {
         self.update_link_timeouts(now, id);
         let Neighbor { session, link: Some(link), .. } = &mut self.neighbors[id] else { return };
         let is_large = directory.is_some_and(|directory| directory.live_peer_count() >= LARGE_PEER_COUNT);
-        let outcome = link.sender.handle_timeout(now, is_large && !link.sender.is_lossy);
+        let is_silent =
+            link.sender.get_stall_duration(now).is_some_and(|duration| !session.is_heard_within(now, duration));
+        // A reply on a detour or from an introduced neighbor need not cause a retransmission.
+        let is_probed = is_silent && link.path.current == Path::Direct && session.endpoint().is_some();
+        let outcome = link.sender.handle_timeout(now, is_large && !link.sender.is_lossy, is_probed);
         let timeout_count = link.sender.timeout_count();
         let is_stalled = outcome.is_retransmitting && timeout_count == STALL_TIMEOUT_COUNT;
         let is_heard = session.is_heard_within(now, DOWN_PEER_TIMEOUT);
@@ -95,6 +100,9 @@ impl Transport {
                 }
             }
             _ => {}
+        }
+        if outcome.needs_probe && !outcome.should_give_up {
+            self.send_stall_probe(now, directory, id);
         }
     }
 }

@@ -172,3 +172,15 @@ fn silent_neighbor_is_stalled_once_before_it_is_unresponsive() {
         [TransportEvent::Stalled { endpoint }, TransportEvent::Unresponsive { endpoint }]
     );
 }
+
+#[test]
+fn silent_neighbor_gets_one_retransmission_and_the_next_when_it_answers_a_probe() {
+    let mut network = create_warm_network(2, 0);
+    network.nodes[1].is_paused = true;
+    network.send_frame(0, 1, Lane::Data, create_frame(0, 1000));
+    network.run_for_millis(3000);
+    assert_eq!(network.capture.iter().filter(|datagram| datagram.bytes.len() > 1000).count(), 2);
+    network.nodes[1].is_paused = false;
+    network.run_for_millis(510);
+    assert_eq!(network.list_frames(1), [create_frame(0, 1000)]);
+}
