@@ -4,7 +4,7 @@
 
 **How it showed.** A primary had a link only to one relay, which had none to the controllers' leader. Its shards stayed stopped, although four connected storage nodes could have served them.
 
-**Cause.** Only a primary that is marked down was replaced, and the answer to one witness keeps a peer live. A detour has one relay, so a live primary may reach neither the leader nor its backups.
+**Cause.** Only a primary that is marked down was replaced, and the answer to one witness keeps a peer live. A detour had one relay (until [823](bug-823-primary-behind-one-backup.md)), so a live primary may reach neither the leader nor its backups.
 
 **Fix.** When a suspected primary turns out to be alive, or reports no progress, the leader and its backups probe it themselves (`leader/connectivity.rs`). If it does not answer the leader,
 or too few backups for a configuration, for 32 probes, its shards get another primary. It stays a member and a relay.

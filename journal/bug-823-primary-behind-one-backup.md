@@ -24,11 +24,12 @@ be right about a primary, and disagree. No choice of the primary helps two sende
 | Walks after the link has given up, and a route per direction | 1 of 700: a peer that was marked down had too few walks to reach the leader |
 | Walks at every later hello, steered by the relays' known routes | 0 of 1,500 |
 | The same, with a restart in half of the seeds | 1 of 300: a dial for admission timed out before its fourth hello |
-| Walks at every hello to an address that has timed out | SEEDS |
+| Walks at every hello to an address that has timed out | 0 of 1,000 |
 
 **Cost.** The first search for a route starts after 5 s, so the first calls of a partition can time out. In 1,500 seeds, the last failing send began 9 s after the cut.
 A relay adds 19 bytes to a datagram. A walk to a dead address costs up to 12 datagrams, and so does a replayed one, within the rate limit of the probes at each relay.
-FLEET
+The simulator's fleet scenarios (1,000 peers; `churn --sites 3`, `large-faults`, `durability`, `growth`) barely change: the leader sends 247 instead of 242 kB/s during the loss of a site,
+a delivery with half of the members dead takes 235 instead of 230 datagrams, and a restart of the fleet 2.1 instead of 1.9 s. The times of detection are the same.
 
 **Limits.** A handshake needs links that work in both directions. Walks are random, so a sole bridge among thousands of peers is found slowly, as before.
 
