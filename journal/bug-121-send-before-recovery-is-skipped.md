@@ -10,6 +10,8 @@ A member that kept running also reported its old ack, so the shard dropped them.
 **Fix.** A cursor below the index floor of the last restore is ambiguous. The member's node reads on from the shard's last ack, and if it finds a message up to that cursor, it delivers a `lost` gap from there to the cursor.
 A running node whose directory the restore has undone discards its statuses and acks, and its subscription's positions become such cursors. Statuses from before the skip are ignored.
 
+[Fork points](bug-126-running-member-follows-images.md) have since replaced both rules, which caused bug 124 and missed 125 and 126.
+
 **Rejected.** Refusing the sends. Restored disks are the disks of an ordinary restart, byte for byte, and the one peer that knows better may be stopped. So the nodes would have to refuse or skip after every restart of the cluster.
 Inode numbers would reveal a copy, but not a snapshot of a volume, and would stop a cluster whose disks were only moved.
 

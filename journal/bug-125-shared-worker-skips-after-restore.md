@@ -1,11 +1,15 @@
-# 125: a shared worker skips sends from before a recovery
+# Bug 125: A shared worker skipped the sends from before a recovery
 
 **Found by.** A model that tested the fix of bug 121.
 
-**How it showed.** A shared worker that runs through a restore skips the sends from before `cluster recover`, without a gap.
+**How it showed.** A shared worker ran through a restore of the cluster and a restart of its node. It skipped the sends from before `cluster recover`, without a gap.
 
-**Cause.** Inferred: a shared subscription gives no cursor, and the library drops sequences up to `verified_sequence`.
+**Cause.** A library drops the sequences that it has read as repeats, and a shared subscription did not tell the node which those were. The acks that a library repeats after a reconnect were not checked either.
 
-**Fix.** None yet.
+**Fix.** The three libraries pass their cursors in a shared subscription too. They skip nothing there, but are [checked like any position](bug-126-running-member-follows-images.md), as acks now are.
+The worker has read them from this peer, so one beyond the group's last sequence also proves the loss.
 
-**Test.** Entry 125 of tests/known_bugs/scripts.toml, which is expected to fail.
+**Cost.** A reconnect of a shared worker sends one cursor per group. The new libraries need a new node for that, which is the order of an upgrade.
+
+**Test.** tests/regressions/rollback/shared_worker_drops_sends_before_recovery.py; `repeated_ack_of_a_lost_history_drops_no_message_without_a_gap` and
+`read_position_of_a_shared_subscriber_beyond_the_last_message_proves_the_loss` in crates/member.

@@ -332,11 +332,8 @@ impl Inbox {
             self.phase = Phase::Requested;
         }
         self.has_requested_takeover |= self.takeover;
-        let mut cursors = self
-            .groups
-            .iter()
-            .filter(|_| !self.is_shared)
-            .filter_map(|(group, progress)| Some((group.clone(), progress.cursor?)));
+        // Those of a shared subscription skip nothing. They let the node report the sequences that a restore has reused.
+        let mut cursors = self.groups.iter().filter_map(|(group, progress)| Some((group.clone(), progress.cursor?)));
         let last_page = loop {
             let page: Vec<_> = cursors.by_ref().take(PAGE_CURSOR_COUNT).collect();
             if page.len() < PAGE_CURSOR_COUNT {

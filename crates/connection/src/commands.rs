@@ -106,7 +106,7 @@ impl<S: Stream> Dispatcher<S> {
                     return Ok(Progress::Applied);
                 }
                 check_cluster_id(peer, cluster_id)?;
-                if is_shared && !options.cursors.is_empty() {
+                if is_shared && subscriber_id.is_none() && !options.cursors.is_empty() {
                     return Err(refuse_invalid("a shared subscription takes no cursors: it resumes after the acks"));
                 }
                 let subscriber = Subscriber::for_connection(id, command_id.clone(), subscriber_id, credit);

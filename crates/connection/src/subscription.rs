@@ -159,6 +159,7 @@ impl<S: Stream> Dispatcher<S> {
     ) -> Result<(), OperationError> {
         // The failure of an earlier subscription of this connection must not end the new one.
         self.collect_notices(peer, now);
+        let read_positions = if is_shared { std::mem::take(&mut options.cursors) } else { Vec::new() };
         let is_same_client = |other: &Subscriber| other.client_id.is_some() && other.client_id == subscriber.client_id;
         let (id, own_previous_id) =
             (subscriber.id, self.subscribers.list.iter().find(|other| is_same_client(other)).map(|other| other.id));
@@ -189,6 +190,7 @@ impl<S: Stream> Dispatcher<S> {
             connection.writer.push_answer(subscriber.command_id.clone(), Ok(Reply::Done));
         }
         if is_shared {
+            peer.claim_read_positions(read_positions);
             self.add_worker(peer, now, id, subscriber.client_id);
             peer.resume_subscriber(SHARED_ID);
         } else {

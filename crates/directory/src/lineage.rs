@@ -12,6 +12,9 @@ use std::collections::VecDeque;
 /// A position from before the oldest retained generation is accepted unchecked.
 const MAX_GENERATION_COUNT: usize = 1024;
 
+/// A history that has continued for more generations after a fork is taken to share none.
+const RECENT_GENERATION_COUNT: usize = 16;
+
 /// The random ID that a cluster gets with its second voter. No image of the founder alone has it.
 pub type FinalId = [u8; 16];
 
@@ -76,6 +79,18 @@ impl Directory {
     /// The random ID of the controllers' current generation.
     pub fn last_generation_id(&self) -> Option<u64> {
         self.last_generation().map(|(_, generation_id)| generation_id)
+    }
+
+    /// Returns the IDs of the last generations, oldest first.
+    pub fn list_recent_generation_ids(&self) -> Vec<u64> {
+        let generations = &self.contents.lineage.generations;
+        generations.range(generations.len().saturating_sub(RECENT_GENERATION_COUNT)..).map(|&(_, id)| id).collect()
+    }
+
+    /// Returns the first version of the generation that follows the last one which is among `generation_ids`.
+    pub fn find_fork_version(&self, generation_ids: &[u64]) -> Option<DirectoryVersion> {
+        let later = self.contents.lineage.generations.iter().rev().take_while(|(_, id)| !generation_ids.contains(id));
+        later.last().map(|&(first_version, _)| first_version)
     }
 
     /// Returns whether `generation_id` is among the retained generations.

@@ -2,7 +2,7 @@
 
 use crate::ack_calls::AckCalls;
 use crate::calls::Calls;
-use crate::inbox::{AbsenceState, Inbox, Notice};
+use crate::inbox::{AbsenceState, DeliveryRecord, Inbox, Notice};
 use crate::outbox::{MemberOutput, Outbox};
 use crate::queries::Queries;
 use documented::DocumentedFields;
@@ -81,6 +81,10 @@ impl Member {
             if request.session.is_none() {
                 *sequence = self.inbox.extend_ack(&request.group, *sequence, *event_id);
             }
+            match self.inbox.limit_ack_call(&request.group, *sequence) {
+                Ok(limited_sequence) => *sequence = limited_sequence,
+                Err(error) => return self.calls.completions.push_back((token, Err(error))),
+            }
             self.ack_calls.add_call(token, request.group.clone(), (*sequence, *event_id));
         }
         if let Some(request) = self.queries.submit_request(context.now, token, request) {
@@ -97,6 +101,28 @@ impl Member {
     pub fn subscribe(&mut self, subscriber: SubscriberId, options: SubscribeOptions) {
         self.inbox.subscribe(subscriber, options.cursors);
         self.ack_calls.hold_all_groups(&mut self.inbox);
+    }
+
+    /// Takes the last sequences that a shared subscriber has read, which it drops as repeats. If a restore has given them
+    /// to other messages, it gets a gap in their place.
+    pub fn claim_read_positions(&mut self, positions: Vec<(GroupName, Sequence)>) {
+        self.inbox.claim_read_positions(positions);
+    }
+
+    /// Starts from the `record` of an earlier process. Must precede the first directory update.
+    pub fn restore_delivery_record(&mut self, record: DeliveryRecord) {
+        self.inbox.restore_delivery_record(record);
+    }
+
+    /// Returns whether the record has changed since the last [`Member::take_delivery_record`].
+    #[inline]
+    pub fn has_delivery_record_changed(&self) -> bool {
+        self.inbox.has_delivery_record_changed()
+    }
+
+    /// Returns the record that the driver stores for the next process.
+    pub fn take_delivery_record(&mut self) -> DeliveryRecord {
+        self.inbox.take_delivery_record()
     }
 
     /// Ends the subscription of `subscriber`. Events that were not acknowledged come again in the next one.

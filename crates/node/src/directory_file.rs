@@ -135,7 +135,7 @@ impl DirectoryFile {
     }
 }
 
-fn write_records(file: &File, records: impl IntoIterator<Item = bytes::Bytes>) -> io::Result<()> {
+pub(crate) fn write_records(file: &File, records: impl IntoIterator<Item = bytes::Bytes>) -> io::Result<()> {
     let mut writer = BufWriter::new(file);
     for record in records {
         writer.write_all(&u32::try_from(record.len()).map_err(io::Error::other)?.to_le_bytes())?;
@@ -145,7 +145,7 @@ fn write_records(file: &File, records: impl IntoIterator<Item = bytes::Bytes>) -
     writer.flush()
 }
 
-fn read_record(reader: &mut impl Read) -> io::Result<Vec<u8>> {
+pub(crate) fn read_record(reader: &mut impl Read) -> io::Result<Vec<u8>> {
     let (mut length, mut hash, mut record) = ([0; 4], [0; 8], Vec::new());
     reader.read_exact(&mut length)?;
     reader.read_exact(&mut hash)?;

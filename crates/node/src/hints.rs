@@ -15,7 +15,7 @@ use tokio::task::JoinHandle;
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INTERVAL: Duration = Duration::from_secs(60);
 /// A directory of up to this many peers is saved at every version.
-const MAX_EAGER_PEER_COUNT: usize = 64;
+pub(crate) const MAX_EAGER_PEER_COUNT: usize = 64;
 /// A save is also due at this size of unsaved deltas. The peer retains twice as much, and without them the file is rewritten.
 const MAX_UNSAVED_BYTES: u64 = 384 << 10;
 

@@ -37,6 +37,7 @@ mod address;
 mod commands;
 mod counters;
 mod data_directory;
+mod delivery_file;
 mod directory_file;
 mod drain;
 mod error;

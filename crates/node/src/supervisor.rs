@@ -2,6 +2,7 @@
 
 use crate::address::{Seeds, choose_advertised_address, choose_source_ip, validate_seeds};
 use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SHARD_STORE};
+use crate::delivery_file::read_delivery_record;
 use crate::directory_file::DirectoryFile;
 use crate::event_loop::{EventLoop, Exit};
 use crate::handle::Lifecycle;
@@ -257,6 +258,7 @@ fn recover_peer(
     let monitors = [shards.create_monitor(), controller.create_monitor()];
     let mut peer = Peer::new(now, peer_options, Box::new(shards), Box::new(controller))
         .map_err(|error| NodeError::Storage(format!("cannot recover {:?}: {error}", data_directory.path)))?;
+    peer.restore_delivery_record(read_delivery_record(&data_directory.path).unwrap_or_default());
     let (mut directory_file, directory) = DirectoryFile::open(&data_directory.path);
     if directory.is_some_and(|directory| !peer.restore_directory(now, &directory))
         || directory_file.read_position().is_some_and(|position| !peer.restore_position(position))

@@ -218,6 +218,7 @@ mod tests {
 
     fn create_answer(id: u64) -> Message {
         let status = GroupStatus {
+            generation_tag: Default::default(),
             group: "room".parse().unwrap(),
             log_index: 1,
             last_sequence: 1,
@@ -230,7 +231,13 @@ mod tests {
         let payload = vec![0; 256 << 10].into();
         let messages = vec![protocol::Message { sequence: 1, sender: PeerId([0; 16]), key: None, payload }];
         let batch = MessageBatch { after: 0, through: 1, messages };
-        Message::ToMember(ToMember::Answers(vec![FetchAnswer { id, status, batch, lost_range: None }]))
+        Message::ToMember(ToMember::Answers(vec![FetchAnswer {
+            id,
+            status,
+            batch,
+            lost_range: None,
+            fork_point: None,
+        }]))
     }
 
     #[test]

@@ -224,7 +224,8 @@ export class Inbox {
     this.#phase = "requested";
     this.hasRequestedTakeover ||= Boolean(this.#fields.takeover);
     let page: [string, number][] = [];
-    for (const [group, { cursor }] of this.#fields.shared ? [] : this.groups) {
+    // Those of a shared subscription skip nothing. They let the node report the sequences that a restore has reused.
+    for (const [group, { cursor }] of this.groups) {
       if (cursor === undefined || page.push([group, cursor]) < PAGE_CURSOR_COUNT) continue;
       connection.writeFrame(JSON.stringify({ op: "cursors", cursors: Object.fromEntries(page) }));
       page = [];

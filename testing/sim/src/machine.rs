@@ -37,6 +37,7 @@ pub struct ClusterFile {
     pub cluster_id: Option<[u8; 16]>,
     pub remembered_addresses: Vec<SocketAddr>,
     pub directory: Option<Directory>,
+    pub delivery_record: listcast_peer::DeliveryRecord,
 }
 
 pub struct Machine {

@@ -1,7 +1,7 @@
-"""A member receives messages beyond images of the running storage nodes, while the directory does not change. The
-storage nodes start from those images without `cluster recover`. The member must not skip saved messages.
+"""A member receives messages beyond images of the running nodes, its own included. All nodes start from those images
+without `cluster recover`. The member must not skip saved messages.
 
-With --control, the directory changes after the images.
+With --control, the member keeps its data directory.
 """
 
 import signal
@@ -12,16 +12,11 @@ EXPECTED = "the nodes or the member refuse, or the subscription gets an error, a
 
 
 def main():
-    with Cluster(3, 2) as cluster:
-        (member, bystander), sender = cluster.member_nodes, cluster.storage_nodes[0]
+    with Cluster(3, 1) as cluster:
+        (member,), sender = cluster.member_nodes, cluster.storage_nodes[0]
         sender.create_group("room", [member])
-        for node in cluster.storage_nodes:
+        for node in cluster.nodes:
             node.save_image()
-        # Restarts take the directory beyond the images.
-        for _ in range(3 if IS_CONTROL else 0):
-            bystander.stop_process()
-            bystander.start_process()
-            bystander.wait_until_ready()
         require(
             all(sender.send_message("room", f"old-{index}".encode())[0] == 200 for index in range(3)), "cannot send"
         )
@@ -40,6 +35,8 @@ def main():
             return EXPECTED, f"the restored nodes do not serve: {outage}", False
         answers = [sender.send_message("room", f"new-{index}".encode(), f"new-{index}") for index in range(5)]
         require(all(status == 200 for status, _ in answers), f"cannot send: {answers}")
+        if not IS_CONTROL:
+            member.restore_image()
         member.start_process()
         if not wait_until(member.is_ready, 20):
             return EXPECTED, member.get_json("/v1/status")["not_ready_reason"], False

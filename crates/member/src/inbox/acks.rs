@@ -61,9 +61,11 @@ impl UnsavedAcks {
         self.targets.contains_key(&key) || self.ended_groups.contains(&key) || self.late_targets.contains_key(&key)
     }
 
-    /// Stops waiting for the confirmation of the acks of an undone history.
-    pub fn discard_targets(&mut self) {
-        (self.targets, self.ended_groups, self.late_targets) = Default::default();
+    /// Stops waiting for the confirmation of the acks after `position`, which a restore has undone.
+    pub fn lower_target(&mut self, key: Key, position: Position) {
+        self.targets.entry(key).and_modify(|target| *target = position.min(*target));
+        self.late_targets.remove(&key);
+        self.ended_groups.remove(&key);
     }
 
     pub fn confirm_end(&mut self, key: Key) {
@@ -94,10 +96,19 @@ impl Inbox {
     pub fn ack(&mut self, context: &Context, subscriber: SubscriberId, group: &str, ack: (Sequence, EventId)) {
         match self.table.find_key(group) {
             _ if ack == (0, 0) && group == ABSENCE_ACK_GROUP => self.absence.confirm_event(),
-            Some(key) if self.table.entries[key].has_status() && ack.0 <= self.table.entries[key].head => {
-                self.apply_ack(context, key, ack);
+            Some(key) => {
+                if self.needs_fork_check(ack.0) {
+                    self.claim_position(key, ack.0, false);
+                }
+                let membership = &self.table.entries[key];
+                let ack = (membership.limit_ack(ack.0), ack.1);
+                if membership.has_status() && ack.0 <= membership.head && membership.get_rare_fields().claim.is_none() {
+                    self.apply_ack(context, key, ack);
+                } else {
+                    self.handle_unknown_ack(subscriber, group, ack);
+                }
             }
-            _ => self.handle_unknown_ack(subscriber, group, ack),
+            None => self.handle_unknown_ack(subscriber, group, ack),
         }
     }
 
@@ -122,7 +133,7 @@ impl Inbox {
     fn handle_unknown_ack(&mut self, subscriber: SubscriberId, group: &str, (sequence, event_id): (Sequence, EventId)) {
         let Ok(group) = group.parse::<GroupName>() else { return };
         let error = match self.table.find_key(group.as_str()).map(|key| &self.table.entries[key]) {
-            Some(membership) if membership.has_status() && !membership.get_rare_fields().is_outdated => {
+            Some(membership) if membership.has_status() && !membership.is_outdated() => {
                 // Only a status without an interval has a bound above `head`, and no ack changes that status.
                 if sequence <= membership.get_sequence_bound() {
                     return;
@@ -135,6 +146,7 @@ impl Inbox {
             }
             _ => {
                 let key = self.table.find_or_insert_key(&group);
+                self.claim_position(key, sequence, false);
                 let acks = self.acks.unverified.entry(key).or_default();
                 if sequence != acks.sequences[1] {
                     acks.sequences[0] = acks.sequences[0].max(sequence);
@@ -170,12 +182,13 @@ impl Inbox {
 
     /// Applies or refuses the acks that have waited for a status, and notes those that are saved.
     pub(super) fn verify_acks(&mut self, context: &Context, key: Key) {
-        if !self.table.entries[key].has_status() || self.table.entries[key].get_rare_fields().is_outdated {
+        if !self.table.entries[key].has_status() || self.table.entries[key].is_outdated() {
             return;
         }
         if let Some(UnverifiedAcks { subscriber, sequences, event_id }) = self.acks.unverified.remove(&key) {
             for sequence in sequences {
                 let membership = &self.table.entries[key];
+                let sequence = membership.limit_ack(sequence);
                 if sequence <= membership.head {
                     self.apply_ack(context, key, (sequence, event_id));
                 } else if sequence > membership.get_sequence_bound() {

@@ -115,7 +115,7 @@ impl Inbox {
             self.buffers.discard_through(key, u64::MAX);
             self.fetches.cancel_fetch(key);
             self.wait_start_times.remove(&key);
-            return self.table.remove_membership(key);
+            return self.remove_membership(key);
         }
         if has_event {
             let sequence = membership.delivered.max(membership.acknowledged).sequence;
@@ -172,7 +172,7 @@ impl Inbox {
         let Some(key) = self.table.find_key(group) else { return };
         self.table.entries[key].update_rare_fields(|fields| (fields.is_paused, fields.is_resumed) = (false, true));
         if should_rewind {
-            self.table.entries[key].rewind(None, self.index_floor);
+            self.table.entries[key].rewind(None);
         }
         self.mark_changed(key);
     }
@@ -201,14 +201,15 @@ impl Inbox {
             self.blocked.event_count = self.blocked.event_count.wrapping_add(usize::from(!subscriber.is_full));
             !subscriber.is_full
         };
-        let ambiguous_cursor = membership.get_rare_fields().ambiguous_cursor;
         loop {
             let group = membership.name.as_str();
             let (event, position) = match membership.find_next_step() {
                 Step::Event(event, position) => (event, position),
                 Step::Messages(first, last) => match self.buffers.find_message(key, first) {
-                    Lookup::Found(&Message { sequence, .. }) if sequence <= last.min(ambiguous_cursor) => {
-                        let (last_sequence, reason) = (last.min(ambiguous_cursor), GapReason::Lost);
+                    Lookup::Found(&Message { sequence, .. })
+                        if let Some(through) = membership.find_reused_end(sequence).filter(|_| sequence <= last) =>
+                    {
+                        let (last_sequence, reason) = (last.min(through), GapReason::Lost);
                         let gap = EventRef::Gap { group, first_sequence: sequence, last_sequence, reason };
                         (gap, Position::from_sequence(last_sequence))
                     }
@@ -221,11 +222,11 @@ impl Inbox {
                         continue;
                     }
                     Lookup::Missing => match membership.find_gap(first, last) {
-                        // The present history has no messages with these sequences, so the cursor skips none.
+                        // The present history has no messages with these sequences, so the application misses none.
                         Some((EventRef::Gap { last_sequence, reason: GapReason::Lost, .. }, _))
-                            if first <= ambiguous_cursor =>
+                            if let Some(through) = membership.find_reused_end(first) =>
                         {
-                            membership.delivered = Position::from_sequence(last_sequence.min(ambiguous_cursor));
+                            membership.delivered = Position::from_sequence(last_sequence.min(through));
                             continue;
                         }
                         Some(gap) => gap,
@@ -235,7 +236,9 @@ impl Inbox {
                 Step::CaughtUp => {
                     let confirmation = EventRef::LeftConfirmed { group, event_id: membership.status_index };
                     let has_event = membership.has_ended() && !push_event(confirmation);
-                    membership.is_streaming = membership.is_member();
+                    let has_reused_sequences =
+                        membership.get_reused_range().is_some_and(|range| range.1 > membership.head);
+                    membership.is_streaming = membership.is_member() && !has_reused_sequences;
                     return has_event;
                 }
             };
@@ -245,6 +248,7 @@ impl Inbox {
             let is_gap = matches!(event, EventRef::Gap { .. });
             membership.delivered = position;
             if position.event_id == 0 {
+                self.forks.delivered_key = Some(key);
                 outbox.statistics.delivery_count += u64::from(!is_gap);
                 outbox.statistics.gap_count += u64::from(is_gap);
                 if membership.await_ack(context.now) {

@@ -8,7 +8,7 @@ use listcast_directory::{Context, DirectoryUpdate, SiteId};
 use listcast_group::delivery::{Fetch, FetchAnswer, MessageBatch};
 use listcast_group::protocol::ToShard;
 use listcast_group::{GroupName, Sequence};
-use listcast_wire::{Backoff, Endpoint, Lane, RoundTripEstimator, Time, Timers};
+use listcast_wire::{Backoff, DirectoryVersion, Endpoint, Lane, RoundTripEstimator, Time, Timers};
 use rand::RngExt;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, VecDeque};
@@ -45,6 +45,7 @@ struct Need {
     needs_commit: bool,
     /// Whether nothing is needed that a multicast could still bring.
     is_hole: bool,
+    fork_version: Option<DirectoryVersion>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -206,19 +207,20 @@ impl Inbox {
 
     fn find_need(&self, key: Key) -> Option<Need> {
         let membership = &self.table.entries[key];
+        let fork_version = self.find_fork_version(key);
         let range = self
             .subscriber
-            .filter(|_| !membership.get_rare_fields().is_paused)
+            .filter(|_| !membership.get_rare_fields().is_paused && fork_version.is_none())
             .and_then(|_| self.find_missing_range(key));
         let is_awaited = membership.cursor_state == CursorState::Unverified
-            || membership.get_rare_fields().is_outdated
+            || membership.is_outdated()
             || self.acks.needs_confirmation(key);
         let lacks_status = membership.lacks_status();
         let is_hole = !is_awaited
             && (!lacks_status || membership.size_class.is_large())
             && range.is_none_or(|(first, _)| first > membership.announced_sequence);
         let needs_commit = is_awaited || lacks_status;
-        (needs_commit || range.is_some()).then_some(Need { range, needs_commit, is_hole })
+        (needs_commit || range.is_some()).then_some(Need { range, needs_commit, is_hole, fork_version })
     }
 
     /// Starts, restarts or cancels the fetch of a group that has changed.
@@ -375,21 +377,34 @@ impl Inbox {
         let id = fetch.id;
         queue.in_flight_bytes += byte_count;
         let report = self.create_report(context, key);
-        Fetch { id, report, after, through, max_bytes: max_bytes as u32, needs_commit: need.needs_commit }
+        Fetch {
+            id,
+            report,
+            after,
+            through,
+            max_bytes: max_bytes as u32,
+            needs_commit: need.needs_commit,
+            fork_version: need.fork_version,
+        }
     }
 
-    pub fn handle_answer(&mut self, context: &Context, FetchAnswer { id, status, batch, lost_range }: FetchAnswer) {
+    pub fn handle_answer(&mut self, context: &Context, answer: FetchAnswer) {
+        let FetchAnswer { id, status, batch, lost_range, fork_point } = answer;
         // The answer to a cancelled fetch may come from a deposed primary, or predate the subscription.
         let Some(key) = self.table.find_key(status.group.as_str()) else { return };
         let Some(fetch) = self.fetches.pending.get(&key).filter(|fetch| fetch.id == id) else { return };
         let Some((requested, primary)) = fetch.request else { return };
-        if status.log_index < self.index_floor {
+        if self.is_foreign_status(&status) || fork_point.is_some() != requested.fork_version.is_some() {
             return self.back_off(context, key);
         }
         // One sample can only double the timeout, so that an outage does not leave a long one behind.
         let sample = (context.now - fetch.start_time).min(2 * self.fetches.round_trip.get_timeout());
         self.fetches.round_trip.add_sample(sample.min(MAX_RETRY_DELAY));
         self.fetches.pauses.remove(&primary);
+        let was_unchecked = self.table.entries[key].is_unchecked();
+        if let Some(fork_point) = fork_point {
+            self.handle_fork_point(context, key, fork_point, &status);
+        }
         let membership = &mut self.table.entries[key];
         let previous_state = (membership.has_status(), membership.saved, membership.get_rare_fields().lost_range);
         membership.update_rare_fields(|fields| (fields.is_outdated, fields.lost_range) = (false, lost_range));
@@ -401,7 +416,8 @@ impl Inbox {
         self.verify_inputs(context, key, requested.needs_commit);
         self.buffer_batch(key, batch);
         let membership = &self.table.entries[key];
-        if self.find_need(key) == Some(requested)
+        if !was_unchecked
+            && self.find_need(key) == Some(requested)
             && (membership.has_status(), membership.saved, lost_range) == previous_state
         {
             self.back_off(context, key);

@@ -4,7 +4,7 @@ use super::events::BlockedQueue;
 use listcast_group::delivery::{GroupStatus, ReportMode, SizeClass};
 use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{EventId, EventRef, GapReason, GroupName, Position, Sequence, get_head_position};
-use listcast_wire::Time;
+use listcast_wire::{DirectoryVersion, Time};
 
 /// What follows a subscription's position in a group.
 pub(super) enum Step<'a> {
@@ -38,9 +38,15 @@ pub(super) struct RareFields {
     early_event_id: EventId,
     /// The subscription's cursor, if it was beyond the last ack.
     cursor: Sequence,
-    /// That cursor, if it may count the messages of a history that a restore has undone. The restored nodes may have given
-    /// their sequences to other messages, so the unacknowledged messages up to it are a gap.
-    pub ambiguous_cursor: Sequence,
+    /// The last sequence that an earlier subscription has passed, until it is acknowledged.
+    pub delivered_sequence: Sequence,
+    /// The first version of a generation in which the positions and the status have yet to be checked.
+    pub unchecked_version: Option<DirectoryVersion>,
+    /// The highest position of the application that waits for its fork point, and whether it has read that message.
+    pub claim: Option<(Sequence, bool)>,
+    /// The application has the sequences after the first and up to the second from a lost history. The messages that now
+    /// have them are a gap.
+    reused_range: Option<(Sequence, Sequence)>,
     /// Without an interval, an upper bound of the group's last sequence.
     sequence_bound: Sequence,
     /// Whether the shard has accepted an ack beyond `head`. Nothing is delivered until a later fetch is answered.
@@ -140,7 +146,85 @@ impl Membership {
 
     /// Returns whether the subscription's position is known.
     pub fn can_deliver(&self) -> bool {
-        self.has_status() && self.cursor_state != CursorState::Unverified && !self.get_rare_fields().is_outdated
+        self.has_status() && self.cursor_state != CursorState::Unverified && !self.is_outdated()
+    }
+
+    /// Returns whether deliveries and acks beyond `head` wait for the answer to a fetch.
+    pub fn is_outdated(&self) -> bool {
+        self.get_rare_fields().is_outdated || self.awaits_fork_point()
+    }
+
+    pub fn is_unchecked(&self) -> bool {
+        self.get_rare_fields().unchecked_version.is_some()
+    }
+
+    pub fn awaits_fork_point(&self) -> bool {
+        self.is_unchecked() || self.get_rare_fields().claim.is_some()
+    }
+
+    /// Returns whether the application may rely on a position of an earlier history.
+    pub fn has_earlier_position(&self) -> bool {
+        self.awaits_fork_point() || self.get_reused_range().is_some() || self.cursor_state == CursorState::Unverified
+    }
+
+    /// Returns the last sequence that any subscription of this process has passed, or that is acknowledged.
+    pub fn get_delivered_sequence(&self) -> Sequence {
+        let position = if self.cursor_state == CursorState::Unverified { 0 } else { self.delivered.sequence };
+        position.max(self.acknowledged.sequence).max(self.get_rare_fields().delivered_sequence)
+    }
+
+    pub fn raise_delivered_sequence(&mut self, sequence: Sequence) {
+        if sequence > self.acknowledged.sequence {
+            self.update_rare_fields(|fields| fields.delivered_sequence = fields.delivered_sequence.max(sequence));
+        }
+    }
+
+    #[inline]
+    pub fn get_reused_range(&self) -> Option<(Sequence, Sequence)> {
+        self.rare_fields.as_ref()?.reused_range.filter(|&(_, through)| through > self.acknowledged.sequence)
+    }
+
+    /// Returns the end of the reused range, if that includes `sequence`.
+    pub fn find_reused_end(&self, sequence: Sequence) -> Option<Sequence> {
+        self.get_reused_range().filter(|&(after, through)| after < sequence && sequence <= through).map(|range| range.1)
+    }
+
+    pub fn extend_reused_range(&mut self, after: Sequence, through: Sequence) {
+        let (old_after, old_through) = self.get_reused_range().unwrap_or((after, through));
+        self.update_rare_fields(|fields| fields.reused_range = Some((after.min(old_after), through.max(old_through))));
+    }
+
+    /// Returns the part of an ack that covers no reused sequence whose gap has yet to be delivered.
+    pub fn limit_ack(&self, sequence: Sequence) -> Sequence {
+        let range = self.get_reused_range().filter(|&(_, through)| sequence <= through);
+        range.map_or(sequence, |(after, _)| sequence.min(after.max(self.get_delivered_sequence())))
+    }
+
+    /// Returns whether this process knows of a message or a log entry after `fork_point`.
+    pub fn is_beyond(&self, fork_point: Position) -> bool {
+        self.head.max(self.get_delivered_sequence()) > fork_point.sequence || self.status_index > fork_point.event_id
+    }
+
+    /// Forgets what followed `fork_point` in a lost history. The present one has `intervals`.
+    pub fn discard_undone_state(&mut self, fork_point: Position, intervals: &[Interval]) {
+        let (last_sequence, delivered_sequence) = (fork_point.sequence, self.get_delivered_sequence());
+        let limit_position = |position: Position| {
+            let Position { sequence, event_id } = position.min(fork_point);
+            Position::default().advance(intervals, sequence, event_id.min(fork_point.event_id))
+        };
+        (self.acknowledged, self.saved) = (limit_position(self.acknowledged), Position::default());
+        if self.cursor_state != CursorState::Unverified {
+            self.delivered = limit_position(self.delivered);
+        }
+        (self.head, self.announced_sequence, self.status_index) = (self.head.min(last_sequence), 0, 0);
+        self.intervals.clear();
+        self.update_rare_fields(|fields| {
+            (fields.early_event_id, fields.cursor) = (0, fields.cursor.min(last_sequence));
+            fields.delivered_sequence = delivered_sequence.min(last_sequence);
+        });
+        if delivered_sequence > last_sequence {
+            self.extend_reused_range(last_sequence, delivered_sequence);
+        }
     }
 
     pub fn lacks_status(&self) -> bool {
@@ -212,45 +296,32 @@ impl Membership {
     }
 
     /// Starts a subscription after `cursor`, or else after the last ack.
-    pub fn rewind(&mut self, cursor: Option<Sequence>, index_floor: u64) {
+    pub fn rewind(&mut self, cursor: Option<Sequence>) {
+        self.raise_delivered_sequence(self.get_delivered_sequence());
         self.delivered = Position::from_sequence(cursor.unwrap_or(0));
         self.cursor_state = cursor.map_or(CursorState::Absent, |_| CursorState::Unverified);
         self.announced_sequence = self.head;
-        self.update_rare_fields(|fields| (fields.is_paused, fields.cursor, fields.ambiguous_cursor) = (false, 0, 0));
-        self.verify_cursor(false, index_floor);
-    }
-
-    /// Forgets the status and the acks of an undone history. The position of a subscription becomes its cursor.
-    pub fn discard_history(&mut self, has_subscriber: bool, index_floor: u64) {
-        let RareFields { is_paused, ambiguous_cursor, .. } = self.get_rare_fields();
-        let position = match self.cursor_state {
-            CursorState::Absent => Some(self.delivered.max(self.acknowledged).sequence).filter(|&cursor| cursor > 0),
-            _ => Some(self.delivered.sequence.max(ambiguous_cursor)),
-        };
-        let Self { progress_time, size_class, is_unsaved, report_mode, is_changed, blocked_queue, .. } = *self;
-        let empty = Self::new(self.name.clone());
-        *self = Self { progress_time, size_class, is_unsaved, report_mode, is_changed, blocked_queue, ..empty };
-        self.rewind(position.filter(|_| has_subscriber), index_floor);
-        self.update_rare_fields(|fields| fields.is_paused = is_paused);
+        self.update_rare_fields(|fields| (fields.is_paused, fields.cursor) = (false, 0));
+        self.verify_cursor(false);
     }
 
     /// Accepts the subscriber's cursor if its message is known to exist. `is_status_current` says that the status was
-    /// taken after the subscription started. A cursor below `index_floor` is from before the last restore.
-    pub fn verify_cursor(&mut self, is_status_current: bool, index_floor: u64) {
-        let cursor = self.delivered.sequence;
+    /// taken after the subscription started. A cursor within the reused range moves to the start of its gap.
+    pub fn verify_cursor(&mut self, is_status_current: bool) {
+        let mut cursor = self.delivered.sequence;
+        if let Some((after, _)) = self.get_reused_range().filter(|&(_, through)| cursor <= through) {
+            cursor = cursor.min(after.max(self.acknowledged.sequence));
+        }
         // An inferred status says nothing about the messages before it.
         let is_covered = cursor <= self.head && (self.status_index > 0 || cursor >= self.acknowledged.sequence);
         let is_obsolete = is_status_current && self.intervals.is_empty() && cursor <= self.get_sequence_bound();
-        if self.cursor_state == CursorState::Unverified && !self.lacks_status() && (is_covered || is_obsolete) {
+        let is_known = !self.lacks_status() && !self.awaits_fork_point() && (is_covered || is_obsolete);
+        if self.cursor_state == CursorState::Unverified && is_known {
             self.delivered = Position::default().advance(&self.intervals, cursor, 0);
             self.cursor_state = CursorState::Verified;
             let unacknowledged_cursor =
                 Some(self.delivered.sequence).filter(|&cursor| cursor > self.acknowledged.sequence);
             self.update_rare_fields(|fields| fields.cursor = unacknowledged_cursor.unwrap_or(0));
-            if unacknowledged_cursor.is_some() && cursor < index_floor {
-                self.update_rare_fields(|fields| fields.ambiguous_cursor = cursor);
-                self.delivered = self.acknowledged;
-            }
         }
     }
 
@@ -277,7 +348,13 @@ impl Membership {
         let last_event = last_event.unwrap_or_default();
         let event_id = self.get_rare_fields().early_event_id.max(event_id.min(last_event.event_id));
         let position = self.acknowledged.advance(&self.intervals, sequence, event_id);
-        self.update_rare_fields(|fields| fields.early_event_id = if position < last_event { event_id } else { 0 });
+        self.update_rare_fields(|fields| {
+            fields.early_event_id = if position < last_event { event_id } else { 0 };
+            fields.reused_range.take_if(|(_, through)| *through <= position.sequence);
+            if fields.delivered_sequence <= position.sequence {
+                fields.delivered_sequence = 0;
+            }
+        });
         let has_advanced = position > self.acknowledged;
         if has_advanced {
             (self.acknowledged, self.progress_time) = (position, now);
@@ -331,11 +408,7 @@ impl Membership {
             if let Some((first_sequence, last_sequence)) =
                 skipped.filter(|_| self.cursor_state == CursorState::Verified)
             {
-                let (last_sequence, reason) = match self.get_rare_fields().ambiguous_cursor {
-                    cursor if first_sequence <= cursor => (last_sequence.min(cursor), GapReason::Lost),
-                    _ => (last_sequence, GapReason::Acknowledged),
-                };
-                let gap = EventRef::Gap { group, first_sequence, last_sequence, reason };
+                let gap = EventRef::Gap { group, first_sequence, last_sequence, reason: GapReason::Acknowledged };
                 return Step::Event(gap, Position::from_sequence(last_sequence));
             }
             let (join, first_sequence) = (interval.get_join_position(), interval.first_sequence);

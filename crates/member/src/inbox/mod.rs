@@ -6,16 +6,19 @@ mod acks;
 mod buffers;
 mod events;
 mod fetches;
+mod forks;
+mod history;
 mod idleness;
 mod membership;
 mod reports;
 mod table;
 
 pub use absence::AbsenceState;
+pub use history::DeliveryRecord;
 
 use crate::outbox::Outbox;
 use bytes::Bytes;
-use listcast_directory::{Context, DirectoryPosition};
+use listcast_directory::Context;
 use listcast_group::delivery::{Broadcast, GroupStatus, MessageBatch, MulticastMessage, ReportMode};
 use listcast_group::protocol::Message;
 use listcast_group::{EventRef, EventSink, GroupName, OperationError, Position, Sequence, SubscriberId};
@@ -83,9 +86,8 @@ pub(crate) struct Inbox {
     fetches: fetches::FetchQueue,
     acks: acks::UnsavedAcks,
     pub notices: VecDeque<Notice>,
-    directory_position: Option<DirectoryPosition>,
-    /// The index floor of the last restore. A status below it is from a primary that has yet to skip there.
-    index_floor: u64,
+    history: history::History,
+    forks: forks::ForkChecks,
     rng: SmallRng,
 }
 
@@ -111,26 +113,9 @@ impl Inbox {
             fetches: Default::default(),
             acks: Default::default(),
             notices: VecDeque::new(),
-            directory_position: None,
-            index_floor: 0,
+            history: Default::default(),
+            forks: Default::default(),
             rng,
-        }
-    }
-
-    /// Must follow each change of the directory. Discards what was learned from a history that a restore has undone.
-    pub fn follow_history(&mut self, context: &Context) {
-        let directory = context.directory;
-        let previous = std::mem::replace(&mut self.directory_position, directory.get_position());
-        let is_restored = std::mem::replace(&mut self.index_floor, directory.get_index_floor()) < self.index_floor;
-        if !is_restored || previous.is_none_or(|old| directory.has_ancestor(old.generation_id, old.version)) {
-            return;
-        }
-        self.buffers = Default::default();
-        self.fetches.cancel_all();
-        self.acks.discard_targets();
-        for key in Vec::from_iter(self.table.entries.iter().map(|(key, _)| key)) {
-            self.table.entries[key].discard_history(self.subscriber.is_some(), self.index_floor);
-            self.mark_changed(key);
         }
     }
 
@@ -138,7 +123,8 @@ impl Inbox {
         self.replace_subscriber(Some(Subscriber { id, is_full: self.acks.is_draining }));
         for (group, cursor) in cursors {
             let key = self.table.find_or_insert_key(&group);
-            self.table.entries[key].rewind(Some(cursor), self.index_floor);
+            self.claim_position(key, cursor, false);
+            self.table.entries[key].rewind(Some(cursor));
             self.mark_changed(key);
         }
     }
@@ -154,7 +140,7 @@ impl Inbox {
         self.fetches.cancel_all();
         self.changed.clear();
         for (key, membership) in &mut self.table.entries {
-            membership.rewind(None, self.index_floor);
+            membership.rewind(None);
             (membership.is_streaming, membership.blocked_queue, membership.is_changed) = (false, None, true);
             self.changed.push_back(key);
         }
@@ -192,6 +178,9 @@ impl Inbox {
         sink: &mut dyn EventSink,
         broadcast: Broadcast,
     ) -> bool {
+        if broadcast.get_origin().1 != self.history.generation_tag {
+            return false;
+        }
         self.blocked.multicast_time = Some(context.now);
         let is_period_running = self.reports.poll_timeout().is_some() && !self.reports.is_due(context.now);
         match broadcast {
@@ -221,7 +210,7 @@ impl Inbox {
             return false;
         }
         (membership.head, membership.delivered) = (sequence, Position::from_sequence(sequence));
-        membership.size_class = size_class;
+        (membership.size_class, self.forks.delivered_key) = (size_class, Some(key));
         if membership.await_ack(context.now) {
             self.activity_time = Some(context.now);
         }
@@ -231,17 +220,20 @@ impl Inbox {
 
     #[cold]
     fn record_broadcast(&mut self, context: &Context, broadcast: Broadcast) {
+        if self.is_unchecked(broadcast.get_origin().0) {
+            return;
+        }
         match broadcast {
             Broadcast::Message(message) => self.record_message(context, message),
-            Broadcast::Repair(group, batch) => {
+            Broadcast::Repair(group, _, batch) => {
                 let key = self.record_sequence(context, &group, batch.through);
                 self.buffer_multicast(key, batch);
             }
-            Broadcast::SharedAnswer(group, batch) => {
+            Broadcast::SharedAnswer(group, _, batch) => {
                 let key = self.record_sequence(context, &group, batch.through);
                 self.handle_shared_answer(key, batch);
             }
-            Broadcast::Head { group, size_class, sequence, report_mode } => {
+            Broadcast::Head { group, size_class, sequence, report_mode, .. } => {
                 let key = self.record_sequence(context, &group, sequence);
                 let membership = &mut self.table.entries[key];
                 membership.expect_membership();
@@ -300,9 +292,19 @@ impl Inbox {
         }
     }
 
+    /// Returns whether the state of `group` may be of a lost history, so that nothing must be added to it.
+    fn is_unchecked(&self, group: &str) -> bool {
+        self.table.find_key(group).is_some_and(|key| self.table.entries[key].is_unchecked())
+    }
+
+    /// Returns whether `status` is from a primary in another generation, or from one that has yet to skip to the floor.
+    fn is_foreign_status(&self, status: &GroupStatus) -> bool {
+        status.generation_tag != self.history.generation_tag || status.log_index < self.history.index_floor
+    }
+
     /// Handles a status that the primary has sent because it lacks a report.
     pub fn handle_status(&mut self, context: &Context, status: GroupStatus) {
-        if status.log_index < self.index_floor {
+        if self.is_foreign_status(&status) || self.is_unchecked(status.group.as_str()) {
             return;
         }
         let key = self.table.find_or_insert_key(&status.group);
@@ -323,11 +325,14 @@ impl Inbox {
     /// after the subscription started.
     fn verify_inputs(&mut self, context: &Context, key: Key, is_status_current: bool) {
         self.mark_changed(key);
-        self.table.entries[key].verify_cursor(is_status_current, self.index_floor);
+        self.table.entries[key].verify_cursor(is_status_current);
         self.verify_acks(context, key);
         let membership = &self.table.entries[key];
         let (cursor, head) = (membership.delivered.sequence, membership.get_sequence_bound());
-        let is_invalid = is_status_current && membership.cursor_state == CursorState::Unverified && cursor > head;
+        let is_invalid = is_status_current
+            && membership.cursor_state == CursorState::Unverified
+            && cursor > head
+            && !membership.awaits_fork_point();
         if let Some(subscriber) = self.subscriber.filter(|_| is_invalid) {
             let error = acks::refuse_sequence("cursor", &membership.name, cursor, head);
             self.notices.push_back(Notice::SubscriptionFailed { subscriber: subscriber.id, error });
@@ -351,6 +356,9 @@ impl Inbox {
         }
         if !self.fetches.is_empty() {
             self.send_fetches(context, outbox);
+        }
+        if self.history.is_record_outdated && self.subscriber.is_some() {
+            self.advance_delivery_record();
         }
     }
 

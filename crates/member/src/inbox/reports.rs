@@ -90,10 +90,12 @@ impl Inbox {
     pub(super) fn create_report(&self, context: &Context, key: Key) -> Report {
         let membership = &self.table.entries[key];
         let get_millis = |time: Time| (context.now - time).as_millis() as u64;
+        let positions = (!membership.is_unchecked()).then(|| (membership.acknowledged, membership.get_received()));
+        let (acknowledged, received) = positions.unwrap_or_default();
         Report {
             group: membership.name.clone(),
-            acknowledged: membership.acknowledged,
-            received: Some(membership.get_received()).filter(|&received| received != membership.acknowledged),
+            acknowledged,
+            received: Some(received).filter(|&received| received != acknowledged),
             idle_millis: self.find_progress_time(key).map(get_millis),
             wait_millis: self.find_wait_start(context.now, key).map(get_millis),
         }
@@ -109,7 +111,8 @@ impl Inbox {
         let keys = Vec::with_capacity(self.reports.keys.len().min(1024));
         for key in std::mem::replace(&mut self.reports.keys, keys) {
             let Some(membership) = self.table.entries.get_mut(key) else { continue };
-            let Some(mode) = membership.report_mode.take().filter(|_| membership.has_intervals()) else { continue };
+            let has_positions = membership.has_intervals() && !membership.is_unchecked();
+            let Some(mode) = membership.report_mode.take().filter(|_| has_positions) else { continue };
             if mode != ReportMode::Urgent
                 && !period_count.is_multiple_of(membership.size_class.get_report_stride().into())
             {

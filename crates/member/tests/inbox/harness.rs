@@ -1,9 +1,10 @@
 //! One member, its sink and a scripted primary.
 
 use listcast_directory::testing::create_admission;
-use listcast_directory::{Change, ClusterSettings, Context, Directory, NetworkConditions, ShardId};
+use listcast_directory::{Change, ClusterSettings, Context, Directory, DirectoryUpdate, NetworkConditions, ShardId};
 use listcast_group::delivery::{
-    BehindMask, Broadcast, Fetch, FetchAnswer, GroupStatus, MessageBatch, MulticastMessage, Report, SizeClass,
+    BehindMask, Broadcast, Fetch, FetchAnswer, GenerationTag, GroupStatus, MessageBatch, MulticastMessage, Report,
+    SizeClass,
 };
 use listcast_group::protocol::{Interval, Message, ToMember, ToShard};
 use listcast_group::{EventRef, EventSink, GroupName, Position, Sequence, SubscribeOptions, SubscriberId};
@@ -56,7 +57,9 @@ pub struct Harness {
     pub fetches: Vec<Fetch>,
     pub fetch_times: BTreeSet<Time>,
     pub reports: Vec<Report>,
-    directory: Directory,
+    /// What the shard answers for every group.
+    pub fork_point: Position,
+    pub directory: Directory,
     now: Time,
 }
 
@@ -86,8 +89,9 @@ impl Harness {
         let mut directory = Directory::new([1; 16], settings);
         directory.apply_changes(vec![admit_peer(0), admit_peer(1), set_primary]).unwrap();
         let (member, sink) = (Member::new(1), Sink { events: Vec::new(), capacity: usize::MAX, refused_group: None });
-        let (statuses, fetches, fetch_times, reports) = Default::default();
-        let mut harness = Self { member, sink, statuses, fetches, fetch_times, reports, directory, now: Time(0) };
+        let (statuses, fetches, fetch_times, reports, fork_point) = Default::default();
+        let mut harness =
+            Self { member, sink, statuses, fetches, fetch_times, reports, fork_point, directory, now: Time(0) };
         harness.subscribe(None);
         harness
     }
@@ -97,6 +101,14 @@ impl Harness {
         self.directory
             .apply_changes((2..=255).map(|number| create_admission(number, "main", number)).collect())
             .unwrap();
+    }
+
+    pub fn get_generation_tag(&self) -> GenerationTag {
+        self.directory.last_generation_id().map(GenerationTag::from_id).unwrap_or_default()
+    }
+
+    pub fn publish_directory(&mut self) {
+        self.call_member(|member, context, _| member.handle_directory_update(context, &DirectoryUpdate::default()));
     }
 
     /// Applies `input` and flushes.
@@ -147,9 +159,11 @@ impl Harness {
 
     /// Changes the state of the shard, without telling the member.
     pub fn set_status(&mut self, number: usize, last_sequence: Sequence, intervals: &[Interval]) -> &mut GroupStatus {
+        let generation_tag = self.get_generation_tag();
         let status = self.statuses.entry(get_group(number)).or_insert(GroupStatus {
             group: get_group(number),
             log_index: 100,
+            generation_tag,
             last_sequence,
             acknowledged: Position::default(),
             expired_through: 0,
@@ -179,9 +193,17 @@ impl Harness {
     ) {
         let (group, size_class, sender) =
             (get_group(number), SizeClass::from_member_count(member_count), PeerId::default());
-        let group = group.as_str();
-        let message =
-            MulticastMessage { group, size_class, behind_mask, sequence, sender, key: None, payload: &PAYLOAD };
+        let (group, generation_tag) = (group.as_str(), self.get_generation_tag());
+        let message = MulticastMessage {
+            group,
+            generation_tag,
+            size_class,
+            behind_mask,
+            sequence,
+            sender,
+            key: None,
+            payload: &PAYLOAD,
+        };
         self.call_member(|member, context, sink| {
             _ = member.handle_broadcast(context, Broadcast::Message(message), sink)
         });
@@ -200,7 +222,14 @@ impl Harness {
             let range = status.intervals.iter().find_map(|interval| interval.get_overlap(after, fetch.through));
             let max_count = u64::from(fetch.max_bytes).div_ceil(PAYLOAD.len() as u64);
             let batch = range.map(|(first, last)| create_batch(first - 1, last.min(first - 1 + max_count)));
-            FetchAnswer { id: fetch.id, status: status.clone(), batch: batch.unwrap_or_default(), lost_range: None }
+            let fork_point = fetch.fork_version.map(|_| self.fork_point);
+            FetchAnswer {
+                id: fetch.id,
+                status: status.clone(),
+                batch: batch.unwrap_or_default(),
+                lost_range: None,
+                fork_point,
+            }
         };
         let answers: Vec<_> = std::mem::take(&mut self.fetches).into_iter().map(create_answer).collect();
         let message_count = answers.iter().map(|answer| answer.batch.messages.len()).sum();

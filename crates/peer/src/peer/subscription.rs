@@ -3,7 +3,7 @@
 use super::Peer;
 use super::application::get_serving_context;
 use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Sequence, SubscribeOptions, SubscriberId};
-use listcast_member::{AbsenceState, Notice};
+use listcast_member::{AbsenceState, DeliveryRecord, Notice};
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -22,6 +22,27 @@ impl Peer {
         }
         self.member.subscribe(subscriber, options);
         Ok(())
+    }
+
+    /// Takes the last sequences that a shared subscriber has read, so that a restore cannot make it drop other messages.
+    pub fn claim_read_positions(&mut self, positions: Vec<(GroupName, Sequence)>) {
+        self.member.claim_read_positions(positions);
+    }
+
+    /// Starts from the `record` of an earlier run. Must precede the first input.
+    pub fn restore_delivery_record(&mut self, record: DeliveryRecord) {
+        self.member.restore_delivery_record(record);
+    }
+
+    /// Returns whether the record has changed since the last [`Self::take_delivery_record`].
+    #[inline]
+    pub fn has_delivery_record_changed(&self) -> bool {
+        self.member.has_delivery_record_changed()
+    }
+
+    /// Returns the record that the driver stores for the next run.
+    pub fn take_delivery_record(&mut self) -> DeliveryRecord {
+        self.member.take_delivery_record()
     }
 
     /// Ends a subscription. Events that were not acknowledged come again in the next one.

@@ -80,8 +80,15 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
         wait_millis: None,
     };
     ask_shard(&mut harness, index, true, ToShard::Reports(vec![report.clone()]));
-    let fetch =
-        ToShard::Fetches(vec![Fetch { id: 1, report, after: 0, through: 1, max_bytes: 1000, needs_commit: true }]);
+    let fetch = ToShard::Fetches(vec![Fetch {
+        id: 1,
+        report,
+        after: 0,
+        through: 1,
+        max_bytes: 1000,
+        needs_commit: true,
+        fork_version: None,
+    }]);
     let answer = ask_shard(&mut harness, index, true, fetch);
     assert!(matches!(&answer, Some(ToMember::Answers(answers)) if answers[0].batch.messages.is_empty()), "{answer:?}");
     assert_eq!(harness.run_operation(list_members), members);

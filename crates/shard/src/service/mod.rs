@@ -4,6 +4,7 @@ mod calls;
 mod clock;
 mod decommissions;
 mod expiry;
+mod fork_points;
 mod load;
 mod notices;
 mod outputs;
@@ -73,6 +74,7 @@ impl Server<'_> {
         if !self.state.header.is_upgraded() {
             self.append_untimed_entry(Entry::Upgrade);
         }
+        self.record_fork_point();
         self.start_scan(Scan::WatchGroups);
         self.start_clock();
         self.schedule_all_reviews();
@@ -83,6 +85,7 @@ impl Server<'_> {
     }
 
     pub fn handle_directory_update(&mut self, update: &DirectoryUpdate) {
+        self.record_fork_point();
         self.notify_arrivals(update);
         self.restore_arrivals(update);
         self.schedule_arrival_notices(update);

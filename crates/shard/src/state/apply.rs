@@ -83,6 +83,7 @@ impl ShardState {
                 forgotten.for_each(|(peer, incarnation)| self.header.record_forgotten_caller(peer, incarnation));
                 self.dirty_keys.extend(peers.into_iter().map(RecordKey::Caller));
             }
+            Entry::RecordForkPoint(version, generation_id) => self.record_fork_point(index, (version, generation_id)),
             Entry::FoldNames => self.header.generations.fold_names(index),
             Entry::DropLocators(locators) => self.drop_locators((storage, index), locators),
             Entry::Upgrade => self.apply_upgrade((storage, index)),

@@ -78,6 +78,8 @@ pub(crate) enum Entry {
     FoldNotices(Vec<PeerId>),
     /// Gives a peer that the filter matches a record again.
     UnfoldNotice(PeerId),
+    /// Enters the generation of the controllers with this first directory version and this ID.
+    RecordForkPoint(DirectoryVersion, u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

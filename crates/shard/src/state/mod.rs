@@ -9,6 +9,7 @@ pub(crate) mod archive;
 pub(crate) mod call_history;
 pub(crate) mod entry;
 pub(crate) mod entry_parts;
+mod fork_points;
 mod generations;
 pub(crate) mod group;
 pub(crate) mod hash_ordered_map;
@@ -54,6 +55,7 @@ pub(crate) struct Header {
     pub folded_notices: Option<notices::FoldedNotices>,
     /// The last callers with a session that were forgotten: the first bytes of each ID, and its last incarnation.
     forgotten_callers: VecDeque<([u8; 4], Incarnation)>,
+    pub fork_points: fork_points::ForkPoints,
 }
 
 impl Header {

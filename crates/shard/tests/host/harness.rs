@@ -192,7 +192,7 @@ impl Harness {
     pub fn fetch_range(&mut self, number: u8, after: u64, through: u64) {
         self.call_count += 1;
         let (id, report) = (self.call_count, create_report(get_group(), Position::default()));
-        let fetch = Fetch { id, report, after, through, max_bytes: 1 << 20, needs_commit: false };
+        let fetch = Fetch { id, report, after, through, max_bytes: 1 << 20, needs_commit: false, fork_version: None };
         self.send_as_peer(number, ToShard::Fetches(vec![fetch]));
     }
 
@@ -202,7 +202,7 @@ impl Harness {
         let (mut multicast_count, mut sequences) = (0, BTreeMap::<u8, Vec<u64>>::new());
         for output in self.outputs.drain(..) {
             if let ShardOutput::Multicast { destinations, body, .. } = output
-                && let Ok(Broadcast::Repair(_, batch)) = listcast_wire::decode(&body)
+                && let Ok(Broadcast::Repair(_, _, batch)) = listcast_wire::decode(&body)
             {
                 multicast_count += 1;
                 for index in destinations.indexes() {

@@ -100,7 +100,15 @@ impl Harness {
         for _ in 0..3 {
             self.call_count += 1;
             let (id, report) = (self.call_count, create_report(name.parse().unwrap(), Position::default()));
-            let fetch = Fetch { id, report, after: 0, through: Sequence::MAX, max_bytes: 1 << 20, needs_commit: false };
+            let fetch = Fetch {
+                id,
+                report,
+                after: 0,
+                through: Sequence::MAX,
+                max_bytes: 1 << 20,
+                needs_commit: false,
+                fork_version: None,
+            };
             self.send_as_peer(number, ToShard::Fetches(vec![fetch]));
             self.advance_time(Duration::from_millis(20));
             for output in self.outputs.drain(..) {

@@ -236,8 +236,8 @@ class Inbox:
         self._discard_group_events()
         self._phase = "requested"
         self.has_requested_takeover |= bool(self._options.get("takeover"))
-        groups = {} if self._is_shared else self.groups
-        cursors = ((group, progress.cursor) for group, progress in groups.items() if progress.cursor is not None)
+        # Those of a shared subscription skip nothing. They let the node report the sequences that a restore has reused.
+        cursors = ((group, progress.cursor) for group, progress in self.groups.items() if progress.cursor is not None)
         while len(page := dict(itertools.islice(cursors, PAGE_CURSOR_COUNT))) == PAGE_CURSOR_COUNT:
             connection.write_frame(encode_command({"op": "cursors", "cursors": page}))
         connection.write_frame(

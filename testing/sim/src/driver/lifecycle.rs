@@ -43,6 +43,7 @@ impl Driver<'_> {
             state_machine.set_directory_cache(shared.cache.clone());
             state_machine.set_directory_offered(shared.is_offered);
         }
+        state_machine.restore_delivery_record(machine.cluster_file.delivery_record.clone());
         let stored_directory = &mut machine.cluster_file.directory;
         stored_directory.take_if(|directory| !state_machine.restore_directory(self.now + clock_offset, directory));
         machine.run_count += 1;
@@ -57,7 +58,7 @@ impl Driver<'_> {
     /// one. Returns the heap bytes that only the peer owned.
     pub fn stop_process(&mut self, outcome: Option<CrashOutcome>) -> Option<usize> {
         let machine = &mut *self.machine;
-        let Process { peer, absence, is_paused, .. } = *machine.process.take()?;
+        let Process { mut peer, absence, is_paused, .. } = *machine.process.take()?;
         let journal = &mut Journal { now: self.now, peer: self.peer, entries: &mut self.output.entries };
         tracing::info!("process ended");
         if is_paused {
@@ -67,10 +68,11 @@ impl Driver<'_> {
         machine.subscriber.handle_process_end(self.now);
         journal.record_observation(Observation::ProcessEnded);
         machine.caught_up_mark = absence.get_mark();
+        let delivery_record = peer.take_delivery_record();
         if let Some(directory) = peer.get_directory() {
             let directory = directory.get_position().filter(|_| !machine.is_probe).map(|_| directory.clone());
             let (cluster_id, remembered_addresses) = (peer.get_cluster_id(), peer.get_remembered_addresses());
-            machine.cluster_file = ClusterFile { cluster_id, remembered_addresses, directory };
+            machine.cluster_file = ClusterFile { cluster_id, remembered_addresses, directory, delivery_record };
         }
         let heap_bytes = size_of::<Peer>() + crate::heap::measure_freed_bytes(peer);
         machine.volumes.iter_mut().for_each(|volume| volume.close_storage(self.random, outcome));

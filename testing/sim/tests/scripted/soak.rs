@@ -1,4 +1,4 @@
-//! Fifty retention periods in which nothing may grow but the archive and the notices of peers that have left for good.
+//! A hundred retention periods in which nothing may grow but the archive and the notices of peers that have left for good.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use listcast_wire::PeerId;
 use crate::support::{RECEIVER, SENDER, STORAGE_PEERS, TestResult, start_cluster};
 
 const PERIOD: Duration = Duration::from_secs(4);
-const PERIOD_COUNT: usize = 50;
+const PERIOD_COUNT: usize = 100;
 const STEPS_PER_PERIOD: usize = 20;
 const ROSTER_SIZE: usize = 200;
 const ROSTER: &str = "feature/roster";

@@ -115,7 +115,7 @@ impl Server<'_> {
     ) {
         match purpose {
             Purpose::Answer(process, id, status) => {
-                self.queue_answer(process, FetchAnswer { id, status, batch, lost_range })
+                self.queue_answer(process, FetchAnswer { id, status, batch, lost_range, fork_point: None })
             }
             Purpose::Repair(repair) if batch.through > batch.after => _ = self.multicast_repair(&name, repair, batch),
             Purpose::Repair(_) if lost_range.is_some() => self.mark_hole_lost(&name, batch.after),

@@ -281,7 +281,12 @@ impl Server<'_> {
         if let Some(destinations) = self.confirm_recipients(&key, batch.after, batch.through) {
             self.environment.statistics.repair_multicast_count += 1;
             self.update_omissions(&key.0, destinations.indexes(), &batch, MAX_BUFFERED_LAG_BYTES);
-            self.multicast_to_group(&key.0, destinations, &Broadcast::SharedAnswer(key.0.clone(), batch));
+            let generation_tag = self.state.header.fork_points.get_generation_tag();
+            self.multicast_to_group(
+                &key.0,
+                destinations,
+                &Broadcast::SharedAnswer(key.0.clone(), generation_tag, batch),
+            );
         }
     }
 }

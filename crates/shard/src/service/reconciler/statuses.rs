@@ -37,6 +37,7 @@ impl Server<'_> {
         GroupStatus {
             group: name.clone(),
             log_index: self.log.get_last_index(),
+            generation_tag: self.state.header.fork_points.get_generation_tag(),
             last_sequence: group
                 .filter(|_| recipient.is_some())
                 .map_or_else(|| self.state.get_sequence_bound(name), |group| group.last_sequence),

@@ -157,6 +157,11 @@ impl Backlog {
         self.spans[..self.spans.partition_point(|span| span.clock < clock)].last().map_or(0, |span| span.last)
     }
 
+    /// Returns the first sequence of the first span whose newest message was saved at or after `clock`.
+    pub fn find_first_since(&self, clock: ClockMillis) -> Option<Sequence> {
+        self.spans.get(self.spans.partition_point(|span| span.clock < clock)).map(|span| span.first)
+    }
+
     /// Returns the last sequence of a range that is not retained.
     pub(super) fn find_last_missing(&self, (first, mut last): SequenceRange) -> Option<Sequence> {
         for span in self.spans[..self.spans.partition_point(|span| span.first <= last)].iter().rev() {

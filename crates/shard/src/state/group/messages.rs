@@ -50,7 +50,9 @@ impl Group {
             self.untrimmed_count = self.untrimmed_count.max((needs_trim && header.is_upgraded()).into());
             compaction.add_message(key, sequence, std::mem::take(&mut size) as u32, payload.is_empty());
         }
-        if sequence - 1 == self.get_inherited_sequence() && header.is_upgraded() {
+        let follows_fork_point =
+            self.backlog.get_clock_after(sequence.saturating_sub(2)) < Some(header.fork_points.get_last_clock());
+        if follows_fork_point || (sequence - 1 == self.get_inherited_sequence() && header.is_upgraded()) {
             self.backlog.push_first_message(sequence, size, header.clock);
         } else {
             self.backlog.push_message(sequence, size, header.clock, self.get_shortest_period(header) / 16);

@@ -1,9 +1,9 @@
-"""Bug 121 through a shared subscription: the client library drops the reused sequences. `--control` sends after the recovery."""
+"""Bug 125: a shared worker gets each send from before a recovery, or a gap. `--control` sends after the recovery."""
 
 import asyncio
 
 import listcast
-from support import *
+from support import IS_CONTROL, Cluster, back_up_nodes, force_recovery, require, restore_nodes, run_script, wait_until
 
 
 def run_restore(cluster, sender, member):

@@ -1,0 +1,212 @@
+//! Checks the positions from an earlier generation against their groups' fork points. See [`super::history`].
+//!
+//! The positions of this process are exact, so one beyond its fork point proves a loss. A cursor or an ack proves none,
+//! because the application may have it from a page. It counts as undone only if a loss is known.
+
+use super::Inbox;
+use super::history::DeliveryRecord;
+use super::table::Key;
+use listcast_directory::Context;
+use listcast_group::delivery::GroupStatus;
+use listcast_group::{ErrorCode, GroupName, OperationError, Position, Sequence};
+use listcast_wire::{DirectoryVersion, Time};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// A claim beyond its fork point waits this long for other groups to prove a loss, because their shards may be unavailable.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(30);
+/// Past this, the ack calls of the earlier groups are checked again.
+const MAX_CLAIMED_CALL_COUNT: usize = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct ForkChecks {
+    /// The number of memberships with an `unchecked_version`.
+    unchecked_count: usize,
+    proof_deadline: Time,
+    /// The memberships that may hold back the update of the [`DeliveryRecord`].
+    unresolved_keys: BTreeSet<Key>,
+    /// The highest sequence of each group's ack calls that has been claimed. Its retry passes once the check has ended.
+    claimed_calls: FxHashMap<GroupName, Sequence>,
+    /// The group of the last delivery, until that is sampled.
+    pub delivered_key: Option<Key>,
+}
+
+impl Inbox {
+    /// Must follow each change of the directory. In a new generation, every membership waits for its fork point.
+    pub fn follow_history(&mut self, context: &Context) {
+        if !self.history.is_changed_in(context.directory) {
+            return;
+        }
+        self.sample_delivery();
+        let is_first_generation = !self.history.has_generation();
+        let missed_version = self.history.follow_directory(context.directory);
+        let version = if is_first_generation { self.history.fork_version } else { missed_version };
+        self.fetches.cancel_all();
+        self.forks.claimed_calls.clear();
+        if version.is_some() {
+            (self.buffers, self.forks.proof_deadline) = (Default::default(), context.now + PROOF_TIMEOUT);
+        }
+        // The samples of an older record have been checked when its generation ended.
+        if version.is_some() && version == self.history.fork_version {
+            for (group, sequence) in self.history.list_samples() {
+                let key = self.table.find_or_insert_key(&group);
+                self.table.entries[key].raise_delivered_sequence(sequence);
+            }
+        }
+        for key in Vec::from_iter(self.table.entries.iter().map(|(key, _)| key)) {
+            self.table.entries[key].update_rare_fields(|fields| {
+                if fields.unchecked_version.is_none() && version.is_some() {
+                    fields.unchecked_version = version;
+                    self.forks.unchecked_count += 1;
+                }
+            });
+            self.forks.unresolved_keys.insert(key);
+            self.mark_changed(key);
+        }
+    }
+
+    /// Returns whether an ack or a cursor of `sequence` needs [`Self::claim_position`].
+    #[inline]
+    pub(super) fn needs_fork_check(&self, sequence: Sequence) -> bool {
+        self.history.may_have_lost(sequence) || self.forks.unchecked_count > 0
+    }
+
+    /// Has a position of the application checked, unless this peer is known to have delivered it. `is_read` says that the
+    /// application has read that message from this peer.
+    pub(super) fn claim_position(&mut self, key: Key, sequence: Sequence, is_read: bool) {
+        let needs_check = self.history.fork_version.is_some() && (is_read || self.needs_fork_check(sequence));
+        if self.history.is_record_outdated {
+            self.forks.unresolved_keys.insert(key);
+        }
+        let membership = &mut self.table.entries[key];
+        let reused_through = membership.get_reused_range().map_or(0, |(_, through)| through);
+        let known_sequence = membership.get_delivered_sequence().max(reused_through);
+        let claim = Some((sequence, is_read));
+        if needs_check && sequence > known_sequence && claim > membership.get_rare_fields().claim {
+            membership.update_rare_fields(|fields| fields.claim = claim);
+            self.fetches.cancel_fetch(key);
+            self.mark_changed(key);
+        }
+    }
+
+    /// Takes the last sequences that a shared subscriber has read. It drops the events up to them as repeats.
+    pub fn claim_read_positions(&mut self, positions: Vec<(GroupName, Sequence)>) {
+        if self.history.fork_version.is_some() {
+            for (group, sequence) in positions {
+                let key = self.table.find_or_insert_key(&group);
+                self.claim_position(key, sequence, true);
+            }
+        }
+    }
+
+    /// Returns the sequence that an ack call may cover, or a refusal while a lost history may have given it out.
+    pub fn limit_ack_call(&mut self, group: &GroupName, sequence: Sequence) -> Result<Sequence, OperationError> {
+        if sequence > 0
+            && self.history.may_have_lost(sequence)
+            && self.forks.claimed_calls.get(group).is_none_or(|&claimed| claimed < sequence)
+        {
+            if self.forks.claimed_calls.len() >= MAX_CLAIMED_CALL_COUNT {
+                self.forks.claimed_calls.clear();
+            }
+            self.forks.claimed_calls.insert(group.clone(), sequence);
+            let key = self.table.find_or_insert_key(group);
+            self.claim_position(key, sequence, false);
+        }
+        let Some(key) = self.table.find_key(group.as_str()) else { return Ok(sequence) };
+        let membership = &self.table.entries[key];
+        if sequence > 0 && self.history.may_have_lost(sequence) && membership.awaits_fork_point() {
+            let message = format!("the ack {sequence} of group {group:?} is being checked after a restore; retry it");
+            return Err(OperationError::refused(ErrorCode::Unavailable, message));
+        }
+        Ok(membership.limit_ack(sequence))
+    }
+
+    /// Returns the version whose fork point the group waits for.
+    pub(super) fn find_fork_version(&self, key: Key) -> Option<DirectoryVersion> {
+        let fields = self.table.entries[key].get_rare_fields();
+        // A claim can outlast the `fork_version` that it was made under. No fork point follows the highest version.
+        fields.unchecked_version.or(fields.claim.map(|_| self.history.fork_version.unwrap_or(DirectoryVersion::MAX)))
+    }
+
+    /// Handles the answer for [`Self::find_fork_version`], before its `status` is applied.
+    pub(super) fn handle_fork_point(
+        &mut self,
+        context: &Context,
+        key: Key,
+        fork_point: Position,
+        status: &GroupStatus,
+    ) {
+        let membership = &mut self.table.entries[key];
+        let fields = membership.get_rare_fields();
+        if fields.unchecked_version.is_some() {
+            membership.update_rare_fields(|fields| fields.unchecked_version = None);
+            self.forks.unchecked_count -= 1;
+            let was_member = membership.is_member() || (!membership.has_status() && fields.delivered_sequence > 0);
+            if membership.is_beyond(fork_point) {
+                membership.discard_undone_state(fork_point, &status.intervals);
+                self.acks.lower_target(key, membership.acknowledged);
+                self.history.mark_undone();
+            }
+            // No interval is left that a gap or a `left` could belong to.
+            if was_member && status.intervals.is_empty() && self.history.may_have_lost(0) {
+                self.absence.raise_notice(context.now);
+            }
+        } else if let Some((sequence, is_read)) = fields.claim {
+            let after = fork_point.sequence.max(membership.get_delivered_sequence()).max(status.acknowledged.sequence);
+            let exists = sequence <= status.last_sequence.max(fork_point.sequence);
+            if is_read && !exists {
+                self.history.mark_undone();
+            }
+            if sequence > after && (exists || is_read) {
+                if self.history.may_have_lost(sequence) {
+                    membership.extend_reused_range(after, sequence);
+                } else if self.forks.unchecked_count > 0 && context.now < self.forks.proof_deadline {
+                    return;
+                }
+            }
+            membership.update_rare_fields(|fields| fields.claim = None);
+        }
+    }
+
+    /// Updates the [`DeliveryRecord`] once a subscription has no unchecked position and no unacknowledged reused range.
+    #[cold]
+    pub(super) fn advance_delivery_record(&mut self) {
+        while let Some(&key) = self.forks.unresolved_keys.first() {
+            if self.table.entries.get(key).is_some_and(|membership| membership.has_earlier_position()) {
+                return;
+            }
+            self.forks.unresolved_keys.pop_first();
+        }
+        self.history.update_record();
+    }
+
+    fn sample_delivery(&mut self) {
+        if !self.history.is_record_outdated
+            && let Some(membership) = self.forks.delivered_key.take().and_then(|key| self.table.entries.get(key))
+        {
+            self.history.add_sample(&membership.name, membership.get_delivered_sequence());
+        }
+    }
+
+    #[inline]
+    pub fn has_delivery_record_changed(&self) -> bool {
+        self.history.has_record_changed || (self.forks.delivered_key.is_some() && !self.history.is_record_outdated)
+    }
+
+    pub fn take_delivery_record(&mut self) -> DeliveryRecord {
+        self.sample_delivery();
+        self.history.has_record_changed = false;
+        self.history.get_record().clone()
+    }
+
+    pub fn restore_delivery_record(&mut self, record: DeliveryRecord) {
+        self.history.restore_record(record);
+    }
+
+    pub(super) fn remove_membership(&mut self, key: Key) {
+        self.history.remove_sample(&self.table.entries[key].name);
+        self.forks.delivered_key.take_if(|delivered_key| *delivered_key == key);
+        self.table.remove_membership(key);
+    }
+}

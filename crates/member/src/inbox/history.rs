@@ -1,0 +1,114 @@
+//! Which history the application's positions belong to, and whether a restore has undone it.
+//!
+//! Restored nodes cannot tell a restore from a restart, so they give out the sequences of the lost history again. Both
+//! start a generation of the controllers. So a position from one generation holds in the next only if it precedes the
+//! *fork point* of its group, which is the group's end when its shard entered a later generation.
+
+use listcast_directory::Directory;
+use listcast_group::delivery::GenerationTag;
+use listcast_group::{GroupName, Sequence};
+use listcast_wire::DirectoryVersion;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+const MAX_SAMPLE_COUNT: usize = 16;
+
+/// The history from which the application last received events. The driver stores it for the next process. It need not be
+/// durable or recent: its age matters only after a restore.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeliveryRecord {
+    /// The last generations of that history.
+    generation_ids: Vec<u64>,
+    index_floor: u64,
+    /// Whether a shard has shown that the history is undone.
+    is_undone: bool,
+    /// Recently delivered sequences, by which the next process finds that out.
+    samples: VecDeque<(GroupName, Sequence)>,
+}
+
+#[derive(Default)]
+pub(super) struct History {
+    record: DeliveryRecord,
+    pub has_record_changed: bool,
+    /// The last generations of the directory, and the index floor of its last restore.
+    generation_ids: Vec<u64>,
+    pub generation_tag: GenerationTag,
+    pub index_floor: u64,
+    /// Whether `record` names an earlier history than the directory.
+    pub is_record_outdated: bool,
+    /// The first version of the generation that followed the application's history. It outlasts the update of `record`,
+    /// because another client may yet return with a position.
+    pub fork_version: Option<DirectoryVersion>,
+    is_restored: bool,
+    is_undone: bool,
+}
+
+impl History {
+    pub fn get_record(&self) -> &DeliveryRecord {
+        &self.record
+    }
+
+    pub fn restore_record(&mut self, record: DeliveryRecord) {
+        self.record = record;
+    }
+
+    pub fn has_generation(&self) -> bool {
+        !self.generation_ids.is_empty()
+    }
+
+    /// Returns whether `directory` has another generation or restore than the one that was last followed.
+    pub fn is_changed_in(&self, directory: &Directory) -> bool {
+        (directory.last_generation_id(), directory.get_index_floor())
+            != (self.generation_ids.last().copied(), self.index_floor)
+    }
+
+    /// Returns the first version of the generations that this process has yet to follow.
+    pub fn follow_directory(&mut self, directory: &Directory) -> Option<DirectoryVersion> {
+        let previous_ids = std::mem::replace(&mut self.generation_ids, directory.list_recent_generation_ids());
+        self.generation_tag = directory.last_generation_id().map(GenerationTag::from_id).unwrap_or_default();
+        self.index_floor = directory.get_index_floor();
+        let fork_version = directory.find_fork_version(&self.record.generation_ids);
+        if fork_version.is_some() || !(self.is_undone || self.is_restored) {
+            (self.fork_version, self.is_undone) = (fork_version, self.record.is_undone);
+        }
+        self.is_restored = self.index_floor > self.record.index_floor;
+        self.is_record_outdated = fork_version.is_some() || self.is_restored;
+        directory.find_fork_version(&previous_ids)
+    }
+
+    /// Returns whether an operator or a shard has shown that a lost history can have given out `sequence`.
+    #[inline]
+    pub fn may_have_lost(&self, sequence: Sequence) -> bool {
+        self.fork_version.is_some() && if self.is_restored { sequence < self.index_floor } else { self.is_undone }
+    }
+
+    pub fn mark_undone(&mut self) {
+        self.is_undone = true;
+        self.record.is_undone |= self.is_record_outdated;
+        self.has_record_changed = true;
+    }
+
+    /// Records that the application has no unchecked position of an earlier history.
+    pub fn update_record(&mut self) {
+        let (generation_ids, index_floor) = (self.generation_ids.clone(), self.index_floor);
+        self.record = DeliveryRecord { generation_ids, index_floor, ..DeliveryRecord::default() };
+        (self.is_record_outdated, self.has_record_changed) = (false, true);
+    }
+
+    pub fn list_samples(&self) -> Vec<(GroupName, Sequence)> {
+        self.record.samples.iter().cloned().collect()
+    }
+
+    pub fn add_sample(&mut self, group: &GroupName, sequence: Sequence) {
+        self.remove_sample(group);
+        self.record.samples.truncate(MAX_SAMPLE_COUNT - 1);
+        self.record.samples.push_front((group.clone(), sequence));
+    }
+
+    pub fn remove_sample(&mut self, group: &GroupName) {
+        if let Some(index) = self.record.samples.iter().position(|(name, _)| name == group) {
+            self.record.samples.remove(index);
+            self.has_record_changed = true;
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! The shard starts again in a new generation of the controllers, from its own disks or from images.
+
+use crate::harness::{Harness, SECOND, get_group};
+use listcast_directory::{Change, Delta};
+use listcast_group::delivery::BehindMask;
+use listcast_group::protocol::Interval;
+use listcast_group::{ErrorCode, Operation, Position, Request, Sequence};
+use listcast_member::Member;
+
+const JOIN_INDEX: u64 = 10;
+const FORK_INDEX: u64 = 1000;
+
+fn start_generation(harness: &mut Harness, generation_id: u64) {
+    harness.directory.apply_changes(vec![Change::StartGeneration { generation_id }]).unwrap();
+}
+
+fn set_last_sequence(harness: &mut Harness, last_sequence: Sequence) {
+    harness.set_status(0, last_sequence, &[Interval::open(1, JOIN_INDEX)]);
+}
+
+/// Returns a member of the first generation that has read the messages up to `last_sequence`.
+fn create_reader(last_sequence: Sequence) -> Harness {
+    let mut harness = Harness::new();
+    start_generation(&mut harness, 1);
+    harness.publish_directory();
+    set_last_sequence(&mut harness, last_sequence);
+    harness.push_statuses();
+    assert_eq!(harness.read_events().len() as u64, 1 + last_sequence);
+    harness
+}
+
+/// Starts the shard with the messages up to `fork_sequence` and no ack of one, and saves those up to `last_sequence`.
+fn restart_shard(harness: &mut Harness, fork_sequence: Sequence, last_sequence: Sequence) {
+    start_generation(harness, harness.directory.version() + 1);
+    harness.statuses.clear();
+    harness.fork_point = Position { sequence: fork_sequence, event_id: FORK_INDEX };
+    let status = harness.set_status(0, last_sequence, &[Interval::open(1, JOIN_INDEX)]);
+    (status.log_index, status.acknowledged.event_id) = (FORK_INDEX, JOIN_INDEX);
+}
+
+fn accept_loss(harness: &mut Harness) {
+    let delta = Delta { version: 1 << 37, ..harness.directory.create_delta(vec![Change::Restore]) };
+    harness.directory.apply_delta(&delta).unwrap();
+    harness.statuses.get_mut(&get_group(0)).unwrap().log_index = harness.directory.get_index_floor();
+}
+
+/// Starts a process without a subscription, with or without the record of the previous one.
+fn restart_process(harness: &mut Harness, has_record: bool) {
+    let record = harness.member.take_delivery_record();
+    harness.member = Member::new(2);
+    harness.member.restore_delivery_record(if has_record { record } else { Default::default() });
+    harness.fetches.clear();
+    harness.publish_directory();
+}
+
+fn read_from_cursor(harness: &mut Harness, cursor: Option<Sequence>) -> Vec<String> {
+    harness.subscribe(cursor);
+    harness.push_statuses();
+    harness.read_events()
+}
+
+fn get_saved_ack(harness: &mut Harness) -> Sequence {
+    harness.call_member(|member, context, _| member.flush_acks(context, 1, SECOND));
+    harness.read_events();
+    assert!(!harness.member.has_unsaved_acks());
+    harness.statuses[&get_group(0)].acknowledged.sequence
+}
+
+#[test]
+fn restart_of_the_shard_keeps_the_position_and_the_unsaved_acks() {
+    let mut harness = create_reader(5);
+    harness.ack(0, 4, 0);
+    restart_shard(&mut harness, 5, 7);
+    harness.publish_directory();
+    assert_eq!(harness.read_events(), ["6", "7"]);
+    assert_eq!(get_saved_ack(&mut harness), 4);
+}
+
+#[test]
+fn running_member_gets_a_gap_for_each_reused_sequence_and_reports_no_undone_ack() {
+    let mut harness = create_reader(5);
+    harness.ack(0, 5, 0);
+    restart_shard(&mut harness, 1, 3);
+    harness.publish_directory();
+    harness.advance_time(SECOND);
+    assert_eq!(harness.read_events(), ["Lost 2..=3"]);
+    assert!(harness.reports.iter().all(|report| report.acknowledged.sequence <= 1));
+    assert_eq!(get_saved_ack(&mut harness), 1);
+    set_last_sequence(&mut harness, 6);
+    (4..=6).for_each(|sequence| harness.deliver_multicast(0, sequence, 2, BehindMask::ALL));
+    assert_eq!(harness.read_events(), ["Lost 4..=4", "Lost 5..=5", "6"]);
+}
+
+#[test]
+fn traffic_of_a_generation_that_the_member_has_yet_to_follow_is_not_taken_for_a_lost_history() {
+    let mut harness = create_reader(5);
+    restart_shard(&mut harness, 5, 6);
+    harness.deliver_multicast(0, 6, 2, BehindMask::ALL);
+    harness.push_statuses();
+    harness.publish_directory();
+    assert_eq!(harness.read_events(), ["6"]);
+}
+
+#[test]
+fn next_process_finds_the_loss_by_a_sample_and_checks_the_cursors() {
+    for (cursor, expected) in [(None, ["Lost 1..=3", "4", "5"].as_slice()), (Some(4), &["Lost 1..=4", "5"])] {
+        let mut harness = create_reader(3);
+        restart_shard(&mut harness, 0, 5);
+        restart_process(&mut harness, true);
+        assert_eq!(read_from_cursor(&mut harness, cursor), expected);
+        // The gap has not been acknowledged.
+        restart_process(&mut harness, true);
+        assert_eq!(read_from_cursor(&mut harness, cursor), expected);
+    }
+}
+
+#[test]
+fn cursor_from_a_page_skips_messages_after_an_ordinary_restart() {
+    let mut harness = create_reader(3);
+    restart_shard(&mut harness, 3, 6);
+    restart_process(&mut harness, true);
+    assert_eq!(read_from_cursor(&mut harness, Some(5)), ["6"]);
+}
+
+#[test]
+fn cursor_after_a_recovery_gives_a_gap_only_beyond_the_fork_point() {
+    for (cursor, expected) in [(2, ["3", "4", "5"].as_slice()), (4, &["Lost 4..=4", "5"])] {
+        let mut harness = create_reader(0);
+        restart_shard(&mut harness, 3, 5);
+        accept_loss(&mut harness);
+        restart_process(&mut harness, false);
+        assert_eq!(read_from_cursor(&mut harness, Some(cursor)), expected);
+    }
+}
+
+#[test]
+fn messages_that_were_read_after_the_recovery_give_no_gap_at_a_reconnect_or_a_restart() {
+    let mut harness = create_reader(0);
+    restart_shard(&mut harness, 0, 3);
+    accept_loss(&mut harness);
+    restart_process(&mut harness, true);
+    assert_eq!(read_from_cursor(&mut harness, None), ["1", "2", "3"]);
+    assert_eq!(read_from_cursor(&mut harness, Some(2)), ["3"]);
+    restart_process(&mut harness, true);
+    assert_eq!(read_from_cursor(&mut harness, Some(2)), ["3"]);
+}
+
+#[test]
+fn repeated_ack_of_a_lost_history_drops_no_message_without_a_gap() {
+    for is_call in [false, true] {
+        let mut harness = create_reader(0);
+        restart_shard(&mut harness, 1, 4);
+        accept_loss(&mut harness);
+        restart_process(&mut harness, true);
+        if is_call {
+            let request = Request::new(get_group(0), Operation::Ack { sequence: 3, event_id: 0 });
+            harness.call_member(|member, context, _| member.submit_request(context, 7, request));
+            assert_eq!(harness.member.poll_completion().unwrap().1.unwrap_err().code, ErrorCode::Unavailable);
+            harness.read_events();
+            assert_eq!(read_from_cursor(&mut harness, None), ["1", "Lost 2..=3", "4"]);
+        } else {
+            harness.ack(0, 3, 0);
+            assert_eq!(get_saved_ack(&mut harness), 1);
+            assert_eq!(read_from_cursor(&mut harness, None), ["Lost 2..=3", "4"]);
+        }
+    }
+}
+
+#[test]
+fn read_position_of_a_shared_subscriber_beyond_the_last_message_proves_the_loss() {
+    let mut harness = create_reader(0);
+    restart_shard(&mut harness, 0, 3);
+    restart_process(&mut harness, true);
+    harness.call_member(|member, _, _| member.claim_read_positions(vec![(get_group(0), 5)]));
+    assert_eq!(read_from_cursor(&mut harness, None), ["Lost 1..=3"]);
+}
+
+#[test]
+fn undone_membership_gives_long_absence() {
+    let mut harness = create_reader(3);
+    restart_shard(&mut harness, 0, 0);
+    harness.set_status(0, 0, &[]);
+    harness.publish_directory();
+    assert_eq!(harness.read_events(), ["confirmed"]);
+    assert!(harness.member.is_absence_notice_due());
+}

@@ -1,0 +1,64 @@
+//! Where the shard entered each generation of the controllers. A restore looks like a restart, so a lost history may
+//! have continued from any of these points.
+
+use super::ShardState;
+use super::entry::{ClockMillis, MAX_COUNTER};
+use listcast_group::Position;
+use listcast_group::delivery::{GenerationTag, GroupStatus};
+use listcast_wire::DirectoryVersion;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// A member that has missed more generations is checked against the oldest of these.
+const MAX_FORK_POINT_COUNT: usize = 64;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct ForkPoint {
+    /// The first directory version and the ID of the generation.
+    generation: (DirectoryVersion, u64),
+    index: u64,
+    /// Every earlier message has a lower clock.
+    clock: ClockMillis,
+}
+
+/// Oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ForkPoints(VecDeque<ForkPoint>);
+
+impl ForkPoints {
+    pub fn get_last_generation(&self) -> Option<(DirectoryVersion, u64)> {
+        self.0.back().map(|point| point.generation)
+    }
+
+    pub fn get_generation_tag(&self) -> GenerationTag {
+        self.get_last_generation().map(|(_, id)| GenerationTag::from_id(id)).unwrap_or_default()
+    }
+
+    /// Returns the lowest clock of the messages of the last generation.
+    pub fn get_last_clock(&self) -> ClockMillis {
+        self.0.back().map_or(0, |point| point.clock)
+    }
+}
+
+impl ShardState {
+    pub(super) fn record_fork_point(&mut self, index: u64, generation: (DirectoryVersion, u64)) {
+        let header = &mut self.header;
+        header.clock = (header.clock + 1).min(MAX_COUNTER - 1);
+        let points = &mut header.fork_points.0;
+        points.drain(..points.len().saturating_sub(MAX_FORK_POINT_COUNT - 1));
+        points.push_back(ForkPoint { generation, index, clock: header.clock });
+    }
+
+    /// Returns the sequence and the log index that the group of `status` had reached before the generations from `version`
+    /// on. The sequence also covers the later messages that are no longer retained, up to the first that is.
+    pub fn find_fork_point(&self, status: &GroupStatus, version: DirectoryVersion) -> Position {
+        let point = self.header.fork_points.0.iter().find(|point| point.generation.0 >= version);
+        let first_sequence =
+            point.and_then(|point| self.groups.get(&status.group)?.backlog.find_first_since(point.clock));
+        let last_sequence = status.last_sequence.max(self.get_sequence_bound(&status.group));
+        Position {
+            sequence: first_sequence.map_or(last_sequence, |first| first - 1),
+            event_id: point.map_or(status.log_index, |point| point.index),
+        }
+    }
+}
