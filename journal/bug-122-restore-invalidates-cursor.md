@@ -7,7 +7,9 @@ that cursor ended its whole subscription with `invalid_request`.
 
 **Cause.** An archived former member brings its group back as `Retired`, with the old `last_sequence`. `skip_sequences` has not raised that, and `create_status` reported it.
 
-**Planned fix.** The status of a retired group has at least the shard's index floor, as that of any group that was in memory at the skip. The sequence floor would not do:
+**Fix.** The status of a retired group has at least the shard's index floor, as that of any group that was in memory at the skip. The sequence floor would not do:
 it differs among the replicas after a split, so a member's head could exceed the first sequence of the name's next group.
 
-**Test.** tests/known_bugs/core/restore_invalidates_cursor_of_recreated_name.py, which is expected to fail.
+**Cost.** None.
+
+**Test.** `status_of_a_restored_former_member_covers_the_sequences_of_a_lost_history` in crates/shard.

@@ -302,3 +302,21 @@ fn repeated_ack_is_no_progress() {
     }
     assert_eq!(harness.host.statistics().retained_messages, 0);
 }
+
+#[test]
+fn status_of_a_restored_former_member_covers_the_sequences_of_a_lost_history() {
+    const INDEX_FLOOR: u64 = 1 << 40;
+    let mut harness = create_chat(PERIOD, GroupSettings::default());
+    harness.call_group("chat", Operation::Delete).unwrap();
+    harness.advance_time(2 * PERIOD);
+    assert_eq!(get_counts(&harness), [0, 0, 1]);
+    harness.assignment.active.as_mut().unwrap().index_floor = INDEX_FLOOR;
+    harness.restart_intact_host();
+    // The controllers keep the floor through an activation.
+    harness.assignment.active.as_mut().unwrap().index_floor = INDEX_FLOOR;
+    harness.send_assignment();
+    harness.announce_arrival(OFFLINE);
+    let (status, _) = harness.fetch_backlog(OFFLINE, "chat");
+    assert_eq!((status.intervals.len(), status.last_sequence), (1, INDEX_FLOOR));
+    assert!(harness.create_group("chat", &[], GroupSettings::default()) > INDEX_FLOOR);
+}

@@ -5,10 +5,10 @@ use super::watch::is_behind;
 use super::{FRAME_COST_BYTES, GROUP_COST_BYTES, Reconciler};
 use crate::outbox::ShardOutput;
 use crate::service::Server;
-use crate::state::group::{Group, Recipient};
+use crate::state::group::{Group, Lifecycle, Recipient};
 use listcast_group::delivery::{Broadcast, GroupStatus, SizeClass};
 use listcast_group::protocol::ToMember;
-use listcast_group::{GroupName, Position};
+use listcast_group::{GroupName, Position, Sequence};
 use listcast_wire::{Lane, PeerId};
 use std::collections::BTreeSet;
 
@@ -32,6 +32,16 @@ impl Reconciler {
 }
 
 impl Server<'_> {
+    /// Returns the `last_sequence` for a recipient of `group`. A retired group has missed the skip of a forced recovery,
+    /// below which cursors are valid. `sequence_floor` alone may be too high: it differs among the replicas after a split.
+    fn get_status_sequence(&self, group: &Group) -> Sequence {
+        if group.lifecycle != Lifecycle::Retired {
+            return group.last_sequence;
+        }
+        let index_floor = self.log.get_assignment().get_index_floor(self.context.directory);
+        group.last_sequence.max(index_floor.min(self.state.header.generations.sequence_floor))
+    }
+
     fn create_status(&self, name: &GroupName, group: Option<&Group>, recipient: Option<&Recipient>) -> GroupStatus {
         let (purged_after, purged_through) = group.map(Group::get_purged_bounds).unwrap_or_default();
         GroupStatus {
@@ -40,7 +50,7 @@ impl Server<'_> {
             generation_tag: self.state.header.fork_points.get_generation_tag(),
             last_sequence: group
                 .filter(|_| recipient.is_some())
-                .map_or_else(|| self.state.get_sequence_bound(name), |group| group.last_sequence),
+                .map_or_else(|| self.state.get_sequence_bound(name), |group| self.get_status_sequence(group)),
             acknowledged: recipient.map_or(Position::default(), |recipient| recipient.acknowledged),
             expired_through: recipient.map_or(0, |recipient| recipient.expired_through),
             purged_after,
