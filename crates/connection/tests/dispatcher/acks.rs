@@ -107,6 +107,20 @@ fn only_an_ack_with_an_id_of_a_left_covers_the_messages_that_the_cursor_has_skip
 }
 
 #[test]
+fn acknowledged_left_repeats_only_behind_a_repeated_message() {
+    let mut node = Node::start();
+    node.create_group("room", 3);
+    node.call_ok(json!({"op": "leave", "group": "room"}));
+    let client = node.subscribe(json!({"cursors": {"room": 3}}));
+    client.write_command(json!({"op": "ack", "group": "room", "event_id": client.take_fields("left", "event_id")[0]}));
+    assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], "result");
+    for (cursor, expected_count) in [(3, 0), (2, 1)] {
+        let client = node.subscribe(json!({"cursors": {"room": cursor}, "takeover": true}));
+        assert_eq!(client.take_fields("left", "group").len(), expected_count);
+    }
+}
+
+#[test]
 fn left_is_acknowledged_once_a_client_of_the_first_subprotocol_has_read_it() {
     let mut node = Node::start();
     node.create_group("room", 0);

@@ -317,7 +317,8 @@ impl Membership {
         let is_obsolete = is_status_current && self.intervals.is_empty() && cursor <= self.get_sequence_bound();
         let is_known = !self.lacks_status() && !self.awaits_fork_point() && (is_covered || is_obsolete);
         if self.cursor_state == CursorState::Unverified && is_known {
-            self.delivered = Position::default().advance(&self.intervals, cursor, 0);
+            self.delivered =
+                Position::default().advance(&self.intervals, cursor, self.get_rare_fields().early_event_id);
             self.cursor_state = CursorState::Verified;
             let unacknowledged_cursor =
                 Some(self.delivered.sequence).filter(|&cursor| cursor > self.acknowledged.sequence);
