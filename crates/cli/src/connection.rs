@@ -35,11 +35,14 @@ pub struct ConnectionArguments {
     /// The timeout of each operation
     #[arg(long, env = "LISTCAST_TIMEOUT", default_value = "10s", value_parser = parse_duration)]
     pub timeout: Duration,
+    /// Replaces `timeout` for the answer to an HTTP request, but not for reaching the node.
+    #[arg(skip)]
+    answer_timeout: Option<Duration>,
 }
 
 impl ConnectionArguments {
-    pub fn without_timeout(&self) -> Self {
-        Self { timeout: Duration::MAX, ..self.clone() }
+    pub fn with_answer_timeout(&self, timeout: Duration) -> Self {
+        Self { answer_timeout: Some(timeout), ..self.clone() }
     }
 
     /// Connects as the node's peer.
@@ -94,7 +97,10 @@ impl ConnectionArguments {
         // The node may have moved, and a process at its old address may have relayed the challenge.
         let Credentials { address, token, .. } = self.load_credentials(role)?;
         let answer = ChallengeAnswer::new(&token, &challenge);
-        let request = client.request(method, format!("http://{address}{path}")).body(body);
+        let request = client
+            .request(method, format!("http://{address}{path}"))
+            .body(body)
+            .timeout(self.answer_timeout.unwrap_or(self.timeout));
         let convert_error = |error| convert_http_error(error, &address, has_effect);
         let response = request.header(AUTHORIZATION, &answer.authorization).send().await.map_err(convert_error)?;
         let is_verified =

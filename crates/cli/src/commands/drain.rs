@@ -1,7 +1,6 @@
 //! `listcast peer drain`.
 
 use crate::{connection::ConnectionArguments, output::Output};
-use listcast_auth::Role;
 use listcast_client::{ErrorCode, OperationError};
 use listcast_node::PeerStatus;
 use reqwest::Method;
@@ -12,8 +11,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Waits as long as the node answers its status within `--timeout`, because a backlog can take hours to copy.
 pub async fn run_drain(connection: &ConnectionArguments, output: Output) -> anyhow::Result<()> {
-    connection.wait_until_listening(Role::Operator).await?;
-    let unlimited_connection = connection.without_timeout();
+    let unlimited_connection = connection.with_answer_timeout(Duration::MAX);
     let mut drain = std::pin::pin!(unlimited_connection.call_route::<Value>(Method::POST, "/v1/drain"));
     let result = tokio::select! {
         result = &mut drain => result,

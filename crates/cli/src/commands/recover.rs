@@ -22,14 +22,14 @@ pub struct RecoverArguments {
 }
 
 pub async fn run_recover(arguments: RecoverArguments, output: Output) -> anyhow::Result<()> {
-    let RecoverArguments { accept_data_loss, mut connection } = arguments;
+    let RecoverArguments { accept_data_loss, connection } = arguments;
     connection.wait_until_listening(Role::Operator).await?;
     // Nodes that have just started cannot describe the outage yet.
     if let Ok(status) = connection.call_route::<ClusterStatus>(Method::GET, "/v1/cluster").await {
         status.describe_waits().iter().try_for_each(|line| output.print_progress(escape_text(line)))?;
     }
     output.print_progress(format!("risk: {}", ClusterStatus::describe_recovery_risk(accept_data_loss)))?;
-    connection.timeout = connection.timeout.max(MIN_TIMEOUT);
+    let connection = connection.with_answer_timeout(connection.timeout.max(MIN_TIMEOUT));
     let path = format!("/v1/cluster/recover?accept_data_loss={accept_data_loss}");
     let status: ClusterStatus = connection.call_route(Method::POST, &path).await?;
     let text = format!(

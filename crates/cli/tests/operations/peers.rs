@@ -36,11 +36,9 @@ async fn drained_node_exits_and_its_shards_move() {
     let peers = parse_results(&run_on_node(&cluster, 0, &["peer", "list"]).await);
     let absent: Vec<_> = peers.iter().filter(|peer| peer["state"] != "up").map(|peer| &peer["peer_id"]).collect();
     assert_eq!((peers.len(), absent), (4, vec![&json!(peer_id)]));
-    assert_failure(
-        &run_on_node(&cluster, 3, &["peer", "drain", "--timeout", "1s"]).await,
-        3,
-        "no answer from the node",
-    );
+    let mut command = crate::support::create_command(&["peer", "drain", "--timeout=1s"]);
+    let output = crate::support::run_command(command.env("LISTCAST_DATA_DIR", cluster.get_data_directory(3))).await;
+    assert_failure(&output, 3, "no answer from the node");
 }
 
 #[tokio::test]
