@@ -6,7 +6,7 @@ left out. testing/model and sdk/conformance only gained lines. Mutants and brows
 | Test | Change | Reason | Verdict |
 |---|---|---|---|
 | sim: `former_member_with_the_last_copy_is_not_decommissioned` | A wait of 5 s | A race with failure detection | Hid [bug 227](bug-227-removal-counts-undetected-failure.md). Restored |
-| sim: `send_to_half_dead_members_causes_no_storm` | 200 kB limits the mean of three seeds, not seed 1 | See below | **Weaker.** Each seed now also has a limit of 270 kB |
+| sim: `send_to_half_dead_members_causes_no_storm` | 200 kB limits the mean of three seeds, not seed 1 | See below | Was weaker. Restored: each of the three seeds has the limit of 200 kB |
 | cluster: `count_seed_pings` | Ignored pings to admitted peers | Anchor pings | Not needed. Restored |
 | shard: `dormant_member_retains…` | Counts a third of a period after the send, not at once | A returning member must get the next send | Weaker by that behavior |
 | sim: soak | Allows one notice and 64 more bytes per departed peer | Shards record owed notices | Weaker by that behavior; the count is exact |
@@ -50,7 +50,10 @@ and the transport's retransmissions to dead peers (91 against 64). The forwarder
 | 11f5469 | 81 to 242 | 136 | 36 | 2 |
 | 6a0ecfd | 82 to 259 | 153 | 43 | 5 |
 
-So 200 kB was no bound before either. The means differ by 1.9 standard errors, which neither shows nor excludes a small increase. No fix was tried.
+So 200 kB was no bound before either. The means differ by 1.9 standard errors, which neither shows nor excludes a small increase.
+The system now meets the old test. After one retransmission, a neighbor that has sent nothing gets a probe of about 60 bytes instead of the segment, and its reply causes the retransmission.
+Seeds 1 to 40 send 77 to 198 kB, 125 on average, and seed 1 sends 196. Starting the probes at the fourth timeout changed nothing, because a large cluster backs off steeply.
+It costs a round trip at the end of a stall, so it is off while there is random loss. The receiver counts such a probe as a lost acknowledgment, as it did the segment.
 
 ## Later changes
 
