@@ -10,4 +10,4 @@
 
 **Cost.** See 809.
 
-**Test.** `answers_to_the_previous_owner_of_the_address_are_ignored` in `crates/cluster/tests/cluster.rs`.
+**Test.** `answers_to_the_previous_owner_of_the_address_are_ignored` in `crates/cluster/tests/cluster.rs`. It failed with only this half of the fix undone.
