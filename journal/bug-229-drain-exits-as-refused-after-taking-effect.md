@@ -8,4 +8,6 @@
 
 **Fix.** A drain without an answer of its own has an unknown outcome, and the command exits with 4.
 
+**Cost.** A node that accepts connections but is silent from the start also gives 4, although it has not received the drain.
+
 **Test.** `drain_whose_node_stops_answering_has_an_unknown_outcome` in crates/cli/tests/operations.

@@ -106,6 +106,7 @@ pub(crate) struct Inbox {
     /// Whether the event loop has been woken since it last took commands. It changes only while `queue` is locked.
     is_woken: AtomicBool,
     queue: Mutex<Queue>,
+    stop_request: tokio::sync::Notify,
 }
 
 pub(crate) struct InboxState {
@@ -172,6 +173,12 @@ impl Inbox {
         let mut queue = self.queue.lock();
         queue.stop_mode = queue.stop_mode.max(Some(mode));
         self.wake_locked(&queue);
+        self.stop_request.notify_one();
+    }
+
+    /// Returns once a stop has been requested, for the time in which no event loop runs.
+    pub(crate) async fn wait_for_stop_request(&self) {
+        self.stop_request.notified().await;
     }
 
     pub(crate) fn is_stop_requested(&self) -> bool {

@@ -219,7 +219,10 @@ impl Supervisor {
             }
             self.restart_count += 1;
             self.seeds.remembered = self.data_directory.read_peer_addresses();
-            self.peer_options.seeds = self.seeds.clone().resolve_for_start().await;
+            self.peer_options.seeds = tokio::select! {
+                seeds = self.seeds.clone().resolve_for_start() => seeds,
+                () = self.inbox.wait_for_stop_request() => return Ok(()),
+            };
             self.peer_options.expected_cluster_id = self.peer_options.expected_cluster_id.or(cluster_id);
             self.peer_options.random_seed = generate_random_bytes()?;
             instance = self.open_peer().await?;
