@@ -1,5 +1,5 @@
-"""A node on 0.0.0.0 must send from its advertised address, although its route prefers a source address to which the other
-peers have no route. `--control` binds the advertised address.
+"""A node on 0.0.0.0 must send from its advertised address, although its route prefers a source address to which the
+other peers have no route. `--control` binds the advertised address.
 """
 
 from support import IS_CONTROL, Cluster, Node, place_on_machine, run_script, wait_until

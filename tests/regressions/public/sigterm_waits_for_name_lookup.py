@@ -1,4 +1,7 @@
-"""SIGTERM must stop a node within 10 s while its peer restarts and the name servers are silent. `--control` keeps them up."""
+"""SIGTERM must stop a node within 10 s while its peer restarts and the name servers are silent.
+
+`--control` keeps them up.
+"""
 
 import shutil
 import time
