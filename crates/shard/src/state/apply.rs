@@ -260,10 +260,7 @@ impl ShardState {
             &recipients.into_iter().map(|(_, archived)| archived).chunk_by(|archived| archived.group.clone())
         {
             self.groups.get_or_insert_default(&name);
-            self.update_group((storage, index), &name, |group, _| {
-                recipients.for_each(|archived| group.restore_recipient(archived));
-                group.trim_messages();
-            });
+            self.update_group((storage, index), &name, |group, header| group.restore_recipients(recipients, header));
         }
     }
 }
@@ -307,7 +304,7 @@ fn apply_effect(
             group.record_predecessor(header);
             group.last_sequence = sequence - 1;
             group.admins = [caller].into_iter().chain(options.admins.iter().copied()).collect();
-            group.create(members, &options, index, header.clock);
+            group.create(members, &options, index, header);
         }
         Effect::Delete if is_live => {
             group.delete(index);

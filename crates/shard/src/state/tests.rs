@@ -183,6 +183,33 @@ fn key_from_before_the_upgrade_has_a_known_origin_only_where_the_group_proves_it
 }
 
 #[test]
+fn restored_recipients_of_a_large_group_cause_a_trim_only_when_the_archive_retains_less() {
+    let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
+    let name: GroupName = "room".parse().unwrap();
+    let members = Vec::from_iter((1..=600u128).map(|number| PeerId(number.to_be_bytes())));
+    state.apply_entry(storage, 1, Entry::Upgrade);
+    apply_effect(
+        &mut state,
+        storage,
+        2,
+        "room",
+        1,
+        Effect::Create { members: members.clone(), options: Box::default() },
+    );
+    let send = Effect::Send { payload: Bytes::new(), key: None, idempotency_key: None };
+    apply_effect(&mut state, storage, 3, "room", 1, send);
+    apply_effect(&mut state, storage, 4, "room", 1, Effect::Delete);
+    state.apply_entry(storage, 5, Entry::Archive { group: name.clone(), peers: members[..2].to_vec() });
+    let is_trim_deferred = [6, 7].map(|index| {
+        let restoration = Entry::Restore(read_archived(&state, storage, members[index as usize - 6]));
+        state.apply_entry(storage, index, restoration);
+        state.groups.get(&name).unwrap().needs_trim()
+    });
+    assert_eq!(is_trim_deferred, [true, false]);
+    assert!(state.groups.get(&name).unwrap().is_retained(1));
+}
+
+#[test]
 fn page_is_dead_once_a_later_page_has_its_address() {
     let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
     let (name, peer): (GroupName, _) = ("room".parse().unwrap(), PeerId([2; 16]));

@@ -142,7 +142,6 @@ impl Group {
     /// Clears what format version 2 did not store.
     #[cfg(test)]
     pub(in crate::state) fn clear_version_3_fields(&mut self) {
-        self.first_sequence = 0;
         self.extras.iter_mut().for_each(|extras| extras.last_archived_sequence = 0);
     }
 

@@ -18,6 +18,8 @@ pub(crate) use keys::{KEY_ROW_BYTES, KeyOrigin};
 pub(crate) use messages::{StoredMessage, get_retained_size};
 pub(crate) use recipient::Recipient;
 
+use super::Header;
+use super::archive::ArchivedRecipient;
 use super::entry::{ClockMillis, MAX_COUNTER};
 use super::sorted_set::SortedSet;
 use backlog::{Backlog, SequenceRange};
@@ -262,15 +264,26 @@ impl Group {
         self.members.remove(key).or_else(|| self.extras.as_mut()?.former_members.remove(key))
     }
 
+    /// Brings `recipients` back to memory. A trim scans all recipients, so a large group leaves it to its next review
+    /// unless the archive retains less afterwards.
+    pub(super) fn restore_recipients(&mut self, recipients: impl Iterator<Item = ArchivedRecipient>, header: &Header) {
+        let get_hold = |group: &Self| (group.get_extras().hold.is_some(), Vec::from_iter(group.iter_held_ranges()));
+        let old_hold = get_hold(self);
+        recipients.for_each(|archived| self.restore_recipient(archived));
+        self.untrimmed_count = self.untrimmed_count.max(1);
+        if header.is_upgraded() && get_hold(self) == old_hold { self.trim_if_due() } else { self.trim_messages() }
+    }
+
     /// Starts the group, or starts it again while its former members are still owed something.
-    pub(super) fn create(&mut self, mut peers: Vec<PeerId>, options: &CreateOptions, index: u64, clock: ClockMillis) {
+    pub(super) fn create(&mut self, mut peers: Vec<PeerId>, options: &CreateOptions, index: u64, header: &Header) {
         (self.lifecycle, self.is_open, self.is_compact) = (Lifecycle::Live, options.is_open, options.is_compact);
-        self.first_sequence = self.last_sequence + 1;
+        // A replica that replays an entry of format version 2 must agree with one that has it in a checkpoint.
+        self.first_sequence = if header.is_upgraded() { self.last_sequence + 1 } else { 0 };
         self.record_predecessor_keys();
         self.set_settings(options.settings);
         peers.sort_unstable();
         peers.dedup();
-        let members = peers.into_iter().map(|peer| self.take_joining_recipient(peer, index, clock));
+        let members = peers.into_iter().map(|peer| self.take_joining_recipient(peer, index, header.clock));
         self.members = SortedSet::from_sorted(members.collect());
     }
 
