@@ -16,6 +16,8 @@ use tokio::net::TcpListener;
 const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
 const MAX_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(30);
+/// A stop takes at most 9 s unless it waits for the disk. Exiting during a write is as safe as a crash.
+const STOP_TIMEOUT: Duration = Duration::from_millis(9500);
 
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -84,7 +86,9 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         () = stop_signal.wait() => {}
         Err(error) = expected_settings.verify(&node, &data_directory) => return server.shutdown().await.map(|()| Err(error))?,
     }
-    Ok(server.shutdown().await?)
+    let result = tokio::time::timeout(STOP_TIMEOUT, server.shutdown()).await;
+    Ok(result
+        .with_context(|| format!("exiting after {STOP_TIMEOUT:?} without waiting for the disk's last writes"))??)
 }
 
 /// Logs why the node is not ready, at growing intervals, until it first is. It never returns.
