@@ -49,15 +49,31 @@ impl<M: StateMachine> Replica<M> {
         matches!(&self.role, Role::Primary(primary) if primary.is_serving())
     }
 
-    /// Returns the other live processes that may have rows of this shard, the likeliest first.
-    pub fn list_holders(&self, environment: &Environment) -> Vec<Endpoint> {
+    fn iter_other_holders(&self, local: PeerIndex) -> impl Iterator<Item = PeerIndex> {
         let indexes = match &self.role {
             Role::Idle => Vec::new(),
             Role::Backup(backup) => backup.holders.clone(),
             Role::Primary(primary) => primary.list_holders(),
         };
+        indexes.into_iter().filter(move |index| *index != local)
+    }
+
+    /// Returns the other live processes that may have rows of this shard, the likeliest first.
+    pub fn list_holders(&self, environment: &Environment) -> Vec<Endpoint> {
         let find_process = |index: PeerIndex| environment.context.directory.get_live_endpoint(index);
-        indexes.into_iter().filter(|index| *index != environment.context.local.index).filter_map(find_process).collect()
+        self.iter_other_holders(environment.context.local.index).filter_map(find_process).collect()
+    }
+
+    /// Returns whether a holder on another host is down, and a write quorum of the others remains. For each further
+    /// holder that is down, one live holder counts as its substitute.
+    pub fn is_spare_substitute(&self, environment: &Environment) -> bool {
+        let (directory, local) = (environment.context.directory, environment.context.local.index);
+        let local_host = directory.get_peer(local).map(|record| record.host);
+        let records = self.iter_other_holders(local).filter_map(|index| directory.get_peer(index));
+        let (live, down): (Vec<_>, Vec<_>) = records
+            .filter(|record| record.is_storage && Some(record.host) != local_host)
+            .partition(|record| record.is_live());
+        !down.is_empty() && live.len() + 1 >= down.len() + usize::from(directory.settings().write_quorum)
     }
 
     /// A log implies a promise to the epoch of its last entry, also after a restart.

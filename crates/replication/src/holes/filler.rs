@@ -39,6 +39,8 @@ const MERGE_ROUND_COUNT: u32 = 9;
 /// with their number.
 const MIN_DELAYED_ITEM_COUNT: usize = 512;
 const UPDATE_DELAY_PER_ITEM: Duration = Duration::from_micros(20);
+/// The substitutes for an absent holder leave this fraction of the capacity to new data.
+const SUBSTITUTE_MARGIN_DIVISOR: u64 = 16;
 
 struct Request {
     id: u64,
@@ -170,17 +172,25 @@ impl HoleFiller {
             self.deadline = (!self.tasks.is_empty()).then_some(now + delay).or(update_time);
             return;
         }
-        let fitting_count = storage.get_space().get_free_bytes().div_ceil(super::RESPONSE_BYTES as u64);
-        let (max_request_count, mut idle_count) = (fitting_count.min(MAX_REQUEST_COUNT as u64) as usize, 0);
+        let (space, mut idle_count, mut margin_check_time) = (storage.get_space(), 0, None);
+        let [max_request_count, max_substitute_count] =
+            [0, space.capacity_bytes / SUBSTITUTE_MARGIN_DIVISOR].map(|margin_bytes| {
+                let byte_count = space.get_free_bytes().saturating_sub(margin_bytes);
+                byte_count.div_ceil(super::RESPONSE_BYTES as u64).min(MAX_REQUEST_COUNT as u64) as usize
+            });
         while idle_count < self.tasks.len() && self.requests.len() < max_request_count {
-            let replica = table.find_by_shard(self.tasks[0].shard).filter(|_| self.tasks[0].retry_time <= now);
+            let mut replica = table.find_by_shard(self.tasks[0].shard).filter(|_| self.tasks[0].retry_time <= now);
+            let is_in_margin = self.requests.len() >= max_substitute_count;
+            if replica.take_if(|replica| is_in_margin && replica.is_spare_substitute(environment)).is_some() {
+                margin_check_time = Some(now + MAX_RETRY_DELAY);
+            }
             let is_sent = replica.and_then(|replica| self.send_request(environment, replica)).is_some();
             idle_count = if is_sent { 0 } else { idle_count + 1 };
             self.tasks.rotate_left(1);
         }
         let retry_times = self.tasks.iter().map(|task| task.retry_time).filter(|time| now < *time);
-        self.deadline =
-            retry_times.chain(self.requests.iter().map(|request| request.deadline)).chain(update_time).min();
+        let deadlines = self.requests.iter().map(|request| request.deadline);
+        self.deadline = retry_times.chain(deadlines).chain(update_time).chain(margin_check_time).min();
     }
 
     /// Gives each copy with holes a task, and drops the holes in which no copy can have rows.

@@ -97,6 +97,24 @@ fn full_peer_substitutes_for_a_crashed_one_below_the_replica_floor() -> TestResu
 }
 
 #[test]
+fn substitute_without_room_for_the_backlog_leaves_space_for_sends() -> TestResult {
+    let mut simulation = start_without_receiver(|configuration| {
+        shrink_thresholds(configuration);
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2)
+    })?;
+    assert_eq!(fill_backlog(&mut simulation, 2500)?, 2500);
+    let is_replica = |peer: &PeerNumber| simulation.get_segment_bytes(*peer) > SMALL_QUOTA_BYTES;
+    let (replicas, substitutes): (Vec<_>, Vec<_>) = list_replicas(&simulation).into_iter().partition(is_replica);
+    apply_faults(&mut simulation, substitutes.iter().map(|peer| Fault::SetQuota(*peer, 4 * SMALL_QUOTA_BYTES)))?;
+    simulation.apply_fault(Fault::Kill(replicas[1]))?;
+    simulation.advance_time(SECOND * 30)?;
+    let copied_bytes: u64 = substitutes.iter().map(|peer| simulation.get_segment_bytes(*peer)).sum();
+    assert!(copied_bytes > 3 * SMALL_QUOTA_BYTES, "{copied_bytes} bytes are copied to {substitutes:?}");
+    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().storage_full_peers, []);
+    simulation.check_convergence()
+}
+
+#[test]
 fn reads_that_fail_on_every_replica_lose_nothing() -> TestResult {
     let mut simulation = start_without_receiver(shrink_thresholds)?;
     fill_backlog(&mut simulation, 200)?;
