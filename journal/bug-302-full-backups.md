@@ -12,12 +12,31 @@
 - A refusal for a group's share marks every replica with scarce space as full, so that the controllers move replicas to emptier hosts.
 - A primary whose entries have not committed for 3 s, for whatever cause, reports that, and `status` counts its shard as unavailable. A primary that cannot reach the controllers cannot report it.
 
-**Not fixed:** a cluster that the earlier code has already filled to the last byte does not recover on the same disks. Its backups have megabytes of rows only in their logs, need a snapshot, and have no room for the checkpoint that makes it durable.
-With disks a quarter larger, three such clusters delivered everything and healed within seconds. Dropping committed rows from the full backups would make room, but would leave one copy of them. Moving the log into segments piece by piece
-frees nothing, because the snapshot also brings the primary's uncommitted rows. Neither was built.
-
 **Rejected:** refusing as soon as any replica is full, which is simpler, but lets one filled disk of five stop all sends. Letting a full follower follow the log and drop the rows needs a third kind of member in the commit rule.
 
 **Cost.** An ack is about 12 bytes longer. With two small disks of five, or one of four or fewer, the small disk limits the shard until its replica has moved. A shard with a paused follower is under-replicated.
 
 **Tests.** `shard_that_cannot_commit_counts_as_unavailable`, `sends_are_refused_before_the_backups_of_a_write_quorum_are_full` and `full_backup_that_no_quorum_needs_keeps_its_reserve_and_returns_after_the_acks` in `testing/sim/tests/scripted/disks.rs`.
+
+## Clusters that 11f5469 has already deadlocked
+
+The fix above left about half of them deadlocked. Each full backup has some 9 MiB of rows only in its log, and its start frees 0 to 3 MiB, the segments of its unfinished checkpoint. The primary has
+several MiB of sends that never committed. They fit neither the backup's log nor, after a snapshot, the checkpoint that makes it durable.
+
+**Fix.** A full backup needs room only for the shard's state and for the acks.
+
+- A follower beyond its capacity that lacks over 32 KiB of the earlier release's entries receives a snapshot without their rows. They become a hole, and it keeps every row that it has.
+- On a full disk whose last checkpoint is the earlier release's, a snapshot becomes durable as one record of the write-ahead log. The acks then commit, compactions drop the dead segments, and the checkpoint fits.
+- A primary on such a disk resigns to the best log instead of appending its suffix.
+- While too few followers receive the log, sends are judged by those that receive a snapshot. Before, the primary with the large disk accepted more of them.
+
+**Rejected.** Dropping committed rows from the full backups leaves one copy of confirmed data. Moving the log into segments piece by piece frees nothing. Cutting the primary's log back to a write quorum's
+cannot tell an uncommitted entry from one that a rolled-back disk has lost. Referring to the old copy's records from the logged snapshot is unsafe, because a replay stages them at other times.
+
+**Cost.** The sends that had ended as unknown commit with their rows on fewer disks than a write quorum until the holes are filled, also if a retry is then told that they are saved. The shard counts as under-replicated
+meanwhile. The log has a new kind of record. A backup that is merely over its quota writes such a snapshot twice.
+
+**Limit.** The states of the backup's shards must fit into the rest of its log file and the space that its start frees, and each into 32 MiB. Otherwise the disk needs free space, as before.
+
+**Tests.** `snapshot_on_a_disk_that_an_earlier_release_has_filled_is_durable_without_a_checkpoint_and_keeps_the_logged_rows` in `crates/replication/src/snapshot/tests.rs`, and
+`tests/regressions/histories/upgrade_ends_deadlock_of_full_disks.py`, which needs a build of 11f5469. That recovered in 12 of 12 runs with four sets of disk sizes, and in 0 of 3 without the fix.

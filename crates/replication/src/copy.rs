@@ -6,7 +6,7 @@ use crate::log::{Batch, Log, LogHistory};
 use crate::persistence::encode_log_record;
 use bytes::Bytes;
 use listcast_directory::{Epoch, LogPosition, ShardId};
-use listcast_storage::{KeyRange, Storage};
+use listcast_storage::{KeyRange, Storage, StorageHealth};
 use listcast_wire::{Time, encode_into};
 use std::collections::VecDeque;
 
@@ -36,6 +36,9 @@ pub(crate) struct ShardCopy<M> {
     pub complete_checkpoint_count: Option<u64>,
     /// Since when a hole among its uncommitted rows has kept a primary from passing them on.
     pub blocked_tail_since: Option<Time>,
+    /// Whether this run started from an earlier release's checkpoint of the copy, and the write-ahead log has every change
+    /// since.
+    pub has_legacy_checkpoint: bool,
     durability: Durability,
 }
 
@@ -76,6 +79,7 @@ impl<M: StateMachine> ShardCopy<M> {
             is_truncated: false,
             complete_checkpoint_count: Some(0),
             blocked_tail_since: None,
+            has_legacy_checkpoint: false,
             durability: Durability::default(),
         }
     }
@@ -173,6 +177,20 @@ impl<M: StateMachine> ShardCopy<M> {
     pub fn reset_durability(&mut self, checkpoint_count: u64) {
         let durable_index = self.log.get_last_index();
         self.durability = Durability { durable_index, unsynced_batches: VecDeque::new(), checkpoint_count };
+        self.has_legacy_checkpoint &= checkpoint_count == 0;
+    }
+
+    /// Makes the present state durable once `record_count` records of the write-ahead log are.
+    pub fn await_record(&mut self, record_count: u64) {
+        let unsynced_batches = [(record_count, self.log.get_last_index())].into();
+        self.durability = Durability { durable_index: 0, unsynced_batches, checkpoint_count: 0 };
+    }
+
+    /// Returns whether an earlier release may have left no room for a checkpoint. See `journal/bug-302-full-backups.md`.
+    pub fn may_lack_reserve(&self, environment: &Environment) -> bool {
+        self.has_legacy_checkpoint
+            && environment.get_completed_checkpoint_count() == 0
+            && environment.storage.get_health() == StorageHealth::Full
     }
 
     pub fn poll_durable_index(&mut self, environment: &Environment) -> u64 {

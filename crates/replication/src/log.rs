@@ -113,6 +113,11 @@ impl LogHistory {
         if common.index < own_end.index.min(other_end.index) && may_be_committed { 0 } else { common.index }
     }
 
+    /// Returns the index of the last entry that a release with format version 1 or 2 has appended, or 0.
+    pub fn get_legacy_index(&self) -> u64 {
+        self.0.iter().rfind(|end| is_same_era(end.epoch, 0)).map_or(0, |end| end.index)
+    }
+
     pub fn is_valid(&self) -> bool {
         self.0.len() <= MAX_HISTORY_LENGTH && self.0.iter().all(|position| position.index < MAX_INDEX)
     }

@@ -5,6 +5,7 @@ use crate::copy::{ShardCopy, get_shard_keys};
 use crate::log::{Batch, LogHistory};
 use crate::replica::Replica;
 use crate::replica_table::{ReplicaTable, get_replica_key};
+use crate::snapshot::SnapshotReceiver;
 use bytes::Bytes;
 use listcast_directory::{LogPosition, ShardId};
 use listcast_storage::{KeyRange, LogItem, Partition, StateItem, Storage, StorageError};
@@ -14,6 +15,9 @@ use std::collections::BTreeSet;
 
 /// The committed log of each shard that a restart keeps for followers.
 const REPLAYED_TAIL_BYTES: u64 = 256 << 10;
+
+/// The commit index of a record of the write-ahead log whose batch has a snapshot instead of entries.
+pub(crate) const SNAPSHOT_MARKER: u64 = u64::MAX;
 
 /// The first record of a copy. Without it, the other records and the rows are discarded at the next start.
 #[derive(Serialize, Deserialize)]
@@ -132,9 +136,13 @@ pub(crate) fn load_replicas<M: StateMachine>(storage: &mut dyn Storage) -> Resul
         if let Some(copy) = table.find_by_shard(shard).and_then(|replica| replica.copy.as_mut())
             && copy.get_intact_position() == Some(batch.previous)
         {
-            copy.apply_batch(storage, batch);
-            copy.advance_commit(commit_index);
-            copy.trim_log(0, REPLAYED_TAIL_BYTES);
+            if commit_index == SNAPSHOT_MARKER {
+                copy.is_damaged = SnapshotReceiver::replay_snapshot(storage, copy, &batch.entries).is_none();
+            } else {
+                copy.apply_batch(storage, batch);
+                copy.advance_commit(commit_index);
+                copy.trim_log(0, REPLAYED_TAIL_BYTES);
+            }
             continued_shards.iter_mut().for_each(|shards| _ = shards.insert(shard));
         }
     })?;
@@ -184,6 +192,7 @@ fn load_copies<M: StateMachine>(storage: &mut dyn Storage) -> Result<Vec<ShardCo
         let is_state_lost = !is_restored || lost_ranges.iter().any(|lost| lost.overlaps(&keys));
         copy.is_damaged = header.damage != Damage::None || is_state_lost;
         copy.is_truncated = header.damage == Damage::LogOnly && !is_state_lost;
+        copy.has_legacy_checkpoint = copy.log.history.get_legacy_index() == copy.get_last_index();
         copy.advance_commit(header.commit_index);
         (copy.staged_index, copy.imported_index) = (header.staged_index, header.imported_index);
         copy

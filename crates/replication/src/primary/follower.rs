@@ -1,6 +1,6 @@
 //! The primary's view of one backup or learner: what it has, what to send it next, and whether it has stalled.
 
-use super::space::Pause;
+use super::space::{Pause, is_over_capacity};
 use crate::StateMachine;
 use crate::copy::ShardCopy;
 use crate::environment::Environment;
@@ -279,6 +279,9 @@ impl Follower {
         required_space: Option<RequiredSpace>,
     ) {
         let (now, is_trimmed) = (environment.context.now, |index| copy.log.get_position(index).is_none());
+        // An earlier release accepted entries for which a follower has no room, not even in its reserve.
+        let is_full = self.disk.is_some_and(|disk| is_over_capacity(disk.space));
+        let omitted_index = if is_full { copy.log.history.get_legacy_index() } else { 0 };
         match &self.mode {
             Mode::Streaming if is_trimmed(self.received_index) => self.enter_mode(now, Mode::Probing, 0),
             Mode::Snapshot(snapshot) if snapshot.index.is_some_and(is_trimmed) => {
@@ -286,7 +289,9 @@ impl Follower {
             }
             Mode::Full(time) if *time <= now => self.enter_mode(now, Mode::Probing, 0),
             &Mode::Probed(Some(IntactLog { position, .. }))
-                if !self.needs_snapshot && copy.log.get_position(position.index) == Some(position) =>
+                if !self.needs_snapshot
+                    && copy.log.get_position(position.index) == Some(position)
+                    && copy.log.get_bytes_between(position.index, omitted_index) <= MAX_APPEND_BYTES =>
             {
                 self.enter_mode(now, Mode::Streaming, position.index);
             }
@@ -295,6 +300,7 @@ impl Follower {
                 let seed = FxBuildHasher.hash_one((environment.context.local_id, now.0, *round_count));
                 let mut snapshot = SnapshotSender::new(copy, seed, required_space.unwrap_or_default());
                 snapshot.plan_comparison(copy, log.as_ref().map(|log| &log.history));
+                snapshot.min_omitted_index = omitted_index;
                 self.enter_mode(now, Mode::Snapshot(Box::new(snapshot)), 0);
                 (self.durable_index, self.is_complete, self.needs_snapshot) = (0, false, false);
             }

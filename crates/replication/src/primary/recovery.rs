@@ -105,7 +105,8 @@ impl Primary {
             _ => Some(log.position.index),
         });
         self.recovered_shared_index = shared_indexes.max().unwrap_or(0);
-        if best.holder == context.local || (own_position.is_some() && !best.suffix.is_empty()) {
+        let can_append = copy.as_ref().is_some_and(|copy| !copy.is_damaged && !copy.may_lack_reserve(environment));
+        if best.holder == context.local || (can_append && !best.suffix.is_empty()) {
             self.adopt_log(environment, copy, best.suffix.to_vec());
         } else {
             self.resignation = Some(Resignation { successor: Some(best.holder), deadline: context.now });

@@ -71,7 +71,7 @@ fn get_excess_bytes(space: &Space) -> i128 {
     i128::from(space.used_bytes) - i128::from(space.capacity_bytes)
 }
 
-fn is_over_capacity(space: Space) -> bool {
+pub(super) fn is_over_capacity(space: Space) -> bool {
     space.used_bytes > space.capacity_bytes.saturating_add(MAX_SLACK_BYTES.min(space.capacity_bytes / SLACK_DIVISOR))
 }
 
@@ -89,7 +89,12 @@ impl Primary {
         let replica_count = self.assignment.get_replica_count(directory.settings()).min(1 + spaces.len());
         let quorum = directory.settings().get_write_quorum(replica_count).max(directory.get_replica_floor());
         let (needed, unneeded) = spaces.split_at(spaces.len().min(quorum.saturating_sub(1)));
-        self.space.limit = needed.last().map(|(space, _)| *space);
+        // While too few followers receive the log, new data waits for those that receive a snapshot.
+        let joining_followers = self.followers.iter().filter(|follower| !is_counted(follower) && !follower.is_stalled);
+        let mut awaited: SmallVec<[Space; 8]> = joining_followers.filter_map(|next| Some(next.disk?.space)).collect();
+        awaited.sort_by_key(get_excess_bytes);
+        awaited.truncate(quorum.saturating_sub(1 + needed.len()));
+        self.space.limit = needed.iter().map(|(space, _)| *space).chain(awaited).max_by_key(get_excess_bytes);
         let host_count = directory.storage_host_count().max(1 + spaces.len());
         let target_count = self.assignment.get_replica_count(directory.settings()).min(host_count);
         self.space.lasting_quorum = directory.settings().get_write_quorum(target_count).max(quorum);

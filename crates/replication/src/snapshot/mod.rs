@@ -33,11 +33,12 @@ enum Item {
     OmittedRows(Vec<KeyRange>),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Summary {
     history: LogHistory,
     commit_index: u64,
-    /// The snapshot has all rows after this index. That is `commit_index`, unless those are damaged or too many.
+    /// The snapshot has all rows after this index. That is `commit_index`, unless those are damaged or too many, or an
+    /// earlier release has accepted them beyond the receiver's capacity.
     omitted_index: u64,
     imported_index: u64,
     state_header: Bytes,

@@ -1,18 +1,24 @@
 //! The backup's end of a snapshot. Nothing of it reaches the storage before all of it has arrived.
+//!
+//! A checkpoint makes it durable. Where an earlier release has left no room for one, a record of the write-ahead log does.
 
 use super::imported_rows::{IMPORTED_ROW_INDEX, RowDigestReceiver};
 use super::{Item, STAGING_COST_BYTES, STEP_BYTES, Summary, compute_digest};
 use crate::StateMachine;
 use crate::copy::{ShardCopy, get_shard_keys};
 use crate::environment::Environment;
+use crate::log::Batch;
 use crate::message::{SnapshotPart, ToPrimary};
+use crate::persistence::{SNAPSHOT_MARKER, encode_log_record};
 use bytes::Bytes;
 use listcast_directory::ShardId;
 use listcast_storage::{Partition, ReadId, ReadResult, Region, Row, Storage};
-use listcast_wire::take_decoded;
+use listcast_wire::{encode_into, take_decoded};
 
 /// The limit on one record, and on the uncommitted rows.
 const MAX_BUFFERED_BYTES: usize = 128 << 20;
+/// A larger state becomes durable only with a checkpoint.
+const MAX_LOGGED_STATE_BYTES: usize = 32 << 20;
 /// Each page of digests costs a round trip, so it takes several steps.
 const DIGEST_PAGE_BYTES: usize = 8 * STEP_BYTES.value;
 
@@ -159,30 +165,60 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         &mut self,
         environment: &mut Environment,
         copy: &mut Option<ShardCopy<M>>,
-        Summary { history, commit_index, omitted_index, imported_index, state_header }: Summary,
+        summary: Summary,
     ) -> Option<()> {
-        let (keys, index) = (get_shard_keys(self.shard), history.get_last_position().index);
-        let mut state = self.state.take().filter(|_| history.is_valid() && omitted_index <= index)?;
-        state.restore_header(&state_header).ok()?;
-        let kept_index = copy.take().map_or(0, |mut old_copy| {
+        let state = self.take_state(&summary)?;
+        let mut old_copy = copy.take();
+        let kept_index = old_copy.as_mut().map_or(0, |old_copy| {
             while old_copy.stage_change(environment.storage) {}
             old_copy.mark_staged();
-            old_copy.get_reusable_index(&history)
+            old_copy.get_reusable_index(&summary.history)
         });
         // A log that continues the sender's import needs no comparison, and keeps its later rows too.
-        let imported_rows = self.imported_rows.take().filter(|_| kept_index <= imported_index);
+        let imported_rows = self.imported_rows.take().filter(|_| kept_index <= summary.imported_index);
         let kept_index = if imported_rows.is_some() { IMPORTED_ROW_INDEX } else { kept_index };
-        let storage = &mut *environment.storage;
+        let logged_copy = old_copy.filter(|old_copy| imported_rows.is_none() && old_copy.may_lack_reserve(environment));
+        let record =
+            logged_copy.as_ref().and_then(|old_copy| self.encode_snapshot(old_copy, &state, &summary, kept_index));
         if let Some(imported_rows) = imported_rows {
-            imported_rows.install_rows(storage, &keys, &state, &self.rows);
+            imported_rows.install_rows(environment.storage, &get_shard_keys(self.shard), &state, &self.rows);
         }
+        let installed = copy.insert(self.stage_copy(environment.storage, state, summary, kept_index));
+        let checkpoint_count = environment.host.scheduler.request_checkpoint();
+        if let Some((record, old_copy)) = record.zip(logged_copy) {
+            installed.await_record(environment.storage.append_record(&record));
+            (installed.has_legacy_checkpoint, environment.host.needs_sync) = (true, true);
+            // The rows that have filled the old copy's holes still need a checkpoint.
+            installed.complete_checkpoint_count = installed
+                .complete_checkpoint_count
+                .map(|_| old_copy.complete_checkpoint_count.unwrap_or(checkpoint_count));
+        } else {
+            installed.reset_durability(checkpoint_count);
+        }
+        environment.host.statistics.installed_snapshot_count += 1;
+        *self = Self { state: None, part_count: self.part_count, ..Self::new(self.shard, None) };
+        Some(())
+    }
+
+    /// Returns the received state, or `None` if `summary` is malformed.
+    fn take_state(&mut self, summary: &Summary) -> Option<M> {
+        let Summary { history, omitted_index, state_header, .. } = summary;
+        let is_valid = history.is_valid() && *omitted_index <= history.get_last_position().index;
+        let mut state = self.state.take().filter(|_| is_valid)?;
+        state.restore_header(state_header).ok().map(|()| state)
+    }
+
+    /// Replaces the stored state, and the rows after `kept_index`. Returns the new copy.
+    fn stage_copy(&self, storage: &mut dyn Storage, state: M, summary: Summary, kept_index: u64) -> ShardCopy<M> {
+        let Summary { history, commit_index, omitted_index, imported_index, .. } = summary;
+        let (keys, index) = (get_shard_keys(self.shard), history.get_last_position().index);
         storage.delete_state(keys.clone());
         storage.discard_rows(Region { keys: keys.clone(), indexes: kept_index + 1..=u64::MAX });
         let included = Region { keys: keys.clone(), indexes: kept_index.max(omitted_index) + 1..=index };
         for row in self.rows.iter().filter(|row| included.contains(&row.key, row.index)) {
             storage.put_row(&row.key, row.index, &row.value);
         }
-        let installed = copy.insert(ShardCopy::new(self.shard, state, history));
+        let mut installed = ShardCopy::new(self.shard, state, history);
         if kept_index < omitted_index {
             storage.add_hole(Region { keys: keys.clone(), indexes: kept_index + 1..=omitted_index });
         }
@@ -193,9 +229,39 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         installed.advance_commit(commit_index);
         installed.mark_staged();
         installed.mark_all_dirty();
-        installed.reset_durability(environment.host.scheduler.request_checkpoint());
-        environment.host.statistics.installed_snapshot_count += 1;
-        *self = Self { state: None, part_count: self.part_count, ..Self::new(self.shard, None) };
+        installed
+    }
+
+    /// Returns a record of the write-ahead log that replaces `old_copy`, unless that is damaged or `state` is too large.
+    /// It refers to no record of `old_copy`, because those depend on when they were staged.
+    fn encode_snapshot(&self, old_copy: &ShardCopy<M>, state: &M, summary: &Summary, kept_index: u64) -> Option<Bytes> {
+        let (previous, mut bytes, mut next_cursor) = (old_copy.get_intact_position()?, Vec::new(), Some(0));
+        encode_into(&kept_index, &mut bytes);
+        while let Some(cursor) = next_cursor {
+            let keys;
+            (keys, next_cursor) = state.list_record_keys(cursor);
+            for key in keys {
+                let value = state.encode_record(&key);
+                encode_into(&Item::Record(key, value), &mut bytes);
+                (bytes.len() <= MAX_LOGGED_STATE_BYTES).then_some(())?;
+            }
+        }
+        let rows = self.rows.iter().filter(|row| row.index > kept_index);
+        rows.for_each(|row| encode_into(&Item::Row(row.clone()), &mut bytes));
+        encode_into(&Item::End(summary.clone()), &mut bytes);
+        let batch = Batch { previous, epoch: previous.epoch, entries: bytes.into() };
+        Some(encode_log_record(self.shard, SNAPSHOT_MARKER, &batch))
+    }
+
+    /// Replaces `copy` by the snapshot in a record of the write-ahead log. Returns `None` if `bytes` are malformed.
+    pub fn replay_snapshot(storage: &mut dyn Storage, copy: &mut ShardCopy<M>, mut bytes: &[u8]) -> Option<()> {
+        let kept_index: u64 = take_decoded(&mut bytes).ok().filter(|index| *index <= copy.get_last_index())?;
+        let mut receiver = Self { encoded_items: bytes.into(), ..Self::new(copy.shard, None) };
+        let summary = receiver.decode_items(None)??;
+        let state = receiver.take_state(&summary)?;
+        while copy.stage_change(storage) {}
+        *copy = receiver.stage_copy(storage, state, summary, kept_index);
+        copy.has_legacy_checkpoint = true;
         Some(())
     }
 }

@@ -56,6 +56,8 @@ pub(crate) struct SnapshotSender {
     previous_pass_bytes: usize,
     /// Once the passes stop shrinking, the rest is encoded at once, so that a snapshot ends however fast records change.
     is_paced: bool,
+    /// The rows up to this index are omitted even if they are not committed.
+    pub min_omitted_index: u64,
     /// The size of the items that were still to be sent when the position was fixed.
     pub final_bytes: usize,
     /// The snapshot's log index, once it is fixed.
@@ -81,6 +83,7 @@ impl SnapshotSender {
             pass_bytes: 0,
             previous_pass_bytes: usize::MAX,
             is_paced: true,
+            min_omitted_index: 0,
             final_bytes: 0,
             changed_keys: BTreeSet::new(),
             pending_keys: BTreeSet::new(),
@@ -239,14 +242,10 @@ impl SnapshotSender {
         copy.mark_staged();
         let (index, commit_index) = (copy.get_last_index(), copy.commit_index);
         let (history, state_header) = (copy.log.history.clone(), copy.state.encode_header());
-        let summary = Summary {
-            history,
-            commit_index,
-            omitted_index: commit_index,
-            imported_index: copy.imported_index,
-            state_header,
-        };
-        let known_index = commit_index.max(if self.imported_rows.is_some() { IMPORTED_ROW_INDEX } else { 0 });
+        let omitted_index = commit_index.max(if self.imported_rows.is_some() { 0 } else { self.min_omitted_index });
+        let summary =
+            Summary { history, commit_index, omitted_index, imported_index: copy.imported_index, state_header };
+        let known_index = omitted_index.max(if self.imported_rows.is_some() { IMPORTED_ROW_INDEX } else { 0 });
         let region = (known_index < index).then(|| Region { keys: copy.get_keys(), indexes: known_index + 1..=index });
         (self.phase, self.index) = (Phase::Rows(summary, Vec::from_iter(region), None), Some(index));
         self.known_records = FxHashMap::default();

@@ -7,11 +7,12 @@ use crate::environment::{Environment, HostState, Output};
 use crate::holes::RowServer;
 use crate::log::{Batch, LogHistory};
 use crate::message::{Body, ReplicaMessage, RequiredSpace, RowRequest, SnapshotPart, ToPrimary};
+use crate::persistence::load_replicas;
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
 use bytes::Bytes;
 use listcast_directory::{ClusterSettings, Context, Directory, LogPosition, NetworkConditions, ShardId};
-use listcast_storage::{KeyRange, MemoryStorage, Partition, Read, Region, Storage, StorageError};
+use listcast_storage::{CrashOutcome, KeyRange, MemoryStorage, Partition, Read, Region, Storage, StorageError};
 use listcast_wire::encode;
 use proptest::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -211,6 +212,46 @@ fn holder_with_a_hole_supplies_the_rows_that_it_has_as_incomplete() {
     assert_eq!(responses, [None, Some((2, false))]);
 }
 
+/// Restarts `replica` on a full disk on which no checkpoint ends.
+fn restart_on_full_disk(replica: &mut TestReplica) {
+    replica.storage = MemoryStorage::open(replica.storage.get_disk().capture_image(CrashOutcome::default()));
+    replica.storage.get_disk().set_full(true);
+    let mut table = load_replicas(&mut replica.storage).unwrap();
+    replica.copy = table.find_by_shard(ShardId::ROOT).unwrap().copy.take();
+}
+
+#[test]
+fn snapshot_on_a_disk_that_an_earlier_release_has_filled_is_durable_without_a_checkpoint_and_keeps_the_logged_rows() {
+    let entries = [[1, 1], [2, 1], [3, 1], [1, 0], [4, 1]];
+    let (mut primary, mut backup) = (TestReplica::new(&entries), TestReplica::new(&entries[..1]));
+    let copy = backup.copy.as_mut().unwrap();
+    while copy.stage_change(&mut backup.storage) {}
+    copy.stage_header(&mut backup.storage);
+    backup.storage.start_checkpoint();
+    let batch = Batch { previous: copy.log.get_last_position(), epoch: 1, entries: encode(&entries[1][..]) };
+    copy.append_batch(&mut backup.storage, batch);
+    backup.storage.start_sync();
+    restart_on_full_disk(&mut backup);
+
+    primary.append_entries(1 << 41, &[[5, 1]]);
+    let copy = primary.copy.as_mut().unwrap();
+    let mut sender = SnapshotSender::new(copy, 1, RequiredSpace::default());
+    sender.min_omitted_index = copy.log.history.get_legacy_index();
+    transfer_snapshot(sender, &mut primary, &mut backup);
+    backup.storage.start_sync();
+    backup.storage.get_disk().complete_sync(u64::MAX);
+    restart_on_full_disk(&mut backup);
+
+    let [primary_copy, copy] = [primary.copy, backup.copy].map(Option::unwrap);
+    assert_eq!(copy.get_intact_position(), primary_copy.get_intact_position());
+    assert!(copy.state.records == primary_copy.state.records);
+    assert_eq!(backup.storage.get_holes(), [Region { keys: copy.get_keys(), indexes: 3..=5 }]);
+    backup.storage.fill_hole(&KeyRange::all().into());
+    backup.storage.start_read(Read::Scan(KeyRange::all().into()), usize::MAX);
+    let rows = backup.storage.poll_read().unwrap().1.rows;
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.index)), [1, 2, 6]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
@@ -278,6 +319,12 @@ fn transfer_first_snapshot(primary: &mut TestReplica, backup: &mut TestReplica) 
     let copy = primary.copy.as_mut().unwrap();
     let mut sender = SnapshotSender::new(copy, 1, RequiredSpace::default());
     sender.plan_comparison(copy, backup.copy.as_ref().map(|copy| &copy.log.history));
+    transfer_snapshot(sender, primary, backup)
+}
+
+/// Returns the size of the items.
+fn transfer_snapshot(mut sender: SnapshotSender, primary: &mut TestReplica, backup: &mut TestReplica) -> usize {
+    let copy = primary.copy.as_mut().unwrap();
     let (mut receiver, mut item_bytes) = (SnapshotReceiver::new(ShardId::ROOT, backup.copy.as_ref()), 0);
     while !sender.is_installed() {
         primary.storage.poll_read().into_iter().for_each(|(_, result)| sender.handle_read(result));
