@@ -20,8 +20,8 @@ pub(crate) struct DiskWatch {
     congestion: Option<(u64, Time)>,
     pub is_stalled: bool,
     pub live: LiveSize,
-    /// The numbers of copies and of installed snapshots when `live` was last updated.
-    copy_counts: Option<(usize, u64)>,
+    /// The number of copies when `live` was last updated.
+    copy_count: Option<usize>,
     /// Rises whenever the condition has changed so much that idle shards must learn of it.
     pub announcement_count: u64,
     announced: Option<DiskReport>,
@@ -42,17 +42,11 @@ impl DiskWatch {
         DiskReport { space: storage.get_space(), live: self.live, is_stalled: self.is_stalled }
     }
 
-    /// Records the size of the copies. A change of `copy_counts` means that log entries have not caused its change.
-    pub fn record_live_bytes(
-        &mut self,
-        byte_count: u64,
-        copy_counts: (usize, u64),
-        space: Space,
-        has_refused_share: bool,
-    ) {
-        match self.copy_counts.replace(copy_counts) {
+    /// Records the size of the copies. A change of `copy_count` means that log entries have not caused its change.
+    pub fn record_live_bytes(&mut self, byte_count: u64, copy_count: usize, space: Space, has_refused_share: bool) {
+        match self.copy_count.replace(copy_count) {
             None => self.live = LiveSize::new(byte_count),
-            Some(previous_counts) if previous_counts != copy_counts => self.live.record_copy(byte_count),
+            Some(previous_count) if previous_count != copy_count => self.live.record_copy(byte_count, space),
             Some(_) => {}
         }
         self.live.record_size(byte_count, space, has_refused_share);

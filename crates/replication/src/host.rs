@@ -234,8 +234,7 @@ impl<M: StateMachine> ReplicaHost<M> {
         let Environment { storage, host, .. } = environment;
         let is_started = host.scheduler.run(context.now, seed, *storage, unstaged_bytes, table.iter_copies_mut());
         host.statistics.checkpoint_count += u64::from(is_started);
-        let copy_counts = (copy_count, host.statistics.installed_snapshot_count);
-        host.disk_watch.record_live_bytes(live_bytes, copy_counts, storage.get_space(), host.has_refused_share);
+        host.disk_watch.record_live_bytes(live_bytes, copy_count, storage.get_space(), host.has_refused_share);
         let progress =
             (storage.get_durable_count(), host.scheduler.get_completed_count(*storage), storage.is_congested());
         if std::mem::replace(&mut self.disk_progress, progress) != progress {

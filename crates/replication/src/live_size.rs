@@ -12,7 +12,7 @@ const HEADROOM_DIVISOR: u64 = 32;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LiveSize {
     bytes: u64,
-    /// The part that is no reason to drop data: what the host had at its start, after its copies last changed, or when
+    /// The part that is no reason to drop data: what the host had at its start, after it last gained or lost a copy, or when
     /// it last had room.
     base_bytes: u64,
     /// The part of the base that copies have added since the host last had room. They may be substitutes that leave again.
@@ -27,12 +27,12 @@ impl LiveSize {
         Self { bytes, base_bytes: bytes, copied_bytes: 0, had_free_space: false }
     }
 
-    /// Records the size after a copy has been added, replaced or removed.
-    pub fn record_copy(&mut self, bytes: u64) {
-        *self = Self {
-            copied_bytes: self.copied_bytes.saturating_add(bytes).saturating_sub(self.bytes),
-            ..Self::new(bytes)
-        };
+    /// Records the size after a copy has been added or removed. Earlier growth stays droppable if it was due already.
+    pub fn record_copy(&mut self, bytes: u64, space: Space) {
+        let add_change = |value: u64| value.saturating_add(bytes).saturating_sub(self.bytes);
+        let was_scarce = Space { used_bytes: self.bytes, ..space.get_lasting() }.is_scarce();
+        let base_bytes = if was_scarce { add_change(self.base_bytes) } else { bytes };
+        *self = Self { base_bytes, copied_bytes: add_change(self.copied_bytes), ..Self::new(bytes) };
     }
 
     /// Returns whether a primary that still has `previous` could drop too much of a disk with this `space`.
@@ -41,7 +41,7 @@ impl LiveSize {
         space.get_droppable_bytes() > 0 && previous.bytes.saturating_sub(self.bytes) > space.capacity_bytes / 128
     }
 
-    /// Records the size after log entries. While the host refuses data, the base falls with it, so that what is dropped
+    /// Records the size after log entries, or after a snapshot that stands for them. While the host refuses data, the base falls with it, so that what is dropped
     /// makes room again.
     pub fn record_size(&mut self, bytes: u64, space: Space, has_refused_share: bool) {
         let space = space.get_lasting();
@@ -130,8 +130,15 @@ mod tests {
     #[test]
     fn copies_that_almost_fill_all_replicas_make_nothing_droppable() {
         let (space, mut live) = create_replica(290, &[0, 210]);
-        live.record_copy(280);
+        live.record_copy(280, space);
         assert_eq!(get_droppable_bytes([(space, live); 3]), 0);
+    }
+
+    #[test]
+    fn copy_does_not_cancel_a_drop_that_is_due() {
+        let (space, mut live) = create_replica(290, &[200, 240]);
+        live.record_copy(250, space);
+        assert_eq!(get_droppable_bytes([(space, live); 3]), 40);
     }
 
     #[test]

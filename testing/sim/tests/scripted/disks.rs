@@ -225,6 +225,24 @@ fn small_disk_that_every_commit_would_need_costs_neither_the_history_nor_the_sen
 }
 
 #[test]
+fn history_that_has_outgrown_an_absent_needed_disk_gives_way_after_its_return() -> TestResult {
+    let mut simulation = start_without_receiver(|configuration| configuration.settings.write_quorum = 5)?;
+    create_history(&mut simulation)?;
+    let backup = list_replicas(&simulation)[1];
+    apply_faults(&mut simulation, [Fault::SetQuota(backup, SMALL_QUOTA_BYTES), Fault::Kill(backup)])?;
+    simulation.advance_time(SECOND * 5)?;
+    for _ in 0..1000 {
+        simulation.start_feature_call(SENDER, "feature/history", create_history_send());
+        simulation.advance_time(MILLISECOND * 5)?;
+    }
+    simulation.apply_fault(Fault::Start(backup))?;
+    simulation.advance_time(SECOND * 30)?;
+    assert!((SMALL_QUOTA_BYTES / 2..SMALL_QUOTA_BYTES).contains(&get_stored_bytes(&simulation, backup)));
+    assert_eq!(fill_backlog(&mut simulation, 10)?, 10);
+    Ok(())
+}
+
+#[test]
 fn shard_that_cannot_commit_counts_as_unavailable() -> TestResult {
     let mut simulation = start_without_receiver(|configuration| {
         (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1)
