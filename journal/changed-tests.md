@@ -76,3 +76,10 @@ A model that had made none of these changes read them, and did not run them. The
 
 Two tests in `crates/storage/src/file/tests/faults.rs` asserted that a disk which another program has filled becomes a lasting shortage after 61 or 122 s, which is the bug.
 `other_program_causes_no_lasting_shortage_also_after_a_restart` and `full_disk_that_a_start_without_a_budget_finds_is_no_lasting_shortage` assert that it does not, and `own_writes_make_a_shortage_lasting` that history can still give way.
+
+## Bugs 325 and 329
+
+| Test | Replaced by | Reason |
+|---|---|---|
+| `rows_that_only_a_minority_stores_cause_no_lasting_shortage` | The tests of `crates/replication/src/live_size.rs` | The median is gone. The test also asserted that rows which two of three replicas store drop history, even duplicates (326) |
+| `own_writes_make_a_shortage_lasting` | `own_rows_make_a_shortage_lasting_but_the_log_does_not` | It asserted that writes to the log alone make history give way (329) |
